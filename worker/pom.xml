@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.willow</groupId>
+    <artifactId>willow-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>willow-worker</artifactId>
+
+  <properties>
+    <distribution.skip>false</distribution.skip>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.willow</groupId>
+      <artifactId>willow-exec</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.willow</groupId>
+      <artifactId>willow-rpc</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

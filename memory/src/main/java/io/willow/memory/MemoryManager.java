@@ -1,0 +1,48 @@
+package io.willow.memory;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One process's page pool, arbiter, spill disks and task executor. Thread-safe. */
+public interface MemoryManager extends AutoCloseable {
+  /**
+   * Queues a task. It starts once a task slot and its minimum are free, oldest first.
+   *
+   * @throws AdmissionRefusedException if the minimum exceeds {@link #getMaxMinimumBytes()}
+   */
+  <T extends @Nullable Object> TaskHandle<T> submit(TaskSpec spec, TaskBody<T> body);
+
+  /**
+   * Returns a thread-safe reservation that belongs to no task: for serving shuffle data, a shared
+   * table or a cache. Its {@link Revocable} runs on a background thread, with no lock held. A task
+   * that waits for disk through it gives up its core as usual.
+   *
+   * @param minimumBytes must be free now, so create reservations with a minimum at startup
+   * @throws AdmissionRefusedException if {@code minimumBytes} is not free
+   */
+  Reservation newReservation(String name, long minimumBytes);
+
+  /** Returns the standard page size. */
+  int pageBytes();
+
+  /** Returns the capacity of each of the executor's scratch regions. */
+  long scratchBytes();
+
+  /** Returns the largest task minimum, including private scratch, that can be admitted. */
+  long getMaxMinimumBytes();
+
+  /**
+   * Changes the budget for grants, up to the pool size. Memory above it is revoked, except for
+   * minimums; one task is always admitted.
+   */
+  void setBudgetBytes(long budgetBytes);
+
+  MemoryStatistics getStatistics();
+
+  /** Returns a snapshot of every unfinished task, oldest first. */
+  List<TaskStatistics> listTasks();
+
+  /** Cancels all tasks, waits for them to end, and releases the pool and the spill files. */
+  @Override
+  void close();
+}

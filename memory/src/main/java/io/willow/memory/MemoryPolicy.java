@@ -1,0 +1,33 @@
+package io.willow.memory;
+
+import java.util.Arrays;
+import java.util.Locale;
+
+/** How the arbiter divides the pool among tasks. */
+public enum MemoryPolicy {
+  /** Under pressure the youngest tasks pause, so that older tasks finish in memory. The default. */
+  ELASTIC,
+  /** Under pressure every task shrinks toward an equal share, and none pauses. */
+  SHRINK_ALL,
+  /** Baseline: admission reserves each task's predicted peak for its whole run. */
+  PEAK,
+  /** Baseline: each task slot has a fixed share of the pool, and tasks spill within it. */
+  EQUAL_SHARE;
+
+  /** Parses an option value such as {@code equal-share}. */
+  public static MemoryPolicy parse(String text) {
+    for (MemoryPolicy policy : values()) {
+      if (policy.optionName().equalsIgnoreCase(text.strip().replace('_', '-'))) {
+        return policy;
+      }
+    }
+    throw new IllegalArgumentException(
+        "Unknown memory policy '%s'; expected one of %s"
+            .formatted(text, Arrays.stream(values()).map(MemoryPolicy::optionName).toList()));
+  }
+
+  /** Returns the spelling used in options and configuration files. */
+  public String optionName() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

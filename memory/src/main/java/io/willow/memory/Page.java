@@ -1,0 +1,49 @@
+package io.willow.memory;
+
+/**
+ * A handle to a contiguous pool buffer whose size is a power of two, aligned to 4 KB.
+ *
+ * <p>A pinned page is resident and charged to the {@link Reservation} that pinned it. An unpinned
+ * page is charged to nobody: the pool may write it to disk and read it back at another address, so
+ * pages hold offsets, never addresses. A page may outlive the task that allocated it, and must be
+ * freed explicitly. Reading up to 64 bytes past a pinned page is safe; writing there is not.
+ */
+public interface Page {
+  /** The smallest page size. */
+  int MIN_BYTES = 4096;
+
+  /** The largest page size. */
+  int MAX_BYTES = 1 << 30;
+
+  /** Returns the size of the page that an allocation of {@code bytes} gets and is charged for. */
+  static long roundUpSize(long bytes) {
+    return bytes <= MIN_BYTES ? MIN_BYTES : Long.highestOneBit(bytes - 1) << 1;
+  }
+
+  /** Returns the buffer's address, which is valid only until the caller unpins the page. */
+  long address();
+
+  /** Returns the buffer's capacity. */
+  int sizeBytes();
+
+  /** Returns the length of the prefix that survives eviction; initially {@link #sizeBytes()}. */
+  int usedBytes();
+
+  /** Sets {@link #usedBytes()}. The page must be pinned for writing. */
+  void setUsedBytes(int usedBytes);
+
+  /** Returns whether any reservation has this page pinned. */
+  boolean isPinned();
+
+  /** Returns whether the content is in memory now. Only a hint, unless the page is pinned. */
+  boolean isResident();
+
+  /** Hints that the page will be pinned soon. Never waits, and needs no reservation. */
+  void prefetch();
+
+  /**
+   * Frees a page that the caller has not pinned; see {@link Reservation#free} otherwise. If readers
+   * have it pinned, it is freed when the last one unpins it. Idempotent and thread-safe.
+   */
+  void free();
+}

@@ -1,0 +1,13 @@
+package io.willow.memory;
+
+/**
+ * An allocation needs to evict pages, and every spill disk is full or failing. The work can be
+ * retried after intermediate data has been freed.
+ */
+public final class SpillDiskFullException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public SpillDiskFullException(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,29 @@
+package io.willow.memory;
+
+/**
+ * What admission needs to know about a task.
+ *
+ * @param name identifies the task in statistics and errors
+ * @param age the task's rank: lower is older and has priority for admission, cores and memory; ties
+ *     go to the earlier submission. A resubmitted task keeps its value
+ * @param minimumBytes the sum of the minimums of the reservations that are open at the same time
+ * @param privateScratchBytes 0 to use the executor's scratch regions; otherwise the capacity of a
+ *     scratch of the task's own, rounded up to a page size and added to the minimum
+ * @param predictedPeakBytes the expected peak reservation, or 0 if unknown. {@link
+ *     MemoryPolicy#PEAK} reserves it at admission
+ */
+public record TaskSpec(
+    String name, long age, long minimumBytes, long privateScratchBytes, long predictedPeakBytes) {
+  public TaskSpec {
+    if (minimumBytes < 0 || privateScratchBytes < 0 || predictedPeakBytes < 0) {
+      throw new IllegalArgumentException(
+          "Task %s has a negative size: minimumBytes=%d, privateScratchBytes=%d, predictedPeakBytes=%d"
+              .formatted(name, minimumBytes, privateScratchBytes, predictedPeakBytes));
+    }
+  }
+
+  /** Returns a task that is ranked by submission order and has no prediction. */
+  public static TaskSpec of(String name, long minimumBytes) {
+    return new TaskSpec(name, 0, minimumBytes, 0, 0);
+  }
+}

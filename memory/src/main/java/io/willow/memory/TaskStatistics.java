@@ -1,0 +1,31 @@
+package io.willow.memory;
+
+/**
+ * A snapshot of one task.
+ *
+ * @param name the name from {@link TaskSpec}
+ * @param state what the task does or waits for
+ * @param minimumBytes the irrevocable part of the grant
+ * @param grantedBytes the current grant, including the minimum
+ * @param peakBytes the most that the task has needed at once, including the minimum
+ * @param cpuNanos time holding a core
+ * @param queuedNanos time waiting for admission or a core
+ * @param diskWaitNanos time waiting for disk I/O
+ * @param inputWaitNanos time in {@link TaskContext#await}
+ * @param pausedNanos time paused or waiting for a grant
+ * @param pauseCount how often the task was paused
+ * @param shrinkCount how often the task was refused a grant or gave memory back on request
+ */
+public record TaskStatistics(
+    String name,
+    TaskState state,
+    long minimumBytes,
+    long grantedBytes,
+    long peakBytes,
+    long cpuNanos,
+    long queuedNanos,
+    long diskWaitNanos,
+    long inputWaitNanos,
+    long pausedNanos,
+    int pauseCount,
+    long shrinkCount) {}

@@ -1,0 +1,56 @@
+package io.willow.api;
+
+import java.util.List;
+
+/**
+ * The operations of the REST API. Every coordinator implements all of them, and so does the client.
+ *
+ * <p>Methods block, are thread-safe and report failures as {@link ApiException}. Every method is
+ * safe to repeat after {@link ApiException.Kind#UNAVAILABLE}, on the same or another coordinator.
+ */
+public interface CoordinatorApi {
+  ClusterStatus getClusterStatus();
+
+  /** Returns the worker's recent memory samples, oldest first. */
+  List<MemorySample> getMemoryTimeline(String workerId);
+
+  /**
+   * Stops or resumes placing tasks and files on a worker. A draining worker's files are copied
+   * elsewhere.
+   */
+  void setDraining(String workerId, boolean draining);
+
+  /**
+   * Returns once the run is durable. Repeating a request with the same id and jobs has no effect.
+   */
+  void submitRun(RunRequest request);
+
+  /** Returns when the run has finished or {@code waitMillis} have elapsed. */
+  RunReport getRun(String runId, long waitMillis);
+
+  /** Returns at most {@code limit} retained jobs, newest first. */
+  List<JobStatus> listJobs(int limit);
+
+  /** Looks up a job by id, or else the newest job with that name. */
+  JobDetail getJob(String idOrName);
+
+  /** Cancels a job unless it has ended, and returns its resulting status. */
+  JobStatus cancelJob(String idOrName);
+
+  /**
+   * Runs one statement and waits for its end. A statement without a result has no columns. The
+   * caller closes the result.
+   */
+  QueryResult executeQuery(QueryRequest request);
+
+  List<TableInfo> listTables();
+
+  TableInfo getTable(String name);
+
+  TableInfo attachTable(TableSource source);
+
+  TableInfo importTable(TableSource source);
+
+  /** Writes a snapshot of the table as Parquet files whose name order is the row order. */
+  void exportTable(ExportRequest request);
+}

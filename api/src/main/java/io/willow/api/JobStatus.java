@@ -1,0 +1,23 @@
+package io.willow.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job's progress or outcome.
+ *
+ * @param seconds the time from admission to the job's end, or to now
+ * @param progress the estimated completed fraction, from 0 to 1
+ * @param waitReason why a queued job has not been admitted
+ */
+public record JobStatus(
+    String id,
+    String runId,
+    String name,
+    JobState state,
+    long submittedAtMillis,
+    double seconds,
+    double progress,
+    long startedTaskCount,
+    long spilledBytes,
+    @Nullable String error,
+    @Nullable String waitReason) {}

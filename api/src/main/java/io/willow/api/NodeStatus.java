@@ -1,0 +1,30 @@
+package io.willow.api;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One coordinator or worker.
+ *
+ * @param url a coordinator's HTTP base URL, or a worker's {@code tcp://host:port}
+ * @param load null for a coordinator and for a worker that has not reported
+ */
+public record NodeStatus(
+    String id,
+    Role role,
+    State state,
+    boolean leader,
+    String host,
+    long pid,
+    String dataDir,
+    String url,
+    @Nullable WorkerLoad load) {
+  public enum Role {
+    COORDINATOR,
+    WORKER
+  }
+
+  public enum State {
+    UP,
+    DOWN
+  }
+}

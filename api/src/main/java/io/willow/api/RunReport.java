@@ -1,0 +1,24 @@
+package io.willow.api;
+
+import java.util.List;
+
+/**
+ * A run's progress or outcome. Counters cover the time from submission to the run's end.
+ *
+ * @param seconds the time from submission to the run's end, or to now
+ * @param shrinkCount how often a task gave memory back or was refused more
+ */
+public record RunReport(
+    String id,
+    boolean finished,
+    double seconds,
+    List<JobStatus> jobs,
+    List<WorkerUsage> workers,
+    long spilledBytes,
+    long shrinkCount,
+    long pauseCount,
+    long taskRetryCount) {
+  /** {@code meanActiveTasks} is the mean number of tasks that processed rows in each second. */
+  public record WorkerUsage(
+      String id, long poolBytes, long peakGrantedBytes, double meanActiveTasks) {}
+}

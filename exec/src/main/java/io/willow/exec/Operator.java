@@ -1,0 +1,15 @@
+package io.willow.exec;
+
+/**
+ * One node of a task's operator tree. Operators are straight-line code on the task's coroutine.
+ *
+ * <p>Every loop that produces batches, or runs for more than about a millisecond, calls {@link
+ * io.willow.memory.TaskContext#safePoint}. While an operator is inside its own call to {@link
+ * BatchSink#push}, the batch may point into its pages, so it defers revocation until the call
+ * returns.
+ */
+@FunctionalInterface
+public interface Operator {
+  /** Pushes all output rows to {@code sink}, and frees its memory however it ends. Called once. */
+  void produce(BatchSink sink);
+}

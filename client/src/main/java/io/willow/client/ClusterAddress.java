@@ -1,0 +1,97 @@
+package io.willow.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** The coordinators' URLs and the credentials for them. */
+public final class ClusterAddress {
+  /** File of a cluster directory that lists one coordinator URL per line. */
+  public static final String URLS_FILE = "coordinator-urls";
+
+  public static final String TOKEN_FILE = "token";
+  public static final String CERTIFICATE_FILE = "certificate.pem";
+
+  final List<URI> urls;
+  final String token;
+  final @Nullable SSLSocketFactory socketFactory;
+
+  private ClusterAddress(List<String> urls, String token, @Nullable Path certificate)
+      throws IOException {
+    this.urls = urls.stream().map(URI::create).toList();
+    this.token = token.strip();
+    this.socketFactory = certificate == null ? null : createSocketFactory(certificate);
+  }
+
+  /**
+   * Resolves a cluster directory, or comma-separated coordinator URLs. URLs take the token from
+   * {@code token}, WILLOW_TOKEN or WILLOW_TOKEN_FILE, and the certificate from WILLOW_CERTIFICATE.
+   */
+  public static ClusterAddress resolve(String location, @Nullable String token) throws IOException {
+    if (isUrl(location)) {
+      String certificate = System.getenv("WILLOW_CERTIFICATE");
+      return new ClusterAddress(
+          List.of(location.split(",")),
+          token != null ? token : readEnvironmentToken(),
+          certificate == null ? null : Path.of(certificate));
+    }
+    Path directory = Path.of(location);
+    requireClusterDirectory(directory);
+    Path certificate = directory.resolve(CERTIFICATE_FILE);
+    return new ClusterAddress(
+        Files.readAllLines(directory.resolve(URLS_FILE)),
+        Files.readString(directory.resolve(TOKEN_FILE)),
+        Files.exists(certificate) ? certificate : null);
+  }
+
+  public static boolean isUrl(String location) {
+    return location.startsWith("http://") || location.startsWith("https://");
+  }
+
+  public static void requireClusterDirectory(Path directory) throws IOException {
+    if (!Files.exists(directory.resolve(URLS_FILE))) {
+      throw new IOException(
+          directory + " is not a cluster directory; create one with 'willow cluster up --dir DIR'");
+    }
+  }
+
+  private static String readEnvironmentToken() throws IOException {
+    String token = System.getenv("WILLOW_TOKEN");
+    if (token != null) {
+      return token;
+    }
+    String tokenFile = System.getenv("WILLOW_TOKEN_FILE");
+    if (tokenFile == null) {
+      throw new IOException(
+          "a cluster URL needs the cluster's token: set WILLOW_TOKEN_FILE or WILLOW_TOKEN");
+    }
+    return Files.readString(Path.of(tokenFile));
+  }
+
+  private static SSLSocketFactory createSocketFactory(Path certificate) throws IOException {
+    try (InputStream input = Files.newInputStream(certificate)) {
+      KeyStore trustStore = KeyStore.getInstance("PKCS12");
+      trustStore.load(null, null);
+      trustStore.setCertificateEntry(
+          "willow", CertificateFactory.getInstance("X.509").generateCertificate(input));
+      TrustManagerFactory trustManagers = TrustManagerFactory.getInstance("PKIX");
+      trustManagers.init(trustStore);
+      SSLContext context = SSLContext.getInstance("TLSv1.3");
+      context.init(null, trustManagers.getTrustManagers(), null);
+      return context.getSocketFactory();
+    } catch (GeneralSecurityException failure) {
+      throw new IOException(
+          "cannot load the certificate " + certificate + ": " + failure.getMessage(), failure);
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.willow.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.gson.JsonObject;
+import io.willow.api.ClusterStatus;
+import io.willow.api.ColumnInfo;
+import io.willow.api.CoordinatorApi;
+import io.willow.api.ExportRequest;
+import io.willow.api.JobDetail;
+import io.willow.api.JobStatus;
+import io.willow.api.Json;
+import io.willow.api.MemorySample;
+import io.willow.api.QueryRequest;
+import io.willow.api.QueryResult;
+import io.willow.api.RunReport;
+import io.willow.api.RunRequest;
+import io.willow.api.TableInfo;
+import io.willow.api.TableSource;
+import io.willow.client.FailoverTransport.Request;
+import java.io.BufferedInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The Java client of the REST API. It is thread-safe and fails over between coordinators. */
+public final class WillowClient implements CoordinatorApi {
+  /** Covers a leader election with a wide margin. */
+  public static final Duration DEFAULT_RETRY_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final int READ_TIMEOUT_MILLIS = 5_000;
+  private static final int WRITE_TIMEOUT_MILLIS = 30_000;
+  private static final int NO_TIMEOUT = 0;
+
+  private final FailoverTransport transport;
+
+  public WillowClient(ClusterAddress address) {
+    this(address, DEFAULT_RETRY_TIMEOUT);
+  }
+
+  /** A call fails once no coordinator has been available for {@code retryTimeout}. */
+  public WillowClient(ClusterAddress address, Duration retryTimeout) {
+    this.transport = new FailoverTransport(address, retryTimeout);
+  }
+
+  @Override
+  public ClusterStatus getClusterStatus() {
+    return getJson("cluster", ClusterStatus.class);
+  }
+
+  @Override
+  public List<MemorySample> getMemoryTimeline(String workerId) {
+    return List.of(
+        getJson("workers/" + encodeSegment(workerId) + "/timeline", MemorySample[].class));
+  }
+
+  @Override
+  public void setDraining(String workerId, boolean draining) {
+    callJson(
+        draining ? "PUT" : "DELETE",
+        "workers/" + encodeSegment(workerId) + "/drain",
+        null,
+        WRITE_TIMEOUT_MILLIS,
+        JsonObject.class);
+  }
+
+  @Override
+  public void submitRun(RunRequest request) {
+    callJson("POST", "runs", request, WRITE_TIMEOUT_MILLIS, JsonObject.class);
+  }
+
+  @Override
+  public RunReport getRun(String runId, long waitMillis) {
+    return callJson(
+        "GET",
+        "runs/" + encodeSegment(runId) + "?wait_millis=" + waitMillis,
+        null,
+        Math.toIntExact(waitMillis + READ_TIMEOUT_MILLIS),
+        RunReport.class);
+  }
+
+  @Override
+  public List<JobStatus> listJobs(int limit) {
+    return List.of(getJson("jobs?limit=" + limit, JobStatus[].class));
+  }
+
+  @Override
+  public JobDetail getJob(String idOrName) {
+    return getJson("jobs/" + encodeSegment(idOrName), JobDetail.class);
+  }
+
+  @Override
+  public JobStatus cancelJob(String idOrName) {
+    return callJson(
+        "DELETE", "jobs/" + encodeSegment(idOrName), null, WRITE_TIMEOUT_MILLIS, JobStatus.class);
+  }
+
+  @Override
+  public QueryResult executeQuery(QueryRequest request) {
+    return transport.send(
+        new Request("POST", "/api/v1/queries", request, NO_TIMEOUT), WillowClient::readResult);
+  }
+
+  /** Runs a statement without parameters under a new idempotency key. */
+  public QueryResult executeQuery(String sql) {
+    return executeQuery(new QueryRequest(UUID.randomUUID().toString(), sql, Map.of()));
+  }
+
+  @Override
+  public List<TableInfo> listTables() {
+    return List.of(getJson("tables", TableInfo[].class));
+  }
+
+  @Override
+  public TableInfo getTable(String name) {
+    return getJson("tables/" + encodeSegment(name), TableInfo.class);
+  }
+
+  @Override
+  public TableInfo attachTable(TableSource source) {
+    return callJson("POST", "attachments", source, NO_TIMEOUT, TableInfo.class);
+  }
+
+  @Override
+  public TableInfo importTable(TableSource source) {
+    return callJson("POST", "imports", source, NO_TIMEOUT, TableInfo.class);
+  }
+
+  @Override
+  public void exportTable(ExportRequest request) {
+    callJson("POST", "exports", request, NO_TIMEOUT, JsonObject.class);
+  }
+
+  private <T> T getJson(String path, Class<T> type) {
+    return callJson("GET", path, null, READ_TIMEOUT_MILLIS, type);
+  }
+
+  private <T> T callJson(
+      String method, String path, @Nullable Object body, int timeoutMillis, Class<T> type) {
+    return transport.send(
+        new Request(method, "/api/v1/" + path, body, timeoutMillis),
+        response -> {
+          try (response) {
+            return Json.GSON.fromJson(new String(response.readAllBytes(), UTF_8), type);
+          }
+        });
+  }
+
+  private static QueryResult readResult(InputStream response) throws IOException {
+    InputStream input = new BufferedInputStream(response);
+    ByteArrayOutputStream header = new ByteArrayOutputStream();
+    for (int next = input.read(); next != '\n'; next = input.read()) {
+      if (next < 0) {
+        throw new EOFException("the response ended before its column list");
+      }
+      header.write(next);
+    }
+    return new QueryResult(
+        List.of(Json.GSON.fromJson(header.toString(UTF_8), ColumnInfo[].class)), input);
+  }
+
+  private static String encodeSegment(String segment) {
+    return URLEncoder.encode(segment, UTF_8).replace("+", "%20");
+  }
+}

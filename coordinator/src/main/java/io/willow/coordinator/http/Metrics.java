@@ -1,0 +1,117 @@
+package io.willow.coordinator.http;
+
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.willow.api.ClusterStatus;
+import io.willow.api.CoordinatorApi;
+import io.willow.api.Json;
+import io.willow.api.NodeStatus;
+import io.willow.api.WorkerLoad;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/** Renders the cluster's state in the Prometheus text format. */
+final class Metrics {
+  private Metrics() {}
+
+  static void sendMetrics(HttpCall call, CoordinatorApi api) throws IOException {
+    ClusterStatus status = api.getClusterStatus();
+    Map<Labels, Long> jobCounts =
+        api.listJobs(Integer.MAX_VALUE).stream()
+            .collect(
+                Collectors.groupingBy(
+                    job -> Labels.of("state", Json.formatEnum(job.state())),
+                    Collectors.counting()));
+    Map<Labels, Long> nodeStates =
+        status.nodes().stream()
+            .collect(
+                Collectors.toMap(
+                    node -> Labels.of("node", node.id(), "role", Json.formatEnum(node.role())),
+                    node -> node.state() == NodeStatus.State.UP ? 1L : 0L));
+    MetricSnapshots snapshots =
+        MetricSnapshots.of(
+            createGauge("willow_node_up", "Whether the node is up.", nodeStates),
+            createGauge("willow_jobs", "Retained jobs by state.", jobCounts),
+            createGauge(
+                "willow_under_replicated_files",
+                "Stored files that await repair.",
+                Map.of(Labels.EMPTY, status.underReplicatedFileCount())),
+            createGauge(
+                "willow_pool_bytes",
+                "Size of the memory pool.",
+                readLoads(status, WorkerLoad::poolBytes)),
+            createGauge(
+                "willow_granted_bytes",
+                "Memory granted from the pool.",
+                readLoads(status, WorkerLoad::grantedBytes)),
+            createGauge(
+                "willow_running_tasks",
+                "Admitted tasks.",
+                readLoads(status, WorkerLoad::runningTaskCount)),
+            createGauge(
+                "willow_queued_tasks",
+                "Tasks that wait for admission.",
+                readLoads(status, WorkerLoad::queuedTaskCount)),
+            createGauge(
+                "willow_paused_tasks",
+                "Tasks paused for memory.",
+                readLoads(status, WorkerLoad::pausedTaskCount)),
+            createCounter(
+                "willow_spilled_bytes",
+                "Bytes written to the spill disk.",
+                readLoads(status, WorkerLoad::spilledBytes)),
+            createCounter(
+                "willow_pauses", "Task pauses.", readLoads(status, WorkerLoad::pauseCount)),
+            createCounter(
+                "willow_watchdog_reports",
+                "Stalls that the watchdog reported.",
+                readLoads(status, WorkerLoad::watchdogReportCount)));
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    PrometheusTextFormatWriter.create().write(text, snapshots);
+    call.sendBytes(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
+  }
+
+  private static Map<Labels, Long> readLoads(
+      ClusterStatus status, ToLongFunction<WorkerLoad> getter) {
+    Map<Labels, Long> values = new HashMap<>();
+    for (NodeStatus node : status.nodes()) {
+      if (node.load() != null) {
+        values.put(Labels.of("node", node.id()), getter.applyAsLong(node.load()));
+      }
+    }
+    return values;
+  }
+
+  private static GaugeSnapshot createGauge(String name, String help, Map<Labels, Long> values) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
+    values.forEach(
+        (labels, value) ->
+            gauge.dataPoint(
+                GaugeDataPointSnapshot.builder()
+                    .labels(labels)
+                    .value(value.doubleValue())
+                    .build()));
+    return gauge.build();
+  }
+
+  private static CounterSnapshot createCounter(String name, String help, Map<Labels, Long> values) {
+    CounterSnapshot.Builder counter = CounterSnapshot.builder().name(name).help(help);
+    values.forEach(
+        (labels, value) ->
+            counter.dataPoint(
+                CounterDataPointSnapshot.builder()
+                    .labels(labels)
+                    .value(value.doubleValue())
+                    .build()));
+    return counter.build();
+  }
+}

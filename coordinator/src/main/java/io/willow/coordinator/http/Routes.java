@@ -1,0 +1,132 @@
+package io.willow.coordinator.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.api.ApiException;
+import io.willow.api.ApiException.Kind;
+import io.willow.api.ClusterStatus;
+import io.willow.api.CoordinatorApi;
+import io.willow.api.ExportRequest;
+import io.willow.api.NodeStatus;
+import io.willow.api.QueryRequest;
+import io.willow.api.RunRequest;
+import io.willow.api.TableSource;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Maps paths to {@link CoordinatorApi} calls. web/openapi.yaml documents them. */
+final class Routes {
+  private static final Map<String, String> CONTENT_TYPES =
+      Map.of(
+          "html",
+          "text/html; charset=utf-8",
+          "css",
+          "text/css",
+          "js",
+          "text/javascript",
+          "yaml",
+          "application/yaml");
+
+  /** {@code name} is the part of the path that the route's group matched. */
+  private interface Handler {
+    void handle(HttpCall call, String name) throws IOException;
+  }
+
+  private interface JsonHandler {
+    Object computeResponse(HttpCall call, String name) throws IOException;
+  }
+
+  private record Route(Pattern requestLine, Handler handler) {}
+
+  private final List<Route> routes = new ArrayList<>();
+
+  Routes(CoordinatorApi api) {
+    addJson("GET /api/v1/cluster", (_, _) -> api.getClusterStatus());
+    addJson("GET /api/v1/workers/(.+)/timeline", (_, id) -> api.getMemoryTimeline(id));
+    addAction("PUT /api/v1/workers/(.+)/drain", (_, id) -> api.setDraining(id, true));
+    addAction("DELETE /api/v1/workers/(.+)/drain", (_, id) -> api.setDraining(id, false));
+    addAction("POST /api/v1/runs", (call, _) -> api.submitRun(call.readJson(RunRequest.class)));
+    addJson(
+        "GET /api/v1/runs/(.+)",
+        (call, id) -> api.getRun(id, call.readIntegerParameter("wait_millis", 0)));
+    addJson(
+        "GET /api/v1/jobs", (call, _) -> api.listJobs(call.readIntegerParameter("limit", 1000)));
+    addJson("GET /api/v1/jobs/(.+)", (_, id) -> api.getJob(id));
+    addJson("DELETE /api/v1/jobs/(.+)", (_, id) -> api.cancelJob(id));
+    addRoute(
+        "POST /api/v1/queries",
+        (call, _) -> call.sendResult(api.executeQuery(call.readJson(QueryRequest.class))));
+    addJson("GET /api/v1/tables", (_, _) -> api.listTables());
+    addJson("GET /api/v1/tables/(.+)", (_, name) -> api.getTable(name));
+    addJson(
+        "POST /api/v1/attachments", (call, _) -> api.attachTable(call.readJson(TableSource.class)));
+    addJson("POST /api/v1/imports", (call, _) -> api.importTable(call.readJson(TableSource.class)));
+    addAction(
+        "POST /api/v1/exports", (call, _) -> api.exportTable(call.readJson(ExportRequest.class)));
+    addJson("GET /health/live", (_, _) -> Map.of("status", "live"));
+    addJson("GET /health/ready", (_, _) -> checkReadiness(api.getClusterStatus()));
+    addRoute("GET /metrics", (call, _) -> Metrics.sendMetrics(call, api));
+    addRoute("GET /", (call, _) -> sendAsset(call, "index.html"));
+    addRoute("GET /([a-z-]+\\.(?:css|js|yaml))", Routes::sendAsset);
+  }
+
+  void dispatch(HttpCall call) throws IOException {
+    String requestLine =
+        call.exchange().getRequestMethod() + " " + call.exchange().getRequestURI().getPath();
+    for (Route route : routes) {
+      Matcher matcher = route.requestLine().matcher(requestLine);
+      if (matcher.matches()) {
+        route.handler().handle(call, matcher.group(matcher.groupCount()));
+        return;
+      }
+    }
+    throw new ApiException(
+        Kind.NOT_FOUND, "no endpoint matches " + requestLine + "; see /openapi.yaml");
+  }
+
+  private void addRoute(String requestLine, Handler handler) {
+    routes.add(new Route(Pattern.compile(requestLine, Pattern.DOTALL), handler));
+  }
+
+  private void addJson(String requestLine, JsonHandler handler) {
+    addRoute(requestLine, (call, name) -> call.sendJson(200, handler.computeResponse(call, name)));
+  }
+
+  private void addAction(String requestLine, Handler handler) {
+    addJson(
+        requestLine,
+        (call, name) -> {
+          handler.handle(call, name);
+          return Map.of();
+        });
+  }
+
+  private static Map<String, String> checkReadiness(ClusterStatus status) {
+    if (status.nodes().stream().noneMatch(NodeStatus::leader)) {
+      throw new ApiException(Kind.UNAVAILABLE, "the coordinators have no leader");
+    }
+    if (status.nodes().stream()
+        .noneMatch(
+            node -> node.role() == NodeStatus.Role.WORKER && node.state() == NodeStatus.State.UP)) {
+      throw new ApiException(Kind.UNAVAILABLE, "no worker is up");
+    }
+    return Map.of("status", "ready");
+  }
+
+  private static void sendAsset(HttpCall call, String name) throws IOException {
+    try (InputStream asset = Routes.class.getResourceAsStream("/web/" + name)) {
+      if (asset == null) {
+        throw new ApiException(Kind.NOT_FOUND, "no asset is named " + name);
+      }
+      call.sendBytes(
+          200,
+          requireNonNull(CONTENT_TYPES.get(name.substring(name.indexOf('.') + 1))),
+          asset.readAllBytes());
+    }
+  }
+}

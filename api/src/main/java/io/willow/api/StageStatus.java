@@ -1,5 +1,6 @@
 package io.willow.api;
 
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -22,4 +23,30 @@ public record StageStatus(
     long peakTaskBytes,
     long spilledBytes,
     long pauseCount,
-    Map<String, Integer> waitReasons) {}
+    Map<String, Integer> waitReasons) {
+  /** Returns the statistics and the plan as {@code job show} and EXPLAIN ANALYZE print them. */
+  public String formatText() {
+    StringBuilder text =
+        new StringBuilder(
+            String.format(
+                Locale.ROOT,
+                "Stage %d: %d/%d tasks finished, %d running; output %,d rows, %,d bytes%n  CPU %.2f"
+                    + " s; task time mean %.2f s, max %.2f s; task peak %,d bytes; spilled %,d"
+                    + " bytes; %d pauses%n",
+                id,
+                finishedTaskCount,
+                taskCount,
+                runningTaskCount,
+                outputRows,
+                outputBytes,
+                cpuSeconds,
+                meanTaskSeconds,
+                maxTaskSeconds,
+                peakTaskBytes,
+                spilledBytes,
+                pauseCount));
+    waitReasons.forEach(
+        (reason, count) -> text.append("  " + count + " tasks wait: " + reason + "\n"));
+    return text.append(plan.indent(2).stripTrailing()).toString();
+  }
+}

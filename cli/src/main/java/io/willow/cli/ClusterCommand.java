@@ -1,0 +1,98 @@
+package io.willow.cli;
+
+import io.willow.api.ApiException;
+import io.willow.api.NodeStatus;
+import io.willow.cli.launcher.HostLauncher;
+import io.willow.client.WillowClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "cluster",
+    description = "Start, inspect and stop a cluster.",
+    subcommands = {ClusterUpCommand.class, ClusterStatusCommand.class})
+final class ClusterCommand {
+  @Command(
+      name = "init",
+      description =
+          "Create the directory of a cluster of several hosts. Copy it to each host and run"
+              + " 'cluster up --host HOST' there.")
+  void initializeCluster(
+      @Mixin ClusterOption cluster,
+      @Option(
+              names = "--coordinator-hosts",
+              required = true,
+              split = ",",
+              paramLabel = "HOST",
+              description = "The hosts of the 1, 3 or 5 coordinators.")
+          List<String> hosts)
+      throws IOException, InterruptedException {
+    cluster.getDirectory().initialize(hosts);
+  }
+
+  @Command(name = "down", description = "Stop this host's nodes. Their data stays.")
+  void stopCluster(@Mixin ClusterOption cluster) throws IOException, InterruptedException {
+    HostLauncher.stopAllNodes(cluster.getDirectory());
+  }
+
+  @Command(
+      name = "restart-node",
+      description = "Stop a node of this host if it runs, and start it again.")
+  void restartNode(
+      @Mixin ClusterOption cluster,
+      @Parameters(paramLabel = "ID") String id,
+      @Option(names = "--no-wait", description = "Do not wait until the node is ready.")
+          boolean noWait)
+      throws IOException, InterruptedException {
+    HostLauncher launcher = new HostLauncher(cluster.getDirectory());
+    launcher.stopNode(id);
+    List<String> startedIds = launcher.startNodes(List.of(id));
+    if (!launcher.isQuorumPossible()) {
+      System.err.println(
+          id + " started; it becomes ready once a majority of the coordinators runs.");
+    } else if (!noWait) {
+      launcher.awaitNodes(startedIds);
+    }
+  }
+
+  @Command(name = "stop-node", description = "Stop a node of this host.")
+  void stopNode(@Mixin ClusterOption cluster, @Parameters(paramLabel = "ID") String id)
+      throws IOException, InterruptedException {
+    new HostLauncher(cluster.getDirectory()).stopNode(id);
+  }
+
+  @Command(
+      name = "drain",
+      description = "Move work and files off a worker, and wait until it can stop safely.")
+  void drainWorker(@Mixin ClusterOption cluster, @Parameters(paramLabel = "ID") String id)
+      throws IOException, InterruptedException {
+    WillowClient client = cluster.createClient();
+    client.setDraining(id, true);
+    System.err.println("Draining " + id + "; this continues if the command is interrupted.");
+    while (client.getClusterStatus().nodes().stream()
+        .noneMatch(node -> node.id().equals(id) && isDrained(node))) {
+      Thread.sleep(Duration.ofMillis(500));
+    }
+    System.err.println(id + " is drained.");
+  }
+
+  @Command(name = "undrain", description = "Let a drained worker take work again.")
+  void undrainWorker(@Mixin ClusterOption cluster, @Parameters(paramLabel = "ID") String id)
+      throws IOException {
+    cluster.createClient().setDraining(id, false);
+  }
+
+  private static boolean isDrained(NodeStatus node) {
+    if (node.state() == NodeStatus.State.DOWN) {
+      throw new ApiException(
+          ApiException.Kind.UNAVAILABLE,
+          node.id() + " is down; its files are repaired from their other copies");
+    }
+    return node.load() != null && node.load().drained();
+  }
+}

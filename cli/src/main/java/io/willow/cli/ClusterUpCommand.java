@@ -1,0 +1,217 @@
+package io.willow.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.willow.api.NodeStatus;
+import io.willow.cli.launcher.ByteSizes;
+import io.willow.cli.launcher.ClusterDirectory;
+import io.willow.cli.launcher.HostLauncher;
+import io.willow.cli.launcher.HostSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    sortOptions = false,
+    description = {
+      "Start this host's nodes and wait until they are ready.",
+      "Options are saved in DIR/willow.properties and apply to later starts too."
+    })
+final class ClusterUpCommand implements Callable<Integer> {
+  private static final Duration SUPERVISION_INTERVAL = Duration.ofSeconds(5);
+
+  private final Properties overrides = new Properties();
+
+  @Mixin ClusterOption cluster = new ClusterOption();
+
+  @Option(
+      names = "--coordinators",
+      paramLabel = "N",
+      description = "1, 3 or 5; fixed when the cluster is created. Default: 3.")
+  @Nullable Integer coordinatorCount;
+
+  @Option(
+      names = "--allow-path",
+      paramLabel = "PATH",
+      description =
+          "A directory or s3:// prefix that jobs may read and write. Default: the working directory"
+              + " of the first start.")
+  List<String> allowedPaths = new ArrayList<>();
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A node property; see docs/operations.md.")
+  Map<String, String> nodeProperties = new LinkedHashMap<>();
+
+  @Option(
+      names = "--no-wait",
+      description = "Return at once, for hosts that start before a majority of coordinators.")
+  boolean noWait;
+
+  @Option(
+      names = "--supervise",
+      description = "Stay in the foreground and restart nodes that exit.")
+  boolean supervise;
+
+  @Option(names = "--workers", paramLabel = "N", description = "Workers on this host. Default: 2.")
+  void setWorkerCount(String value) {
+    overrides.setProperty("workers", value);
+  }
+
+  @Option(
+      names = "--worker-memory",
+      paramLabel = "SIZE",
+      description = "Limit of each worker process, at least 256m. Default: 2g.")
+  void setWorkerMemory(String value) {
+    overrides.setProperty("worker-memory", value);
+  }
+
+  @Option(
+      names = "--worker-cores",
+      paramLabel = "N",
+      description = "Cores of each worker. Default: an equal share of the host's.")
+  void setWorkerCores(String value) {
+    overrides.setProperty("worker-cores", value);
+  }
+
+  @Option(
+      names = "--task-slots",
+      paramLabel = "N",
+      description = "Most admitted tasks on each worker.")
+  void setTaskSlots(String value) {
+    overrides.setProperty("task-slots", value);
+  }
+
+  @Option(
+      names = "--memory-policy",
+      paramLabel = "POLICY",
+      description = "elastic (default), or the baselines peak and equal-share.")
+  void setMemoryPolicy(String value) {
+    overrides.setProperty("memory-policy", value);
+  }
+
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description = "This host's address in a cluster of several hosts. Default: 127.0.0.1.")
+  void setHost(String value) {
+    overrides.setProperty("host", value);
+  }
+
+  @Option(
+      names = "--coordinator-heap",
+      paramLabel = "SIZE",
+      description = "Largest heap of each coordinator. Default: 2g.")
+  void setCoordinatorHeap(String value) {
+    overrides.setProperty("coordinator-heap", value);
+  }
+
+  @Option(
+      names = "--worker-jvm-options",
+      paramLabel = "FLAGS",
+      description = "Extra JVM flags, such as a profiler agent.")
+  void setWorkerJvmOptions(String value) {
+    overrides.setProperty("worker-jvm-options", value);
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ClusterDirectory directory = cluster.getDirectory();
+    HostSettings settings = configureDirectory(directory);
+    HostLauncher launcher = new HostLauncher(directory);
+    List<String> nodeIds = launcher.listNodeIds();
+    List<String> startedIds = launcher.startNodes(nodeIds);
+    if (startedIds.size() < nodeIds.size()) {
+      System.err.printf(
+          "%d nodes were already running and keep their settings until they restart.%n",
+          nodeIds.size() - startedIds.size());
+    }
+    if (!noWait) {
+      try {
+        launcher.awaitNodes(nodeIds);
+      } catch (IOException failure) {
+        for (String id : startedIds) {
+          launcher.stopNode(id);
+        }
+        throw failure;
+      }
+      printSummary(directory, settings, nodeIds.stream().anyMatch(launcher::isMemoryLimitEnforced));
+    }
+    launcher.markBootstrapped();
+    while (supervise) {
+      Thread.sleep(SUPERVISION_INTERVAL);
+      launcher.startNodes(nodeIds).forEach(id -> System.err.println("Restarted " + id));
+    }
+    return 0;
+  }
+
+  private HostSettings configureDirectory(ClusterDirectory directory)
+      throws IOException, InterruptedException {
+    Properties properties = HostSettings.readProperties(directory);
+    properties.putAll(overrides);
+    nodeProperties.forEach(
+        (key, value) -> properties.setProperty(HostSettings.NODE_PROPERTY_PREFIX + key, value));
+    if (!allowedPaths.isEmpty() || !properties.containsKey("allow-path")) {
+      List<String> locations =
+          (allowedPaths.isEmpty() ? List.of("") : allowedPaths)
+              .stream().map(Locations::resolveLocation).toList();
+      if (locations.stream().anyMatch(location -> location.contains(","))) {
+        throw new IllegalArgumentException("an allowed path cannot contain a comma: " + locations);
+      }
+      properties.setProperty("allow-path", String.join(",", locations));
+    }
+    HostSettings settings = HostSettings.parse(properties);
+    if (!directory.isInitialized()) {
+      directory.initialize(
+          Collections.nCopies(requireNonNullElse(coordinatorCount, 3), settings.host()));
+    } else if (coordinatorCount != null && coordinatorCount != directory.readCoordinatorCount()) {
+      throw new IllegalArgumentException(
+          "--coordinators is "
+              + coordinatorCount
+              + ", but the cluster was created with "
+              + directory.readCoordinatorCount());
+    }
+    HostSettings.writeProperties(directory.getSettingsFile(), properties);
+    return settings;
+  }
+
+  private void printSummary(
+      ClusterDirectory directory, HostSettings settings, boolean limitEnforced) throws IOException {
+    List<NodeStatus> nodes = cluster.createClient().getClusterStatus().nodes();
+    System.err.printf(
+        "Ready: %d workers x %d cores x %s on this host (the kernel %s the limit).%n",
+        settings.workerCount(),
+        settings.workerCores(),
+        ByteSizes.formatSize(settings.workerMemoryBytes()),
+        limitEnforced ? "enforces" : "does not enforce");
+    System.err.println("Allowed paths: " + settings.allowedPaths());
+    nodes.stream()
+        .filter(NodeStatus::leader)
+        .forEach(
+            node ->
+                System.err.println(
+                    "Web UI: "
+                        + node.url()
+                        + " (any user name; the password is in "
+                        + directory.getTokenFile()
+                        + ")"));
+    if (directory.readCoordinatorCount() == 1
+        || nodes.stream().filter(node -> node.role() == NodeStatus.Role.WORKER).count() < 2) {
+      System.err.println(
+          "warning: with one worker or one coordinator, P3 does not hold: a lost disk can lose"
+              + " committed tables.");
+    }
+  }
+}

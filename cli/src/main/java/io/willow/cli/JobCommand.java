@@ -1,0 +1,76 @@
+package io.willow.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.willow.api.ApiException;
+import io.willow.api.JobState;
+import io.willow.api.JobStatus;
+import io.willow.api.Json;
+import io.willow.cli.launcher.ByteSizes;
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "job", description = "List, inspect and cancel jobs.")
+final class JobCommand {
+  @Command(name = "list", description = "List jobs, newest first.")
+  void listJobs(
+      @Mixin ClusterOption cluster,
+      @Mixin JsonOption output,
+      @Option(
+              names = "--limit",
+              defaultValue = "100",
+              paramLabel = "N",
+              description = "Default: 100.")
+          int limit)
+      throws IOException {
+    output.printValue(cluster.createClient().listJobs(limit), JobCommand::printJobs);
+  }
+
+  @Command(name = "show", description = "Show a job's stages, skew and spill, and why it waits.")
+  void showJob(
+      @Mixin ClusterOption cluster,
+      @Mixin JsonOption output,
+      @Parameters(paramLabel = "ID|NAME") String idOrName)
+      throws IOException {
+    output.printValue(
+        cluster.createClient().getJob(idOrName),
+        job -> {
+          printJobs(List.of(job.status()));
+          System.out.println("\n" + job.sql().strip());
+          job.stages().forEach(stage -> System.out.println("\n" + stage.formatText()));
+        });
+  }
+
+  @Command(name = "cancel", description = "Cancel a job. Jobs that depend on it are skipped.")
+  void cancelJob(@Mixin ClusterOption cluster, @Parameters(paramLabel = "ID|NAME") String idOrName)
+      throws IOException {
+    JobStatus job = cluster.createClient().cancelJob(idOrName);
+    if (job.state() != JobState.CANCELLED) {
+      throw new ApiException(
+          ApiException.Kind.CONFLICT,
+          "job " + job.name() + " has already ended as " + Json.formatEnum(job.state()));
+    }
+  }
+
+  private static void printJobs(List<JobStatus> jobs) {
+    TextTable table =
+        new TextTable("id", "name", "state", "progress", "seconds", "tasks", "spilled", "detail");
+    for (JobStatus job : jobs) {
+      table.addRow(
+          job.id(),
+          job.name(),
+          Json.formatEnum(job.state()),
+          Math.round(job.progress() * 100) + "%",
+          String.format(Locale.ROOT, "%.1f", job.seconds()),
+          job.startedTaskCount(),
+          ByteSizes.formatSize(job.spilledBytes()),
+          requireNonNullElse(job.error(), requireNonNullElse(job.waitReason(), "")));
+    }
+    System.out.print(table.render());
+  }
+}

@@ -1,0 +1,81 @@
+package io.willow.cli;
+
+import io.willow.api.JobState;
+import io.willow.api.Json;
+import io.willow.api.RunReport;
+import io.willow.api.RunRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "run",
+    description = "Run jobs in dependency order and wait. Exits 0 only if every job committed.")
+final class RunCommand implements Callable<Integer> {
+  /** Long enough to outlast a restart of all coordinators. */
+  private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(10);
+
+  @Mixin ClusterOption cluster = new ClusterOption();
+
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "PATH",
+      description = "A .sql file with one statement, or a directory of them.")
+  List<Path> paths = new ArrayList<>();
+
+  @Option(
+      names = "--max-jobs",
+      paramLabel = "N",
+      description = "Most jobs that run at once. Default: admission control decides.")
+  int maxJobs;
+
+  @Option(names = "--priority", paramLabel = "N", description = "Higher runs first. Default: 0.")
+  int priority;
+
+  @Option(
+      names = "--param",
+      paramLabel = "NAME=VALUE",
+      description = "The value of a named parameter.")
+  Map<String, String> parameters = new LinkedHashMap<>();
+
+  @Option(
+      names = "--id",
+      paramLabel = "KEY",
+      description = "Idempotency key: repeating the command with it waits for the same run.")
+  String runId = UUID.randomUUID().toString();
+
+  @Option(names = "--report", paramLabel = "FILE", description = "Write a JSON report.")
+  @Nullable Path reportFile;
+
+  @Override
+  public Integer call() throws IOException {
+    if (maxJobs < 0) {
+      throw new IllegalArgumentException("--max-jobs must not be negative, got " + maxJobs);
+    }
+    if (reportFile != null) {
+      Files.createDirectories(reportFile.toAbsolutePath().getParent());
+    }
+    RunRequest request =
+        new RunRequest(runId, SqlFiles.readJobs(paths), maxJobs, priority, parameters);
+    System.err.printf("Submitting %d jobs as run %s%n", request.jobs().size(), runId);
+    cluster.createClient(Duration.ofMinutes(1)).submitRun(request);
+    RunReport report = RunProgress.awaitRun(cluster.createClient(RETRY_TIMEOUT), runId);
+    if (reportFile != null) {
+      Files.writeString(
+          reportFile, Json.GSON.newBuilder().setPrettyPrinting().create().toJson(report) + "\n");
+    }
+    return RunProgress.countJobs(report, JobState.COMMITTED) == report.jobs().size() ? 0 : 1;
+  }
+}

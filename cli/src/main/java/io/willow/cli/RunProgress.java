@@ -1,0 +1,66 @@
+package io.willow.cli;
+
+import io.willow.api.CoordinatorApi;
+import io.willow.api.JobState;
+import io.willow.api.JobStatus;
+import io.willow.api.Json;
+import io.willow.api.RunReport;
+import io.willow.cli.launcher.ByteSizes;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Set;
+
+/** Follows a run and prints its progress to standard error. */
+final class RunProgress {
+  private static final int POLL_MILLIS = 1_000;
+  private static final int POLLS_PER_SUMMARY = 5;
+
+  private RunProgress() {}
+
+  static RunReport awaitRun(CoordinatorApi client, String runId) {
+    Set<String> endedIds = new HashSet<>();
+    for (int pollCount = 1; ; pollCount++) {
+      RunReport report = client.getRun(runId, POLL_MILLIS);
+      for (JobStatus job : report.jobs()) {
+        if (job.state().isTerminal() && endedIds.add(job.id())) {
+          System.err.printf(
+              Locale.ROOT,
+              "[%d/%d] %s %s (%.1f s)%s%n",
+              endedIds.size(),
+              report.jobs().size(),
+              job.name(),
+              Json.formatEnum(job.state()),
+              job.seconds(),
+              job.error() == null ? "" : ": " + job.error());
+        }
+      }
+      if (report.finished()) {
+        System.err.printf(
+            Locale.ROOT,
+            "%d of %d jobs committed in %.1f s: %d shrinks, %s spilled, %d pauses, %d task"
+                + " retries%n",
+            countJobs(report, JobState.COMMITTED),
+            report.jobs().size(),
+            report.seconds(),
+            report.shrinkCount(),
+            ByteSizes.formatSize(report.spilledBytes()),
+            report.pauseCount(),
+            report.taskRetryCount());
+        return report;
+      }
+      if (pollCount % POLLS_PER_SUMMARY == 0) {
+        System.err.printf(
+            Locale.ROOT,
+            "%.0f s: %d running, %d queued, %s spilled%n",
+            report.seconds(),
+            countJobs(report, JobState.RUNNING),
+            countJobs(report, JobState.QUEUED),
+            ByteSizes.formatSize(report.spilledBytes()));
+      }
+    }
+  }
+
+  static long countJobs(RunReport report, JobState state) {
+    return report.jobs().stream().filter(job -> job.state() == state).count();
+  }
+}

@@ -1,0 +1,60 @@
+package io.willow.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.willow.api.QueryRequest;
+import io.willow.api.QueryResult;
+import java.io.BufferedWriter;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStreamWriter;
+import java.io.Writer;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(name = "sql", description = "Run one statement and print its result.")
+final class SqlCommand implements Callable<Integer> {
+  @Mixin ClusterOption cluster = new ClusterOption();
+
+  @Parameters(
+      paramLabel = "QUERY",
+      description = "The statement, or - to read it from standard input.")
+  String query = "";
+
+  @Option(
+      names = "--format",
+      paramLabel = "FORMAT",
+      description = "table (default), csv, json or jsonl.")
+  ResultPrinter.Format format = ResultPrinter.Format.TABLE;
+
+  @Option(
+      names = "--param",
+      paramLabel = "NAME=VALUE",
+      description = "The value of a named parameter.")
+  Map<String, String> parameters = new LinkedHashMap<>();
+
+  @Override
+  public Integer call() throws IOException {
+    String sql = query.equals("-") ? new String(System.in.readAllBytes(), UTF_8) : query;
+    // Unlike System.out, this stream reports a closed pipe or a full disk.
+    try (QueryResult result =
+            cluster
+                .createClient()
+                .executeQuery(new QueryRequest(UUID.randomUUID().toString(), sql, parameters));
+        Writer output =
+            new BufferedWriter(
+                new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8))) {
+      if (!result.columns().isEmpty()) {
+        new ResultPrinter(result, output).printResult(format);
+      }
+    }
+    return 0;
+  }
+}

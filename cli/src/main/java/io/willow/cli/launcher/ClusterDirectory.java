@@ -1,0 +1,130 @@
+package io.willow.cli.launcher;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.client.ClusterAddress;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The files of a cluster on one host. Configuration and logs are outside the nodes' data
+ * directories, so a node can be restarted after its disk was replaced.
+ */
+public record ClusterDirectory(Path path) {
+  public static final String LOOPBACK_HOST = "127.0.0.1";
+
+  public ClusterDirectory {
+    path = path.toAbsolutePath().normalize();
+  }
+
+  public boolean isInitialized() {
+    return Files.exists(path.resolve(ClusterAddress.URLS_FILE));
+  }
+
+  /** Creates the membership and credentials, with one coordinator per entry of {@code hosts}. */
+  public void initialize(List<String> hosts) throws IOException, InterruptedException {
+    if (isInitialized()) {
+      throw new IOException(path + " already holds a cluster");
+    }
+    if (!Set.of(1, 3, 5).contains(hosts.size())) {
+      throw new IllegalArgumentException(
+          "a cluster has 1, 3 or 5 coordinators, got " + hosts.size());
+    }
+    Files.createDirectories(path);
+    Credentials.createToken(this);
+    boolean tls = false;
+    for (String host : hosts) {
+      tls |= !isLoopback(host);
+    }
+    if (tls) {
+      Credentials.createCertificate(this, hosts);
+    }
+    PortAllocator ports = new PortAllocator(List.of());
+    List<String> members = new ArrayList<>();
+    List<String> urls = new ArrayList<>();
+    for (String host : hosts) {
+      CoordinatorAddress address =
+          new CoordinatorAddress(
+              "coordinator-" + (members.size() + 1),
+              host,
+              ports.allocatePort(),
+              ports.allocatePort(),
+              ports.allocatePort());
+      members.add(address.toString());
+      urls.add(address.formatUrl(tls));
+    }
+    writeFile(getMembersFile(), String.join("\n", members) + "\n");
+    writeFile(path.resolve(ClusterAddress.URLS_FILE), String.join("\n", urls) + "\n");
+  }
+
+  static boolean isLoopback(String host) throws UnknownHostException {
+    return Arrays.stream(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress);
+  }
+
+  /** Replaces {@code file} atomically and durably. Only the owner can read it. */
+  static void writeFile(Path file, String content) throws IOException {
+    Path directory = Files.createDirectories(requireNonNull(file.getParent()));
+    Path temporaryFile = Files.createTempFile(directory, ".new", "");
+    Files.writeString(temporaryFile, content, StandardOpenOption.SYNC);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(directory);
+  }
+
+  static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  List<CoordinatorAddress> readCoordinators() throws IOException {
+    ClusterAddress.requireClusterDirectory(path);
+    return Files.readAllLines(getMembersFile()).stream().map(CoordinatorAddress::parse).toList();
+  }
+
+  public int readCoordinatorCount() throws IOException {
+    return readCoordinators().size();
+  }
+
+  public Path getSettingsFile() {
+    return path.resolve("willow.properties");
+  }
+
+  public Path getTokenFile() {
+    return path.resolve(ClusterAddress.TOKEN_FILE);
+  }
+
+  Path getKeyStoreFile() {
+    return path.resolve("keystore.p12");
+  }
+
+  boolean usesTls() {
+    return Files.exists(getKeyStoreFile());
+  }
+
+  /** Exists once the host's coordinators have run: after that an empty disk means lost state. */
+  Path getBootstrapMarker() {
+    return path.resolve("bootstrapped");
+  }
+
+  Path getNodesDirectory() {
+    return path.resolve("nodes");
+  }
+
+  Path getDataDirectory(String nodeId) {
+    return path.resolve("data").resolve(nodeId);
+  }
+
+  private Path getMembersFile() {
+    return path.resolve("coordinators");
+  }
+}

@@ -1,0 +1,256 @@
+package io.willow.cli.launcher;
+
+import io.willow.api.ApiException;
+import io.willow.api.NodeStatus;
+import io.willow.client.ClusterAddress;
+import io.willow.client.WillowClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Starts and stops the nodes that belong to one host. */
+public final class HostLauncher {
+  private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
+
+  private final ClusterDirectory directory;
+  private final HostSettings settings;
+  private final List<CoordinatorAddress> coordinators;
+
+  public HostLauncher(ClusterDirectory directory) throws IOException {
+    this.directory = directory;
+    this.coordinators = directory.readCoordinators();
+    this.settings = HostSettings.parse(HostSettings.readProperties(directory));
+  }
+
+  /** Returns the ids of this host's coordinators, then of its workers. */
+  public List<String> listNodeIds() {
+    String workerPrefix = settings.isSingleHost() ? "worker-" : "worker-" + settings.host() + "-";
+    return Stream.concat(
+            coordinators.stream()
+                .filter(address -> address.host().equals(settings.host()))
+                .map(CoordinatorAddress::id),
+            IntStream.rangeClosed(1, settings.workerCount())
+                .mapToObj(index -> workerPrefix + index))
+        .toList();
+  }
+
+  /** Starts those of {@code nodeIds} that are not running, and returns them. */
+  public List<String> startNodes(List<String> nodeIds) throws IOException, InterruptedException {
+    if (!directory.usesTls() && !ClusterDirectory.isLoopback(settings.host())) {
+      throw new IOException(
+          "host "
+              + settings.host()
+              + " needs TLS, but this cluster was created for loopback addresses; see 'willow"
+              + " cluster init --help'");
+    }
+    PortAllocator ports = new PortAllocator(coordinators);
+    List<String> startedIds = new ArrayList<>();
+    for (String id : nodeIds) {
+      if (getProcess(id).findProcess().isEmpty()) {
+        Optional<CoordinatorAddress> coordinator = findCoordinator(id);
+        if (coordinator.isPresent()) {
+          startCoordinator(coordinator.get());
+        } else {
+          startWorker(id, ports.allocatePort());
+        }
+        startedIds.add(id);
+      }
+    }
+    return startedIds;
+  }
+
+  /** Waits until a leader is elected and the coordinators see the current process of each node. */
+  public void awaitNodes(List<String> nodeIds) throws IOException, InterruptedException {
+    WillowClient client =
+        new WillowClient(ClusterAddress.resolve(directory.path().toString(), null), Duration.ZERO);
+    if (!Polling.waitUntil(READY_TIMEOUT, () -> listUnreadyNodes(client, nodeIds).isEmpty())) {
+      throw new IOException(
+          "not ready after "
+              + READY_TIMEOUT.toSeconds()
+              + " s: "
+              + listUnreadyNodes(client, nodeIds)
+              + "; see the logs in "
+              + directory.getNodesDirectory());
+    }
+  }
+
+  public void markBootstrapped() throws IOException {
+    ClusterDirectory.writeFile(directory.getBootstrapMarker(), "");
+  }
+
+  public void stopNode(String id) throws IOException, InterruptedException {
+    if (!listNodeIds().contains(id)) {
+      throw new IllegalArgumentException(
+          "this host has no node '" + id + "'; its nodes are " + listNodeIds());
+    }
+    getProcess(id).requestStop();
+    getProcess(id).awaitStop();
+  }
+
+  /** Stops every node that was ever started here, whatever the current settings say. */
+  public static void stopAllNodes(ClusterDirectory directory)
+      throws IOException, InterruptedException {
+    ClusterAddress.requireClusterDirectory(directory.path());
+    List<NodeProcess> processes;
+    try (Stream<Path> paths = Files.list(Files.createDirectories(directory.getNodesDirectory()))) {
+      processes = paths.sorted().map(NodeProcess::new).toList();
+    }
+    for (NodeProcess process : processes) {
+      process.requestStop();
+    }
+    for (NodeProcess process : processes) {
+      process.awaitStop();
+    }
+  }
+
+  public boolean isMemoryLimitEnforced(String id) {
+    return getProcess(id).isMemoryLimitEnforced();
+  }
+
+  /** Returns false if so many local coordinators are stopped that no majority can be running. */
+  public boolean isQuorumPossible() throws IOException {
+    int stoppedCount = 0;
+    for (CoordinatorAddress address : coordinators) {
+      if (address.host().equals(settings.host())
+          && getProcess(address.id()).findProcess().isEmpty()) {
+        stoppedCount++;
+      }
+    }
+    return stoppedCount <= coordinators.size() / 2;
+  }
+
+  /** Combines the coordinators' view of a local node, which can lag, with the process table. */
+  public NodeStatus describeNode(String id, @Nullable NodeStatus reported) throws IOException {
+    long pid = getProcess(id).findProcess().map(ProcessHandle::pid).orElse(0L);
+    if (reported != null && pid != 0 && reported.pid() == pid) {
+      return reported;
+    }
+    Optional<CoordinatorAddress> coordinator = findCoordinator(id);
+    return new NodeStatus(
+        id,
+        coordinator.isPresent() ? NodeStatus.Role.COORDINATOR : NodeStatus.Role.WORKER,
+        NodeStatus.State.DOWN,
+        false,
+        settings.host(),
+        pid == 0 && reported != null ? reported.pid() : pid,
+        directory.getDataDirectory(id).toString(),
+        coordinator.map(address -> address.formatUrl(directory.usesTls())).orElse(""),
+        null);
+  }
+
+  private List<String> listUnreadyNodes(WillowClient client, List<String> nodeIds)
+      throws IOException {
+    Map<String, Long> unreadyPids = new LinkedHashMap<>();
+    for (String id : nodeIds) {
+      NodeProcess process = getProcess(id);
+      Optional<ProcessHandle> handle = process.findProcess();
+      if (handle.isEmpty()) {
+        throw new IOException(
+            id
+                + " exited during start-up; its logs are in "
+                + process.directory()
+                + "\n"
+                + process.readOutputTail());
+      }
+      unreadyPids.put(id, handle.get().pid());
+    }
+    try {
+      List<NodeStatus> nodes = client.getClusterStatus().nodes();
+      if (nodes.stream().anyMatch(NodeStatus::leader)) {
+        nodes.stream()
+            .filter(node -> node.state() == NodeStatus.State.UP)
+            .forEach(node -> unreadyPids.remove(node.id(), node.pid()));
+      }
+    } catch (ApiException error) {
+      if (error.getKind() != ApiException.Kind.UNAVAILABLE) {
+        throw error;
+      }
+    }
+    return List.copyOf(unreadyPids.keySet());
+  }
+
+  private void startCoordinator(CoordinatorAddress address)
+      throws IOException, InterruptedException {
+    Properties configuration = createConfiguration(address.id(), address.rpcPort());
+    configuration.setProperty(
+        "bootstrap", Boolean.toString(!Files.exists(directory.getBootstrapMarker())));
+    List<String> flags =
+        List.of(
+            "-XX:+UseSerialGC",
+            "-Xms96m",
+            "-Xmn48m",
+            "-Xmx" + (settings.coordinatorHeapBytes() >> 20) + "m",
+            "-Xss8m",
+            "-XX:TieredStopAtLevel=1",
+            "-XX:ReservedCodeCacheSize=128m");
+    getProcess(address.id())
+        .start(
+            "willow-coordinator", "io.willow.coordinator.CoordinatorMain", flags, configuration, 0);
+  }
+
+  private void startWorker(String id, int port) throws IOException, InterruptedException {
+    WorkerJvmOptions options =
+        new WorkerJvmOptions(settings.workerMemoryBytes(), settings.workerCores());
+    Properties configuration = createConfiguration(id, port);
+    configuration.setProperty("worker.memory.bytes", Long.toString(settings.workerMemoryBytes()));
+    configuration.putIfAbsent("worker.pool.bytes", Long.toString(options.getPoolBytes()));
+    configuration.setProperty("worker.cores", Integer.toString(settings.workerCores()));
+    if (settings.taskSlots() > 0) {
+      configuration.setProperty("worker.task-slots", Integer.toString(settings.taskSlots()));
+    }
+    List<String> flags = new ArrayList<>(options.listFlags());
+    flags.addAll(settings.workerJvmOptions());
+    getProcess(id)
+        .start(
+            "willow-worker",
+            "io.willow.worker.WorkerMain",
+            flags,
+            configuration,
+            settings.workerMemoryBytes());
+  }
+
+  private Properties createConfiguration(String id, int rpcPort) throws IOException {
+    Path dataDirectory =
+        Files.createDirectories(
+            directory.getDataDirectory(id),
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Properties configuration = new Properties();
+    configuration.setProperty("node.id", id);
+    configuration.setProperty("node.host", settings.host());
+    configuration.setProperty(
+        "node.failure-domain", settings.isSingleHost() ? id : settings.host());
+    configuration.setProperty("data.dir", dataDirectory.toString());
+    configuration.setProperty("token.file", directory.getTokenFile().toString());
+    configuration.setProperty("rpc.port", Integer.toString(rpcPort));
+    configuration.setProperty(
+        "coordinators",
+        coordinators.stream().map(CoordinatorAddress::toString).collect(Collectors.joining(",")));
+    configuration.setProperty("allowed.paths", settings.allowedPaths());
+    configuration.setProperty("memory.policy", settings.memoryPolicy());
+    if (directory.usesTls()) {
+      configuration.setProperty("tls.keystore", directory.getKeyStoreFile().toString());
+    }
+    configuration.putAll(settings.nodeProperties());
+    return configuration;
+  }
+
+  private Optional<CoordinatorAddress> findCoordinator(String id) {
+    return coordinators.stream().filter(address -> address.id().equals(id)).findFirst();
+  }
+
+  private NodeProcess getProcess(String id) {
+    return new NodeProcess(directory.getNodesDirectory().resolve(id));
+  }
+}

@@ -1,0 +1,123 @@
+package io.willow.cli.launcher;
+
+import static java.util.Objects.requireNonNullElse;
+
+import java.io.IOException;
+import java.io.StringReader;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+
+/**
+ * One host's settings. The configuration file has the same keys as the options of {@code cluster
+ * up}.
+ *
+ * @param taskSlots 0 leaves the slot count to the worker
+ */
+public record HostSettings(
+    String host,
+    int workerCount,
+    long workerMemoryBytes,
+    int workerCores,
+    int taskSlots,
+    String memoryPolicy,
+    long coordinatorHeapBytes,
+    String allowedPaths,
+    List<String> workerJvmOptions,
+    Map<String, String> nodeProperties) {
+  /** Keys with this prefix are passed to every node without it. */
+  public static final String NODE_PROPERTY_PREFIX = "set.";
+
+  private static final long MIN_WORKER_MEMORY_BYTES = 256L << 20;
+  private static final List<String> MEMORY_POLICIES = List.of("elastic", "peak", "equal-share");
+
+  public HostSettings {
+    if (workerMemoryBytes < MIN_WORKER_MEMORY_BYTES) {
+      throw new IllegalArgumentException(
+          "worker-memory must be at least 256m, got " + ByteSizes.formatSize(workerMemoryBytes));
+    }
+    if (!MEMORY_POLICIES.contains(memoryPolicy)) {
+      throw new IllegalArgumentException(
+          "memory-policy must be one of " + MEMORY_POLICIES + ", got '" + memoryPolicy + "'");
+    }
+  }
+
+  /** Returns the entries of the configuration file, or none if it does not exist. */
+  public static Properties readProperties(ClusterDirectory directory) throws IOException {
+    Properties properties = new Properties();
+    if (Files.exists(directory.getSettingsFile())) {
+      properties.load(new StringReader(Files.readString(directory.getSettingsFile())));
+    }
+    return properties;
+  }
+
+  public static void writeProperties(Path file, Properties properties) throws IOException {
+    StringWriter text = new StringWriter();
+    properties.store(text, null);
+    ClusterDirectory.writeFile(file, text.toString());
+  }
+
+  public static HostSettings parse(Properties properties) {
+    Map<String, String> values = new TreeMap<>();
+    Map<String, String> nodeProperties = new TreeMap<>();
+    for (String key : properties.stringPropertyNames()) {
+      String value = properties.getProperty(key).strip();
+      if (key.startsWith(NODE_PROPERTY_PREFIX)) {
+        nodeProperties.put(key.substring(NODE_PROPERTY_PREFIX.length()), value);
+      } else {
+        values.put(key, value);
+      }
+    }
+    int workerCount = removeInteger(values, "workers", 2, 0);
+    int defaultCores =
+        Math.max(1, Runtime.getRuntime().availableProcessors() / Math.max(1, workerCount));
+    long workerMemoryBytes = ByteSizes.parseSize(removeValue(values, "worker-memory", "2g"));
+    HostSettings settings =
+        new HostSettings(
+            removeValue(values, "host", ClusterDirectory.LOOPBACK_HOST),
+            workerCount,
+            workerMemoryBytes,
+            // Batch scratch is per core, so a small worker gets at most one core per 64 MB by
+            // default.
+            removeInteger(
+                values, "worker-cores", (int) Math.min(defaultCores, workerMemoryBytes >> 26), 1),
+            removeInteger(values, "task-slots", 0, 1),
+            removeValue(values, "memory-policy", "elastic"),
+            ByteSizes.parseSize(removeValue(values, "coordinator-heap", "2g")),
+            removeValue(values, "allow-path", ""),
+            Arrays.stream(removeValue(values, "worker-jvm-options", "").split("\\s+"))
+                .filter(option -> !option.isEmpty())
+                .toList(),
+            nodeProperties);
+    if (!values.isEmpty()) {
+      throw new IllegalArgumentException("unknown keys in willow.properties: " + values.keySet());
+    }
+    return settings;
+  }
+
+  boolean isSingleHost() {
+    return host.equals(ClusterDirectory.LOOPBACK_HOST);
+  }
+
+  private static String removeValue(Map<String, String> values, String key, String defaultValue) {
+    return requireNonNullElse(values.remove(key), defaultValue);
+  }
+
+  private static int removeInteger(
+      Map<String, String> values, String key, int defaultValue, int minimum) {
+    String value = values.remove(key);
+    if (value == null) {
+      return defaultValue;
+    }
+    if (!value.matches("\\d{1,9}") || Integer.parseInt(value) < minimum) {
+      throw new IllegalArgumentException(
+          key + " must be an integer of at least " + minimum + ", got '" + value + "'");
+    }
+    return Integer.parseInt(value);
+  }
+}

@@ -1,0 +1,40 @@
+package io.willow.cli.launcher;
+
+import java.util.List;
+
+/** Divides a worker's memory limit between the JVM and the pool, and caps each part of the JVM. */
+record WorkerJvmOptions(long limitBytes, int cores) {
+  private static final long MEGABYTE = 1L << 20;
+
+  /** The heap holds plans, page handles and task stacks, so it grows slowly with the pool. */
+  long getHeapBytes() {
+    return Math.min(32 * MEGABYTE + limitBytes / 16, 128 * MEGABYTE + limitBytes / 40);
+  }
+
+  /** Covers metaspace, code cache, compiler arenas, thread stacks, mapped JDK files and slack. */
+  long getNativeOverheadBytes() {
+    return Math.min(80 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128);
+  }
+
+  long getPoolBytes() {
+    return (limitBytes - getHeapBytes() - getNativeOverheadBytes()) / MEGABYTE * MEGABYTE;
+  }
+
+  List<String> listFlags() {
+    long heapMegabytes = getHeapBytes() / MEGABYTE;
+    return List.of(
+        "-XX:+UseSerialGC",
+        "-Xms" + heapMegabytes + "m",
+        "-Xmx" + heapMegabytes + "m",
+        "-Xmn" + Math.min(heapMegabytes / 4, 256) + "m",
+        "-Xss512k",
+        "-XX:ReservedCodeCacheSize=48m",
+        "-XX:CICompilerCount=2",
+        "-XX:CompileCommand=quiet",
+        "-XX:CompileCommand=MemLimit,*.*," + (limitBytes < 1024 * MEGABYTE ? "24m" : "64m"),
+        "-XX:TrimNativeHeapInterval=2000",
+        "-XX:ActiveProcessorCount=" + cores,
+        // Tasks hold at most one carrier per core; the others keep the network responsive.
+        "-Djdk.virtualThreadScheduler.parallelism=" + (cores + 4));
+  }
+}

@@ -1,0 +1,105 @@
+package io.willow.plan;
+
+import static io.willow.columnar.DataType.MAX_DECIMAL_PRECISION;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
+import io.willow.columnar.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** The implicit casts of Spark SQL in ANSI mode. */
+public final class TypeCoercion {
+  static final int NO_IMPLICIT_CAST = -1;
+
+  private static final int WIDENING_COST = 1;
+  private static final int CONVERSION_COST = 1000;
+
+  private TypeCoercion() {}
+
+  /** Returns the least common type of two types, if they have one. */
+  public static Optional<DataType> findCommonType(DataType left, DataType right) {
+    if (left.equals(right)) {
+      return Optional.of(left);
+    }
+    // TypeKind declares each type before the types that it widens to.
+    if (left.kind().compareTo(right.kind()) > 0) {
+      return findCommonTypeOfOrdered(right, left);
+    }
+    return findCommonTypeOfOrdered(left, right);
+  }
+
+  private static Optional<DataType> findCommonTypeOfOrdered(DataType lower, DataType higher) {
+    if (lower.isNumeric() && higher.isNumeric()) {
+      return Optional.of(widenNumbers(lower, higher));
+    }
+    if (higher.isNested()) {
+      return lower.kind() == higher.kind() ? widenChildren(lower, higher) : Optional.empty();
+    }
+    if (higher.kind() == TypeKind.VARCHAR) {
+      return Optional.of(
+          lower.isInteger() ? DataType.BIGINT : lower.isNumeric() ? DataType.DOUBLE : lower);
+    }
+    boolean widens = lower.kind() == TypeKind.VARCHAR || lower.kind() == TypeKind.DATE;
+    return widens ? Optional.of(higher) : Optional.empty();
+  }
+
+  private static DataType widenNumbers(DataType lower, DataType higher) {
+    if (lower.isFloatingPoint() || higher.isFloatingPoint()) {
+      return DataType.DOUBLE;
+    }
+    if (higher.isInteger()) {
+      return higher;
+    }
+    DataType decimal = toDecimalType(lower);
+    int integerDigits =
+        Math.max(decimal.precision() - decimal.scale(), higher.precision() - higher.scale());
+    int scale =
+        Math.min(Math.max(decimal.scale(), higher.scale()), MAX_DECIMAL_PRECISION - integerDigits);
+    return DataType.decimal(integerDigits + scale, scale);
+  }
+
+  private static Optional<DataType> widenChildren(DataType left, DataType right) {
+    if (left.children().size() != right.children().size()) {
+      return Optional.empty();
+    }
+    List<Field> children = new ArrayList<>();
+    for (Field child : left.children()) {
+      Optional<DataType> common = findCommonType(child.type(), right.childType(children.size()));
+      if (common.isEmpty()) {
+        return Optional.empty();
+      }
+      children.add(new Field(child.name(), common.get()));
+    }
+    return Optional.of(new DataType(left.kind(), 0, 0, children));
+  }
+
+  /** Returns the decimal type that holds every value of an integer or decimal type. */
+  public static DataType toDecimalType(DataType type) {
+    return switch (type.kind()) {
+      case TINYINT -> DataType.decimal(3, 0);
+      case SMALLINT -> DataType.decimal(5, 0);
+      case INTEGER -> DataType.decimal(10, 0);
+      case BIGINT -> DataType.decimal(20, 0);
+      case DECIMAL -> type;
+      default -> throw new IllegalArgumentException(type + " is not an exact numeric type");
+    };
+  }
+
+  /** Ranks the cast of a function argument: 0 if none is needed, or {@link #NO_IMPLICIT_CAST}. */
+  static int getImplicitCastCost(DataType source, DataType target) {
+    if (source.equals(target)) {
+      return 0;
+    }
+    if (source.isNested() || target.isNested()) {
+      return findCommonType(source, target).isPresent() ? WIDENING_COST : NO_IMPLICIT_CAST;
+    }
+    if (source.kind() == TypeKind.VARCHAR || target.kind() == TypeKind.VARCHAR) {
+      return target.kind() == TypeKind.BINARY ? WIDENING_COST : CONVERSION_COST;
+    }
+    return findCommonType(source, target)
+        .map(common -> common.equals(target) ? WIDENING_COST : CONVERSION_COST)
+        .orElse(NO_IMPLICIT_CAST);
+  }
+}

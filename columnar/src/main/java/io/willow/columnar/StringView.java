@@ -39,24 +39,23 @@ public final class StringView {
    * and long ones referenced. Reads no byte outside the string.
    */
   public static void set(long view, long data, int length) {
-    long prefix;
-    long rest;
-    if (length > MAX_INLINE_LENGTH) {
-      prefix = NativeMemory.getInt(data);
-      rest = data;
-    } else if (length > 4) {
-      prefix = NativeMemory.getInt(data);
-      rest = readSuffix(data, length);
-    } else {
-      prefix = readUpToFourBytes(data, length);
-      rest = 0;
-    }
-    NativeMemory.putLong(view, (prefix << 32) | length);
+    long head = readHead(data, length);
+    long rest = length > MAX_INLINE_LENGTH ? data : readInlineRest(data, length);
+    NativeMemory.putLong(view, head);
     NativeMemory.putLong(view + 8, rest);
   }
 
-  /** Reads bytes 4 and up of a string of 5 to 12 bytes, with one load that ends at its end. */
-  private static long readSuffix(long data, int length) {
+  /** Returns the first word of the view of a string. */
+  static long readHead(long data, int length) {
+    long prefix = length >= 4 ? NativeMemory.getInt(data) : readUpToFourBytes(data, length);
+    return (prefix << 32) | length;
+  }
+
+  /** Returns the second word of the view of a short string, with one load that ends at its end. */
+  static long readInlineRest(long data, int length) {
+    if (length <= 4) {
+      return 0;
+    }
     return length >= 8
         ? NativeMemory.getLong(data + length - 8) >>> (8 * (12 - length))
         : Integer.toUnsignedLong(NativeMemory.getInt(data + length - 4)) >>> (8 * (8 - length));
@@ -108,9 +107,7 @@ public final class StringView {
   }
 
   public static byte[] toBytes(long view) {
-    byte[] bytes = new byte[length(view)];
-    NativeMemory.copyToArray(dataAddress(view), bytes, 0, bytes.length);
-    return bytes;
+    return NativeMemory.toByteArray(dataAddress(view), length(view));
   }
 
   /** Decodes the bytes as UTF-8. */

@@ -1,0 +1,263 @@
+package io.willow.rpc.codec;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the codec of a record, sealed interface, enum or collection from its declaration. */
+final class CompositeCodecs {
+  private static final ClassValue<ValueCodec> CODECS =
+      new ClassValue<>() {
+        @Override
+        protected ValueCodec computeValue(Class<?> type) {
+          return createCodec(type);
+        }
+      };
+
+  private CompositeCodecs() {}
+
+  static ValueCodec getCodec(Type type) {
+    if (type instanceof Class<?> rawType) {
+      return CODECS.get(rawType);
+    }
+    if (type instanceof ParameterizedType generic) {
+      Type rawType = generic.getRawType();
+      Type[] arguments = generic.getActualTypeArguments();
+      if (rawType == List.class || rawType == Set.class) {
+        return new CollectionCodec(getCodec(arguments[0]), rawType == Set.class);
+      }
+      if (rawType == Map.class) {
+        return new MapCodec(getCodec(arguments[0]), getCodec(arguments[1]));
+      }
+    }
+    throw new IllegalArgumentException("RecordCodec does not support type " + type);
+  }
+
+  private static ValueCodec createCodec(Class<?> type) {
+    ScalarCodec scalar = ScalarCodec.findCodec(type);
+    if (scalar != null) {
+      return scalar;
+    }
+    if (type.isEnum()) {
+      return new EnumCodec(type);
+    }
+    if (type.isRecord()) {
+      return new ComponentsCodec(type);
+    }
+    if (type.isSealed()) {
+      return new VariantCodec(type);
+    }
+    throw new IllegalArgumentException("RecordCodec does not support type " + type.getName());
+  }
+
+  /** Alternatives are tagged by the hash of their name, so adding or reordering them is safe. */
+  private static final class TagTable<T> {
+    private final Class<?> owner;
+    private final Map<Integer, T> alternatives = new HashMap<>();
+
+    TagTable(Class<?> owner) {
+      this.owner = owner;
+    }
+
+    void addAlternative(String name, T alternative) {
+      T previous = alternatives.put(name.hashCode(), alternative);
+      if (previous != null && !previous.equals(alternative)) {
+        throw new IllegalArgumentException(
+            previous + " and " + alternative + " have the same tag; rename one");
+      }
+    }
+
+    T readAlternative(ByteReader input) {
+      int tag = input.readInt();
+      T alternative = alternatives.get(tag);
+      if (alternative == null) {
+        throw new MalformedMessageException(
+            owner.getSimpleName() + " has no alternative with tag " + tag);
+      }
+      return alternative;
+    }
+  }
+
+  private static final class EnumCodec implements ValueCodec {
+    private final TagTable<Object> constants;
+
+    EnumCodec(Class<?> type) {
+      constants = new TagTable<>(type);
+      for (Object constant : type.getEnumConstants()) {
+        constants.addAlternative(((Enum<?>) constant).name(), constant);
+      }
+    }
+
+    @Override
+    public void write(ByteWriter output, Object value) {
+      output.writeLong(((Enum<?>) value).name().hashCode());
+    }
+
+    @Override
+    public Object read(ByteReader input) {
+      return constants.readAlternative(input);
+    }
+  }
+
+  private static final class VariantCodec implements ValueCodec {
+    private final TagTable<Class<?>> variants;
+
+    VariantCodec(Class<?> type) {
+      variants = new TagTable<>(type);
+      addVariants(type);
+    }
+
+    private void addVariants(Class<?> type) {
+      for (Class<?> variant : type.getPermittedSubclasses()) {
+        if (variant.isInterface() && variant.isSealed()) {
+          addVariants(variant);
+        } else {
+          variants.addAlternative(variant.getSimpleName(), variant);
+        }
+      }
+    }
+
+    @Override
+    public void write(ByteWriter output, Object value) {
+      Class<?> variant =
+          value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
+      output.writeLong(variant.getSimpleName().hashCode());
+      CODECS.get(variant).write(output, value);
+    }
+
+    @Override
+    public Object read(ByteReader input) {
+      return CODECS.get(variants.readAlternative(input)).read(input);
+    }
+  }
+
+  private static final class ComponentsCodec implements ValueCodec {
+    private record Component(Field field, ValueCodec codec) {}
+
+    private final Class<?> type;
+    private final Constructor<?> constructor;
+
+    /** Resolved on first use, because a record may contain its own type. */
+    private volatile @Nullable List<Component> components;
+
+    ComponentsCodec(Class<?> type) {
+      this.type = type;
+      try {
+        constructor =
+            type.getDeclaredConstructor(
+                Arrays.stream(type.getRecordComponents())
+                    .map(RecordComponent::getType)
+                    .toArray(Class<?>[]::new));
+      } catch (NoSuchMethodException e) {
+        throw new LinkageError(type + " has no canonical constructor", e);
+      }
+      constructor.setAccessible(true);
+    }
+
+    private List<Component> getComponents() throws NoSuchFieldException {
+      List<Component> resolved = components;
+      if (resolved == null) {
+        resolved = new ArrayList<>();
+        for (RecordComponent component : type.getRecordComponents()) {
+          var field = type.getDeclaredField(component.getName());
+          field.setAccessible(true);
+          resolved.add(new Component(field, getCodec(component.getGenericType())));
+        }
+        components = resolved;
+      }
+      return resolved;
+    }
+
+    @Override
+    public void write(ByteWriter output, Object value) {
+      try {
+        for (Component component : getComponents()) {
+          if (component.field.getType().isPrimitive()) {
+            component.codec.write(output, component.field.get(value));
+          } else {
+            component.codec.writeNullable(output, component.field.get(value));
+          }
+        }
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("Cannot read the components of " + type, e);
+      }
+    }
+
+    @Override
+    public Object read(ByteReader input) {
+      input.enterNested();
+      try {
+        @Nullable Object[] arguments = new Object[constructor.getParameterCount()];
+        int index = 0;
+        for (Component component : getComponents()) {
+          boolean isPresent = component.field.getType().isPrimitive() || input.readByte() != 0;
+          arguments[index++] = isPresent ? component.codec.read(input) : null;
+        }
+        input.exitNested();
+        return constructor.newInstance(arguments);
+      } catch (InvocationTargetException e) {
+        throw new MalformedMessageException(
+            "Invalid " + type.getSimpleName() + ": " + e.getCause(), e.getCause());
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("Cannot construct " + type, e);
+      }
+    }
+  }
+
+  private record CollectionCodec(ValueCodec elementCodec, boolean isSet) implements ValueCodec {
+    @Override
+    public void write(ByteWriter output, Object value) {
+      Collection<?> elements = (Collection<?>) value;
+      output.writeLong(elements.size());
+      for (Object element : elements) {
+        elementCodec.writeNullable(output, element);
+      }
+    }
+
+    @Override
+    public Object read(ByteReader input) {
+      List<@Nullable Object> elements = new ArrayList<>();
+      for (int remaining = input.readCount(); remaining > 0; remaining--) {
+        elements.add(elementCodec.readNullable(input));
+      }
+      return isSet
+          ? Collections.unmodifiableSet(new LinkedHashSet<>(elements))
+          : Collections.unmodifiableList(elements);
+    }
+  }
+
+  private record MapCodec(ValueCodec keyCodec, ValueCodec valueCodec) implements ValueCodec {
+    @Override
+    public void write(ByteWriter output, Object value) {
+      Map<?, ?> map = (Map<?, ?>) value;
+      output.writeLong(map.size());
+      for (Map.Entry<?, ?> entry : map.entrySet()) {
+        keyCodec.writeNullable(output, entry.getKey());
+        valueCodec.writeNullable(output, entry.getValue());
+      }
+    }
+
+    @Override
+    public Object read(ByteReader input) {
+      Map<@Nullable Object, @Nullable Object> map = new LinkedHashMap<>();
+      for (int remaining = input.readCount(); remaining > 0; remaining--) {
+        map.put(keyCodec.readNullable(input), valueCodec.readNullable(input));
+      }
+      return map.isEmpty() ? Map.of() : Collections.unmodifiableMap(map);
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.willow.rpc.control;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.rpc.TaskAttemptId;
+import java.util.List;
+
+/** Why an attempt failed, which decides what its driver does next. */
+public sealed interface TaskFailure {
+  String message();
+
+  /** An error in the job's SQL or data. The job fails. */
+  record UserError(ErrorCode code, String message) implements TaskFailure {}
+
+  /**
+   * Map output could not be read from {@code workerId}.
+   *
+   * @param isUnreachable true if the transfer failed, so the output may still exist; false if the
+   *     worker answered that it does not have {@code attempts}
+   */
+  record InputLost(
+      String workerId, List<TaskAttemptId> attempts, boolean isUnreachable, String message)
+      implements TaskFailure {}
+
+  /** The worker's disk has no space for spilled pages or blocks. */
+  record DiskFull(String message) implements TaskFailure {}
+
+  /** No replica of an input block, or no replica candidate, is reachable now. Retry later. */
+  record ReplicaUnavailable(String message) implements TaskFailure {}
+
+  /** Any other failure. Another attempt may succeed. */
+  record Internal(String message) implements TaskFailure {}
+}

@@ -1,0 +1,25 @@
+package io.willow.rpc.control;
+
+import java.util.List;
+
+/** The data that one leaf of a stage reads in one task. */
+public sealed interface TaskInput {
+  record Scan(List<FileSplit> splits) implements TaskInput {}
+
+  /**
+   * The partitions {@code [firstPartition, endPartition)} of the map tasks {@code [firstMap,
+   * endMap)} of stage {@code stageId}. Merged partitions are a wide partition range, and a skew
+   * split is a narrow map range.
+   *
+   * @param isBroadcast whether every task of the stage has this same input, so that a worker
+   *     fetches it once and its tasks share one join table
+   */
+  record Shuffle(
+      int stageId,
+      int firstPartition,
+      int endPartition,
+      int firstMap,
+      int endMap,
+      boolean isBroadcast)
+      implements TaskInput {}
+}

@@ -1,0 +1,17 @@
+package io.willow.rpc.control;
+
+/**
+ * What a worker needs to admit a task. It computes the minimum reservation itself.
+ *
+ * @param age the task's rank on the worker; lower runs first
+ * @param maxRowBytes the largest input row known, or 0 for the default
+ * @param scanMinimumBytes what the task's files need above the plan's minimum, or 0
+ * @param predictedPeakBytes the expected peak reservation, or 0 if unknown
+ * @param predictedCpuNanos the expected CPU time, or 0 if unknown
+ */
+public record TaskResources(
+    long age,
+    long maxRowBytes,
+    long scanMinimumBytes,
+    long predictedPeakBytes,
+    long predictedCpuNanos) {}

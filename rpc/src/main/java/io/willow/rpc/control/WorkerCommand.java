@@ -1,0 +1,79 @@
+package io.willow.rpc.control;
+
+import io.willow.rpc.BlockId;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.WorkerAddress;
+import java.util.List;
+
+/** A message from a coordinator to a worker. */
+public sealed interface WorkerCommand {
+  /**
+   * A command from a job's driver. The worker ignores it if it has seen a higher {@code epoch} for
+   * the job. Otherwise the job's events go to this command's channel from now on.
+   */
+  sealed interface JobCommand extends WorkerCommand {
+    long jobId();
+
+    long epoch();
+  }
+
+  /**
+   * Precedes the first {@link StartTasks} of a stage on each channel.
+   *
+   * @param encodedStage the plan's stage, which the driver encodes once with {@code RecordCodec}
+   * @param partitionCount the number of output partitions; 1 unless the output is hash or range
+   * @param driverState opaque to the worker, which returns it to a driver that adopts the job
+   */
+  record DefineStage(
+      long jobId,
+      long epoch,
+      int stageId,
+      byte[] encodedStage,
+      int partitionCount,
+      byte[] driverState)
+      implements JobCommand {}
+
+  /**
+   * Says where the output of the finished stage {@code stageId} is. It precedes the first task that
+   * reads the stage on each channel, and is sent again after a map task was rerun. A task uses the
+   * locations that were current when its {@link StartTasks} arrived.
+   */
+  record SetMapLocations(long jobId, long epoch, int stageId, MapLocations locations)
+      implements JobCommand {}
+
+  /** Queues tasks. Each ends in one {@link WorkerEvent.TaskEnded}, unless it is cancelled. */
+  record StartTasks(long jobId, long epoch, List<TaskAssignment> tasks) implements JobCommand {}
+
+  /** Stops attempts without an event, and frees their shuffle or result output. Blocks remain. */
+  record CancelTasks(long jobId, long epoch, List<TaskAttemptId> attempts) implements JobCommand {}
+
+  /** Cancels all attempts of a stage, and drops its definition and map locations. */
+  record ReleaseStage(long jobId, long epoch, int stageId) implements JobCommand {}
+
+  /** Releases all stages of a job. */
+  record EndJob(long jobId, long epoch) implements JobCommand {}
+
+  /**
+   * Fences older drivers. The worker answers with a {@link WorkerEvent.StageHeld} for each stage in
+   * ascending order, each followed by a {@link WorkerEvent.TaskSucceeded} for every output that it
+   * holds, and then with one {@link WorkerEvent.JobAdopted}.
+   */
+  record AdoptJob(long jobId, long epoch) implements JobCommand {}
+
+  /** Asks for {@link WorkerEvent.BlockList} messages that name every block on the worker. */
+  record ListBlocks(long requestId) implements WorkerCommand {}
+
+  /** Copies a local block to {@code target}; answered by {@link WorkerEvent.BlockReplicated}. */
+  record ReplicateBlock(BlockId blockId, WorkerAddress target) implements WorkerCommand {}
+
+  record DeleteBlocks(List<BlockId> blockIds) implements WorkerCommand {}
+
+  /** Verifies every local block now, instead of at the next periodic scrub. */
+  record ScrubBlocks() implements WorkerCommand {}
+
+  /** Asks for one {@link WorkerEvent.TaskList}. */
+  record ListTasks(long requestId) implements WorkerCommand {}
+
+  /** Fails this worker's transfers with an unresponsive worker now, instead of at their timeout. */
+  record AbortTransfers(String workerId) implements WorkerCommand {}
+}

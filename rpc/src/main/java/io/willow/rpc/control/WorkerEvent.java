@@ -1,0 +1,78 @@
+package io.willow.rpc.control;
+
+import io.willow.memory.MemoryStatistics;
+import io.willow.memory.TaskStatistics;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.TaskAttemptId;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A message from a worker to a coordinator. */
+public sealed interface WorkerEvent {
+  /**
+   * The first message on each channel.
+   *
+   * @param jobEpochs the highest driver epoch of each job for which the worker holds state
+   */
+  record Register(WorkerInfo worker, Map<Long, Long> jobEpochs) implements WorkerEvent {}
+
+  /**
+   * Sent every second, and every 100 ms while the worker has tasks from this coordinator.
+   *
+   * @param memory the worker's memory, executor and spill counters since it started
+   * @param freeDiskBytes the usable space in the data directory
+   * @param storedBytes the total size of the worker's blocks
+   * @param forecast the predicted demand of the tasks of all drivers
+   */
+  record Heartbeat(MemoryStatistics memory, long freeDiskBytes, long storedBytes, Forecast forecast)
+      implements WorkerEvent {}
+
+  /** The outcome of an attempt, sent as soon as it is known. */
+  sealed interface TaskEnded extends WorkerEvent {
+    TaskAttemptId attemptId();
+  }
+
+  /**
+   * An attempt's output is complete, and every file in {@code blocks} is synced on its replicas.
+   *
+   * @param partitionBytes the size of each shuffle partition, or of the query result
+   * @param maxRowBytes an upper bound on the size of an output row
+   * @param blocks the table files, in row order
+   */
+  record TaskSucceeded(
+      TaskAttemptId attemptId,
+      long rowCount,
+      long[] partitionBytes,
+      long maxRowBytes,
+      List<WrittenBlock> blocks,
+      TaskStatistics statistics)
+      implements TaskEnded {}
+
+  record TaskFailed(TaskAttemptId attemptId, TaskFailure failure) implements TaskEnded {}
+
+  /** Returns the values of a {@link WorkerCommand.DefineStage} to the driver with {@code epoch}. */
+  record StageHeld(long jobId, long epoch, int stageId, int partitionCount, byte[] driverState)
+      implements WorkerEvent {}
+
+  /**
+   * Ends the answer to {@link WorkerCommand.AdoptJob}. An attempt that is neither in {@code
+   * unfinishedAttempts} nor reported as succeeded does not exist on this worker.
+   */
+  record JobAdopted(long jobId, long epoch, List<TaskAttemptId> unfinishedAttempts)
+      implements WorkerEvent {}
+
+  /** One page of the answer to {@link WorkerCommand.ListBlocks}. */
+  record BlockList(long requestId, List<BlockId> blockIds, boolean isLast) implements WorkerEvent {}
+
+  /** The copy on {@code targetWorkerId} is synced if {@code error} is null. */
+  record BlockReplicated(BlockId blockId, String targetWorkerId, @Nullable String error)
+      implements WorkerEvent {}
+
+  /** This worker's copy failed its checksum and is no longer listed. Sent to all coordinators. */
+  record BlockCorrupt(BlockId blockId) implements WorkerEvent {}
+
+  /** What each unfinished attempt is doing or waiting for. */
+  record TaskList(long requestId, Map<TaskAttemptId, TaskStatistics> tasks)
+      implements WorkerEvent {}
+}

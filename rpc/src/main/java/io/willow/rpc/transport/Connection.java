@@ -1,0 +1,214 @@
+package io.willow.rpc.transport;
+
+import io.willow.rpc.codec.MalformedMessageException;
+import io.willow.rpc.codec.RecordCodec;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.net.StandardSocketOptions;
+import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
+import java.nio.channels.GatheringByteChannel;
+import java.nio.channels.ReadableByteChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.channels.WritableByteChannel;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
+
+/**
+ * A blocking byte stream to one peer, for one reading and one writing thread. An operation that
+ * makes no progress within the timeout closes the connection and throws {@link
+ * SocketTimeoutException}. Without TLS, direct buffers go to the socket without a copy.
+ */
+public final class Connection implements AutoCloseable {
+  /** The size limit of one encoded message. */
+  public static final int MAX_FRAME_BYTES = 8 << 20;
+
+  /** The JDK copies a heap buffer through a cached direct buffer of the same size. */
+  private static final int MAX_HEAP_TRANSFER_BYTES = 32 << 10;
+
+  private static final long NOT_BLOCKED = Long.MIN_VALUE;
+
+  private final SocketChannel socket;
+  private final String peerName;
+  private final Consumer<Connection> closeListener;
+  private ReadableByteChannel input;
+  private WritableByteChannel output;
+  private volatile long timeoutNanos;
+  private volatile long readStartNanos = NOT_BLOCKED;
+  private volatile long writeStartNanos = NOT_BLOCKED;
+  private volatile boolean isTimedOut;
+
+  Connection(SocketChannel socket, Duration timeout, Consumer<Connection> closeListener)
+      throws IOException {
+    socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
+    this.socket = socket;
+    this.peerName = String.valueOf(socket.getRemoteAddress());
+    this.closeListener = closeListener;
+    this.input = socket;
+    this.output = socket;
+    this.timeoutNanos = timeout.toNanos();
+  }
+
+  /** Encrypts all further traffic. The TLS handshake is part of the next read or write. */
+  void startTls(SSLContext context, boolean isClient) throws IOException {
+    Socket plain = socket.socket();
+    SSLSocket secure =
+        (SSLSocket)
+            context
+                .getSocketFactory()
+                .createSocket(
+                    plain, plain.getInetAddress().getHostAddress(), plain.getPort(), true);
+    secure.setUseClientMode(isClient);
+    secure.setEnabledProtocols(new String[] {"TLSv1.3"});
+    input = Channels.newChannel(secure.getInputStream());
+    output = Channels.newChannel(secure.getOutputStream());
+  }
+
+  public String peerName() {
+    return peerName;
+  }
+
+  public void setTimeout(Duration timeout) {
+    timeoutNanos = timeout.toNanos();
+  }
+
+  /** Reads at least one byte into {@code target}, which must have space. */
+  public void readAvailable(ByteBuffer target) throws IOException {
+    int limit = limitTransfer(target);
+    readStartNanos = System.nanoTime();
+    try {
+      if (input.read(target) < 0) {
+        throw new EOFException(peerName + " closed the connection");
+      }
+    } catch (IOException e) {
+      throw translateFailure(e);
+    } finally {
+      readStartNanos = NOT_BLOCKED;
+      target.limit(limit);
+    }
+  }
+
+  public void readFully(ByteBuffer target) throws IOException {
+    while (target.hasRemaining()) {
+      readAvailable(target);
+    }
+  }
+
+  public void writeFully(ByteBuffer source) throws IOException {
+    while (source.hasRemaining()) {
+      int limit = limitTransfer(source);
+      writeStartNanos = System.nanoTime();
+      try {
+        output.write(source);
+      } catch (IOException e) {
+        throw translateFailure(e);
+      } finally {
+        writeStartNanos = NOT_BLOCKED;
+        source.limit(limit);
+      }
+    }
+  }
+
+  public int readInt() throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES);
+    readFully(buffer);
+    return buffer.getInt(0);
+  }
+
+  /** Writes {@code header} and then {@code body}, usually in one system call. */
+  public void writeWithHeader(int header, ByteBuffer body) throws IOException {
+    ByteBuffer headerBuffer = ByteBuffer.allocate(Integer.BYTES).putInt(0, header);
+    if (output instanceof GatheringByteChannel gathering
+        && (body.isDirect() || body.remaining() <= MAX_HEAP_TRANSFER_BYTES)) {
+      writeStartNanos = System.nanoTime();
+      try {
+        gathering.write(new ByteBuffer[] {headerBuffer, body});
+      } catch (IOException e) {
+        throw translateFailure(e);
+      } finally {
+        writeStartNanos = NOT_BLOCKED;
+      }
+    }
+    writeFully(headerBuffer);
+    writeFully(body);
+  }
+
+  /** Writes one frame: the length of the encoded message, then its bytes. */
+  public <T> void writeMessage(RecordCodec<T> codec, T message) throws IOException {
+    byte[] bytes = codec.encode(message);
+    writeWithHeader(checkFrameLength(bytes.length), ByteBuffer.wrap(bytes));
+  }
+
+  public <T> T readMessage(RecordCodec<T> codec) throws IOException {
+    return readMessageBody(codec, readInt());
+  }
+
+  /** Reads a message whose {@code length} the caller has read already. */
+  public <T> T readMessageBody(RecordCodec<T> codec, int length) throws IOException {
+    byte[] bytes = new byte[checkFrameLength(length)];
+    readFully(ByteBuffer.wrap(bytes));
+    try {
+      return codec.decode(bytes);
+    } catch (MalformedMessageException e) {
+      throw new IOException("Malformed message from " + peerName + ": " + e.getMessage(), e);
+    }
+  }
+
+  private int checkFrameLength(int length) throws IOException {
+    if (length < 0 || length > MAX_FRAME_BYTES) {
+      throw new IOException(
+          "Frame length %d on the connection to %s is outside 0 to %d"
+              .formatted(length, peerName, MAX_FRAME_BYTES));
+    }
+    return length;
+  }
+
+  /** Shortens a large heap buffer for one transfer, and returns the limit to restore. */
+  private static int limitTransfer(ByteBuffer buffer) {
+    int limit = buffer.limit();
+    if (!buffer.isDirect() && buffer.remaining() > MAX_HEAP_TRANSFER_BYTES) {
+      buffer.limit(buffer.position() + MAX_HEAP_TRANSFER_BYTES);
+    }
+    return limit;
+  }
+
+  private IOException translateFailure(IOException failure) {
+    if (isTimedOut) {
+      return new SocketTimeoutException(
+          "No progress with %s for %d ms"
+              .formatted(peerName, TimeUnit.NANOSECONDS.toMillis(timeoutNanos)));
+    }
+    return failure;
+  }
+
+  void closeIfTimedOut(long nowNanos) {
+    if (isExpired(readStartNanos, nowNanos) || isExpired(writeStartNanos, nowNanos)) {
+      isTimedOut = true;
+      close();
+    }
+  }
+
+  private boolean isExpired(long startNanos, long nowNanos) {
+    return startNanos != NOT_BLOCKED && nowNanos - startNanos > timeoutNanos;
+  }
+
+  public boolean isOpen() {
+    return socket.isOpen();
+  }
+
+  /** Closes the socket, which fails blocked operations. Idempotent and thread-safe. */
+  @Override
+  public void close() {
+    closeListener.accept(this);
+    try {
+      socket.close();
+    } catch (IOException _) {
+      // The descriptor is released regardless, and no caller depends on unsent data.
+    }
+  }
+}

@@ -1,0 +1,130 @@
+package io.willow.rpc.transport;
+
+import io.willow.rpc.codec.RecordCodec;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Ordered one-way messages in both directions over one connection.
+ *
+ * <p>{@link #send} never blocks. Messages that queue up during a write share the next frame, so
+ * batching grows with load and adds no latency. An idle side sends empty frames, so that both sides
+ * detect a partition, even a one-way one, within the connection's timeout.
+ *
+ * @param <I> the type of incoming messages
+ * @param <O> the type of outgoing messages
+ */
+public final class MessageChannel<I, O> implements AutoCloseable {
+  private record Frame(List<byte[]> messages) {}
+
+  private static final RecordCodec<Frame> FRAME_CODEC = RecordCodec.of(Frame.class);
+  private static final int TARGET_FRAME_BYTES = 64 << 10;
+  private static final int MAX_MESSAGE_BYTES = Connection.MAX_FRAME_BYTES - 4 * TARGET_FRAME_BYTES;
+  private static final Duration KEEPALIVE_INTERVAL = Duration.ofSeconds(3);
+
+  /** A peer that is this far behind is disconnected, and resynchronizes when it reconnects. */
+  private static final long MAX_QUEUED_BYTES = 2L * Connection.MAX_FRAME_BYTES;
+
+  private final Connection connection;
+  private final RecordCodec<I> incomingCodec;
+  private final RecordCodec<O> outgoingCodec;
+
+  // Guarded by this.
+  private final ArrayDeque<byte[]> queue = new ArrayDeque<>();
+  private long queuedBytes;
+
+  public MessageChannel(Connection connection, Class<I> incomingType, Class<O> outgoingType) {
+    this.connection = connection;
+    this.incomingCodec = RecordCodec.of(incomingType);
+    this.outgoingCodec = RecordCodec.of(outgoingType);
+    Thread.ofVirtual().name("rpc-send").start(this::writeFrames);
+  }
+
+  /**
+   * Encodes and queues a message, or drops it if the channel is closed. Thread-safe.
+   *
+   * @throws IllegalArgumentException if the encoded message exceeds the frame limit
+   */
+  public void send(O message) {
+    byte[] bytes = outgoingCodec.encode(message);
+    if (bytes.length > MAX_MESSAGE_BYTES) {
+      throw new IllegalArgumentException(
+          "A %s message of %d bytes exceeds the limit of %d bytes"
+              .formatted(message.getClass().getSimpleName(), bytes.length, MAX_MESSAGE_BYTES));
+    }
+    synchronized (this) {
+      if (queuedBytes > MAX_QUEUED_BYTES) {
+        close();
+      } else if (isOpen()) {
+        queue.add(bytes);
+        queuedBytes += bytes.length;
+        notifyAll();
+      }
+    }
+  }
+
+  /** Waits until the queue is short or the channel is closed: back-pressure for bulk senders. */
+  public synchronized void awaitCapacity() throws InterruptedException {
+    while (queuedBytes > TARGET_FRAME_BYTES) {
+      wait();
+    }
+  }
+
+  /** Passes each incoming message to {@code handler} on this thread, until the channel closes. */
+  public void receiveUntilClosed(Consumer<I> handler) {
+    try {
+      while (true) {
+        for (byte[] message : connection.readMessage(FRAME_CODEC).messages()) {
+          handler.accept(incomingCodec.decode(message));
+        }
+      }
+    } catch (IOException _) {
+      // Returning reports the disconnection; its cause does not change the recovery.
+    } finally {
+      close();
+    }
+  }
+
+  private void writeFrames() {
+    try {
+      while (true) {
+        connection.writeMessage(FRAME_CODEC, takeFrame());
+      }
+    } catch (IOException | InterruptedException _) {
+      close();
+    }
+  }
+
+  @SuppressWarnings("WaitNotInLoop") // A spurious wakeup only sends a keepalive early.
+  private synchronized Frame takeFrame() throws InterruptedException {
+    if (queue.isEmpty() && isOpen()) {
+      wait(KEEPALIVE_INTERVAL.toMillis());
+    }
+    List<byte[]> messages = new ArrayList<>();
+    int frameBytes = 0;
+    while (!queue.isEmpty() && frameBytes < TARGET_FRAME_BYTES) {
+      messages.add(queue.remove());
+      frameBytes += messages.getLast().length;
+    }
+    queuedBytes -= frameBytes;
+    notifyAll();
+    return new Frame(messages);
+  }
+
+  public boolean isOpen() {
+    return connection.isOpen();
+  }
+
+  /** Closes the connection and drops unsent messages. Idempotent and thread-safe. */
+  @Override
+  public synchronized void close() {
+    connection.close();
+    queue.clear();
+    queuedBytes = 0;
+    notifyAll();
+  }
+}

@@ -1,0 +1,34 @@
+package io.willow.rpc.transport;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * Creates the TLS context of a cluster, whose nodes share one key and trust only its certificate.
+ */
+public final class TlsContexts {
+  private TlsContexts() {}
+
+  public static SSLContext loadContext(Path keystoreFile, String password) throws IOException {
+    try {
+      KeyStore keystore = KeyStore.getInstance(keystoreFile.toFile(), password.toCharArray());
+      KeyManagerFactory keys =
+          KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+      keys.init(keystore, password.toCharArray());
+      TrustManagerFactory trust =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      trust.init(keystore);
+      SSLContext context = SSLContext.getInstance("TLSv1.3");
+      context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+      return context;
+    } catch (GeneralSecurityException e) {
+      throw new IOException(
+          "Cannot load the TLS keystore " + keystoreFile + ": " + e.getMessage(), e);
+    }
+  }
+}

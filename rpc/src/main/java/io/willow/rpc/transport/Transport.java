@@ -1,0 +1,95 @@
+package io.willow.rpc.transport;
+
+import io.willow.rpc.NodeConfig;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLContext;
+import org.jspecify.annotations.Nullable;
+
+/** Opens and accepts a process's authenticated connections, and enforces their timeouts. */
+public final class Transport implements AutoCloseable {
+  /** Long enough for an overloaded peer; coordinators detect a dead one sooner, by heartbeats. */
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(500);
+
+  private final Authenticator authenticator;
+  private final @Nullable SSLContext tlsContext;
+  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final Thread timeoutThread;
+
+  public Transport(String token, @Nullable SSLContext tlsContext) {
+    this.authenticator = new Authenticator(token);
+    this.tlsContext = tlsContext;
+    this.timeoutThread = Thread.ofVirtual().name("rpc-timeouts").start(this::enforceTimeouts);
+  }
+
+  public static Transport create(NodeConfig config) throws IOException {
+    String token = config.readToken();
+    Path keystore = config.tlsKeystore();
+    return new Transport(token, keystore == null ? null : TlsContexts.loadContext(keystore, token));
+  }
+
+  public Connection connect(String host, int port) throws IOException {
+    SocketChannel socket = SocketChannel.open();
+    try {
+      socket.socket().connect(new InetSocketAddress(host, port), (int) CONNECT_TIMEOUT.toMillis());
+      return establishConnection(socket, true);
+    } catch (IOException e) {
+      socket.close();
+      throw new IOException("Cannot connect to " + host + ":" + port + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Serves each authenticated connection on a virtual thread. Port 0 picks a free port. */
+  public RpcServer listen(String host, int port, RpcServer.Handler handler) throws IOException {
+    return new RpcServer(this, new InetSocketAddress(host, port), handler);
+  }
+
+  Connection establishConnection(SocketChannel socket, boolean isClient) throws IOException {
+    Connection connection = new Connection(socket, DEFAULT_TIMEOUT, connections::remove);
+    connections.add(connection);
+    try {
+      if (tlsContext != null) {
+        connection.startTls(tlsContext, isClient);
+      }
+      if (isClient) {
+        authenticator.authenticateAsClient(connection);
+      } else {
+        authenticator.authenticateAsServer(connection);
+      }
+      return connection;
+    } catch (IOException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  public int getConnectionCount() {
+    return connections.size();
+  }
+
+  private void enforceTimeouts() {
+    while (!Thread.currentThread().isInterrupted()) {
+      LockSupport.parkNanos(TIMEOUT_CHECK_INTERVAL.toNanos());
+      long nowNanos = System.nanoTime();
+      for (Connection connection : connections) {
+        connection.closeIfTimedOut(nowNanos);
+      }
+    }
+  }
+
+  /** Closes every connection. */
+  @Override
+  public void close() {
+    timeoutThread.interrupt();
+    connections.forEach(Connection::close);
+  }
+}

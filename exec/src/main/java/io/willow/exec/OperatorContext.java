@@ -1,0 +1,26 @@
+package io.willow.exec;
+
+import io.willow.memory.Scratch;
+import io.willow.memory.TaskContext;
+
+/**
+ * What every operator of one task shares.
+ *
+ * @param maxRowBytes the row size for which the task's minimum was computed. An operator that meets
+ *     a wider row and cannot continue throws {@link io.willow.memory.MinimumTooSmallException}
+ */
+public record OperatorContext(TaskContext task, long maxRowBytes) {
+  public static final long DEFAULT_MAX_ROW_BYTES = 16 << 10;
+
+  public OperatorContext(TaskContext task) {
+    this(task, DEFAULT_MAX_ROW_BYTES);
+  }
+
+  public Scratch scratch() {
+    return task.scratch();
+  }
+
+  public int pageBytes() {
+    return task.pageBytes();
+  }
+}

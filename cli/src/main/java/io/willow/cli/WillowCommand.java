@@ -10,7 +10,6 @@ import java.nio.file.NoSuchFileException;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import picocli.AutoComplete;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -45,8 +44,10 @@ public final class WillowCommand {
                 RunCommand.class,
                 "sql",
                 SqlCommand.class,
+                "demo",
+                DemoCommand.class,
                 "completion",
-                AutoComplete.GenerateCompletion.class));
+                CompletionCommand.class));
     if (arguments.length > 0
         && subcommands.containsKey(arguments[0])
         && !arguments[0].equals("completion")) {

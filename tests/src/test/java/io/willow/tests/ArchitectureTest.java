@@ -1,0 +1,102 @@
+package io.willow.tests;
+
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Enforces the module dependencies of docs/architecture.md. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.willow");
+  private static final Map<String, String> ALLOWED_DEPENDENCIES =
+      Map.ofEntries(
+          Map.entry("memory", ""),
+          Map.entry("columnar", "memory"),
+          Map.entry("plan", "memory columnar"),
+          Map.entry("format", "memory columnar plan"),
+          Map.entry("exec", "memory columnar plan format"),
+          Map.entry("rpc", "memory columnar plan"),
+          Map.entry("sql", "columnar plan"),
+          Map.entry("scheduler", "memory columnar plan"),
+          Map.entry("worker", "memory columnar plan format exec rpc"),
+          Map.entry("api", ""),
+          Map.entry("coordinator", "memory columnar plan format rpc sql scheduler api"),
+          Map.entry("client", "api"),
+          Map.entry("cli", "api client scheduler"));
+
+  @Test
+  void modulesDependOnlyOnLowerLayers() {
+    ALLOWED_DEPENDENCIES.forEach(
+        (module, allowed) -> {
+          String[] forbiddenPackages =
+              ALLOWED_DEPENDENCIES.keySet().stream()
+                  .filter(
+                      other ->
+                          !other.equals(module) && !List.of(allowed.split(" ")).contains(other))
+                  .map(other -> "io.willow." + other + "..")
+                  .toArray(String[]::new);
+          noClasses()
+              .that()
+              .resideInAPackage("io.willow." + module + "..")
+              .should()
+              .dependOnClassesThat()
+              .resideInAnyPackage(forbiddenPackages)
+              .check(CLASSES);
+        });
+  }
+
+  @Test
+  void memoryModuleNeedsOnlyTheJdk() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.willow.memory..")
+        .should()
+        .accessClassesThat()
+        .resideOutsideOfPackages("io.willow.memory..", "java..", "jdk..", "com.sun..", "")
+        .check(CLASSES);
+  }
+
+  @Test
+  void schedulerHasNoFilesNetworkThreadsOrClock() {
+    noClasses()
+        .that()
+        .resideInAPackage("io.willow.scheduler..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage("java.nio.file..", "java.net..")
+        .orShould()
+        .dependOnClassesThat()
+        .areAssignableTo(Thread.class)
+        .orShould()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .check(CLASSES);
+  }
+
+  @Test
+  void nothingUsesJavaSerialization() {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(ObjectInputStream.class, ObjectOutputStream.class)
+        .check(CLASSES);
+  }
+
+  @Test
+  void workerClassPathHasNoCoordinatorLibraries() {
+    assertThat(TestCluster.HOME.resolve("target/lib/willow-worker").toFile().list())
+        .isNotEmpty()
+        .noneMatch(name -> name.matches("(calcite|ratis|netty|grpc).*"));
+  }
+}

@@ -1,0 +1,198 @@
+package io.willow.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.api.ExportRequest;
+import io.willow.api.QueryResult;
+import io.willow.api.RunReport;
+import io.willow.api.RunRequest;
+import io.willow.api.TableSource;
+import io.willow.client.ClusterAddress;
+import io.willow.client.ResultRows;
+import io.willow.client.WillowClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A cluster of real processes, driven through bin/willow and the Java client. */
+public final class TestCluster implements AutoCloseable {
+  public static final Path HOME = Path.of(System.getProperty("willow.home"));
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  private static TestCluster sharedCluster;
+
+  public record CommandResult(int exitCode, String output, String errors) {}
+
+  private final Path rootDirectory;
+  private final WillowClient client;
+
+  private TestCluster(String... options) {
+    try {
+      rootDirectory =
+          Files.createTempDirectory(
+              Files.createDirectories(HOME.resolve("tests/target/clusters")), "cluster-");
+      Files.createDirectories(getFilesDirectory());
+      Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+      runCommand(
+          Stream.concat(
+                  Stream.of("cluster", "up", "--allow-path", getFilesDirectory().toString()),
+                  Stream.of(options))
+              .toArray());
+      client =
+          new WillowClient(
+              ClusterAddress.resolve(getDirectory().toString(), null), Duration.ofMinutes(2));
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  /** Starts a cluster with the given options of {@code cluster up}. */
+  public static TestCluster start(String... options) {
+    return new TestCluster(options);
+  }
+
+  /** Returns the JVM's cluster of three 256 MB workers. Tests neither disturb nor close it. */
+  public static synchronized TestCluster getShared() {
+    if (sharedCluster == null) {
+      sharedCluster = start("--workers", "3", "--worker-memory", "256m", "--worker-cores", "2");
+    }
+    return sharedCluster;
+  }
+
+  public Path getDirectory() {
+    return rootDirectory.resolve("cluster");
+  }
+
+  /** Returns the directory that jobs may read and write. */
+  public Path getFilesDirectory() {
+    return rootDirectory.resolve("files");
+  }
+
+  public WillowClient getClient() {
+    return client;
+  }
+
+  /** Runs bin/willow, requires success and returns its standard output. */
+  public String runCommand(Object... arguments) {
+    CommandResult result = tryCommand(arguments);
+    assertThat(result.exitCode())
+        .as("willow %s: %s", Arrays.toString(arguments), result.errors())
+        .isZero();
+    return result.output();
+  }
+
+  public CommandResult tryCommand(Object... arguments) {
+    ProcessBuilder builder =
+        new ProcessBuilder(
+            Stream.concat(Stream.of(HOME.resolve("bin/willow")), Stream.of(arguments))
+                .map(Object::toString)
+                .toList());
+    builder.environment().put("WILLOW_CLUSTER", getDirectory().toString());
+    // Maven's package phase has built the jars; a nested build would replace them under this JVM.
+    builder.environment().put("WILLOW_SKIP_BUILD", "1");
+    return runProcess(builder);
+  }
+
+  public CommandResult runProcess(ProcessBuilder builder) {
+    try {
+      Path outputFile = Files.createTempFile(rootDirectory, "stdout", "");
+      Path errorFile = Files.createTempFile(rootDirectory, "stderr", "");
+      Process process =
+          builder.redirectOutput(outputFile.toFile()).redirectError(errorFile.toFile()).start();
+      process.getOutputStream().close();
+      if (!process.waitFor(TIMEOUT)) {
+        process.destroyForcibly().waitFor();
+      }
+      CommandResult result =
+          new CommandResult(
+              process.exitValue(), Files.readString(outputFile), Files.readString(errorFile));
+      Files.delete(outputFile);
+      Files.delete(errorFile);
+      return result;
+    } catch (IOException | InterruptedException failure) {
+      throw new IllegalStateException(failure);
+    }
+  }
+
+  /** Attaches {@code path}, replacing any table of that name. */
+  public void attachTable(String name, Path path) {
+    client.attachTable(
+        new TableSource(UUID.randomUUID().toString(), name, path.toString(), Map.of(), true));
+  }
+
+  /** Exports a table to a new directory and returns the directory. */
+  public Path exportTable(String name) {
+    Path directory = getFilesDirectory().resolve("export-" + UUID.randomUUID());
+    client.exportTable(new ExportRequest(name, directory.toString()));
+    return directory;
+  }
+
+  /** Submits the statements as one run and returns its id. */
+  public String submitJobs(List<String> statements) {
+    String runId = UUID.randomUUID().toString();
+    List<RunRequest.JobSource> jobs =
+        IntStream.range(0, statements.size())
+            .mapToObj(
+                index -> new RunRequest.JobSource("statement_" + index, statements.get(index)))
+            .toList();
+    client.submitRun(new RunRequest(runId, jobs, 0, 0, Map.of()));
+    return runId;
+  }
+
+  public RunReport awaitRun(String runId) {
+    waitUntil("run " + runId + " has finished", () -> client.getRun(runId, 1_000).finished());
+    return client.getRun(runId, 1_000);
+  }
+
+  public RunReport runJobs(String... statements) {
+    return awaitRun(submitJobs(List.of(statements)));
+  }
+
+  /** Returns the rows of a statement as text, with null for NULL. */
+  public List<List<String>> queryRows(String sql) {
+    try (QueryResult result = client.executeQuery(sql)) {
+      List<List<String>> rows = new ArrayList<>();
+      ResultRows.iterateRows(result)
+          .forEachRemaining(
+              row -> rows.add(row.asList().stream().map(ResultRows::formatValue).toList()));
+      return rows;
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  public static void waitUntil(String description, BooleanSupplier condition) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - startNanos > TIMEOUT.toNanos()) {
+        throw new AssertionError("timed out waiting until " + description);
+      }
+      LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
+    }
+  }
+
+  /** Stops the nodes and deletes their data. Their logs stay under tests/target/clusters. */
+  @Override
+  public synchronized void close() {
+    if (Files.exists(getFilesDirectory())) {
+      runCommand("cluster", "down");
+      runProcess(
+          new ProcessBuilder(
+              "rm",
+              "-rf",
+              getDirectory().resolve("data").toString(),
+              getFilesDirectory().toString()));
+    }
+  }
+}

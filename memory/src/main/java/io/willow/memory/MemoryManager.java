@@ -1,10 +1,16 @@
 package io.willow.memory;
 
+import io.willow.memory.executor.PooledMemoryManager;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One process's page pool, arbiter, spill disks and task executor. Thread-safe. */
 public interface MemoryManager extends AutoCloseable {
+  /** Maps the pool, without touching it, and creates the spill files. */
+  static MemoryManager create(MemoryConfig config) {
+    return new PooledMemoryManager(config);
+  }
+
   /**
    * Queues a task. It starts once a task slot and its minimum are free, oldest first.
    *

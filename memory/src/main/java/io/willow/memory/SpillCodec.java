@@ -7,7 +7,10 @@ public interface SpillCodec {
   /** Returns the output capacity that {@link #compress} needs for {@code inputBytes}. */
   int getMaxCompressedBytes(int inputBytes);
 
-  /** Compresses all of {@code input} and returns the compressed length. */
+  /**
+   * Compresses all of {@code input} and returns the compressed length. The input may change during
+   * the call, in which case the output is discarded.
+   */
   int compress(MemorySegment input, MemorySegment output);
 
   /** Decompresses all of {@code input} into {@code output}, which has the original length. */

@@ -26,4 +26,9 @@ public record TaskSpec(
   public static TaskSpec of(String name, long minimumBytes) {
     return new TaskSpec(name, 0, minimumBytes, 0, 0);
   }
+
+  /** Returns what admission must guarantee: the minimum and the private scratch. */
+  public long getTotalMinimumBytes() {
+    return minimumBytes + (privateScratchBytes == 0 ? 0 : Page.roundUpSize(privateScratchBytes));
+  }
 }

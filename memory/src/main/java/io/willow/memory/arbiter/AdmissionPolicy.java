@@ -1,0 +1,93 @@
+package io.willow.memory.arbiter;
+
+import io.willow.memory.MemoryPolicy;
+import io.willow.memory.TaskSpec;
+import io.willow.memory.TaskState;
+
+/** Decides when a queued task starts and when a paused task resumes. */
+final class AdmissionPolicy {
+  /** Tasks beyond the target concurrency may bring the minimums to this fraction of the budget. */
+  private static final int OPTIONAL_MINIMUMS_DIVISOR = 3;
+
+  private final ArbiterSettings settings;
+  private final Arbiter arbiter;
+  private final TaskTable tasks;
+
+  AdmissionPolicy(ArbiterSettings settings, Arbiter arbiter, TaskTable tasks) {
+    this.settings = settings;
+    this.arbiter = arbiter;
+    this.tasks = tasks;
+  }
+
+  /** Returns the irrevocable reservation of a task, given the most that one task can have. */
+  long computeGuaranteedBytes(TaskSpec spec, long maxBytes) {
+    long policyBytes =
+        switch (settings.policy()) {
+          case ELASTIC, SHRINK_ALL -> 0;
+          case PEAK -> Math.min(spec.predictedPeakBytes(), maxBytes);
+          case EQUAL_SHARE -> maxBytes / settings.taskSlots();
+        };
+    return Math.max(spec.getTotalMinimumBytes(), policyBytes);
+  }
+
+  /**
+   * Grants the minimum of {@code task}, the oldest queued task, if it may start now. The sum of
+   * minimums always fits, so every admitted task can finish whatever the others do (F3).
+   */
+  boolean tryAdmit(ScheduledTask task) {
+    int admittedCount = tasks.getAdmittedTasks().size();
+    long minimumsBytes = arbiter.minimumBytes() + task.minimumBytes;
+    // A reduced budget must not starve a task that fits the pool.
+    long limitBytes =
+        admittedCount == 0
+            ? Math.clamp(minimumsBytes, arbiter.budgetBytes(), settings.capacityBytes())
+            : arbiter.budgetBytes();
+    if (admittedCount >= settings.taskSlots()
+        || minimumsBytes > limitBytes
+        || !isWorthStarting(task, minimumsBytes)
+        || !arbiter.claimForAdmission(task.minimumBytes, limitBytes)) {
+      return false;
+    }
+    arbiter.openAccount(task);
+    return true;
+  }
+
+  /** Spilling is cheaper than an idle core, but further tasks start only if they cause none. */
+  private boolean isWorthStarting(ScheduledTask task, long minimumsBytes) {
+    if (settings.policy() == MemoryPolicy.PEAK
+        || settings.policy() == MemoryPolicy.EQUAL_SHARE
+        || tasks.getAdmittedTasks().size() < settings.targetConcurrency()) {
+      return true;
+    }
+    if (arbiter.isUnderPressure()
+        || tasks.countTasks(TaskState.PAUSED) > 0
+        || minimumsBytes > arbiter.budgetBytes() / OPTIONAL_MINIMUMS_DIVISOR) {
+      return false;
+    }
+    long growthBytes = Math.max(task.minimumBytes, capPrediction(task));
+    for (ScheduledTask admitted : tasks.getAdmittedTasks()) {
+      growthBytes +=
+          Math.max(0, capPrediction(admitted) - admitted.minimumBytes - admitted.revocableBytes);
+    }
+    return growthBytes <= arbiter.getUnclaimedBytes();
+  }
+
+  private long capPrediction(ScheduledTask task) {
+    return Math.min(task.spec.predictedPeakBytes(), settings.capacityBytes());
+  }
+
+  /** Returns whether {@code task}, the oldest paused task, is now among those that never pause. */
+  boolean mustResume(ScheduledTask task) {
+    return tasks.getAdmittedTasks().headSet(task).size() < settings.targetConcurrency();
+  }
+
+  /**
+   * Returns whether one more task should run: because a useful grant is free, or because every
+   * unpaused task waits for input, which a paused task may be the one to produce.
+   */
+  boolean canResumeAnotherTask() {
+    long usefulBytes = arbiter.getElasticBytes() / settings.targetConcurrency();
+    return !arbiter.isUnderPressure()
+        && (arbiter.getUnclaimedBytes() >= usefulBytes || tasks.countSelfSufficientTasks() == 0);
+  }
+}

@@ -1,0 +1,49 @@
+package io.willow.memory.arbiter;
+
+import io.willow.memory.MemoryPolicy;
+
+/**
+ * The parameters of the arbiter and the task scheduler.
+ *
+ * @param capacityBytes the memory that can be granted
+ * @param policy how it is divided
+ * @param cores how many tasks run at once
+ * @param taskSlots how many tasks may be admitted at once
+ * @param scratchRegionCount the number of scratch regions, more than {@code cores}
+ * @param quantumNanos how long a task keeps its core while others wait
+ * @param damping the guards against thrashing
+ */
+public record ArbiterSettings(
+    long capacityBytes,
+    MemoryPolicy policy,
+    int cores,
+    int taskSlots,
+    int scratchRegionCount,
+    long quantumNanos,
+    Damping damping) {
+  /** How long a request waits for its victims before it is refused. */
+  static final long GRANT_TIMEOUT_NANOS = 50_000_000;
+
+  /** How long a victim may defer a revocation before the request is withdrawn as stale. */
+  static final long REVOCATION_TIMEOUT_NANOS = 500_000_000;
+
+  /**
+   * The guards against a loop of pausing and resuming.
+   *
+   * @param maxPauseCount how often one task may be asked to pause
+   * @param pressureWindowNanos how long a shortage counts as pressure, which stops optional
+   *     admissions and resumptions
+   * @param protectionNanos how long a resumed task cannot be paused
+   */
+  public record Damping(int maxPauseCount, long pressureWindowNanos, long protectionNanos) {
+    public static final Damping DEFAULT = new Damping(3, 200_000_000, 1_000_000_000);
+  }
+
+  /**
+   * Returns how many tasks share the pool under pressure: one per core, and half as many again to
+   * use the cores while those wait for I/O. That many of the oldest tasks are never paused.
+   */
+  int targetConcurrency() {
+    return cores + (cores + 1) / 2;
+  }
+}

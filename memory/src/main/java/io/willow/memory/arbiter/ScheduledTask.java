@@ -1,0 +1,86 @@
+package io.willow.memory.arbiter;
+
+import io.willow.memory.TaskSpec;
+import io.willow.memory.TaskState;
+
+/** A task's account and scheduling state. {@link TaskScheduler} owns all transitions. */
+public final class ScheduledTask extends Account {
+  /** The value of {@link #scratchRegion()} while the task has none. */
+  public static final int NO_REGION = -1;
+
+  final TaskSpec spec;
+  final TaskDriver driver;
+  private final long[] nanosByState = new long[TaskState.values().length];
+
+  private volatile TaskState state = TaskState.QUEUED;
+  private long stateStartNanos;
+  volatile boolean yieldRequested;
+  int scratchRegion = NO_REGION;
+  int pauseCount;
+  long lastActiveSecond = -1;
+
+  /** The value of the task's running time at which its quantum ends. */
+  long quantumEndCpuNanos;
+
+  /** Whether the task has yet to see a revocation or cancellation, and so gets the next core. */
+  boolean urgent;
+
+  ScheduledTask(TaskSpec spec, long sequence, long minimumBytes, TaskDriver driver, long nowNanos) {
+    super(spec.age(), sequence, minimumBytes, 1);
+    this.spec = spec;
+    this.driver = driver;
+    this.stateStartNanos = nowNanos;
+  }
+
+  public TaskDriver driver() {
+    return driver;
+  }
+
+  public TaskState state() {
+    return state;
+  }
+
+  public long stateStartNanos() {
+    return stateStartNanos;
+  }
+
+  public boolean isYieldRequested() {
+    return yieldRequested;
+  }
+
+  public int scratchRegion() {
+    return scratchRegion;
+  }
+
+  public int pauseCount() {
+    return pauseCount;
+  }
+
+  /** Returns the total time that the task has spent in {@code queriedState}. */
+  public long getNanosIn(TaskState queriedState, long nowNanos) {
+    return nanosByState[queriedState.ordinal()]
+        + (state == queriedState ? nowNanos - stateStartNanos : 0);
+  }
+
+  void setState(TaskState newState, long nowNanos) {
+    nanosByState[state.ordinal()] += nowNanos - stateStartNanos;
+    stateStartNanos = nowNanos;
+    state = newState;
+  }
+
+  boolean needsScratchRegion() {
+    return scratchRegion == NO_REGION && spec.privateScratchBytes() == 0;
+  }
+
+  @Override
+  public String toString() {
+    return "%s: state=%s, minimumBytes=%d, revocableBytes=%d, revocationBytes=%d, holdsScratch=%b"
+        .formatted(
+            spec.name(),
+            state,
+            minimumBytes,
+            revocableBytes,
+            getRevocationBytes(),
+            scratchRegion != NO_REGION);
+  }
+}

@@ -1,0 +1,419 @@
+package io.willow.memory.arbiter;
+
+import static io.willow.memory.TaskState.FINISHED;
+import static io.willow.memory.TaskState.PAUSED;
+import static io.willow.memory.TaskState.QUEUED;
+import static io.willow.memory.TaskState.RUNNABLE;
+import static io.willow.memory.TaskState.RUNNING;
+import static io.willow.memory.TaskState.WAITING_FOR_DISK;
+import static io.willow.memory.TaskState.WAITING_FOR_GRANT;
+import static io.willow.memory.TaskState.WAITING_FOR_INPUT;
+
+import io.willow.memory.AdmissionRefusedException;
+import io.willow.memory.MemoryPolicy;
+import io.willow.memory.MemoryStatistics;
+import io.willow.memory.TaskSpec;
+import io.willow.memory.TaskState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns cores, scratch regions and memory to tasks. A state machine without threads, locks or a
+ * clock of its own: the executor calls it under one lock, and the simulation calls it directly.
+ *
+ * <pre>
+ * QUEUED            -> RUNNABLE (admitted), FINISHED (cancelled)
+ * RUNNABLE          -> RUNNING
+ * RUNNING           -> RUNNABLE, WAITING_FOR_*, PAUSED, FINISHED
+ * WAITING_*, PAUSED -> RUNNABLE
+ * </pre>
+ *
+ * <p>A free core goes to a task that must revoke, then to one that has waited a whole quantum, then
+ * to the oldest. A task is admitted only when a core is free for it or a quantum ends, so queued
+ * tasks hold no memory while older ones run.
+ */
+public final class TaskScheduler {
+  private final ArbiterSettings settings;
+  private final LongSupplier clock;
+  private final Arbiter arbiter;
+  private final TaskTable tasks;
+  private final AdmissionPolicy admission;
+
+  /** A stack, so that the region most likely to be in a CPU cache is reused first. */
+  private final ArrayDeque<Integer> freeScratchRegions = new ArrayDeque<>();
+
+  private long nextSequence;
+  private long sharedMinimumBytes;
+
+  /** Creates a scheduler; {@code clock} returns monotonic, non-negative nanoseconds. */
+  public TaskScheduler(ArbiterSettings settings, LongSupplier clock) {
+    this.settings = settings;
+    this.clock = clock;
+    this.arbiter = new Arbiter(settings, clock);
+    this.tasks = new TaskTable(clock);
+    this.admission = new AdmissionPolicy(settings, arbiter, tasks);
+    for (int region = 0; region < settings.scratchRegionCount(); region++) {
+      freeScratchRegions.add(region);
+    }
+  }
+
+  /**
+   * Creates a task, to be passed to {@link #submit}.
+   *
+   * @throws AdmissionRefusedException if its minimum can never fit
+   */
+  public ScheduledTask createTask(TaskSpec spec, TaskDriver driver) {
+    long maxBytes = getMaxMinimumBytes();
+    if (spec.getTotalMinimumBytes() > maxBytes) {
+      throw new AdmissionRefusedException(
+          "Task " + spec.name(), spec.getTotalMinimumBytes(), maxBytes);
+    }
+    return new ScheduledTask(
+        spec,
+        nextSequence++,
+        admission.computeGuaranteedBytes(spec, maxBytes),
+        driver,
+        clock.getAsLong());
+  }
+
+  public void submit(ScheduledTask task) {
+    task.listener = () -> handleAccountChange(task);
+    task.quantumEndCpuNanos = settings.quantumNanos();
+    tasks.getTasks(QUEUED).add(task);
+    assignCores();
+  }
+
+  /** Ends a running or queued task, and releases everything it holds. */
+  public void finish(ScheduledTask task) {
+    if (task.state() != QUEUED) {
+      requireRunning(task);
+    }
+    releaseScratchRegion(task);
+    tasks.transition(task, FINISHED);
+    arbiter.closeAccount(task);
+    if (tasks.countTasks(PAUSED) > 0 && admission.mustResume(tasks.getTasks(PAUSED).first())) {
+      resume(tasks.getTasks(PAUSED).first());
+    }
+    assignCores();
+  }
+
+  /**
+   * Opens an account that belongs to no task. It serves all cores' tasks, and is weighted so.
+   *
+   * @param listener called under the lock when a revocation is requested or a request is decided
+   * @throws AdmissionRefusedException if {@code minimumBytes} is not free, or a queued task needs
+   *     it
+   */
+  public Account openSharedAccount(String name, long minimumBytes, Runnable listener) {
+    long availableBytes = settings.capacityBytes() - arbiter.grantedBytes();
+    for (ScheduledTask task : tasks.getTasks(QUEUED)) {
+      availableBytes = Math.min(availableBytes, getMaxMinimumBytes() - task.minimumBytes);
+    }
+    if (minimumBytes > availableBytes) {
+      throw new AdmissionRefusedException("Reservation " + name, minimumBytes, availableBytes);
+    }
+    // Shared accounts sort before every task, so they are never candidates for a pause.
+    Account account =
+        new Account(
+            Long.MIN_VALUE, Long.MIN_VALUE + nextSequence++, minimumBytes, settings.cores());
+    account.listener = listener;
+    sharedMinimumBytes += minimumBytes;
+    arbiter.openAccount(account);
+    return account;
+  }
+
+  public void closeSharedAccount(Account account) {
+    sharedMinimumBytes -= account.minimumBytes;
+    arbiter.closeAccount(account);
+    assignCores();
+  }
+
+  /**
+   * Requests {@code bytes}, and up to {@code preferredBytes} if memory is plentiful. After {@link
+   * GrantResult#PENDING} a task suspends as {@code WAITING_FOR_GRANT}.
+   */
+  public GrantResult request(Account account, long bytes, long preferredBytes) {
+    GrantResult result = arbiter.request(account, bytes, preferredBytes);
+    if (result != GrantResult.GRANTED) {
+      assignCores();
+    }
+    return result;
+  }
+
+  public void release(Account account, long bytes) {
+    arbiter.release(account, bytes);
+    assignCores();
+  }
+
+  /**
+   * Takes a running task's core. The task continues when its state is {@code RUNNING} again, which
+   * is at once if the reason to wait has passed.
+   *
+   * @param state {@code RUNNABLE} to yield, {@code PAUSED}, or a waiting state
+   * @param scratchEmpty whether the task's scratch region can go to another task
+   */
+  public void suspend(ScheduledTask task, TaskState state, boolean scratchEmpty) {
+    requireRunning(task);
+    if (state == WAITING_FOR_GRANT && task.pendingBytes == 0) {
+      return;
+    }
+    if (state == PAUSED) {
+      boolean stillRequested = task.pauseRequested;
+      task.clearRevocation();
+      if (!stillRequested || admission.mustResume(task)) {
+        return;
+      }
+    }
+    if (scratchEmpty) {
+      releaseScratchRegion(task);
+    }
+    task.yieldRequested = false;
+    // A victim that stops between safe points has not seen its revocation yet.
+    task.urgent = state == WAITING_FOR_DISK && task.isVictim();
+    boolean quantumEnded = state == RUNNABLE && hasQuantumEnded(task);
+    tasks.transition(task, state);
+    if (quantumEnded) {
+      task.quantumEndCpuNanos =
+          task.getNanosIn(RUNNING, clock.getAsLong()) + settings.quantumNanos();
+      rotateCore();
+    }
+    assignCores();
+  }
+
+  /** Reports that what a task waits for may have happened. Harmless in any state. */
+  public void wake(ScheduledTask task) {
+    if (task.state() == WAITING_FOR_DISK || task.state() == WAITING_FOR_INPUT) {
+      tasks.transition(task, RUNNABLE);
+      assignCores();
+    }
+  }
+
+  /** Brings an admitted task to a safe point soon, even if it is paused. */
+  public void interrupt(ScheduledTask task) {
+    if (task.state() == PAUSED) {
+      resume(task);
+    }
+    signalUrgently(task);
+    assignCores();
+  }
+
+  public void setBudgetBytes(long budgetBytes) {
+    arbiter.setBudgetBytes(budgetBytes);
+    assignCores();
+  }
+
+  /** Applies timeouts and ends quanta. To be called every few milliseconds unless idle. */
+  public void tick() {
+    arbiter.enforceTimeouts();
+    if (tasks.countTasks(PAUSED) > 0
+        && tasks.countTasks(RUNNING) < settings.cores()
+        && admission.canResumeAnotherTask()) {
+      resume(tasks.getTasks(PAUSED).first());
+    }
+    assignCores();
+    boolean contended = tasks.countTasks(RUNNABLE) + tasks.countTasks(QUEUED) > 0;
+    for (ScheduledTask task : tasks.getTasks(RUNNING)) {
+      tasks.recordActivity(task, clock.getAsLong());
+      if (contended && hasQuantumEnded(task)) {
+        requestYield(task);
+      }
+    }
+  }
+
+  /** Returns whether {@link #tick} has nothing to do. */
+  public boolean isIdle() {
+    return tasks.getAdmittedTasks().isEmpty()
+        && tasks.countTasks(QUEUED) == 0
+        && !arbiter.hasRevocableGrants();
+  }
+
+  private void handleAccountChange(ScheduledTask task) {
+    if (task.state() == WAITING_FOR_GRANT && task.pendingBytes == 0) {
+      tasks.transition(task, RUNNABLE);
+    }
+    if (task.isVictim()) {
+      signalUrgently(task);
+    }
+  }
+
+  private void signalUrgently(ScheduledTask task) {
+    task.urgent = task.state() != RUNNING;
+    task.driver.signal();
+    if (task.state() == WAITING_FOR_INPUT) {
+      tasks.transition(task, RUNNABLE);
+    }
+  }
+
+  private void resume(ScheduledTask task) {
+    task.protectedUntilNanos = clock.getAsLong() + settings.damping().protectionNanos();
+    tasks.transition(task, RUNNABLE);
+  }
+
+  private boolean hasQuantumEnded(ScheduledTask task) {
+    return task.getNanosIn(RUNNING, clock.getAsLong()) >= task.quantumEndCpuNanos;
+  }
+
+  /** Gives the core of a task whose quantum ended to a new task, or else the longest waiter. */
+  private void rotateCore() {
+    ScheduledTask next = admitOldestTask();
+    if (next == null) {
+      next = selectRunnableTask(0);
+    }
+    if (next != null) {
+      dispatch(next);
+    }
+  }
+
+  private void assignCores() {
+    arbiter.clearAdmissionClaim();
+    while (tasks.countTasks(RUNNING) < settings.cores()) {
+      ScheduledTask next = selectRunnableTask(settings.quantumNanos());
+      if (next == null) {
+        next = admitOldestTask();
+      }
+      if (next == null) {
+        // An admission that lacks memory wakes its victims.
+        next = selectRunnableTask(settings.quantumNanos());
+      }
+      if (next == null) {
+        return;
+      }
+      dispatch(next);
+    }
+    preemptForUrgentTasks();
+  }
+
+  private @Nullable ScheduledTask admitOldestTask() {
+    if (tasks.countTasks(QUEUED) == 0) {
+      return null;
+    }
+    ScheduledTask task = tasks.getTasks(QUEUED).first();
+    if (!canGetScratchRegion(task) || !admission.tryAdmit(task)) {
+      return null;
+    }
+    tasks.transition(task, RUNNABLE);
+    return task;
+  }
+
+  /** Prefers an urgent task, then the longest wait of {@code overdueNanos} or more, then age. */
+  private @Nullable ScheduledTask selectRunnableTask(long overdueNanos) {
+    ScheduledTask selected = null;
+    long earliestStartNanos = clock.getAsLong() - overdueNanos + 1;
+    for (ScheduledTask task : tasks.getTasks(RUNNABLE)) {
+      if (!canGetScratchRegion(task)) {
+        continue;
+      }
+      if (task.urgent) {
+        return task;
+      }
+      if (selected == null || task.stateStartNanos() < earliestStartNanos) {
+        selected = task;
+        earliestStartNanos = Math.min(earliestStartNanos, task.stateStartNanos());
+      }
+    }
+    return selected;
+  }
+
+  /**
+   * The last region never goes to a new task. It lets a victim revoke, and lets an admitted task
+   * run while the holders of all other regions wait for it.
+   */
+  private boolean canGetScratchRegion(ScheduledTask task) {
+    return !task.needsScratchRegion()
+        || freeScratchRegions.size() > (task.state() == QUEUED ? 1 : 0);
+  }
+
+  private void dispatch(ScheduledTask task) {
+    if (task.needsScratchRegion()) {
+      task.scratchRegion = freeScratchRegions.pop();
+    }
+    if (task.urgent && tasks.countTasks(RUNNABLE) > 1) {
+      // The task skipped the queue only in order to revoke.
+      requestYield(task);
+    }
+    task.urgent = false;
+    tasks.transition(task, RUNNING);
+    task.driver.dispatch();
+  }
+
+  /** Asks the youngest running tasks to yield, one for each urgent task. */
+  private void preemptForUrgentTasks() {
+    int urgentCount = 0;
+    for (ScheduledTask task : tasks.getTasks(RUNNABLE)) {
+      if (task.urgent && canGetScratchRegion(task)) {
+        urgentCount++;
+      }
+    }
+    for (ScheduledTask task : tasks.getTasks(RUNNING).descendingSet()) {
+      if (urgentCount-- == 0) {
+        return;
+      }
+      requestYield(task);
+    }
+  }
+
+  private static void requestYield(ScheduledTask task) {
+    task.yieldRequested = true;
+    task.driver.signal();
+  }
+
+  private void releaseScratchRegion(ScheduledTask task) {
+    if (task.scratchRegion != ScheduledTask.NO_REGION) {
+      freeScratchRegions.push(task.scratchRegion);
+      task.scratchRegion = ScheduledTask.NO_REGION;
+    }
+  }
+
+  private static void requireRunning(ScheduledTask task) {
+    if (task.state() != RUNNING) {
+      throw new IllegalStateException("Expected a running task, but got " + task);
+    }
+  }
+
+  /** Returns the largest minimum that a task can have. */
+  public long getMaxMinimumBytes() {
+    return settings.capacityBytes() - sharedMinimumBytes;
+  }
+
+  /**
+   * Estimates the total that {@code task} could hold: its part of the free memory, or its share.
+   */
+  public long estimateGrantableBytes(ScheduledTask task) {
+    if (settings.policy() == MemoryPolicy.EQUAL_SHARE) {
+      return task.minimumBytes;
+    }
+    int competitorCount =
+        Math.clamp(tasks.getAdmittedTasks().size(), 1, settings.targetConcurrency());
+    long reachableBytes =
+        task.revocableBytes + arbiter.getUnclaimedBytes() / Math.min(competitorCount, 2);
+    return task.minimumBytes
+        + Math.max(reachableBytes, arbiter.getElasticBytes() / competitorCount);
+  }
+
+  /** Returns the admitted tasks and then the queued ones, each oldest first. */
+  public List<ScheduledTask> listTasks() {
+    List<ScheduledTask> result = new ArrayList<>(tasks.getAdmittedTasks());
+    result.addAll(tasks.getTasks(QUEUED));
+    return result;
+  }
+
+  /** Returns the ledger, with {@code fixedBytes} of permanent buffers counted as minimums. */
+  public MemoryStatistics.Grants getGrantStatistics(
+      long poolBytes, long fixedBytes, long revocationCount, long arbiterNanos) {
+    return new MemoryStatistics.Grants(
+        poolBytes,
+        fixedBytes + arbiter.grantedBytes(),
+        fixedBytes + arbiter.peakGrantedBytes(),
+        fixedBytes + arbiter.minimumBytes(),
+        arbiter.refusalCount(),
+        revocationCount,
+        arbiterNanos);
+  }
+
+  public MemoryStatistics.Tasks getTaskStatistics(long watchdogReportCount) {
+    return tasks.getStatistics(watchdogReportCount);
+  }
+}

@@ -1,0 +1,102 @@
+package io.willow.memory.arbiter;
+
+import io.willow.memory.MemoryStatistics;
+import io.willow.memory.TaskState;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/** The unfinished tasks, indexed by state and ordered oldest first, and their activity counters. */
+final class TaskTable {
+  private static final long NANOS_PER_SECOND = 1_000_000_000;
+
+  private final LongSupplier clock;
+  private final List<TreeSet<ScheduledTask>> tasksByState =
+      Stream.generate(TreeSet<ScheduledTask>::new).limit(TaskState.values().length).toList();
+  private final NavigableSet<ScheduledTask> admittedTasks = new TreeSet<>();
+
+  private long pauseCount;
+  private long busyCoreNanos;
+  private long activeTaskSeconds;
+  private long activeSeconds;
+  private long lastActiveSecond = -1;
+
+  TaskTable(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  NavigableSet<ScheduledTask> getTasks(TaskState state) {
+    return tasksByState.get(state.ordinal());
+  }
+
+  int countTasks(TaskState state) {
+    return getTasks(state).size();
+  }
+
+  NavigableSet<ScheduledTask> getAdmittedTasks() {
+    return admittedTasks;
+  }
+
+  /** Counts the admitted tasks that will progress whatever other tasks and nodes do. */
+  int countSelfSufficientTasks() {
+    return admittedTasks.size()
+        - countTasks(TaskState.PAUSED)
+        - countTasks(TaskState.WAITING_FOR_INPUT);
+  }
+
+  void transition(ScheduledTask task, TaskState newState) {
+    long nowNanos = clock.getAsLong();
+    if (task.state() == TaskState.RUNNING) {
+      busyCoreNanos += nowNanos - task.stateStartNanos();
+      recordActivity(task, nowNanos);
+    }
+    getTasks(task.state()).remove(task);
+    if (newState == TaskState.FINISHED) {
+      admittedTasks.remove(task);
+    } else {
+      getTasks(newState).add(task);
+      if (task.state() == TaskState.QUEUED) {
+        admittedTasks.add(task);
+      }
+    }
+    task.paused = newState == TaskState.PAUSED;
+    if (task.paused) {
+      task.pauseCount++;
+      pauseCount++;
+    }
+    task.setState(newState, nowNanos);
+  }
+
+  /** Counts a running task as active in the current second. */
+  void recordActivity(ScheduledTask task, long nowNanos) {
+    long second = nowNanos / NANOS_PER_SECOND;
+    if (task.lastActiveSecond != second) {
+      task.lastActiveSecond = second;
+      activeTaskSeconds++;
+    }
+    if (lastActiveSecond != second) {
+      lastActiveSecond = second;
+      activeSeconds++;
+    }
+  }
+
+  MemoryStatistics.Tasks getStatistics(long watchdogReportCount) {
+    long nowNanos = clock.getAsLong();
+    long totalBusyNanos = busyCoreNanos;
+    for (ScheduledTask task : getTasks(TaskState.RUNNING)) {
+      totalBusyNanos += nowNanos - task.stateStartNanos();
+    }
+    return new MemoryStatistics.Tasks(
+        countTasks(TaskState.QUEUED),
+        admittedTasks.size(),
+        countTasks(TaskState.RUNNING),
+        countTasks(TaskState.PAUSED),
+        pauseCount,
+        totalBusyNanos,
+        activeTaskSeconds,
+        activeSeconds,
+        watchdogReportCount);
+  }
+}

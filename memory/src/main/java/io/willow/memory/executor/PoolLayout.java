@@ -1,0 +1,43 @@
+package io.willow.memory.executor;
+
+import io.willow.memory.MemoryConfig;
+import io.willow.memory.spill.SpillBuffers;
+
+/**
+ * How the pool is divided.
+ *
+ * @param scratchRegionCount two per core and one spare, or fewer if that takes a quarter of the
+ *     pool
+ * @param spillBuffers each disk's I/O buffers
+ * @param fixedBytes scratch regions and I/O buffers
+ * @param writeBackBytes never granted, so that write-back and prefetch overlap with computation
+ *     even when every grant is pinned
+ * @param grantableBytes the rest
+ */
+record PoolLayout(
+    int scratchRegionCount,
+    SpillBuffers spillBuffers,
+    long fixedBytes,
+    long writeBackBytes,
+    long grantableBytes) {
+  private static final long MAX_WRITE_BACK_BYTES = 256 << 20;
+
+  static PoolLayout of(MemoryConfig config) {
+    long poolBytes = config.poolBytes();
+    int regionCount =
+        Math.clamp(
+            poolBytes / 4 / config.scratchBytes(), config.cores() + 1, 2 * config.cores() + 1);
+    SpillBuffers buffers = SpillBuffers.forPool(poolBytes);
+    long fixedBytes =
+        regionCount * config.scratchBytes()
+            + config.spill().directories().size() * buffers.getBytesPerDisk();
+    long writeBackBytes = Math.min(poolBytes / 16, MAX_WRITE_BACK_BYTES);
+    long grantableBytes = poolBytes - fixedBytes - writeBackBytes;
+    if (grantableBytes <= 0) {
+      throw new IllegalArgumentException(
+          "poolBytes=%d does not cover %d bytes of scratch and spill buffers for cores=%d; enlarge the pool or use fewer cores"
+              .formatted(poolBytes, fixedBytes + writeBackBytes, config.cores()));
+    }
+    return new PoolLayout(regionCount, buffers, fixedBytes, writeBackBytes, grantableBytes);
+  }
+}

@@ -1,0 +1,211 @@
+package io.willow.memory.executor;
+
+import io.willow.memory.MemoryConfig;
+import io.willow.memory.MemoryManager;
+import io.willow.memory.MemoryStatistics;
+import io.willow.memory.Reservation;
+import io.willow.memory.TaskBody;
+import io.willow.memory.TaskHandle;
+import io.willow.memory.TaskSpec;
+import io.willow.memory.TaskStatistics;
+import io.willow.memory.arbiter.ArbiterSettings;
+import io.willow.memory.arbiter.TaskScheduler;
+import io.willow.memory.pool.PagePool;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Connects the pool and the scheduler to real threads and a real clock. */
+public final class PooledMemoryManager implements MemoryManager {
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long TRIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private final MemoryConfig config;
+  private final PoolLayout layout;
+  private final PagePool pool;
+  private final SchedulerLock schedulerLock;
+  private final ExecutorServices services;
+  private final Watchdog watchdog;
+
+  /** Runs the ticker and blocking calls; a task has one call at a time, so slots bound it. */
+  private final ExecutorService platformThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("task-io-", 0).daemon().factory());
+
+  private final Semaphore tickerWakeups = new Semaphore(0);
+  private volatile boolean tickerIdle;
+  private volatile boolean tickerStopped;
+
+  /** Guarded by the scheduler's lock. */
+  private boolean closed;
+
+  public PooledMemoryManager(MemoryConfig config) {
+    this.config = config;
+    layout = PoolLayout.of(config);
+    pool =
+        new PagePool(
+            config, layout.spillBuffers(), layout.writeBackBytes(), Task::awaitOnCurrentThread);
+    schedulerLock =
+        new SchedulerLock(
+            new ArbiterSettings(
+                layout.grantableBytes(),
+                config.policy(),
+                config.cores(),
+                config.taskSlots(),
+                layout.scratchRegionCount(),
+                config.quantum().toNanos(),
+                ArbiterSettings.Damping.DEFAULT));
+    long[] scratchAddresses = new long[layout.scratchRegionCount()];
+    Arrays.setAll(scratchAddresses, _ -> pool.allocatePermanentBlock(config.scratchBytes()));
+    services =
+        new ExecutorServices(
+            config,
+            pool,
+            schedulerLock,
+            scratchAddresses,
+            platformThreads,
+            new LatencyHistogram(),
+            new LatencyHistogram(),
+            new LatencyHistogram());
+    watchdog = new Watchdog(schedulerLock);
+    platformThreads.execute(this::runTicker);
+  }
+
+  @Override
+  public <T extends @Nullable Object> TaskHandle<T> submit(TaskSpec spec, TaskBody<T> body) {
+    TaskHandle<T> handle =
+        schedulerLock.call(
+            scheduler -> {
+              if (closed) {
+                throw new IllegalStateException(
+                    "Cannot submit task " + spec.name() + ": the memory manager is closed");
+              }
+              Task<T> task = new Task<>(services, scheduler, spec, body);
+              scheduler.submit(task.scheduled());
+              return task;
+            });
+    wakeTicker();
+    return handle;
+  }
+
+  @Override
+  public Reservation newReservation(String name, long minimumBytes) {
+    return new SharedReservation(name, minimumBytes, services, this::wakeTicker);
+  }
+
+  @Override
+  public int pageBytes() {
+    return config.pageBytes();
+  }
+
+  @Override
+  public long scratchBytes() {
+    return config.scratchBytes();
+  }
+
+  @Override
+  public long getMaxMinimumBytes() {
+    return schedulerLock.call(TaskScheduler::getMaxMinimumBytes);
+  }
+
+  @Override
+  public void setBudgetBytes(long budgetBytes) {
+    schedulerLock.run(scheduler -> scheduler.setBudgetBytes(budgetBytes));
+    wakeTicker();
+  }
+
+  @Override
+  public MemoryStatistics getStatistics() {
+    MemoryStatistics.Latencies latencies =
+        new MemoryStatistics.Latencies(
+            services.grantLatency().summarize(),
+            services.safePointLatency().summarize(),
+            services.firstFreedLatency().summarize());
+    MemoryStatistics.Pages pages = pool.getPageStatistics();
+    MemoryStatistics.Spill spill = pool.getSpillStatistics();
+    return schedulerLock.call(
+        scheduler ->
+            new MemoryStatistics(
+                scheduler.getGrantStatistics(
+                    config.poolBytes(),
+                    layout.fixedBytes(),
+                    latencies.firstFreedBytes().count(),
+                    schedulerLock.getHeldNanos()),
+                scheduler.getTaskStatistics(watchdog.getReportCount()),
+                pages,
+                spill,
+                latencies));
+  }
+
+  @Override
+  public List<TaskStatistics> listTasks() {
+    return listHandles().stream().map(TaskHandle::getStatistics).toList();
+  }
+
+  private List<TaskHandle<?>> listHandles() {
+    return schedulerLock.call(TaskScheduler::listTasks).stream()
+        .<TaskHandle<?>>map(task -> (Task<?>) task.driver())
+        .toList();
+  }
+
+  private void wakeTicker() {
+    if (tickerIdle) {
+      tickerWakeups.release();
+    }
+  }
+
+  private void runTicker() {
+    long lastTrimNanos = 0;
+    long lastWatchdogNanos = 0;
+    while (!tickerStopped) {
+      schedulerLock.run(
+          scheduler -> {
+            scheduler.tick();
+            tickerIdle = scheduler.isIdle();
+          });
+      long nowNanos = schedulerLock.getNowNanos();
+      if (nowNanos - lastTrimNanos >= TRIM_INTERVAL_NANOS) {
+        lastTrimNanos = nowNanos;
+        pool.trimSpillFiles();
+      }
+      if (nowNanos - lastWatchdogNanos >= config.watchdogTimeout().toNanos()) {
+        lastWatchdogNanos = nowNanos;
+        watchdog.checkProgress();
+      }
+      try {
+        if (tickerWakeups.tryAcquire(
+            tickerIdle ? TRIM_INTERVAL_NANOS : TICK_NANOS, TimeUnit.NANOSECONDS)) {
+          tickerWakeups.drainPermits();
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        return;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    boolean wasClosed =
+        schedulerLock.call(
+            _ -> {
+              boolean previous = closed;
+              closed = true;
+              return previous;
+            });
+    if (wasClosed) {
+      return;
+    }
+    List<TaskHandle<?>> handles = listHandles();
+    // Queued tasks go first, so that none is admitted in place of a cancelled one.
+    handles.reversed().forEach(TaskHandle::cancel);
+    handles.forEach(handle -> handle.result().handle((_, _) -> true).join());
+    tickerStopped = true;
+    tickerWakeups.release();
+    platformThreads.close();
+    pool.close();
+  }
+}

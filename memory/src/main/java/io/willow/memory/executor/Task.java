@@ -1,0 +1,333 @@
+package io.willow.memory.executor;
+
+import io.willow.memory.Page;
+import io.willow.memory.Reservation;
+import io.willow.memory.Scratch;
+import io.willow.memory.TaskBody;
+import io.willow.memory.TaskCancelledException;
+import io.willow.memory.TaskContext;
+import io.willow.memory.TaskHandle;
+import io.willow.memory.TaskSpec;
+import io.willow.memory.TaskState;
+import io.willow.memory.TaskStatistics;
+import io.willow.memory.arbiter.ScheduledTask;
+import io.willow.memory.arbiter.TaskDriver;
+import io.willow.memory.arbiter.TaskScheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** A coroutine: a virtual thread that runs only while the scheduler has it in state RUNNING. */
+final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<R>, TaskDriver {
+  private static final ScopedValue<Task<?>> CURRENT = ScopedValue.newInstance();
+
+  private final ExecutorServices services;
+  private final SchedulerLock schedulerLock;
+  private final TaskSpec spec;
+  private final Thread thread;
+  private final Scratch scratch;
+  private final ScheduledTask scheduled;
+  private final TaskMemory memory;
+  private final CompletableFuture<R> result = new CompletableFuture<>();
+  private final AtomicInteger servedSignalCount = new AtomicInteger();
+
+  /** Set by other threads when there is a new request to examine. */
+  private volatile boolean signalled;
+
+  private volatile boolean cancelled;
+
+  /** Whether a request that was examined is still unserved, so every safe point must retry it. */
+  private boolean requestDeferred;
+
+  /** Guarded by the scheduler's lock. */
+  private boolean started;
+
+  /** Must be called under the scheduler's lock. */
+  Task(ExecutorServices services, TaskScheduler scheduler, TaskSpec spec, TaskBody<R> body) {
+    this.services = services;
+    this.schedulerLock = services.schedulerLock();
+    this.spec = spec;
+    this.requestDeferred = services.config().stress();
+    this.scratch =
+        new Scratch(
+            0,
+            spec.privateScratchBytes() == 0
+                ? services.config().scratchBytes()
+                : Page.roundUpSize(spec.privateScratchBytes()));
+    this.scheduled = scheduler.createTask(spec, this);
+    this.memory =
+        new TaskMemory(
+            services,
+            scheduled,
+            spec.getTotalMinimumBytes(),
+            () -> suspend(TaskState.WAITING_FOR_GRANT));
+    this.thread =
+        Thread.ofVirtual()
+            .name(spec.name())
+            .unstarted(() -> ScopedValue.where(CURRENT, this).run(() -> runToCompletion(body)));
+  }
+
+  /** Waits for a bounded operation. If the caller is a task, it gives up its core meanwhile. */
+  static <T extends @Nullable Object> T awaitOnCurrentThread(CompletableFuture<T> future) {
+    // A finished task's thread still runs the dependents of its result.
+    return CURRENT.isBound() && CURRENT.get().scheduled.state() == TaskState.RUNNING
+        ? CURRENT.get().awaitUninterruptibly(future)
+        : Futures.joinUnwrapped(future);
+  }
+
+  ScheduledTask scheduled() {
+    return scheduled;
+  }
+
+  private void runToCompletion(TaskBody<R> body) {
+    try {
+      result.complete(runBody(body));
+    } catch (Throwable e) {
+      result.completeExceptionally(e);
+    }
+  }
+
+  private R runBody(TaskBody<R> body) throws Exception {
+    try {
+      if (spec.privateScratchBytes() > 0) {
+        return runWithPrivateScratch(body);
+      }
+      bindScratchRegion();
+      return body.run(this);
+    } finally {
+      try {
+        memory.closeReservations();
+      } finally {
+        schedulerLock.run(scheduler -> scheduler.finish(scheduled));
+      }
+    }
+  }
+
+  private R runWithPrivateScratch(TaskBody<R> body) throws Exception {
+    Reservation reservation = newReservation("scratch", scratch.capacityBytes());
+    Page page = reservation.allocate(scratch.capacityBytes());
+    try {
+      scratch.relocate(page.address());
+      return body.run(this);
+    } finally {
+      reservation.free(page);
+    }
+  }
+
+  @Override
+  public void dispatch() {
+    if (started) {
+      LockSupport.unpark(thread);
+    } else {
+      started = true;
+      thread.start();
+    }
+  }
+
+  @Override
+  public void signal() {
+    signalled = true;
+  }
+
+  /** Returns a counter that advances at the first safe point after each {@link #signal}. */
+  int getServedSignalCount() {
+    return servedSignalCount.get();
+  }
+
+  @Override
+  public void safePoint() {
+    if (signalled || requestDeferred) {
+      serveRequests();
+    }
+  }
+
+  private void serveRequests() {
+    // A task that was suspended here may have been dispatched only to serve a new request.
+    do {
+      signalled = false;
+      servedSignalCount.incrementAndGet();
+      requestDeferred = true;
+      if (cancelled) {
+        throw new TaskCancelledException(spec.name());
+      }
+      if (memory.isRevoking()) {
+        return;
+      }
+      memory.runRevocations();
+      if (scheduled.isPauseRequested() && canPause()) {
+        suspendUnlessSignalled(TaskState.PAUSED);
+      }
+      if (scheduled.isYieldRequested()) {
+        suspendUnlessSignalled(TaskState.RUNNABLE);
+      }
+    } while (signalled);
+    requestDeferred = scheduled.isVictim() || services.config().stress();
+  }
+
+  /** A paused task must hold nothing that others need: no scratch region, and almost no grant. */
+  private boolean canPause() {
+    return (scratch.isEmpty() || spec.privateScratchBytes() > 0)
+        && scheduled.revocableBytes() <= scheduled.minimumBytes();
+  }
+
+  private void suspendUnlessSignalled(TaskState state) {
+    suspendUnless(state, () -> signalled);
+  }
+
+  private void suspend(TaskState state) {
+    suspendUnless(state, () -> false);
+  }
+
+  /** Tests {@code wakeCondition} under the scheduler's lock, so that no wakeup is lost. */
+  private void suspendUnless(TaskState state, BooleanSupplier wakeCondition) {
+    schedulerLock.run(
+        scheduler -> {
+          if (!wakeCondition.getAsBoolean()) {
+            scheduler.suspend(scheduled, state, scratch.isEmpty());
+          }
+        });
+    while (scheduled.state() != TaskState.RUNNING) {
+      LockSupport.park(this);
+    }
+    bindScratchRegion();
+  }
+
+  private void bindScratchRegion() {
+    if (scheduled.scratchRegion() != ScheduledTask.NO_REGION) {
+      scratch.relocate(services.scratchAddresses()[scheduled.scratchRegion()]);
+    }
+  }
+
+  @Override
+  public <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+    safePoint();
+    wakeOnCompletion(future);
+    while (!future.isDone()) {
+      suspendUnless(TaskState.WAITING_FOR_INPUT, () -> signalled || future.isDone());
+      safePoint();
+    }
+    return Futures.joinUnwrapped(future);
+  }
+
+  @Override
+  public <T extends @Nullable Object> T awaitUninterruptibly(CompletableFuture<T> future) {
+    wakeOnCompletion(future);
+    while (!future.isDone()) {
+      suspendUnless(TaskState.WAITING_FOR_DISK, future::isDone);
+    }
+    return Futures.joinUnwrapped(future);
+  }
+
+  private void wakeOnCompletion(CompletableFuture<?> future) {
+    if (!future.isDone()) {
+      var _ =
+          future.whenComplete((_, _) -> schedulerLock.run(scheduler -> scheduler.wake(scheduled)));
+    }
+  }
+
+  @Override
+  public <T extends @Nullable Object> T callBlocking(BlockingCall<T> call) throws IOException {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    services
+        .blockingExecutor()
+        .execute(
+            () -> {
+              try {
+                future.complete(call.call());
+              } catch (Throwable e) {
+                future.completeExceptionally(e);
+              }
+            });
+    try {
+      return awaitUninterruptibly(future);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  @Override
+  public int pageBytes() {
+    return services.config().pageBytes();
+  }
+
+  @Override
+  public Scratch scratch() {
+    return scratch;
+  }
+
+  @Override
+  public Reservation newReservation(String name, long minimumBytes) {
+    return memory.newReservation(name, minimumBytes);
+  }
+
+  @Override
+  public long unassignedMinimumBytes() {
+    return memory.unassignedMinimumBytes();
+  }
+
+  @Override
+  public long estimateGrantableBytes() {
+    return schedulerLock.call(scheduler -> scheduler.estimateGrantableBytes(scheduled));
+  }
+
+  @Override
+  public CompletableFuture<R> result() {
+    return result;
+  }
+
+  @Override
+  public void cancel() {
+    cancelled = true;
+    if (schedulerLock.call(this::dequeueOrInterrupt)) {
+      result.completeExceptionally(new TaskCancelledException(spec.name()));
+    }
+  }
+
+  /** Returns true if the task was still queued, and so will never run. */
+  private boolean dequeueOrInterrupt(TaskScheduler scheduler) {
+    if (scheduled.state() == TaskState.QUEUED) {
+      scheduler.finish(scheduled);
+      return true;
+    }
+    scheduler.interrupt(scheduled);
+    return false;
+  }
+
+  @Override
+  public TaskStatistics getStatistics() {
+    return schedulerLock.call(
+        _ ->
+            new TaskStatistics(
+                spec.name(),
+                scheduled.state(),
+                scheduled.minimumBytes(),
+                getGrantedBytes(),
+                memory.peakBytes(),
+                sumNanos(TaskState.RUNNING),
+                sumNanos(TaskState.QUEUED, TaskState.RUNNABLE),
+                sumNanos(TaskState.WAITING_FOR_DISK),
+                sumNanos(TaskState.WAITING_FOR_INPUT),
+                sumNanos(TaskState.PAUSED, TaskState.WAITING_FOR_GRANT),
+                scheduled.pauseCount(),
+                memory.shrinkCount()));
+  }
+
+  private long getGrantedBytes() {
+    boolean admitted =
+        scheduled.state() != TaskState.QUEUED && scheduled.state() != TaskState.FINISHED;
+    return admitted ? scheduled.minimumBytes() + scheduled.revocableBytes() : 0;
+  }
+
+  private long sumNanos(TaskState... states) {
+    long nowNanos = schedulerLock.getNowNanos();
+    long totalNanos = 0;
+    for (TaskState state : states) {
+      totalNanos += scheduled.getNanosIn(state, nowNanos);
+    }
+    return totalNanos;
+  }
+}

@@ -1,0 +1,227 @@
+package io.willow.memory.executor;
+
+import io.willow.memory.Reservation;
+import io.willow.memory.arbiter.GrantResult;
+import io.willow.memory.arbiter.ScheduledTask;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Divides one task's account among its reservations, and runs their revocations. It requests memory
+ * in increments and keeps the surplus, so most grants do not reach the arbiter. Confined to the
+ * task's thread, except for the volatile fields.
+ */
+final class TaskMemory {
+  private static final int MIN_SURPLUS_PAGES = 4;
+  private static final long MAX_SURPLUS_BYTES = 32 << 20;
+
+  private final ExecutorServices services;
+  private final SchedulerLock schedulerLock;
+  private final ScheduledTask account;
+  private final long minimumBytes;
+  private final Runnable grantWaiter;
+  private final List<TaskReservation> reservations = new ArrayList<>();
+
+  private long unassignedMinimumBytes;
+
+  /** The sum of the reservations' bytes above their minimums. */
+  private long assignedBytes;
+
+  private boolean revoking;
+
+  /** The start times of the last revocations whose latencies were recorded. */
+  private long lastSeenRevocationNanos = -1;
+
+  private long lastServedRevocationNanos = -1;
+
+  private volatile long peakBytes;
+  private volatile long shrinkCount;
+
+  /** {@code grantWaiter} suspends the task until its pending request is decided. */
+  TaskMemory(
+      ExecutorServices services, ScheduledTask account, long minimumBytes, Runnable grantWaiter) {
+    this.services = services;
+    this.schedulerLock = services.schedulerLock();
+    this.account = account;
+    this.minimumBytes = minimumBytes;
+    this.grantWaiter = grantWaiter;
+    this.unassignedMinimumBytes = minimumBytes;
+    this.peakBytes = minimumBytes;
+  }
+
+  Reservation newReservation(String name, long reservationMinimumBytes) {
+    if (reservationMinimumBytes > unassignedMinimumBytes) {
+      throw new IllegalStateException(
+          "Reservation %s needs minimumBytes=%d, but only %d of the task's %d are unassigned; open: %s"
+              .formatted(
+                  name,
+                  reservationMinimumBytes,
+                  unassignedMinimumBytes,
+                  minimumBytes,
+                  reservations));
+    }
+    TaskReservation reservation = new TaskReservation(name, reservationMinimumBytes);
+    unassignedMinimumBytes -= reservationMinimumBytes;
+    reservations.add(reservation);
+    return reservation;
+  }
+
+  /** Serves revocation requests at a safe point. */
+  void runRevocations() {
+    revoking = true;
+    try {
+      for (TaskReservation reservation : List.copyOf(reservations)) {
+        if (reservation.revocationRequested || services.config().stress()) {
+          reservation.revocationRequested = false;
+          reservation.revoke(Long.MAX_VALUE);
+        }
+      }
+      if (account.getRevocationBytes() > 0) {
+        shrinkAccount();
+      }
+    } finally {
+      revoking = false;
+    }
+  }
+
+  /** Cheapest first: the surplus, unused grants, and then the largest operators' state. */
+  private void shrinkAccount() {
+    long startNanos = account.revocationStartNanos();
+    if (lastSeenRevocationNanos != startNanos) {
+      lastSeenRevocationNanos = startNanos;
+      services.safePointLatency().record(schedulerLock.getNowNanos() - startNanos);
+    }
+    releaseSurplus(0);
+    List<TaskReservation> candidates = new ArrayList<>(reservations);
+    candidates.removeIf(reservation -> !reservation.isRevocable());
+    candidates.forEach(Reservation::releaseUnused);
+    candidates.sort(Comparator.comparingLong(TaskReservation::getRevocableBytes).reversed());
+    for (TaskReservation reservation : candidates) {
+      long targetBytes = account.getRevocationBytes();
+      if (targetBytes > 0 && reservation.getRevocableBytes() > 0) {
+        reservation.revoke(targetBytes);
+      }
+    }
+  }
+
+  private boolean acquire(long bytes) {
+    if (revoking) {
+      return false;
+    }
+    if (bytes > getSurplusBytes()) {
+      requestFromArbiter(bytes - getSurplusBytes());
+      if (bytes > getSurplusBytes()) {
+        countShrink();
+        return false;
+      }
+    }
+    assignedBytes += bytes;
+    if (minimumBytes + assignedBytes > peakBytes) {
+      peakBytes = minimumBytes + assignedBytes;
+    }
+    return true;
+  }
+
+  private void requestFromArbiter(long bytes) {
+    long startNanos = System.nanoTime();
+    long preferredBytes = bytes + getTargetSurplusBytes();
+    if (schedulerLock.call(scheduler -> scheduler.request(account, bytes, preferredBytes))
+        == GrantResult.PENDING) {
+      grantWaiter.run();
+    }
+    services.grantLatency().record(System.nanoTime() - startNanos);
+  }
+
+  private void release(long bytes) {
+    assignedBytes -= bytes;
+    if (account.isVictim()) {
+      releaseSurplus(0);
+    } else if (getSurplusBytes() > 2 * getTargetSurplusBytes()) {
+      releaseSurplus(getTargetSurplusBytes());
+    }
+  }
+
+  private void releaseSurplus(long retainedBytes) {
+    long bytes = Math.min(getSurplusBytes() - retainedBytes, account.revocableBytes());
+    if (bytes <= 0) {
+      return;
+    }
+    long startNanos = account.revocationStartNanos();
+    if (account.isVictim() && lastServedRevocationNanos != startNanos) {
+      lastServedRevocationNanos = startNanos;
+      services.firstFreedLatency().record(schedulerLock.getNowNanos() - startNanos);
+      countShrink();
+    }
+    schedulerLock.run(scheduler -> scheduler.release(account, bytes));
+  }
+
+  /** Includes what a baseline policy guarantees above the task's own minimum. */
+  private long getSurplusBytes() {
+    return account.minimumBytes() - minimumBytes + account.revocableBytes() - assignedBytes;
+  }
+
+  private long getTargetSurplusBytes() {
+    long floorBytes = (long) MIN_SURPLUS_PAGES * services.config().pageBytes();
+    return Math.max(floorBytes, Math.min(Long.highestOneBit(assignedBytes / 8), MAX_SURPLUS_BYTES));
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the task's thread writes.
+  private void countShrink() {
+    shrinkCount++;
+  }
+
+  void closeReservations() {
+    List.copyOf(reservations).forEach(Reservation::close);
+  }
+
+  boolean isRevoking() {
+    return revoking;
+  }
+
+  long unassignedMinimumBytes() {
+    return unassignedMinimumBytes;
+  }
+
+  long peakBytes() {
+    return peakBytes;
+  }
+
+  long shrinkCount() {
+    return shrinkCount;
+  }
+
+  private final class TaskReservation extends AbstractReservation {
+    volatile boolean revocationRequested;
+
+    TaskReservation(String name, long minimumBytes) {
+      super(name, minimumBytes, services);
+    }
+
+    long getRevocableBytes() {
+      return reservedBytes() - minimumBytes();
+    }
+
+    @Override
+    boolean acquireGrant(long bytes) {
+      return acquire(bytes);
+    }
+
+    @Override
+    void releaseGrant(long bytes) {
+      release(bytes);
+    }
+
+    @Override
+    void releaseMinimum() {
+      unassignedMinimumBytes += minimumBytes();
+      reservations.remove(this);
+    }
+
+    @Override
+    public void requestRevocation() {
+      revocationRequested = true;
+      schedulerLock.run(scheduler -> scheduler.interrupt(account));
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.willow.memory.executor;
+
+import io.willow.memory.TaskState;
+import io.willow.memory.arbiter.ScheduledTask;
+import io.willow.memory.arbiter.TaskScheduler;
+import java.lang.System.Logger.Level;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+
+/**
+ * Reports, with what every task waits for, when no task has run between two checks, or one task has
+ * held a core that long without a safe point. It only observes.
+ */
+final class Watchdog {
+  private final SchedulerLock schedulerLock;
+  private final AtomicLong reportCount = new AtomicLong();
+  private long previousCheckNanos;
+  private long previousBusyCoreNanos;
+
+  /** The safe point counts of the tasks that the previous check signalled. */
+  private Map<Task<?>, Integer> previousCounts = Map.of();
+
+  Watchdog(SchedulerLock schedulerLock) {
+    this.schedulerLock = schedulerLock;
+  }
+
+  /** To be called once per watchdog timeout, by one thread. */
+  void checkProgress() {
+    Optional<String> report = schedulerLock.call(this::findStall);
+    if (report.isPresent()) {
+      System.getLogger(Watchdog.class.getName()).log(Level.WARNING, report.get());
+      reportCount.incrementAndGet();
+    }
+  }
+
+  private Optional<String> findStall(TaskScheduler scheduler) {
+    List<ScheduledTask> tasks = scheduler.listTasks();
+    long busyCoreNanos = scheduler.getTaskStatistics(0).busyCoreNanos();
+    String cause = null;
+    if (busyCoreNanos == previousBusyCoreNanos
+        && tasks.stream().anyMatch(task -> task.stateStartNanos() < previousCheckNanos)) {
+      cause = "no task has run";
+    }
+    Map<Task<?>, Integer> counts = new HashMap<>();
+    for (ScheduledTask scheduled : tasks) {
+      if (scheduled.state() == TaskState.RUNNING && scheduled.driver() instanceof Task<?> task) {
+        Integer count = task.getServedSignalCount();
+        if (count.equals(previousCounts.get(task))) {
+          cause = "no safe point was reached by " + scheduled;
+        }
+        counts.put(task, count);
+        task.signal();
+      }
+    }
+    long nowNanos = schedulerLock.getNowNanos();
+    long intervalMillis = (nowNanos - previousCheckNanos) / 1_000_000;
+    previousCounts = counts;
+    previousBusyCoreNanos = busyCoreNanos;
+    previousCheckNanos = nowNanos;
+    return Optional.ofNullable(cause)
+        .map(
+            text ->
+                "Watchdog: for %d ms %s. Tasks:\n  %s"
+                    .formatted(
+                        intervalMillis,
+                        text,
+                        tasks.stream()
+                            .map(ScheduledTask::toString)
+                            .collect(Collectors.joining("\n  "))));
+  }
+
+  long getReportCount() {
+    return reportCount.get();
+  }
+}

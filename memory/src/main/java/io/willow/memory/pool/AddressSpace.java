@@ -1,0 +1,104 @@
+package io.willow.memory.pool;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.invoke.MethodHandle;
+
+/** An anonymous Linux mapping whose pages become resident when they are first touched. */
+final class AddressSpace implements AutoCloseable {
+  static final long HUGE_PAGE_BYTES = 2 << 20;
+
+  private static final int PROT_READ_WRITE = 0x3;
+  private static final int MAP_PRIVATE_ANONYMOUS_NORESERVE = 0x4022;
+  private static final int MADV_DONTNEED = 4;
+  private static final int MADV_HUGEPAGE = 14;
+  private static final int MADV_NOHUGEPAGE = 15;
+
+  private static final MethodHandle MMAP =
+      linkFunction(
+          "mmap",
+          FunctionDescriptor.of(
+              JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+  private static final MethodHandle MADVISE =
+      linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+  private static final MethodHandle MUNMAP =
+      linkFunction("munmap", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG));
+
+  private final long mappingAddress;
+  private final long mappingBytes;
+
+  AddressSpace(long bytes) {
+    // The padding aligns the base and keeps reads just past the last page inside the mapping.
+    mappingBytes = bytes + 2 * HUGE_PAGE_BYTES;
+    try {
+      mappingAddress =
+          (long)
+              MMAP.invokeExact(
+                  0L, mappingBytes, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS_NORESERVE, -1, 0L);
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call mmap", e);
+    }
+    if (mappingAddress == -1) {
+      throw new IllegalStateException(
+          "mmap of %d bytes of address space failed; check ulimit -v and vm.overcommit_memory"
+              .formatted(mappingBytes));
+    }
+  }
+
+  /** Returns the first usable address, aligned to a huge page. */
+  long baseAddress() {
+    return (mappingAddress + HUGE_PAGE_BYTES) & -HUGE_PAGE_BYTES;
+  }
+
+  /** Prepares an aligned block for use, so that touching it makes at most its own size resident. */
+  void commit(long offset, long bytes) {
+    if (bytes >= HUGE_PAGE_BYTES) {
+      // A hint: it fails on kernels without transparent huge pages.
+      advise(offset, bytes, MADV_HUGEPAGE);
+    } else {
+      disableHugePage(offset);
+    }
+  }
+
+  /** Returns an aligned block's physical memory to the kernel. */
+  void decommit(long offset, long bytes) {
+    if (bytes < HUGE_PAGE_BYTES) {
+      // Otherwise khugepaged would make the block resident again.
+      disableHugePage(offset);
+    }
+    if (advise(offset, bytes, MADV_DONTNEED) != 0) {
+      throw new IllegalStateException(
+          "madvise(MADV_DONTNEED) failed: offset=%d, bytes=%d".formatted(offset, bytes));
+    }
+  }
+
+  private void disableHugePage(long offset) {
+    advise(offset & -HUGE_PAGE_BYTES, HUGE_PAGE_BYTES, MADV_NOHUGEPAGE);
+  }
+
+  private int advise(long offset, long bytes, int advice) {
+    try {
+      return (int) MADVISE.invokeExact(baseAddress() + offset, bytes, advice);
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call madvise", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    try {
+      int _ = (int) MUNMAP.invokeExact(mappingAddress, mappingBytes);
+    } catch (Throwable e) {
+      throw new IllegalStateException("Cannot call munmap", e);
+    }
+  }
+
+  @SuppressWarnings("restricted")
+  private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
+    Linker linker = Linker.nativeLinker();
+    return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
+  }
+}

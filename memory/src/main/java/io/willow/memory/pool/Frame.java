@@ -1,0 +1,44 @@
+package io.willow.memory.pool;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The state of a page that is resident or about to be. Guarded by the pool. */
+final class Frame {
+  final PoolPage page;
+
+  /** The block's address, or 0 while the frame waits for memory. */
+  long address;
+
+  int pinCount;
+
+  /** Completes when the frame has memory and content; null from then on. */
+  @Nullable CompletableFuture<@Nullable Void> loaded;
+
+  /** Whether a spill writer is reading the block, which therefore must not be reused. */
+  boolean writeInProgress;
+
+  /** Whether the page was pinned for writing since the last spill write began. */
+  boolean modified;
+
+  /** In stress mode, the content's checksum if every pin since it was taken is read-only. */
+  @Nullable Integer readOnlyChecksum;
+
+  @Nullable FrameQueue queue;
+  @Nullable Frame previous;
+  @Nullable Frame next;
+
+  Frame(PoolPage page) {
+    this.page = page;
+  }
+
+  int sizeBytes() {
+    return page.sizeBytes();
+  }
+
+  void leaveQueue() {
+    if (queue != null) {
+      queue.remove(this);
+    }
+  }
+}

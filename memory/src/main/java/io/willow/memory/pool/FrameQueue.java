@@ -1,0 +1,53 @@
+package io.willow.memory.pool;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An intrusive FIFO queue of frames that tracks their total size. Not thread-safe. */
+final class FrameQueue {
+  private @Nullable Frame head;
+  private @Nullable Frame tail;
+  private long totalBytes;
+
+  long totalBytes() {
+    return totalBytes;
+  }
+
+  boolean isEmpty() {
+    return head == null;
+  }
+
+  Frame getFirst() {
+    return Objects.requireNonNull(head);
+  }
+
+  void addLast(Frame frame) {
+    assert frame.queue == null;
+    frame.queue = this;
+    frame.previous = tail;
+    if (tail == null) {
+      head = frame;
+    } else {
+      tail.next = frame;
+    }
+    tail = frame;
+    totalBytes += frame.sizeBytes();
+  }
+
+  void remove(Frame frame) {
+    if (frame.previous == null) {
+      head = frame.next;
+    } else {
+      frame.previous.next = frame.next;
+    }
+    if (frame.next == null) {
+      tail = frame.previous;
+    } else {
+      frame.next.previous = frame.previous;
+    }
+    frame.queue = null;
+    frame.previous = null;
+    frame.next = null;
+    totalBytes -= frame.sizeBytes();
+  }
+}

@@ -1,0 +1,466 @@
+package io.willow.memory.pool;
+
+import io.willow.memory.MemoryConfig;
+import io.willow.memory.MemoryStatistics;
+import io.willow.memory.Page;
+import io.willow.memory.PageLostException;
+import io.willow.memory.SpillDiskFullException;
+import io.willow.memory.spill.DiskCopy;
+import io.willow.memory.spill.PageRead;
+import io.willow.memory.spill.PageWrite;
+import io.willow.memory.spill.SpillBuffers;
+import io.willow.memory.spill.SpillStore;
+import io.willow.memory.spill.WriteSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps pinned pages resident and evicts unpinned ones. Callers guarantee, through reservations,
+ * that pinned bytes never exceed the capacity; hence a pin waits for disk I/O at most.
+ *
+ * <p>Eviction takes the cheapest page first: cached data, then pages that have a disk copy. Dirty
+ * pages are written back, least recently unpinned first, once less than {@code writeBackBytes} is
+ * obtainable without a write; they stay resident until their memory is needed.
+ *
+ * <p>Thread-safe. No I/O happens under the pool's lock. Waking a task takes the scheduler's lock
+ * under it, and the scheduler never calls the pool.
+ */
+public final class PagePool implements AutoCloseable {
+  private final BlockAllocator allocator;
+  private final SpillStore<Frame> spillStore;
+  private final Consumer<CompletableFuture<?>> diskWaiter;
+  private final long writeBackBytes;
+  private final long maxPrefetchBytes;
+  private final boolean stress;
+
+  private final FrameQueue discardableFrames = new FrameQueue();
+  private final FrameQueue cleanFrames = new FrameQueue();
+  private final FrameQueue dirtyFrames = new FrameQueue();
+  private final FrameQueue prefetchedFrames = new FrameQueue();
+
+  /** Pinned frames without memory. Served in order, so small pages cannot starve a large one. */
+  private final FrameQueue waitingFrames = new FrameQueue();
+
+  private long livePageCount;
+  private long pinnedBytes;
+  private long writingBytes;
+  private long readingBytes;
+  private boolean closed;
+
+  /** Suspends write-back until disk space is freed or the failure is reported to a caller. */
+  private @Nullable Throwable writeFailure;
+
+  /** Creates a pool whose callers wait for disk I/O by passing a future to {@code diskWaiter}. */
+  public PagePool(
+      MemoryConfig config,
+      SpillBuffers spillBuffers,
+      long writeBackBytes,
+      Consumer<CompletableFuture<?>> diskWaiter) {
+    this.allocator = new BlockAllocator(config.poolBytes());
+    this.diskWaiter = diskWaiter;
+    this.writeBackBytes = writeBackBytes;
+    this.maxPrefetchBytes = config.poolBytes() / 8;
+    this.stress = config.stress();
+    try {
+      this.spillStore =
+          new SpillStore<>(config.spill(), spillBuffers, allocator::allocate, new WriteBack());
+    } catch (RuntimeException e) {
+      allocator.close();
+      throw e;
+    }
+  }
+
+  /** Returns the address of a block that lives as long as the pool. Only before any page exists. */
+  public synchronized long allocatePermanentBlock(long bytes) {
+    return allocator.allocate(bytes);
+  }
+
+  /** Returns a new pinned page; {@code sizeBytes} is a power of two. */
+  public Page allocate(int sizeBytes) {
+    PoolPage page = new PoolPage(this, sizeBytes);
+    CompletableFuture<?> loaded;
+    synchronized (this) {
+      livePageCount++;
+      loaded = addPin(page);
+    }
+    if (loaded != null) {
+      try {
+        diskWaiter.accept(loaded);
+      } catch (RuntimeException e) {
+        free(page);
+        throw e;
+      }
+    }
+    return page;
+  }
+
+  /** Adds a pin, waiting for memory and for the page's content if it was evicted. */
+  public void pin(Page handle, boolean writable) {
+    PoolPage page = (PoolPage) handle;
+    CompletableFuture<?> loaded;
+    synchronized (this) {
+      if (page.freed) {
+        throw new IllegalStateException("Cannot pin a page that was freed");
+      }
+      loaded = addPin(page);
+      if (loaded == null && writable) {
+        markModified(page);
+      }
+    }
+    if (loaded != null) {
+      diskWaiter.accept(loaded);
+      if (writable) {
+        markModified(page);
+      }
+    }
+  }
+
+  /** Adds a read-only pin if that needs no I/O. */
+  public synchronized boolean pinIfResident(Page handle) {
+    PoolPage page = (PoolPage) handle;
+    return !page.freed && page.isResident() && addPin(page) == null;
+  }
+
+  /** What happens to a page when its last pin is dropped. */
+  public enum Retention {
+    KEEP,
+    DISCARDABLE,
+    FREE
+  }
+
+  /** Drops one pin. */
+  public synchronized void unpin(Page handle, Retention retention) {
+    PoolPage page = (PoolPage) handle;
+    Frame frame = Objects.requireNonNull(page.frame);
+    page.discardable |= retention == Retention.DISCARDABLE;
+    if (retention == Retention.FREE) {
+      markFreed(page);
+    }
+    if (--frame.pinCount > 0) {
+      return;
+    }
+    pinnedBytes -= frame.sizeBytes();
+    if (stress && !page.freed && !frame.writeInProgress) {
+      StressChecks.verifyReadOnlyContent(frame);
+      StressChecks.relocateBlock(frame, allocator);
+    }
+    enqueueIfIdle(frame, cleanFrames);
+    serveWaitingFrames();
+  }
+
+  synchronized void prefetch(PoolPage page) {
+    if (closed
+        || page.freed
+        || page.frame != null
+        || !waitingFrames.isEmpty()
+        || prefetchedFrames.totalBytes() + readingBytes + page.sizeBytes() > maxPrefetchBytes
+        || !tryEvict(page.sizeBytes())) {
+      return;
+    }
+    Frame frame = new Frame(page);
+    page.frame = frame;
+    frame.loaded = new CompletableFuture<>();
+    assignBlock(frame);
+    startWriteBack();
+  }
+
+  synchronized void free(PoolPage page) {
+    markFreed(page);
+    Frame frame = page.frame;
+    if (frame == null) {
+      dropDiskCopy(page);
+    } else if (frame.pinCount == 0) {
+      frame.leaveQueue();
+      enqueueIfIdle(frame, cleanFrames);
+    }
+    serveWaitingFrames();
+  }
+
+  /** Returns the future to wait for, or null if the page is usable now. */
+  private @Nullable CompletableFuture<?> addPin(PoolPage page) {
+    if (closed) {
+      throw new IllegalStateException("The page pool is closed");
+    }
+    Frame frame = page.frame;
+    if (frame != null) {
+      if (frame.pinCount++ == 0) {
+        pinnedBytes += frame.sizeBytes();
+        frame.leaveQueue();
+        startWriteBack();
+      }
+      return frame.loaded;
+    }
+    frame = new Frame(page);
+    page.frame = frame;
+    frame.pinCount = 1;
+    pinnedBytes += frame.sizeBytes();
+    CompletableFuture<@Nullable Void> loaded = new CompletableFuture<>();
+    frame.loaded = loaded;
+    waitingFrames.addLast(frame);
+    serveWaitingFrames();
+    return page.isResident() ? null : loaded;
+  }
+
+  private synchronized void markModified(PoolPage page) {
+    Frame frame = Objects.requireNonNull(page.frame);
+    frame.modified = true;
+    frame.readOnlyChecksum = null;
+    dropDiskCopy(page);
+  }
+
+  private void markFreed(PoolPage page) {
+    if (!page.freed) {
+      page.freed = true;
+      livePageCount--;
+    }
+  }
+
+  private void dropDiskCopy(PoolPage page) {
+    if (page.hasDiskCopy()) {
+      spillStore.free(page.getDiskCopy());
+      page.clearDiskCopy();
+      writeFailure = null;
+    }
+  }
+
+  /** Queues or releases a frame, unless a pin or an I/O operation still uses it. */
+  private void enqueueIfIdle(Frame frame, FrameQueue queueIfClean) {
+    if (frame.pinCount > 0 || frame.writeInProgress || frame.loaded != null) {
+      return;
+    }
+    if (frame.page.freed) {
+      releaseFrame(frame);
+    } else if (frame.page.discardable) {
+      discardableFrames.addLast(frame);
+    } else if (frame.page.hasDiskCopy()) {
+      queueIfClean.addLast(frame);
+    } else {
+      dirtyFrames.addLast(frame);
+    }
+  }
+
+  private void releaseFrame(Frame frame) {
+    PoolPage page = frame.page;
+    frame.leaveQueue();
+    page.frame = null;
+    if (frame.address != 0) {
+      if (stress && !closed) {
+        StressChecks.poisonBlock(frame);
+      }
+      allocator.free(frame.address, frame.sizeBytes());
+    }
+    if (page.discardable) {
+      markFreed(page);
+    }
+    if (page.freed) {
+      dropDiskCopy(page);
+    }
+  }
+
+  private long getObtainableBytes() {
+    return allocator.getFreeBytes() + discardableFrames.totalBytes() + cleanFrames.totalBytes();
+  }
+
+  /** Evicts until {@code bytes} are free, if that is possible without a write. */
+  private boolean tryEvict(long bytes) {
+    if (getObtainableBytes() < bytes) {
+      return false;
+    }
+    while (allocator.getFreeBytes() < bytes) {
+      releaseFrame((discardableFrames.isEmpty() ? cleanFrames : discardableFrames).getFirst());
+    }
+    return true;
+  }
+
+  /** Each iteration serves, evicts or fails one frame. The loop exits early only if I/O is due. */
+  private void serveWaitingFrames() {
+    while (!waitingFrames.isEmpty()) {
+      Frame frame = waitingFrames.getFirst();
+      if (tryEvict(frame.sizeBytes())) {
+        frame.leaveQueue();
+        assignBlock(frame);
+      } else if (writingBytes > 0 || (!dirtyFrames.isEmpty() && writeFailure == null)) {
+        break;
+      } else if (!prefetchedFrames.isEmpty()) {
+        releaseFrame(prefetchedFrames.getFirst());
+      } else if (readingBytes > 0) {
+        break;
+      } else {
+        failLoad(frame, describeShortage(frame));
+        writeFailure = null;
+      }
+    }
+    startWriteBack();
+  }
+
+  private RuntimeException describeShortage(Frame frame) {
+    if (writeFailure == null) {
+      return new IllegalStateException("pinnedBytes=" + pinnedBytes + " exceeds the pool");
+    }
+    return new SpillDiskFullException(
+        "Cannot evict pages for an allocation of %d bytes: %s"
+            .formatted(frame.sizeBytes(), writeFailure.getMessage()));
+  }
+
+  private void assignBlock(Frame frame) {
+    PoolPage page = frame.page;
+    frame.address = allocator.allocate(frame.sizeBytes());
+    if (stress) {
+      StressChecks.poisonBlock(frame);
+    }
+    if (page.hasDiskCopy()) {
+      readingBytes += frame.sizeBytes();
+      spillStore.read(
+          new PageRead(
+              page.getDiskCopy(),
+              frame.address,
+              page.usedBytes(),
+              failure -> finishRead(frame, failure)),
+          /* urgent= */ frame.pinCount > 0);
+    } else {
+      completeLoad(frame);
+    }
+  }
+
+  private synchronized void finishRead(Frame frame, @Nullable Throwable failure) {
+    readingBytes -= frame.sizeBytes();
+    if (failure == null) {
+      completeLoad(frame);
+      enqueueIfIdle(frame, prefetchedFrames);
+    } else {
+      failLoad(frame, new PageLostException(failure));
+    }
+    serveWaitingFrames();
+  }
+
+  private static void completeLoad(Frame frame) {
+    CompletableFuture<@Nullable Void> loaded = Objects.requireNonNull(frame.loaded);
+    frame.loaded = null;
+    loaded.complete(null);
+  }
+
+  /** Drops the frame with all its pins; each pinning caller receives {@code failure}. */
+  private void failLoad(Frame frame, RuntimeException failure) {
+    if (frame.pinCount > 0) {
+      pinnedBytes -= frame.sizeBytes();
+    }
+    releaseFrame(frame);
+    Objects.requireNonNull(frame.loaded).completeExceptionally(failure);
+  }
+
+  private boolean needsWriteBack() {
+    return !closed
+        && !dirtyFrames.isEmpty()
+        && writeFailure == null
+        && getObtainableBytes() + writingBytes < writeBackBytes + waitingFrames.totalBytes();
+  }
+
+  /** Unless a caller waits, dirty pages accumulate until they fill a batch. */
+  private boolean isBatchDue() {
+    return needsWriteBack()
+        && (!waitingFrames.isEmpty() || dirtyFrames.totalBytes() >= writeBackBytes / 4);
+  }
+
+  private void startWriteBack() {
+    if (isBatchDue()) {
+      spillStore.requestWrites();
+    }
+  }
+
+  /** Hands dirty frames to the spill writers. */
+  private final class WriteBack implements WriteSource<Frame> {
+    @Override
+    public List<PageWrite<Frame>> takeBatch(int maxBytes) {
+      List<PageWrite<Frame>> batch = new ArrayList<>();
+      synchronized (PagePool.this) {
+        if (!isBatchDue()) {
+          return batch;
+        }
+        long batchBytes = 0;
+        while (!dirtyFrames.isEmpty()) {
+          Frame frame = dirtyFrames.getFirst();
+          batchBytes += DiskCopy.alignToBlock(frame.page.usedBytes());
+          if (batchBytes > maxBytes && !batch.isEmpty()) {
+            break;
+          }
+          frame.leaveQueue();
+          frame.writeInProgress = true;
+          frame.modified = false;
+          writingBytes += frame.sizeBytes();
+          batch.add(new PageWrite<>(frame, frame.address, frame.page.usedBytes()));
+        }
+        startWriteBack();
+      }
+      return batch;
+    }
+
+    @Override
+    public void finishBatch(
+        List<PageWrite<Frame>> batch, List<DiskCopy> copies, @Nullable Throwable failure) {
+      synchronized (PagePool.this) {
+        writeFailure = failure;
+        for (int index = 0; index < batch.size(); index++) {
+          Frame frame = batch.get(index).owner();
+          frame.writeInProgress = false;
+          writingBytes -= frame.sizeBytes();
+          if (index < copies.size()) {
+            frame.page.setDiskCopy(copies.get(index));
+            if (frame.modified) {
+              // Pins do not wait for writes, so this copy may be torn.
+              dropDiskCopy(frame.page);
+            }
+          }
+          enqueueIfIdle(frame, cleanFrames);
+        }
+        serveWaitingFrames();
+      }
+    }
+
+    @Override
+    public boolean hasWaitingCallers() {
+      synchronized (PagePool.this) {
+        return !waitingFrames.isEmpty();
+      }
+    }
+  }
+
+  public synchronized MemoryStatistics.Pages getPageStatistics() {
+    long unpinnedBytes =
+        discardableFrames.totalBytes()
+            + cleanFrames.totalBytes()
+            + dirtyFrames.totalBytes()
+            + prefetchedFrames.totalBytes();
+    return new MemoryStatistics.Pages(
+        livePageCount, pinnedBytes, unpinnedBytes, allocator.getPeakResidentBytes());
+  }
+
+  public MemoryStatistics.Spill getSpillStatistics() {
+    return spillStore.getStatistics();
+  }
+
+  /** Returns unused spill file space to the file system, in the background. */
+  public void trimSpillFiles() {
+    spillStore.trimFiles();
+  }
+
+  /** Deletes the spill files and, unless a page is still pinned and so in use, unmaps the pool. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      closed = true;
+      while (!waitingFrames.isEmpty()) {
+        failLoad(waitingFrames.getFirst(), new IllegalStateException("The page pool is closed"));
+      }
+    }
+    spillStore.close();
+    synchronized (this) {
+      if (pinnedBytes == 0) {
+        allocator.close();
+      }
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.willow.memory.pool;
+
+import io.willow.memory.Page;
+import io.willow.memory.spill.DiskCopy;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A page handle. It is all the heap that an evicted page costs (40 bytes with compact headers), so
+ * the disk copy is stored inline and resident state is in {@link Frame}. Guarded by the pool.
+ */
+final class PoolPage implements Page {
+  private final PagePool pool;
+  private final byte sizeOrder;
+  private int usedBytes;
+
+  private byte diskIndex;
+  private long diskOffset;
+  private int checksum;
+
+  /** The length of the disk copy, or -1 if there is none. */
+  private int storedBytes = -1;
+
+  @Nullable Frame frame;
+  boolean discardable;
+  boolean freed;
+
+  PoolPage(PagePool pool, int sizeBytes) {
+    this.pool = pool;
+    this.sizeOrder = (byte) Integer.numberOfTrailingZeros(sizeBytes);
+    this.usedBytes = sizeBytes;
+  }
+
+  @Override
+  public long address() {
+    Frame current = frame;
+    if (current == null || current.pinCount == 0) {
+      throw new IllegalStateException(freed ? "The page was freed" : "The page is not pinned");
+    }
+    return current.address;
+  }
+
+  @Override
+  public int sizeBytes() {
+    return 1 << sizeOrder;
+  }
+
+  @Override
+  public int usedBytes() {
+    return usedBytes;
+  }
+
+  @Override
+  public void setUsedBytes(int usedBytes) {
+    if (usedBytes < 0 || usedBytes > sizeBytes()) {
+      throw new IllegalArgumentException(
+          "usedBytes=%d is outside a page of sizeBytes=%d".formatted(usedBytes, sizeBytes()));
+    }
+    if (!isPinned()) {
+      throw new IllegalStateException("Cannot set usedBytes of a page that is not pinned");
+    }
+    this.usedBytes = usedBytes;
+  }
+
+  @Override
+  public boolean isPinned() {
+    Frame current = frame;
+    return current != null && current.pinCount > 0;
+  }
+
+  @Override
+  public boolean isResident() {
+    Frame current = frame;
+    return current != null && current.loaded == null;
+  }
+
+  @Override
+  public void prefetch() {
+    if (frame == null) {
+      pool.prefetch(this);
+    }
+  }
+
+  @Override
+  public void free() {
+    pool.free(this);
+  }
+
+  boolean hasDiskCopy() {
+    return storedBytes >= 0;
+  }
+
+  DiskCopy getDiskCopy() {
+    return new DiskCopy(diskIndex, diskOffset, storedBytes, checksum);
+  }
+
+  void setDiskCopy(DiskCopy copy) {
+    diskIndex = (byte) copy.diskIndex();
+    diskOffset = copy.offset();
+    storedBytes = copy.storedBytes();
+    checksum = copy.checksum();
+  }
+
+  void clearDiskCopy() {
+    storedBytes = -1;
+  }
+}

@@ -1,0 +1,155 @@
+package io.willow.memory.spill;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import io.willow.memory.MemoryConfig;
+import io.willow.memory.NativeMemory;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * A disk's only spill file, and its space. It uses O_DIRECT because dirty page cache counts against
+ * the process's cgroup. Thread-safe.
+ */
+final class SpillFile implements Closeable {
+  private static final String FILE_NAME = "pages.spill";
+
+  private final Path path;
+  private final FileChannel channel;
+  private final long budgetBytes;
+  private final long bytesPerSecond;
+  private final ExtentAllocator extents;
+
+  /** Excludes allocation during truncation, without blocking {@link #free}. */
+  private final ReentrantLock growthLock = new ReentrantLock();
+
+  private final AtomicLong throttleEndNanos = new AtomicLong(System.nanoTime());
+  private final AtomicLong writtenBytes = new AtomicLong();
+  private final AtomicLong readBytes = new AtomicLong();
+
+  SpillFile(Path directory, MemoryConfig.Spill config) throws IOException {
+    path = Files.createDirectories(directory).resolve(FILE_NAME);
+    channel = FileChannel.open(path, CREATE, READ, WRITE, ExtendedOpenOption.DIRECT);
+    try {
+      if (channel.tryLock() == null) {
+        throw new OverlappingFileLockException();
+      }
+    } catch (OverlappingFileLockException e) {
+      channel.close();
+      throw new IOException(path + " is in use by another memory manager", e);
+    }
+    // Discards what a crashed process left.
+    channel.truncate(0);
+    // A tenth of the free space is left for data that cannot be recomputed.
+    budgetBytes = Math.min(config.budgetBytes(), directory.toFile().getUsableSpace() / 10 * 9);
+    bytesPerSecond = config.bytesPerSecond();
+    extents = new ExtentAllocator(budgetBytes);
+  }
+
+  /** Returns the offset of a range of {@code bytes}, or {@link ExtentAllocator#NONE}. */
+  long allocate(long bytes) {
+    growthLock.lock();
+    try {
+      synchronized (this) {
+        return extents.allocate(bytes);
+      }
+    } finally {
+      growthLock.unlock();
+    }
+  }
+
+  synchronized void free(long offset, long bytes) {
+    extents.free(offset, bytes);
+  }
+
+  /** Cuts off the file's unused tail. */
+  void trim() throws IOException {
+    growthLock.lock();
+    try {
+      long endOffset;
+      synchronized (this) {
+        endOffset = extents.endOffset();
+      }
+      channel.truncate(endOffset);
+    } finally {
+      growthLock.unlock();
+    }
+  }
+
+  void write(long address, int bytes, long offset) throws IOException {
+    long endNanos = reserveBandwidth(bytes);
+    ByteBuffer buffer = NativeMemory.asByteBuffer(address, bytes);
+    while (buffer.hasRemaining()) {
+      channel.write(buffer, offset + buffer.position());
+    }
+    sleepUntil(endNanos);
+    writtenBytes.addAndGet(bytes);
+  }
+
+  void read(long address, int bytes, long offset) throws IOException {
+    long endNanos = reserveBandwidth(bytes);
+    ByteBuffer buffer = NativeMemory.asByteBuffer(address, bytes);
+    while (buffer.hasRemaining()) {
+      if (channel.read(buffer, offset + buffer.position()) < 0) {
+        throw new EOFException(path + " ends before offset " + (offset + bytes));
+      }
+    }
+    sleepUntil(endNanos);
+    readBytes.addAndGet(bytes);
+  }
+
+  /** Returns when a transfer that starts now ends on the throttled disk. */
+  private long reserveBandwidth(int bytes) {
+    long nowNanos = System.nanoTime();
+    if (bytesPerSecond == 0) {
+      return nowNanos;
+    }
+    long transferNanos = bytes * 1_000_000_000L / bytesPerSecond;
+    return throttleEndNanos.updateAndGet(endNanos -> Math.max(endNanos, nowNanos) + transferNanos);
+  }
+
+  private static void sleepUntil(long endNanos) {
+    while (endNanos - System.nanoTime() > 0) {
+      LockSupport.parkNanos(endNanos - System.nanoTime());
+    }
+  }
+
+  Path path() {
+    return path;
+  }
+
+  long budgetBytes() {
+    return budgetBytes;
+  }
+
+  synchronized long usedBytes() {
+    return extents.usedBytes();
+  }
+
+  long writtenBytes() {
+    return writtenBytes.get();
+  }
+
+  long readBytes() {
+    return readBytes.get();
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (channel) {
+      Files.deleteIfExists(path);
+    }
+  }
+}

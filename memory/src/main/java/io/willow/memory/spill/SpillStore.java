@@ -1,0 +1,180 @@
+package io.willow.memory.spill;
+
+import io.willow.memory.MemoryConfig;
+import io.willow.memory.MemoryStatistics;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.System.Logger.Level;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ToLongFunction;
+
+/**
+ * Schedules all spill I/O. However many tasks spill, each disk sees one file, large writes and a
+ * bounded number of concurrent operations. A disk whose write failed is skipped while another
+ * works. Thread-safe.
+ *
+ * @param <T> the source's handle for a page that is being written
+ */
+public final class SpillStore<T> implements AutoCloseable {
+  private final WriteSource<T> source;
+  private final List<Disk> disks = new ArrayList<>();
+  private final AtomicLong spilledBytes = new AtomicLong();
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("spill-io-", 0).daemon().factory());
+
+  /** Creates the spill files; {@code allocator} maps a size to the address of a new I/O buffer. */
+  public SpillStore(
+      MemoryConfig.Spill config,
+      SpillBuffers buffers,
+      LongUnaryOperator allocator,
+      WriteSource<T> source) {
+    this.source = source;
+    if (config.directories().size() > Byte.MAX_VALUE) {
+      throw new IllegalArgumentException(
+          "At most %d spill directories are supported, but got %d"
+              .formatted(Byte.MAX_VALUE, config.directories().size()));
+    }
+    for (Path directory : config.directories()) {
+      try {
+        disks.add(new Disk(new SpillFile(directory, config), config, buffers, allocator));
+      } catch (IOException e) {
+        close();
+        throw new UncheckedIOException(
+            "Cannot create an O_DIRECT spill file in " + directory + ": " + e.getMessage(), e);
+      }
+    }
+  }
+
+  /** Makes the writers ask the source for batches. */
+  public void requestWrites() {
+    for (Disk disk : disks) {
+      if (disk.acceptsWrites()) {
+        disk.writerThreads.signalWork();
+      }
+    }
+  }
+
+  /** Queues a read; {@code urgent} means that a caller waits for it. */
+  public void read(PageRead read, boolean urgent) {
+    Disk disk = disks.get(read.copy().diskIndex());
+    disk.reader.enqueue(read, urgent);
+    disk.readerThreads.signalWork();
+  }
+
+  /** Frees a copy that is not being read. */
+  public void free(DiskCopy copy) {
+    Disk disk = disks.get(copy.diskIndex());
+    disk.file.free(copy.offset(), copy.extentBytes());
+    disk.failed = false;
+  }
+
+  /** Truncates, in the background, each file that was not written since the previous call. */
+  public void trimFiles() {
+    for (Disk disk : disks) {
+      long writtenBytes = disk.file.writtenBytes();
+      if (disk.writtenBytesAtLastTrim.getAndSet(writtenBytes) == writtenBytes && writtenBytes > 0) {
+        executor.execute(disk::trimFile);
+      }
+    }
+  }
+
+  public MemoryStatistics.Spill getStatistics() {
+    return new MemoryStatistics.Spill(
+        spilledBytes.get(),
+        sumOverFiles(SpillFile::writtenBytes),
+        sumOverFiles(SpillFile::readBytes),
+        sumOverFiles(SpillFile::usedBytes),
+        sumOverFiles(SpillFile::budgetBytes));
+  }
+
+  private long sumOverFiles(ToLongFunction<SpillFile> getter) {
+    return disks.stream().map(disk -> disk.file).mapToLong(getter).sum();
+  }
+
+  private boolean haveAllDisksFailed() {
+    return disks.stream().allMatch(disk -> disk.failed);
+  }
+
+  /** Waits for I/O in progress and deletes the files. */
+  @Override
+  public void close() {
+    executor.close();
+    for (Disk disk : disks) {
+      try {
+        disk.file.close();
+      } catch (IOException e) {
+        logFailure("Cannot delete " + disk.file.path(), e);
+      }
+    }
+  }
+
+  private static void logFailure(String message, IOException cause) {
+    System.getLogger(SpillStore.class.getName()).log(Level.WARNING, message, cause);
+  }
+
+  private final class Disk {
+    final SpillFile file;
+    final DiskReader reader;
+    final DiskWriter writer;
+    final IoThreadGroup readerThreads;
+    final IoThreadGroup writerThreads;
+    final int batchBytes;
+    final AtomicLong writtenBytesAtLastTrim = new AtomicLong();
+    volatile boolean failed;
+
+    Disk(
+        SpillFile file,
+        MemoryConfig.Spill config,
+        SpillBuffers buffers,
+        LongUnaryOperator allocator) {
+      this.file = file;
+      batchBytes = buffers.writeBytes();
+      reader = new DiskReader(file, buffers.readBytes(), config.codec());
+      writer = new DiskWriter(disks.size(), file, buffers, config.codec());
+      readerThreads =
+          new IoThreadGroup(
+              executor, buffers.readerCount(), buffers.readBytes(), allocator, reader::readBatch);
+      writerThreads =
+          new IoThreadGroup(
+              executor, buffers.writerCount(), batchBytes, allocator, this::writeBatch);
+    }
+
+    boolean acceptsWrites() {
+      return !failed || haveAllDisksFailed();
+    }
+
+    boolean writeBatch(long bufferAddress) {
+      List<PageWrite<T>> batch = acceptsWrites() ? source.takeBatch(batchBytes) : List.of();
+      if (batch.isEmpty()) {
+        return false;
+      }
+      List<DiskCopy> copies = new ArrayList<>(batch.size());
+      Throwable failure = null;
+      try {
+        writer.writeBatch(batch, bufferAddress, source.hasWaitingCallers(), copies);
+      } catch (IOException | RuntimeException e) {
+        failure = e;
+      }
+      failed = failure != null;
+      for (int index = 0; index < copies.size(); index++) {
+        spilledBytes.addAndGet(batch.get(index).usedBytes());
+      }
+      source.finishBatch(batch, copies, failure != null && haveAllDisksFailed() ? failure : null);
+      return true;
+    }
+
+    void trimFile() {
+      try {
+        file.trim();
+      } catch (IOException e) {
+        logFailure("Cannot truncate " + file.path(), e);
+      }
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package io.willow.format.io;
+
+import io.willow.plan.DataFile;
+import java.io.IOException;
+
+/** Opens the files that splits name. Thread-safe; may block. */
+@FunctionalInterface
+public interface FileOpener {
+  InputFile open(DataFile file) throws IOException;
+}

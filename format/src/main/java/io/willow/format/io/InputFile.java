@@ -1,0 +1,25 @@
+package io.willow.format.io;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Random access to one version of a file. Used by one thread at a time. */
+public interface InputFile extends Closeable {
+  /**
+   * Fills {@code target}, a heap or direct buffer, from {@code position}. Blocks, so a task calls
+   * it through {@code TaskContext.callBlocking}. A network read must time out.
+   *
+   * @throws io.willow.columnar.WillowException with {@code FILE_CHANGED} if the bytes may belong to
+   *     another version of the file
+   */
+  void read(long position, ByteBuffer target) throws IOException;
+
+  /**
+   * Reads {@code length} bytes to {@code address} if that needs no wait for a disk or the network.
+   * After false, the target's content is undefined and the caller uses {@link #read}.
+   */
+  default boolean tryReadCached(long position, long address, int length) throws IOException {
+    return false;
+  }
+}

@@ -1,0 +1,122 @@
+package io.willow.columnar.row;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.StringView;
+import io.willow.columnar.Validity;
+import io.willow.columnar.Vector;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+
+/**
+ * Converts the {@code count} rows whose addresses are in the int64 array {@code rows} to flat
+ * vectors. Strings are not copied, so the vectors are valid only while the rows stay pinned.
+ */
+public final class RowGather {
+  private RowGather() {}
+
+  public static Batch gatherBatch(RowLayout layout, long rows, int count, Scratch scratch) {
+    Vector[] vectors = new Vector[layout.getColumnCount()];
+    int nullBits = 0;
+    for (int column = 0; column < vectors.length; column++) {
+      if ((column & 7) == 0) {
+        nullBits = unionBytes(rows, count, layout.getNullByteOffset(column));
+      }
+      vectors[column] = gatherVector(layout, column, nullBits, rows, count, scratch);
+    }
+    return new Batch(vectors, count);
+  }
+
+  public static Vector gatherColumn(
+      RowLayout layout, int column, long rows, int count, Scratch scratch) {
+    int nullBits = unionBytes(rows, count, layout.getNullByteOffset(column));
+    return gatherVector(layout, column, nullBits, rows, count, scratch);
+  }
+
+  /** Returns the row count at which a gathered batch fills a producer's share of the scratch. */
+  public static int getMaxBatchRows(RowLayout layout, Scratch scratch) {
+    long rowBytes = Long.BYTES;
+    for (int column = 0; column < layout.getColumnCount(); column++) {
+      rowBytes += layout.getPhysicalType(column).byteWidth();
+    }
+    return Math.clamp(scratch.capacityBytes() / 8 / rowBytes, 1, Batch.MAX_ROWS);
+  }
+
+  private static Vector gatherVector(
+      RowLayout layout, int column, int nullBits, long rows, int count, Scratch scratch) {
+    PhysicalType type = layout.getPhysicalType(column);
+    long values = scratch.allocate((long) count * type.byteWidth());
+    int offset = layout.getValueOffset(column);
+    switch (type) {
+      case BOOLEAN -> getBytes(rows, count, offset, values);
+      case INT32, FLOAT -> getInts(rows, count, offset, values);
+      case INT64, DOUBLE -> getLongs(rows, count, offset, values);
+      case INT128 -> getLongPairs(rows, count, offset, values);
+      case VIEW -> getViews(rows, count, offset, values);
+    }
+    long validity = 0;
+    int nullBit = column & 7;
+    if (((nullBits >>> nullBit) & 1) != 0) {
+      validity = scratch.allocate(Validity.byteSize(count));
+      int nullByteOffset = layout.getNullByteOffset(column);
+      for (int start = 0; start < count; start += Long.SIZE) {
+        int wordRows = Math.min(Long.SIZE, count - start);
+        long nulls = getNullWord(LongArrays.slice(rows, start), wordRows, nullByteOffset, nullBit);
+        NativeMemory.putLong(validity + (start >>> 3), ~nulls);
+      }
+    }
+    return Vector.flat(layout.getTypes().get(column), values, validity);
+  }
+
+  private static int unionBytes(long rows, int count, int offset) {
+    int union = 0;
+    for (int index = 0; index < count; index++) {
+      union |= NativeMemory.getByte(LongArrays.get(rows, index) + offset);
+    }
+    return union;
+  }
+
+  private static long getNullWord(long rows, int count, int offset, int nullBit) {
+    long word = 0;
+    for (int index = 0; index < count; index++) {
+      long isNull = (NativeMemory.getByte(LongArrays.get(rows, index) + offset) >>> nullBit) & 1;
+      word |= isNull << index;
+    }
+    return word;
+  }
+
+  private static void getBytes(long rows, int count, int offset, long values) {
+    for (int index = 0; index < count; index++) {
+      NativeMemory.putByte(
+          values + index, NativeMemory.getByte(LongArrays.get(rows, index) + offset));
+    }
+  }
+
+  private static void getInts(long rows, int count, int offset, long values) {
+    for (int index = 0; index < count; index++) {
+      int value = NativeMemory.getInt(LongArrays.get(rows, index) + offset);
+      NativeMemory.putInt(values + 4L * index, value);
+    }
+  }
+
+  private static void getLongs(long rows, int count, int offset, long values) {
+    for (int index = 0; index < count; index++) {
+      LongArrays.set(values, index, NativeMemory.getLong(LongArrays.get(rows, index) + offset));
+    }
+  }
+
+  private static void getLongPairs(long rows, int count, int offset, long values) {
+    for (int index = 0; index < count; index++) {
+      NativeMemory.copy(LongArrays.get(rows, index) + offset, values + 16L * index, 16);
+    }
+  }
+
+  private static void getViews(long rows, int count, int offset, long views) {
+    for (int index = 0; index < count; index++) {
+      long row = LongArrays.get(rows, index);
+      int start = NativeMemory.getInt(row + offset);
+      int end = NativeMemory.getInt(row + offset + Integer.BYTES);
+      StringView.set(views + (long) StringView.BYTES * index, row + start, end - start);
+    }
+  }
+}

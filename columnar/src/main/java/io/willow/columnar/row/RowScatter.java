@@ -1,0 +1,191 @@
+package io.willow.columnar.row;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Selection;
+import io.willow.columnar.StringView;
+import io.willow.columnar.Validity;
+import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+
+/**
+ * Converts batches to rows, one column at a time. Arrays of sizes and of row addresses have one
+ * element per selected row. Headers are left untouched.
+ */
+public final class RowScatter {
+  /** Rows per pass over the columns, few enough that the rows stay in the L1 cache. */
+  private static final int BLOCK_ROWS = 256;
+
+  private RowScatter() {}
+
+  /** Writes each row's size to the int32 array {@code sizes}. */
+  public static void computeRowSizes(RowLayout layout, Batch batch, long sizes, Scratch scratch) {
+    fillSizes(sizes, batch.rowCount(), layout.getFixedBytes());
+    for (int column = 0; column < layout.getColumnCount(); column++) {
+      if (layout.getPhysicalType(column) == PhysicalType.VIEW) {
+        long mark = scratch.mark();
+        Vector vector = batch.column(column);
+        addLengths(vector, Vectors.valueIndexes(vector, batch, scratch), sizes, batch.rowCount());
+        scratch.release(mark);
+      }
+    }
+  }
+
+  /** Writes the rows of {@code batch} to {@code scratch}, and returns their address array. */
+  public static long scatterToScratch(RowLayout layout, Batch batch, Scratch scratch) {
+    int count = batch.rowCount();
+    long rows = LongArrays.allocate(count, scratch);
+    long sizes = scratch.allocate(4L * count);
+    computeRowSizes(layout, batch, sizes, scratch);
+    long row = scratch.allocate(sumSizes(sizes, count));
+    for (int index = 0; index < count; index++) {
+      LongArrays.set(rows, index, row);
+      row += Selection.get(sizes, index);
+    }
+    scatter(layout, batch, rows, scratch);
+    return rows;
+  }
+
+  /** Writes the rows of {@code batch} at the addresses in {@code rows}. */
+  public static void scatter(RowLayout layout, Batch batch, long rows, Scratch scratch) {
+    for (int start = 0; start < batch.rowCount(); start += BLOCK_ROWS) {
+      Batch block = batch.slice(start, Math.min(BLOCK_ROWS, batch.rowCount() - start));
+      scatterBlock(layout, block, LongArrays.slice(rows, start), scratch);
+    }
+  }
+
+  private static void scatterBlock(RowLayout layout, Batch batch, long rows, Scratch scratch) {
+    int count = batch.rowCount();
+    for (int nullByte = 0; nullByte < layout.getNullBytes(); nullByte++) {
+      clearBytes(rows, count, layout.getHeaderBytes() + nullByte);
+    }
+    if (!layout.isFixedWidth()) {
+      putFirstBoundaries(rows, count, layout.getBoundariesOffset(), layout.getFixedBytes());
+    }
+    for (int column = 0; column < layout.getColumnCount(); column++) {
+      long mark = scratch.mark();
+      Vector vector = batch.column(column);
+      long indexes = Vectors.valueIndexes(vector, batch, scratch);
+      int offset = layout.getValueOffset(column);
+      switch (layout.getPhysicalType(column)) {
+        case BOOLEAN -> putBytes(vector.values(), indexes, rows, count, offset);
+        case INT32, FLOAT -> putInts(vector.values(), indexes, rows, count, offset);
+        case INT64, DOUBLE -> putLongs(vector.values(), 3, indexes, rows, count, offset);
+        case INT128 -> {
+          putLongs(vector.values(), 4, indexes, rows, count, offset);
+          putLongs(vector.values() + 8, 4, indexes, rows, count, offset + 8);
+        }
+        case VIEW -> putStrings(vector, indexes, rows, count, offset);
+      }
+      if (vector.mayHaveNulls()) {
+        long nullRows = LongArrays.allocate(count, scratch);
+        int nullCount = selectNullRows(vector.validity(), indexes, rows, count, nullRows);
+        putNulls(layout, column, nullRows, nullCount);
+      }
+      scratch.release(mark);
+    }
+  }
+
+  private static void fillSizes(long sizes, int count, int size) {
+    for (int index = 0; index < count; index++) {
+      Selection.set(sizes, index, size);
+    }
+  }
+
+  private static long sumSizes(long sizes, int count) {
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += Selection.get(sizes, index);
+    }
+    return sum;
+  }
+
+  private static void addLengths(Vector vector, long indexes, long sizes, int count) {
+    long views = vector.values();
+    long validity = vector.validity();
+    for (int index = 0; index < count; index++) {
+      int valueIndex = Selection.get(indexes, index);
+      if (Validity.isValid(validity, valueIndex)) {
+        int length = StringView.length(views + (long) StringView.BYTES * valueIndex);
+        Selection.set(sizes, index, Math.addExact(Selection.get(sizes, index), length));
+      }
+    }
+  }
+
+  private static void clearBytes(long rows, int count, int offset) {
+    for (int index = 0; index < count; index++) {
+      NativeMemory.putByte(LongArrays.get(rows, index) + offset, (byte) 0);
+    }
+  }
+
+  private static void putFirstBoundaries(long rows, int count, int offset, int boundary) {
+    for (int index = 0; index < count; index++) {
+      NativeMemory.putInt(LongArrays.get(rows, index) + offset, boundary);
+    }
+  }
+
+  private static void putBytes(long values, long indexes, long rows, int count, int offset) {
+    for (int index = 0; index < count; index++) {
+      byte value = NativeMemory.getByte(values + Selection.get(indexes, index));
+      NativeMemory.putByte(LongArrays.get(rows, index) + offset, value);
+    }
+  }
+
+  private static void putInts(long values, long indexes, long rows, int count, int offset) {
+    for (int index = 0; index < count; index++) {
+      int value = NativeMemory.getInt(values + 4L * Selection.get(indexes, index));
+      NativeMemory.putInt(LongArrays.get(rows, index) + offset, value);
+    }
+  }
+
+  private static void putLongs(
+      long values, int strideShift, long indexes, long rows, int count, int offset) {
+    for (int index = 0; index < count; index++) {
+      long source = values + ((long) Selection.get(indexes, index) << strideShift);
+      NativeMemory.putLong(LongArrays.get(rows, index) + offset, NativeMemory.getLong(source));
+    }
+  }
+
+  /** Requires each row's start boundary, which is the end boundary of the previous VIEW column. */
+  private static void putStrings(Vector vector, long indexes, long rows, int count, int offset) {
+    long views = vector.values();
+    long validity = vector.validity();
+    for (int index = 0; index < count; index++) {
+      long row = LongArrays.get(rows, index);
+      int boundary = NativeMemory.getInt(row + offset);
+      int valueIndex = Selection.get(indexes, index);
+      if (Validity.isValid(validity, valueIndex)) {
+        long view = views + (long) StringView.BYTES * valueIndex;
+        int length = StringView.length(view);
+        NativeMemory.copy(StringView.dataAddress(view), row + boundary, length);
+        boundary += length;
+      }
+      NativeMemory.putInt(row + offset + Integer.BYTES, boundary);
+    }
+  }
+
+  private static int selectNullRows(
+      long validity, long indexes, long rows, int count, long nullRows) {
+    int nullCount = 0;
+    for (int index = 0; index < count; index++) {
+      LongArrays.set(nullRows, nullCount, LongArrays.get(rows, index));
+      nullCount += 1 - Validity.getBit(validity, Selection.get(indexes, index));
+    }
+    return nullCount;
+  }
+
+  private static void putNulls(RowLayout layout, int column, long rows, int count) {
+    int nullByteOffset = layout.getNullByteOffset(column);
+    int offset = layout.getValueOffset(column);
+    PhysicalType type = layout.getPhysicalType(column);
+    int valueBytes = type == PhysicalType.VIEW ? 0 : type.byteWidth();
+    for (int index = 0; index < count; index++) {
+      long row = LongArrays.get(rows, index);
+      int nullBits = NativeMemory.getByte(row + nullByteOffset) | (1 << (column & 7));
+      NativeMemory.putByte(row + nullByteOffset, (byte) nullBits);
+      NativeMemory.copy(Selection.ZEROS, row + offset, valueBytes);
+    }
+  }
+}

@@ -13,12 +13,13 @@ public final class ByteWriter {
   /** The largest value that can be built. */
   public static final int MAX_VALUE_BYTES = 64 << 20;
 
-  private static final int CHUNK_BYTES = 2048;
+  private static final int MAX_CHUNK_BYTES = 4096;
 
   private final Scratch scratch;
   private long start;
   private long position;
   private long limit;
+  private int chunkBytes = Scratch.ALIGNMENT;
 
   public ByteWriter(Scratch scratch) {
     this.scratch = scratch;
@@ -70,8 +71,9 @@ public final class ByteWriter {
   }
 
   private long allocateChunk(long minimumBytes) {
-    long bytes = (Math.max(minimumBytes, CHUNK_BYTES) + Scratch.ALIGNMENT - 1) & -Scratch.ALIGNMENT;
+    long bytes = (Math.max(minimumBytes, chunkBytes) + Scratch.ALIGNMENT - 1) & -Scratch.ALIGNMENT;
     scratch.allocate(bytes);
+    chunkBytes = Math.min(2 * chunkBytes, MAX_CHUNK_BYTES);
     return bytes;
   }
 

@@ -193,6 +193,7 @@ public enum ScalarFunction {
   QUARTER("quarter", "DATE -> INTEGER"),
   MONTH("month", "DATE -> INTEGER"),
   WEEK_OF_YEAR("weekofyear", "DATE -> INTEGER"),
+  YEAR_OF_WEEK("", "DATE -> INTEGER"),
   DAY("day dayofmonth", "DATE -> INTEGER"),
   DAY_OF_WEEK("dayofweek", "DATE -> INTEGER"),
   WEEKDAY("weekday", "DATE -> INTEGER"),

@@ -1,0 +1,29 @@
+package io.willow.exec.expression;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Vector;
+import io.willow.memory.Scratch;
+
+/**
+ * A searched CASE.
+ *
+ * @param operands pairs of a condition and a result, then the ELSE result
+ */
+record CaseNode(Node[] operands, DataType type) implements Node {
+  @Override
+  public Vector evaluate(Batch batch, Scratch scratch) {
+    Vector result = Vector.allocateNullable(type, batch.rowLimit(), scratch);
+    Batch remaining = batch;
+    for (int index = 0; remaining.rowCount() > 0; index += 2) {
+      boolean isElse = index == operands.length - 1;
+      Batch rows = isElse ? remaining : operands[index].select(remaining, true, scratch);
+      if (rows.rowCount() > 0) {
+        RowSets.copyRows(
+            operands[isElse ? index : index + 1].evaluate(rows, scratch), rows, result, scratch);
+        remaining = RowSets.subtract(remaining, rows, scratch);
+      }
+    }
+    return RowSets.dropUnusedValidity(result, batch);
+  }
+}

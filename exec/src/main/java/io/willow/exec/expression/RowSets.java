@@ -1,0 +1,120 @@
+package io.willow.exec.expression;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.CopyKernels;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Selection;
+import io.willow.columnar.Validity;
+import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
+import io.willow.exec.function.SelectKernels;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+
+/** Converts between the selections of batches and vectors. */
+final class RowSets {
+  private RowSets() {}
+
+  /** Applies a selection that lists a subset of the rows of {@code batch}. */
+  static Batch narrow(Batch batch, long selected, int selectedCount) {
+    return selectedCount == batch.rowCount() ? batch : batch.withSelection(selected, selectedCount);
+  }
+
+  /** Selects the non-null rows whose key is {@code inside} or outside an inclusive range. */
+  static Batch selectRange(
+      Vector vector, Batch batch, long low, long high, boolean inside, Scratch scratch) {
+    Batch rows = Vectors.selectNonNull(vector, batch, scratch);
+    long selected = scratch.allocate(4L * rows.rowCount());
+    int selectedCount =
+        SelectKernels.selectRange(
+            vector.physicalType(),
+            low,
+            high,
+            inside,
+            vector.values(),
+            Vectors.valueIndexes(vector, rows, scratch),
+            Selection.toArray(rows.selection()),
+            rows.rowCount(),
+            selected);
+    return narrow(rows, selected, selectedCount);
+  }
+
+  static Batch selectBoolean(Vector vector, Batch batch, boolean expected, Scratch scratch) {
+    return selectRange(vector, batch, 0, 0, !expected, scratch);
+  }
+
+  /** Returns the rows of {@code batch} that are not in its {@code subset}. */
+  static Batch subtract(Batch batch, Batch subset, Scratch scratch) {
+    if (subset.rowCount() == 0 || subset.rowCount() == batch.rowCount()) {
+      return batch.slice(0, batch.rowCount() - subset.rowCount());
+    }
+    return selectBoolean(toBooleans(batch, subset, true, 0, scratch), batch, false, scratch);
+  }
+
+  /**
+   * Returns a vector for {@code batch} that is {@code value} in {@code subset}, else its opposite.
+   */
+  static Vector toBooleans(
+      Batch batch, Batch subset, boolean value, long validity, Scratch scratch) {
+    long values = scratch.allocate(batch.rowLimit());
+    byte bit = (byte) (value ? 1 : 0);
+    NativeMemory.fill(values, batch.rowLimit(), (byte) (1 - bit));
+    long rows = Selection.toArray(subset.selection());
+    for (int i = 0, count = subset.rowCount(); i < count; i++) {
+      NativeMemory.putByte(values + Selection.get(rows, i), bit);
+    }
+    return Vector.flat(DataType.BOOLEAN, values, validity);
+  }
+
+  /** Clears the bit of each selected row of {@code batch} in which {@code vector} is NULL. */
+  static void copyNulls(Vector vector, Batch batch, long validity) {
+    if (vector.mayHaveNulls()) {
+      for (int i = 0; i < batch.rowCount(); i++) {
+        int row = batch.rowAt(i);
+        if (vector.isNull(row)) {
+          Validity.setNull(validity, row);
+        }
+      }
+    }
+  }
+
+  /** Copies the selected rows of {@code source} to the same, still valid, rows of a flat vector. */
+  static void copyRows(Vector source, Batch batch, Vector target, Scratch scratch) {
+    CopyKernels.scatter(
+        source.physicalType(),
+        source.values(),
+        Vectors.valueIndexes(source, batch, scratch),
+        batch.rowCount(),
+        target.values(),
+        Selection.toArray(batch.selection()));
+    copyNulls(source, batch, target.validity());
+  }
+
+  /** Narrows {@code arguments} to the rows without a NULL; clears the bits of the others. */
+  static Batch removeNulls(Batch arguments, long validity, Scratch scratch) {
+    Batch rows = arguments;
+    for (int index = 0; index < arguments.columnCount(); index++) {
+      if (validity != 0) {
+        copyNulls(arguments.column(index), rows, validity);
+      }
+      rows = Vectors.selectNonNull(arguments.column(index), rows, scratch);
+    }
+    return rows;
+  }
+
+  /** Drops the bitmap of a flat vector if it marks no NULL. */
+  static Vector dropUnusedValidity(Vector vector, Batch batch) {
+    return Validity.countNulls(vector.validity(), batch.rowLimit()) == 0
+        ? vector.withoutNulls()
+        : vector;
+  }
+
+  /** Returns the rows of {@code batch} with one column per node. */
+  static Batch evaluateAll(Node[] nodes, Batch batch, Scratch scratch) {
+    Vector[] columns = new Vector[nodes.length];
+    for (int index = 0; index < nodes.length; index++) {
+      columns[index] = nodes[index].evaluate(batch, scratch);
+    }
+    return batch.withColumns(columns);
+  }
+}

@@ -1,0 +1,267 @@
+package io.willow.exec.function;
+
+import io.willow.columnar.ByteWriter;
+import io.willow.columnar.DataType;
+import io.willow.columnar.NestedEncoding;
+import io.willow.columnar.TypeKind;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Functions of arrays and structs. They work on encoded elements wherever possible. */
+final class ArrayFunctions {
+  private ArrayFunctions() {}
+
+  static @Nullable RowFunction create(BoundCall bound) {
+    return switch (bound.function()) {
+      case MAKE_ARRAY, MAKE_STRUCT ->
+          RowFunction.nullAware(
+              call -> {
+                encodeArguments(call);
+                call.setWritten();
+              });
+      case GET_FIELD, GET -> call -> extractElement(call, call.getInt(1), true);
+      case SUBSCRIPT -> isMap(bound) ? null : call -> extractElement(call, call.getInt(1), false);
+      case ELEMENT_AT ->
+          isMap(bound) ? null : call -> extractElement(call, resolvePosition(call), false);
+      case TRY_ELEMENT_AT ->
+          isMap(bound) ? null : call -> extractElement(call, resolvePosition(call), true);
+      case SIZE -> call -> call.setInteger(countElements(call) / call.type(0).children().size());
+      case ARRAY_CONTAINS ->
+          call -> {
+            Elements elements = call.getElements(0);
+            setMembership(
+                call, elements.findFirst(matchArgument(call, elements)) >= 0, hasNull(elements));
+          };
+      case ARRAY_POSITION ->
+          call -> {
+            Elements elements = call.getElements(0);
+            call.setInteger(elements.findFirst(matchArgument(call, elements)) + 1L);
+          };
+      case ARRAYS_OVERLAP -> ArrayFunctions::testOverlap;
+      case ARRAY_MIN -> call -> chooseExtreme(call, -1);
+      case ARRAY_MAX -> call -> chooseExtreme(call, 1);
+      case ARRAY_JOIN -> ArrayFunctions::joinStrings;
+      case ARRAY_APPEND -> RowFunction.nullAware(ArrayFunctions::appendElement);
+      case ARRAY_REMOVE ->
+          edit((call, elements) -> elements.retain(matchArgument(call, elements).negate()));
+      case ARRAY_COMPACT ->
+          edit((_, elements) -> elements.retain(index -> !elements.isNull(index)));
+      case ARRAY_DISTINCT -> edit((_, elements) -> elements.removeDuplicates());
+      case ARRAY_UNION ->
+          edit(
+              (call, elements) -> {
+                elements.addAll(call.type(1), call.data(1), call.length(1));
+                elements.removeDuplicates();
+              });
+      case ARRAY_INTERSECT ->
+          edit((call, elements) -> retainByMembership(elements, call.getElements(1), true));
+      case ARRAY_EXCEPT ->
+          edit((call, elements) -> retainByMembership(elements, call.getElements(1), false));
+      case SORT_ARRAY ->
+          edit(
+              (call, elements) ->
+                  elements.sort(
+                      call.getBoolean(1, true)
+                          ? elements::compare
+                          : (first, second) -> elements.compare(second, first)));
+      case ARRAY_SORT ->
+          edit(
+              (_, elements) ->
+                  elements.sort((left, right) -> compareNullsLast(elements, left, right)));
+      case SLICE -> edit(ArrayFunctions::retainSlice);
+      case REVERSE -> ArrayFunctions::reverse;
+      case FLATTEN -> ArrayFunctions::flatten;
+      case SEQUENCE -> ArrayFunctions::generateSequence;
+      default -> null;
+    };
+  }
+
+  private static boolean isMap(BoundCall bound) {
+    return bound.argumentType(0).kind() == TypeKind.MAP;
+  }
+
+  /** Returns a function whose result is its first argument after {@code editor} has changed it. */
+  private static RowFunction edit(BiConsumer<Invocation, Elements> editor) {
+    return call -> {
+      Elements elements = call.getElements(0);
+      editor.accept(call, elements);
+      elements.writeAll(call.writer());
+      call.setWritten();
+    };
+  }
+
+  /** Returns a function whose result is the elements of its argument at the accepted indexes. */
+  static RowFunction retainIndexes(IntPredicate accepted) {
+    return edit((_, elements) -> elements.retain(accepted));
+  }
+
+  static void encodeArguments(Invocation call) {
+    for (int index = 0; index < call.argumentCount(); index++) {
+      NestedEncoding.writeElement(call.argument(index), call.row(), call.writer());
+    }
+  }
+
+  /** Returns a test for the indexes of {@code elements} that equal argument 1. */
+  static IntPredicate matchArgument(Invocation call, Elements elements) {
+    ByteWriter encoded = call.buffer().next().writer();
+    encoded.truncate(0);
+    NestedEncoding.writeElement(call.type(1), call.address(1), encoded);
+    return index -> elements.compare(index, encoded.address(), encoded.length()) == 0;
+  }
+
+  private static int countElements(Invocation call) {
+    long end = call.data(0) + call.length(0);
+    int count = 0;
+    for (long position = call.data(0); position < end; count++) {
+      position =
+          NestedEncoding.skipElement(NestedEncoding.getElementType(call.type(0), count), position);
+    }
+    return count;
+  }
+
+  /** Converts argument 1, which counts from 1 or from the end if negative, to an index. */
+  private static int resolvePosition(Invocation call) {
+    int position = call.getInt(1);
+    if (position == 0) {
+      throw new IllegalArgumentException("Array positions start at 1");
+    }
+    return position > 0 ? position - 1 : position + countElements(call);
+  }
+
+  private static void extractElement(Invocation call, int index, boolean nullIfAbsent) {
+    long position = call.data(0);
+    long end = position + call.length(0);
+    for (int skipped = 0; skipped < index && position < end; skipped++) {
+      position =
+          NestedEncoding.skipElement(
+              NestedEncoding.getElementType(call.type(0), skipped), position);
+    }
+    if (index >= 0 && position < end) {
+      call.setToElement(position);
+    } else if (nullIfAbsent) {
+      call.setNull();
+    } else {
+      throw new IllegalArgumentException(
+          "Index out of bounds for " + countElements(call) + " elements");
+    }
+  }
+
+  private static boolean hasNull(Elements elements) {
+    return elements.findFirst(elements::isNull) >= 0;
+  }
+
+  private static void setMembership(Invocation call, boolean found, boolean unknownIfAbsent) {
+    if (!found && unknownIfAbsent) {
+      call.setNull();
+    } else {
+      call.setBoolean(found);
+    }
+  }
+
+  private static void testOverlap(Invocation call) {
+    Elements left = call.getElements(0);
+    Elements right = call.getElements(1);
+    right.sort(right::compare);
+    boolean found =
+        left.findFirst(index -> !left.isNull(index) && right.containsSorted(left, index)) >= 0;
+    setMembership(
+        call, found, left.size() > 0 && right.size() > 0 && (hasNull(left) || hasNull(right)));
+  }
+
+  private static void chooseExtreme(Invocation call, int sign) {
+    Elements elements = call.getElements(0);
+    elements.retain(index -> !elements.isNull(index));
+    if (elements.size() == 0) {
+      call.setNull();
+      return;
+    }
+    int best = 0;
+    for (int index = 1; index < elements.size(); index++) {
+      best = Integer.signum(elements.compare(index, best)) == sign ? index : best;
+    }
+    call.setToElement(elements.address(best));
+  }
+
+  private static void joinStrings(Invocation call) {
+    ElementCursor cursor = new ElementCursor(call.type(0), call.address(0), call.buffer().next());
+    while (cursor.advance()) {
+      if (!cursor.isNull() || call.argumentCount() > 2) {
+        call.writer().writeView(cursor.isNull() ? call.address(2) : cursor.value());
+        call.writer().writeView(call.address(1));
+      }
+    }
+    StringFunctions.setWithoutLastSeparator(call, call.length(1));
+  }
+
+  private static void appendElement(Invocation call) {
+    if (call.isNull(0)) {
+      call.setNull();
+    } else {
+      call.writer().writeView(call.address(0));
+      NestedEncoding.writeElement(call.argument(1), call.row(), call.writer());
+      call.setWritten();
+    }
+  }
+
+  private static void retainByMembership(Elements elements, Elements others, boolean isMember) {
+    others.sort(others::compare);
+    elements.retain(index -> others.containsSorted(elements, index) == isMember);
+    elements.removeDuplicates();
+  }
+
+  private static int compareNullsLast(Elements elements, int left, int right) {
+    int order = Boolean.compare(elements.isNull(left), elements.isNull(right));
+    return order != 0 ? order : elements.compare(left, right);
+  }
+
+  private static void retainSlice(Invocation call, Elements elements) {
+    int start = resolvePosition(call);
+    int length = call.getInt(2);
+    if (length < 0) {
+      throw new IllegalArgumentException("The length must not be negative");
+    }
+    elements.retain(index -> start >= 0 && index >= start && index - start < length);
+  }
+
+  private static void reverse(Invocation call) {
+    Elements elements = call.getElements(0);
+    for (int index = elements.size() - 1; index >= 0; index--) {
+      elements.write(index, call.writer());
+    }
+    call.setWritten();
+  }
+
+  private static void flatten(Invocation call) {
+    ElementCursor cursor = new ElementCursor(call.type(0), call.address(0), call.buffer().next());
+    while (cursor.advance()) {
+      if (cursor.isNull()) {
+        call.setNull();
+        return;
+      }
+      call.writer().writeView(cursor.value());
+    }
+    call.setWritten();
+  }
+
+  private static void generateSequence(Invocation call) {
+    long start = call.getLong(0);
+    long distance = Math.subtractExact(call.getLong(1), start);
+    long step = call.argumentCount() > 2 ? call.getLong(2) : Long.signum(distance);
+    if (distance != 0 && Long.signum(distance) != Long.signum(step)) {
+      throw new IllegalArgumentException("The step does not lead from the start to the stop");
+    }
+    long stepCount = distance == 0 ? 0 : Math.divideExact(distance, step);
+    DataType type = call.resultType().elementType();
+    int maxCount = ByteWriter.MAX_VALUE_BYTES / (1 + type.physicalType().byteWidth());
+    if (stepCount >= maxCount) {
+      throw new IllegalArgumentException("The result exceeds " + maxCount + " elements");
+    }
+    long slot = call.buffer().slot();
+    for (long index = 0; index <= stepCount; index++) {
+      Numbers.tryWriteInteger(type, slot, start + index * step);
+      NestedEncoding.writeElement(type, slot, call.writer());
+    }
+    call.setWritten();
+  }
+}

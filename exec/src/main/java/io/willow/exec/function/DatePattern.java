@@ -1,0 +1,93 @@
+package io.willow.exec.function;
+
+import io.willow.columnar.Values;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoField;
+import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A Spark datetime pattern, which is a {@link DateTimeFormatter} pattern with two exceptions. */
+final class DatePattern {
+  private static final ZoneId UTC = ZoneId.of("UTC");
+
+  /** Matches quoted text, a run of one letter, or any other character. */
+  private static final Pattern TOKEN =
+      Pattern.compile("(?:'[^']*+')++|([a-zA-Z])\\1*+|.", Pattern.DOTALL);
+
+  private final DateTimeFormatter formatter;
+
+  private DatePattern(String pattern, boolean forParsing) {
+    boolean hasEra =
+        TOKEN.matcher(pattern).results().anyMatch(token -> token.group().startsWith("G"));
+    DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
+    for (Matcher tokens = TOKEN.matcher(pattern); tokens.find(); ) {
+      String token = tokens.group();
+      switch (token.charAt(0)) {
+        // Without an era, y is the proleptic year.
+        case 'y' -> builder.appendPattern(hasEra ? token : token.replace('y', 'u'));
+        // A parsed fraction may be shorter than its pattern.
+        case 'S' ->
+            builder.appendFraction(
+                ChronoField.NANO_OF_SECOND, forParsing ? 1 : token.length(), token.length(), false);
+        case 'Y', 'W', 'w', 'u', 'e', 'c', 'A', 'n', 'N', 'p' ->
+            throw new IllegalArgumentException("Unsupported pattern letter " + token.charAt(0));
+        default -> builder.appendPattern(token);
+      }
+    }
+    formatter = builder.toFormatter(Locale.US).withResolverStyle(ResolverStyle.STRICT);
+  }
+
+  static DatePattern forFormatting(String pattern) {
+    return new DatePattern(pattern, false);
+  }
+
+  static DatePattern forParsing(String pattern) {
+    return new DatePattern(pattern, true);
+  }
+
+  String format(long epochMicros) {
+    return formatter.format(Values.toLocalDateTime(epochMicros).atZone(UTC));
+  }
+
+  /** Returns epoch microseconds. Absent fields default to those of 1970-01-01 00:00:00 UTC. */
+  long parse(String text) {
+    TemporalAccessor fields = formatter.parse(text);
+    long localMicros = Values.toEpochMicros(getDate(fields).atTime(getTime(fields)));
+    ZoneId zone = fields.query(TemporalQueries.zone());
+    return zone == null ? localMicros : TimeZones.toUtc(localMicros, zone);
+  }
+
+  private static LocalDate getDate(TemporalAccessor fields) {
+    int year = getField(fields, ChronoField.YEAR, 1970);
+    if (fields.isSupported(ChronoField.DAY_OF_YEAR)) {
+      return LocalDate.ofYearDay(year, fields.get(ChronoField.DAY_OF_YEAR));
+    }
+    return LocalDate.of(
+        year,
+        getField(fields, ChronoField.MONTH_OF_YEAR, 1),
+        getField(fields, ChronoField.DAY_OF_MONTH, 1));
+  }
+
+  private static LocalTime getTime(TemporalAccessor fields) {
+    int hour =
+        getField(fields, ChronoField.HOUR_OF_AMPM, 0)
+            + 12 * getField(fields, ChronoField.AMPM_OF_DAY, 0);
+    return LocalTime.of(
+        getField(fields, ChronoField.HOUR_OF_DAY, hour),
+        getField(fields, ChronoField.MINUTE_OF_HOUR, 0),
+        getField(fields, ChronoField.SECOND_OF_MINUTE, 0),
+        getField(fields, ChronoField.NANO_OF_SECOND, 0));
+  }
+
+  private static int getField(TemporalAccessor fields, ChronoField field, int defaultValue) {
+    return fields.isSupported(field) ? fields.get(field) : defaultValue;
+  }
+}

@@ -1,0 +1,141 @@
+package io.willow.exec.function;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Decimals;
+import io.willow.columnar.Int128;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Vector;
+import io.willow.memory.Scratch;
+import io.willow.plan.ScalarFunction;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
+/**
+ * A binary operator with a decimal result and decimal or integer operands of any scale. The exact
+ * result is rounded once, half away from zero. Rows are computed in 128 bits without allocation;
+ * only a row whose intermediate result needs more uses {@link BigDecimal}.
+ */
+final class DecimalArithmetic implements Kernel {
+  private final ScalarFunction operator;
+  private final int leftScale;
+  private final int rightScale;
+  private final DataType resultType;
+  private final int leftExponent;
+  private final int rightExponent;
+  private final int resultExponent;
+  private final Int128 left = new Int128();
+  private final Int128 right = new Int128();
+
+  private DecimalArithmetic(BoundCall call) {
+    operator = call.function();
+    leftScale = call.argumentType(0).scale();
+    rightScale = call.argumentType(1).scale();
+    resultType = call.resultType();
+    if (operator == ScalarFunction.MULTIPLY) {
+      leftExponent = 0;
+      rightExponent = 0;
+      resultExponent = resultType.scale() - leftScale - rightScale;
+    } else if (operator == ScalarFunction.DIVIDE) {
+      int exponent = resultType.scale() - leftScale + rightScale;
+      leftExponent = Math.max(exponent, 0);
+      rightExponent = Math.max(-exponent, 0);
+      resultExponent = 0;
+    } else {
+      int commonScale = Math.max(leftScale, rightScale);
+      leftExponent = commonScale - leftScale;
+      rightExponent = commonScale - rightScale;
+      resultExponent = resultType.scale() - commonScale;
+    }
+  }
+
+  static Kernel create(BoundCall call) {
+    DecimalArithmetic kernel = new DecimalArithmetic(call);
+    return kernel.isIntegerArithmetic(call.argumentType(0), call.argumentType(1))
+        ? new PrimitiveArithmetic(call.function())
+        : kernel;
+  }
+
+  /** Returns whether 64-bit arithmetic is enough, without rescaling or a precision check. */
+  private boolean isIntegerArithmetic(DataType leftType, DataType rightType) {
+    int exactPrecision =
+        operator == ScalarFunction.MULTIPLY
+            ? leftType.precision() + rightType.precision()
+            : Math.max(leftType.precision(), rightType.precision()) + 1;
+    return operator != ScalarFunction.DIVIDE
+        && (leftExponent | rightExponent | resultExponent) == 0
+        && leftType.isDecimal()
+        && rightType.isDecimal()
+        && resultType.physicalType() == PhysicalType.INT64
+        && exactPrecision <= resultType.precision();
+  }
+
+  @Override
+  public void apply(Batch arguments, Vector result, Scratch scratch) {
+    for (int index = 0; index < arguments.rowCount(); index++) {
+      int row = arguments.rowAt(index);
+      long target = result.valueAddress(row);
+      loadOperands(arguments, row);
+      if (!tryCompute() || !Decimals.tryStore(resultType, target, left)) {
+        loadOperands(arguments, row);
+        computeUnbounded(row, target);
+      }
+    }
+  }
+
+  private void loadOperands(Batch arguments, int row) {
+    Vector leftVector = arguments.column(0);
+    Vector rightVector = arguments.column(1);
+    Numbers.readExact(leftVector.physicalType(), leftVector.valueAddress(row), left);
+    Numbers.readExact(rightVector.physicalType(), rightVector.valueAddress(row), right);
+  }
+
+  /** Leaves the result in {@link #left}. */
+  private boolean tryCompute() {
+    return (leftExponent == 0 || Decimals.tryRescale(left, leftExponent))
+        && (rightExponent == 0 || Decimals.tryRescale(right, rightExponent))
+        && tryApplyOperator()
+        && (resultExponent == 0 || Decimals.tryRescale(left, resultExponent));
+  }
+
+  private boolean tryApplyOperator() {
+    if (operator == ScalarFunction.MULTIPLY) {
+      return right.fitsInLong() && left.tryMultiply(right.low());
+    }
+    if (operator == ScalarFunction.ADD || operator == ScalarFunction.SUBTRACT) {
+      if (operator == ScalarFunction.SUBTRACT) {
+        right.negate();
+      }
+      return left.tryAdd(right.high(), right.low());
+    }
+    if (right.isZero() || !right.fitsInLong()) {
+      return false;
+    }
+    if (operator == ScalarFunction.DIVIDE) {
+      left.divideRounded(right.low());
+    } else {
+      left.set(left.divide(right.low()));
+    }
+    return true;
+  }
+
+  private void computeUnbounded(int row, long target) {
+    if (right.isZero()
+        && (operator == ScalarFunction.DIVIDE || operator == ScalarFunction.MODULO)) {
+      throw RowException.divisionByZero(row);
+    }
+    BigDecimal leftValue = new BigDecimal(left.toBigInteger(), leftScale);
+    BigDecimal rightValue = new BigDecimal(right.toBigInteger(), rightScale);
+    BigDecimal value =
+        switch (operator) {
+          case ADD -> leftValue.add(rightValue);
+          case SUBTRACT -> leftValue.subtract(rightValue);
+          case MULTIPLY -> leftValue.multiply(rightValue);
+          case DIVIDE -> leftValue.divide(rightValue, resultType.scale(), RoundingMode.HALF_UP);
+          default -> leftValue.remainder(rightValue);
+        };
+    if (!Decimals.tryWrite(resultType, target, value)) {
+      throw RowException.overflow(row, resultType);
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package io.willow.exec.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.willow.memory.NativeMemory;
+import java.net.URI;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.Locale;
+import java.util.Map;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
+
+/** Digests, hashes, binary-to-text encodings and URLs. */
+final class EncodingFunctions {
+  private EncodingFunctions() {}
+
+  static @Nullable RowFunction create(BoundCall bound) {
+    return switch (bound.function()) {
+      case MD5 -> createDigest("MD5");
+      case SHA1 -> createDigest("SHA-1");
+      case SHA2 -> {
+        Map<Integer, RowFunction> digests = new HashMap<>();
+        yield call ->
+            digests.computeIfAbsent(call.getInt(1), EncodingFunctions::createSha2).compute(call);
+      }
+      case CRC32 ->
+          call -> {
+            CRC32 checksum = new CRC32();
+            checksum.update(getInput(call));
+            call.setInteger(checksum.getValue());
+          };
+      case MURMUR3 -> SparkHash.MURMUR3;
+      case XXHASH64 -> SparkHash.XXHASH64;
+      case HEX ->
+          bound.argumentType(0).isInteger()
+              ? call -> call.setString(Long.toHexString(call.getLong(0)).toUpperCase(Locale.ROOT))
+              : call -> setHex(call, getInput(call), HexFormat.of().withUpperCase());
+      case UNHEX -> EncodingFunctions::decodeHex;
+      case BASE64 -> call -> call.setBytes(Base64.getMimeEncoder().encode(call.getBytes(0)));
+      case UNBASE64 -> call -> call.setBytes(Base64.getMimeDecoder().decode(call.getBytes(0)));
+      case URL_ENCODE -> call -> call.setString(URLEncoder.encode(call.getString(0), UTF_8));
+      case URL_DECODE -> call -> call.setString(URLDecoder.decode(call.getString(0), UTF_8));
+      case PARSE_URL -> call -> call.setString(extractUrlPart(call));
+      default -> null;
+    };
+  }
+
+  private static ByteBuffer getInput(Invocation call) {
+    return NativeMemory.asByteBuffer(call.data(0), call.length(0));
+  }
+
+  private static RowFunction createSha2(int bitCount) {
+    return switch (bitCount) {
+      case 0 -> createSha2(256);
+      case 224, 256, 384, 512 -> createDigest("SHA-" + bitCount);
+      default ->
+          throw new IllegalArgumentException("The bit count must be 0, 224, 256, 384 or 512");
+    };
+  }
+
+  private static RowFunction createDigest(String algorithm) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance(algorithm);
+      return call -> {
+        digest.update(getInput(call));
+        setHex(call, ByteBuffer.wrap(digest.digest()), HexFormat.of());
+      };
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("The JDK has no " + algorithm + " digest", e);
+    }
+  }
+
+  private static void setHex(Invocation call, ByteBuffer bytes, HexFormat format) {
+    long target = call.writer().reserve(2L * bytes.limit());
+    for (int index = 0; index < bytes.limit(); index++) {
+      byte value = bytes.get(index);
+      NativeMemory.putShort(
+          target + 2L * index,
+          (short) (format.toHighHexDigit(value) | (format.toLowHexDigit(value) << 8)));
+    }
+    call.setWritten();
+  }
+
+  private static void decodeHex(Invocation call) {
+    long data = call.data(0);
+    int length = call.length(0);
+    int digits = 0;
+    for (int offset = 0; offset < length; offset++) {
+      int character = NativeMemory.getByte(data + offset);
+      if (!HexFormat.isHexDigit(character)) {
+        call.setNull();
+        return;
+      }
+      digits = (digits << 4) | HexFormat.fromHexDigit(character);
+      // Digits pair up from the end, so an odd count implies a leading zero.
+      if ((length - offset) % 2 == 1) {
+        call.writer().writeByte(digits);
+      }
+    }
+    call.setWritten();
+  }
+
+  private static @Nullable String extractUrlPart(Invocation call) {
+    URI url = URI.create(call.getString(0));
+    String part = call.getString(1);
+    String query = url.getRawQuery();
+    if (call.argumentCount() > 2) {
+      return part.equals("QUERY") && query != null ? findParameter(query, call.getString(2)) : null;
+    }
+    return switch (part) {
+      case "PROTOCOL" -> url.getScheme();
+      case "AUTHORITY" -> url.getRawAuthority();
+      case "USERINFO" -> url.getRawUserInfo();
+      case "HOST" -> url.getHost();
+      case "PATH" -> url.getRawPath();
+      case "FILE" -> query == null ? url.getRawPath() : url.getRawPath() + "?" + query;
+      case "QUERY" -> query;
+      case "REF" -> url.getRawFragment();
+      default -> null;
+    };
+  }
+
+  private static @Nullable String findParameter(String query, String key) {
+    int start = ("&" + query).indexOf("&" + key + "=");
+    if (start < 0) {
+      return null;
+    }
+    int valueStart = start + key.length() + 1;
+    int end = query.indexOf('&', valueStart);
+    return query.substring(valueStart, end < 0 ? query.length() : end);
+  }
+}

@@ -1,0 +1,86 @@
+package io.willow.exec.function;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the kernel of a call. */
+public final class Functions {
+  /** Returns a new kernel for a call, or null if the function belongs to another family. */
+  @FunctionalInterface
+  private interface Family {
+    @Nullable Kernel create(BoundCall call);
+  }
+
+  private static final List<Family> FAMILIES =
+      List.of(
+          Functions::createOperator,
+          StringFunctions::create,
+          DateFunctions::create,
+          MathFunctions::create,
+          ArrayFunctions::create,
+          MapFunctions::create,
+          EncodingFunctions::create,
+          JsonFunctions::create,
+          RegexFunctions::create);
+
+  private Functions() {}
+
+  public static Kernel createKernel(BoundCall call) {
+    for (Family family : FAMILIES) {
+      Kernel kernel = family.create(call);
+      if (kernel != null) {
+        return kernel;
+      }
+    }
+    throw new IllegalArgumentException("No kernel implements " + call);
+  }
+
+  private static @Nullable Kernel createOperator(BoundCall call) {
+    return switch (call.function()) {
+      case CAST, TRY_CAST -> Casts.create(call);
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
+          call.resultType().isDecimal()
+              ? DecimalArithmetic.create(call)
+              : new PrimitiveArithmetic(call.function());
+      case YEAR, QUARTER, MONTH, DAY, WEEKDAY, DAY_OF_WEEK, HOUR, MINUTE, SECOND ->
+          UnaryKernel.valueOf(call.function().name());
+      case GREATEST -> RowFunction.nullAware(row -> chooseExtreme(row, 1));
+      case LEAST -> RowFunction.nullAware(row -> chooseExtreme(row, -1));
+      case IS_NOT_DISTINCT_FROM -> RowFunction.nullAware(row -> row.setBoolean(!isDistinct(row)));
+      case IS_DISTINCT_FROM -> RowFunction.nullAware(row -> row.setBoolean(isDistinct(row)));
+      case JSON_ROW -> RowFunction.nullAware(JsonWriter::writeRow);
+      case RAISE_ERROR ->
+          (RowFunction)
+              row -> {
+                throw new IllegalArgumentException(row.getString(0));
+              };
+      default -> null;
+    };
+  }
+
+  private static boolean isDistinct(Invocation call) {
+    return call.isNull(0) || call.isNull(1)
+        ? call.isNull(0) != call.isNull(1)
+        : compareArguments(call, 0, 1) != 0;
+  }
+
+  private static void chooseExtreme(Invocation call, int sign) {
+    int best = -1;
+    for (int index = 0; index < call.argumentCount(); index++) {
+      if (!call.isNull(index)
+          && (best < 0 || Integer.signum(compareArguments(call, index, best)) == sign)) {
+        best = index;
+      }
+    }
+    if (best < 0) {
+      call.setNull();
+    } else {
+      call.setToArgument(best);
+    }
+  }
+
+  private static int compareArguments(Invocation call, int left, int right) {
+    return Comparison.compareValues(
+        call.argument(left).physicalType(), call.address(left), call.address(right));
+  }
+}

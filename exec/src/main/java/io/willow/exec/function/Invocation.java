@@ -1,0 +1,195 @@
+package io.willow.exec.function;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.ByteWriter;
+import io.willow.columnar.DataType;
+import io.willow.columnar.NestedEncoding;
+import io.willow.columnar.StringView;
+import io.willow.columnar.Validity;
+import io.willow.columnar.Vector;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link RowFunction}'s cursor over a batch. An {@code index} parameter names an argument. */
+final class Invocation {
+  private final Vector[] arguments;
+  private final Vector result;
+  private final Scratch scratch;
+  private final ValueBuffer buffer;
+  private final @Nullable Elements[] elements;
+  private int row;
+
+  Invocation(Batch arguments, Vector result, Scratch scratch) {
+    this.arguments = arguments.columns();
+    this.result = result;
+    this.scratch = scratch;
+    this.buffer = new ValueBuffer(scratch);
+    this.elements = new Elements[this.arguments.length + 1];
+  }
+
+  void moveTo(int newRow) {
+    row = newRow;
+  }
+
+  int row() {
+    return row;
+  }
+
+  int argumentCount() {
+    return arguments.length;
+  }
+
+  Vector argument(int index) {
+    return arguments[index];
+  }
+
+  DataType type(int index) {
+    return arguments[index].type();
+  }
+
+  boolean isNull(int index) {
+    return arguments[index].isNull(row);
+  }
+
+  /** Returns the address of an argument's value; for a VIEW type, the address of its view. */
+  long address(int index) {
+    return arguments[index].valueAddress(row);
+  }
+
+  boolean getBoolean(int index, boolean defaultValue) {
+    return index < arguments.length ? arguments[index].getBoolean(row) : defaultValue;
+  }
+
+  int getInt(int index) {
+    return arguments[index].getInt(row);
+  }
+
+  int getInt(int index, int defaultValue) {
+    return index < arguments.length ? getInt(index) : defaultValue;
+  }
+
+  /** Reads an argument of physical type INT32 or INT64. */
+  long getLong(int index) {
+    return Numbers.readInteger(arguments[index].physicalType(), address(index));
+  }
+
+  double getDouble(int index) {
+    return arguments[index].getDouble(row);
+  }
+
+  /** Returns the address of a VIEW argument's bytes. */
+  long data(int index) {
+    return StringView.dataAddress(address(index));
+  }
+
+  /** Returns the number of a VIEW argument's bytes. */
+  int length(int index) {
+    return StringView.length(address(index));
+  }
+
+  String getString(int index) {
+    return StringView.toString(address(index));
+  }
+
+  byte[] getBytes(int index) {
+    return StringView.toBytes(address(index));
+  }
+
+  /** Returns the elements of a nested argument. The next call for {@code index} reuses the list. */
+  Elements getElements(int index) {
+    Elements list = getEmptyElements(index);
+    list.addAll(type(index), data(index), length(index));
+    return list;
+  }
+
+  /** Returns the elements that were written to {@link #writer} so far. */
+  Elements getWrittenElements() {
+    Elements list = getEmptyElements(arguments.length);
+    list.addAll(result.type(), writer().address(), writer().length());
+    return list;
+  }
+
+  private Elements getEmptyElements(int index) {
+    Elements list = elements[index];
+    if (list == null) {
+      list = new Elements(scratch);
+      elements[index] = list;
+    }
+    list.clear();
+    return list;
+  }
+
+  DataType resultType() {
+    return result.type();
+  }
+
+  long resultAddress() {
+    return result.valueAddress(row);
+  }
+
+  /** Returns the buffer whose writer builds the result; its successors are free for other uses. */
+  ValueBuffer buffer() {
+    return buffer;
+  }
+
+  /** Returns the writer for a VIEW result, which {@link #setWritten} completes. */
+  ByteWriter writer() {
+    return buffer.writer();
+  }
+
+  void setWritten() {
+    writer().finish(resultAddress());
+  }
+
+  /** Sets the result to NULL and discards any bytes in {@link #writer}. */
+  void setNull() {
+    writer().truncate(0);
+    Validity.setNull(result.validity(), row);
+  }
+
+  void setBoolean(boolean value) {
+    NativeMemory.putByte(resultAddress(), (byte) (value ? 1 : 0));
+  }
+
+  /** Sets a result of physical type INT32 or INT64, checking the range of its SQL type. */
+  void setInteger(long value) {
+    if (!Numbers.tryWriteInteger(result.type(), resultAddress(), value)) {
+      throw RowException.overflow(row, result.type());
+    }
+  }
+
+  /** Sets a FLOAT or DOUBLE result. */
+  void setDouble(double value) {
+    Numbers.writeFloatingPoint(result.type(), resultAddress(), value);
+  }
+
+  /** Sets the result to bytes {@code start} to {@code end} of an argument, without a copy. */
+  void setSlice(int index, int start, int end) {
+    StringView.set(resultAddress(), data(index) + start, end - start);
+  }
+
+  void setBytes(byte[] bytes) {
+    writer().writeBytes(bytes);
+    setWritten();
+  }
+
+  void setString(@Nullable String text) {
+    if (text == null) {
+      setNull();
+    } else {
+      writer().writeUtf8(text);
+      setWritten();
+    }
+  }
+
+  /** Sets the result to a non-null argument of the same physical type. */
+  void setToArgument(int index) {
+    NativeMemory.copy(address(index), resultAddress(), result.physicalType().byteWidth());
+  }
+
+  /** Sets the result to the encoded element at address {@code element}. */
+  void setToElement(long element) {
+    NestedEncoding.readElement(element, result, row, writer());
+  }
+}

@@ -1,0 +1,128 @@
+package io.willow.exec.function;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
+import io.willow.columnar.DataType;
+import io.willow.columnar.NestedEncoding;
+import io.willow.memory.NativeMemory;
+import java.io.IOException;
+import java.io.InputStream;
+import org.jspecify.annotations.Nullable;
+
+/** Functions of JSON text. Malformed JSON yields NULL. */
+final class JsonFunctions {
+  private static final int MAX_NESTING_DEPTH = 200;
+
+  static final JsonFactory FACTORY =
+      new JsonFactoryBuilder()
+          .enable(
+              JsonReadFeature.ALLOW_SINGLE_QUOTES, JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
+          .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .streamReadConstraints(
+              StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+          .build();
+
+  /** Sets the result from a parser that is at the first token of argument 0. */
+  @FunctionalInterface
+  private interface DocumentReader {
+    void read(Invocation call, JsonParser parser) throws IOException;
+  }
+
+  private JsonFunctions() {}
+
+  static @Nullable RowFunction create(BoundCall bound) {
+    return switch (bound.function()) {
+      case GET_JSON_OBJECT -> {
+        ParsedArgument<JsonPath> path = new ParsedArgument<>(1, JsonPath::new);
+        yield readDocument((call, parser) -> path.get(call).extract(parser, call));
+      }
+      case JSON_ARRAY_LENGTH -> readDocument(JsonFunctions::countElements);
+      case JSON_OBJECT_KEYS -> readDocument(JsonFunctions::listKeys);
+      case TO_JSON -> {
+        JsonWriter json =
+            new JsonWriter(true, DatePattern.forFormatting("yyyy-MM-dd'T'HH:mm:ss.SSSXXX"));
+        yield call -> {
+          json.write(call.type(0), call.address(0), call.writer(), call.buffer().next());
+          call.setWritten();
+        };
+      }
+      default -> null;
+    };
+  }
+
+  private static RowFunction readDocument(DocumentReader reader) {
+    return call -> {
+      try (JsonParser parser =
+          FACTORY.createParser(new OffHeapInput(call.data(0), call.length(0)))) {
+        if (parser.nextToken() == null) {
+          call.setNull();
+        } else {
+          reader.read(call, parser);
+        }
+      } catch (IOException e) {
+        call.setNull();
+      }
+    };
+  }
+
+  private static void countElements(Invocation call, JsonParser parser) throws IOException {
+    if (!parser.isExpectedStartArrayToken()) {
+      call.setNull();
+      return;
+    }
+    int count = 0;
+    for (; parser.nextToken() != JsonToken.END_ARRAY; count++) {
+      parser.skipChildren();
+    }
+    call.setInteger(count);
+  }
+
+  private static void listKeys(Invocation call, JsonParser parser) throws IOException {
+    if (!parser.isExpectedStartObjectToken()) {
+      call.setNull();
+      return;
+    }
+    ValueBuffer key = call.buffer().next();
+    while (parser.nextToken() != JsonToken.END_OBJECT) {
+      key.writer().writeUtf8(parser.currentName());
+      key.writer().finish(key.slot());
+      NestedEncoding.writeElement(DataType.VARCHAR, key.slot(), call.writer());
+      parser.nextToken();
+      parser.skipChildren();
+    }
+    call.setWritten();
+  }
+
+  /** Lets the parser read a document of any size through its own small buffer. */
+  private static final class OffHeapInput extends InputStream {
+    private final long end;
+    private long position;
+
+    OffHeapInput(long data, int length) {
+      position = data;
+      end = data + length;
+    }
+
+    @Override
+    public int read() {
+      return position == end ? -1 : NativeMemory.getByte(position++) & 0xFF;
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int maxLength) {
+      if (position == end) {
+        return -1;
+      }
+      int length = (int) Math.min(maxLength, end - position);
+      NativeMemory.copyToArray(position, target, offset, length);
+      position += length;
+      return length;
+    }
+  }
+}

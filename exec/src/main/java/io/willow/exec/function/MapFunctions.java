@@ -1,0 +1,77 @@
+package io.willow.exec.function;
+
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/** Functions of maps, whose elements are alternating keys and values. */
+final class MapFunctions {
+  private MapFunctions() {}
+
+  static @Nullable RowFunction create(BoundCall bound) {
+    return switch (bound.function()) {
+      case MAKE_MAP ->
+          RowFunction.nullAware(
+              call -> {
+                ArrayFunctions.encodeArguments(call);
+                setWrittenMap(call);
+              });
+      case MAP_CONCAT ->
+          call -> {
+            StringFunctions.writeArguments(call);
+            setWrittenMap(call);
+          };
+      case MAP_FROM_ARRAYS -> MapFunctions::zipArrays;
+      case SUBSCRIPT, ELEMENT_AT, TRY_ELEMENT_AT -> MapFunctions::lookUpValue;
+      case MAP_CONTAINS_KEY -> call -> call.setBoolean(findKey(call, call.getElements(0)) >= 0);
+      case MAP_KEYS -> ArrayFunctions.retainIndexes(MapFunctions::isKey);
+      case MAP_VALUES -> ArrayFunctions.retainIndexes(index -> !isKey(index));
+      default -> null;
+    };
+  }
+
+  private static boolean isKey(int index) {
+    return index % 2 == 0;
+  }
+
+  private static int findKey(Invocation call, Elements elements) {
+    IntPredicate matches = ArrayFunctions.matchArgument(call, elements);
+    return elements.findFirst(index -> isKey(index) && matches.test(index));
+  }
+
+  private static void lookUpValue(Invocation call) {
+    Elements elements = call.getElements(0);
+    int keyIndex = findKey(call, elements);
+    if (keyIndex < 0) {
+      call.setNull();
+    } else {
+      call.setToElement(elements.address(keyIndex + 1));
+    }
+  }
+
+  private static void zipArrays(Invocation call) {
+    Elements keys = call.getElements(0);
+    Elements values = call.getElements(1);
+    if (keys.size() != values.size()) {
+      throw new IllegalArgumentException("The key and value arrays differ in size");
+    }
+    for (int index = 0; index < keys.size(); index++) {
+      keys.write(index, call.writer());
+      values.write(index, call.writer());
+    }
+    setWrittenMap(call);
+  }
+
+  /** Completes a map result, after checking that its keys are distinct and not NULL. */
+  static void setWrittenMap(Invocation call) {
+    Elements keys = call.getWrittenElements();
+    keys.retain(MapFunctions::isKey);
+    keys.sort(keys::compare);
+    if (keys.size() > 0 && keys.isNull(0)) {
+      throw new IllegalArgumentException("NULL map key");
+    }
+    if (keys.findFirst(index -> index > 0 && keys.compare(index - 1, index) == 0) >= 0) {
+      throw new IllegalArgumentException("Duplicate map key");
+    }
+    call.setWritten();
+  }
+}

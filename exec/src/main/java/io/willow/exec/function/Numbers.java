@@ -1,0 +1,86 @@
+package io.willow.exec.function;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.Decimals;
+import io.willow.columnar.Int128;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.TypeKind;
+import io.willow.memory.NativeMemory;
+
+/** Reads and writes numbers whose width is known only at run time. */
+final class Numbers {
+  private Numbers() {}
+
+  /** Returns the largest value of an integer {@code type}; its complement is the smallest. */
+  static long getMaxInteger(DataType type) {
+    TypeKind kind = type.kind();
+    if (kind == TypeKind.INTEGER || kind == TypeKind.DATE) {
+      return Integer.MAX_VALUE;
+    }
+    if (kind == TypeKind.SMALLINT) {
+      return Short.MAX_VALUE;
+    }
+    return kind == TypeKind.TINYINT ? Byte.MAX_VALUE : Long.MAX_VALUE;
+  }
+
+  /** Reads a BOOLEAN, INT32 or INT64 value. */
+  static long readInteger(PhysicalType type, long address) {
+    if (type == PhysicalType.INT64) {
+      return NativeMemory.getLong(address);
+    }
+    return type == PhysicalType.INT32
+        ? NativeMemory.getInt(address)
+        : NativeMemory.getByte(address);
+  }
+
+  /** Stores an integer, date or timestamp; returns false if it is out of range. */
+  static boolean tryWriteInteger(DataType type, long address, long value) {
+    long max = getMaxInteger(type);
+    if (max == Long.MAX_VALUE) {
+      NativeMemory.putLong(address, value);
+    } else {
+      NativeMemory.putInt(address, (int) value);
+    }
+    return value <= max && value >= ~max;
+  }
+
+  /** Reads an integer or an unscaled decimal into {@code target}. */
+  static void readExact(PhysicalType type, long address, Int128 target) {
+    if (type == PhysicalType.INT128) {
+      target.load(address);
+    } else {
+      target.set(readInteger(type, address));
+    }
+  }
+
+  /** Stores an integer or an unscaled decimal; returns false if it is out of range. */
+  static boolean tryWriteExact(DataType type, long address, Int128 value) {
+    return type.isDecimal()
+        ? Decimals.tryStore(type, address, value)
+        : value.fitsInLong() && tryWriteInteger(type, address, value.low());
+  }
+
+  /** Divides by 10^{@code digitCount}, truncating; returns whether the remainder is nonzero. */
+  static boolean dropDigits(Int128 value, int digitCount) {
+    boolean inexact = false;
+    int maxStep = DataType.MAX_SHORT_DECIMAL_PRECISION;
+    for (int remaining = digitCount; remaining > 0; remaining -= maxStep) {
+      inexact |= value.divide(Decimals.getPowerOfTen(Math.min(remaining, maxStep))) != 0;
+    }
+    return inexact;
+  }
+
+  static double readFloatingPoint(DataType type, long address) {
+    return type.kind() == TypeKind.FLOAT
+        ? NativeMemory.getFloat(address)
+        : NativeMemory.getDouble(address);
+  }
+
+  static void writeFloatingPoint(DataType type, long address, double value) {
+    if (type.kind() == TypeKind.FLOAT) {
+      NativeMemory.putFloat(address, (float) value);
+    } else {
+      NativeMemory.putDouble(address, value);
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package io.willow.exec.function;
+
+import com.google.re2j.Matcher;
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+import io.willow.columnar.DataType;
+import io.willow.columnar.NestedEncoding;
+import io.willow.columnar.StringView;
+import io.willow.memory.NativeMemory;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Regular expressions, matched in linear time by RE2/J on UTF-8, so all offsets are in bytes. */
+final class RegexFunctions {
+  private RegexFunctions() {}
+
+  static @Nullable RowFunction create(BoundCall bound) {
+    return switch (bound.function()) {
+      case REGEXP_LIKE -> withMatcher((call, matcher) -> call.setBoolean(matcher.find()));
+      case REGEXP_EXTRACT -> withMatcher(RegexFunctions::extractFirst);
+      case REGEXP_EXTRACT_ALL -> withMatcher(RegexFunctions::extractAll);
+      case REGEXP_SUBSTR -> withMatcher(RegexFunctions::extractMatch);
+      case REGEXP_COUNT -> withMatcher(RegexFunctions::countMatches);
+      case REGEXP_REPLACE -> withMatcher(RegexFunctions::replaceAll);
+      case SPLIT -> withMatcher(RegexFunctions::split);
+      case STR_TO_MAP -> {
+        ParsedArgument<Matcher> entryDelimiter =
+            new ParsedArgument<>(1, ",", RegexFunctions::compile);
+        ParsedArgument<Matcher> keyDelimiter =
+            new ParsedArgument<>(2, ":", RegexFunctions::compile);
+        yield call ->
+            splitToMap(
+                call, entryDelimiter.get(call).reset(call.getBytes(0)), keyDelimiter.get(call));
+      }
+      default -> null;
+    };
+  }
+
+  private static RowFunction withMatcher(BiConsumer<Invocation, Matcher> body) {
+    ParsedArgument<Matcher> matcher = new ParsedArgument<>(1, RegexFunctions::compile);
+    return call -> body.accept(call, matcher.get(call).reset(call.getBytes(0)));
+  }
+
+  private static Matcher compile(String pattern) {
+    try {
+      return Pattern.compile(pattern).matcher(new byte[0]);
+    } catch (PatternSyntaxException e) {
+      throw new IllegalArgumentException("Invalid regular expression (" + e.getMessage() + ")", e);
+    }
+  }
+
+  /** After an empty match the matcher advances by one byte, which may be inside a character. */
+  private static boolean findNext(Invocation call, Matcher matcher) {
+    while (matcher.find()) {
+      if (matcher.start() == call.length(0)
+          || !Utf8.isContinuation(call.data(0) + matcher.start())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static int checkGroup(int group, Matcher matcher) {
+    if (group < 0 || group > matcher.groupCount()) {
+      throw new IllegalArgumentException("The pattern has no group " + group);
+    }
+    return group;
+  }
+
+  private static void extractFirst(Invocation call, Matcher matcher) {
+    if (matcher.find()) {
+      int group = checkGroup(call.getInt(2, 1), matcher);
+      call.setSlice(0, matcher.start(group), matcher.end(group));
+    } else {
+      call.setSlice(0, 0, 0);
+    }
+  }
+
+  private static void extractAll(Invocation call, Matcher matcher) {
+    while (findNext(call, matcher)) {
+      int group = checkGroup(call.getInt(2, 1), matcher);
+      writeElement(call, matcher.start(group), matcher.end(group));
+    }
+    call.setWritten();
+  }
+
+  private static void extractMatch(Invocation call, Matcher matcher) {
+    if (matcher.find() && matcher.end() > matcher.start()) {
+      call.setSlice(0, matcher.start(), matcher.end());
+    } else {
+      call.setNull();
+    }
+  }
+
+  private static void countMatches(Invocation call, Matcher matcher) {
+    int count = 0;
+    while (findNext(call, matcher)) {
+      count++;
+    }
+    call.setInteger(count);
+  }
+
+  private static void replaceAll(Invocation call, Matcher matcher) {
+    int offset = 0;
+    while (findNext(call, matcher)) {
+      writeSlice(call, offset, matcher.start());
+      writeReplacement(call, matcher);
+      offset = matcher.end();
+    }
+    writeSlice(call, offset, call.length(0));
+    call.setWritten();
+  }
+
+  /** In the replacement, {@code $n} is a group and a backslash quotes the next character. */
+  private static void writeReplacement(Invocation call, Matcher matcher) {
+    long position = call.data(2);
+    long end = position + call.length(2);
+    while (position < end) {
+      int character = NativeMemory.getByte(position++);
+      if (character == '$' && readDigit(position, end) >= 0) {
+        int group = checkGroup(readDigit(position++, end), matcher);
+        while (readDigit(position, end) >= 0
+            && 10 * group + readDigit(position, end) <= matcher.groupCount()) {
+          group = 10 * group + readDigit(position++, end);
+        }
+        writeSlice(call, matcher.start(group), matcher.end(group));
+      } else if (character == '$' || (character == '\\' && position == end)) {
+        throw new IllegalArgumentException("Unescaped " + (char) character + " in the replacement");
+      } else {
+        call.writer().writeByte(character == '\\' ? NativeMemory.getByte(position++) : character);
+      }
+    }
+  }
+
+  private static int readDigit(long position, long end) {
+    return position < end ? Character.digit(NativeMemory.getByte(position) & 0xFF, 10) : -1;
+  }
+
+  private static void split(Invocation call, Matcher matcher) {
+    int limit = call.getInt(2, -1);
+    int offset = 0;
+    int partCount = 1;
+    while (partCount != limit && findNext(call, matcher)) {
+      // The empty pattern splits into characters, without an empty part at either end.
+      boolean isEmptyEnd = call.length(1) == 0 && matcher.start() == call.length(0);
+      if (matcher.end() > 0 && !isEmptyEnd) {
+        writeElement(call, offset, matcher.start());
+        offset = matcher.end();
+        partCount++;
+      }
+    }
+    writeElement(call, offset, call.length(0));
+    call.setWritten();
+  }
+
+  private static void splitToMap(Invocation call, Matcher entryDelimiter, Matcher keyDelimiter) {
+    int offset = 0;
+    while (findNext(call, entryDelimiter)) {
+      writeEntry(call, offset, entryDelimiter.start(), keyDelimiter);
+      offset = entryDelimiter.end();
+    }
+    writeEntry(call, offset, call.length(0), keyDelimiter);
+    MapFunctions.setWrittenMap(call);
+  }
+
+  private static void writeEntry(Invocation call, int start, int end, Matcher keyDelimiter) {
+    if (keyDelimiter.reset(NativeMemory.toByteArray(call.data(0) + start, end - start)).find()) {
+      writeElement(call, start, start + keyDelimiter.start());
+      writeElement(call, start + keyDelimiter.end(), end);
+    } else {
+      writeElement(call, start, end);
+      call.writer().writeByte(NestedEncoding.NULL);
+    }
+  }
+
+  /** A group that took no part in the match has the empty range from -1 to -1. */
+  private static void writeSlice(Invocation call, int start, int end) {
+    call.writer().writeBytes(call.data(0) + start, end - start);
+  }
+
+  private static void writeElement(Invocation call, int start, int end) {
+    long view = call.buffer().slot();
+    StringView.set(view, call.data(0) + start, end - start);
+    NestedEncoding.writeElement(DataType.VARCHAR, view, call.writer());
+  }
+}

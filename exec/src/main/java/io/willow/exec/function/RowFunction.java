@@ -1,0 +1,53 @@
+package io.willow.exec.function;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Vector;
+import io.willow.memory.Scratch;
+import java.time.DateTimeException;
+
+/**
+ * A kernel that computes one row at a time. It reports errors by throwing {@link
+ * ArithmeticException}, {@link DateTimeException} or {@link IllegalArgumentException}, which become
+ * user errors that show the arguments.
+ */
+@FunctionalInterface
+interface RowFunction extends Kernel {
+  /** Reads the arguments of the current row from {@code call} and stores the result there. */
+  void compute(Invocation call);
+
+  @Override
+  default void apply(Batch arguments, Vector result, Scratch scratch) {
+    Invocation call = new Invocation(arguments, result, scratch);
+    try {
+      for (int index = 0; index < arguments.rowCount(); index++) {
+        call.moveTo(arguments.rowAt(index));
+        compute(call);
+      }
+    } catch (ArithmeticException e) {
+      throw RowException.overflow(call.row(), result.type());
+    } catch (DateTimeException | IllegalArgumentException e) {
+      throw new RowException(
+          ErrorCode.INVALID_ARGUMENT, call.row(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  @Override
+  default boolean isExpensive() {
+    return true;
+  }
+
+  /** Returns {@code function}; this gives a lambda the type {@link NullAware}. */
+  static RowFunction nullAware(NullAware function) {
+    return function;
+  }
+
+  /** A row function that is also called for rows with NULL arguments. */
+  @FunctionalInterface
+  interface NullAware extends RowFunction {
+    @Override
+    default boolean acceptsNulls() {
+      return true;
+    }
+  }
+}

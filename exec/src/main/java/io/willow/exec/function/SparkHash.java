@@ -1,0 +1,90 @@
+package io.willow.exec.function;
+
+import io.airlift.compress.v3.xxhash.XxHash64Hasher;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Decimals;
+import io.willow.columnar.StringView;
+import io.willow.memory.NativeMemory;
+
+/**
+ * The functions {@code hash} and {@code xxhash64}, with the same results as in Spark, because jobs
+ * store them and sample by them. Each non-null scalar is hashed with the previous hash as its seed.
+ */
+enum SparkHash implements RowFunction.NullAware {
+  /** MurmurHash3 x86_32, except that each trailing byte is mixed in as a sign-extended block. */
+  MURMUR3 {
+    @Override
+    long hashBytes(long data, int length, long seed) {
+      int hash = (int) seed;
+      int offset = 0;
+      while (offset < length) {
+        boolean isWholeBlock = offset < (length & ~3);
+        int block =
+            isWholeBlock ? NativeMemory.getInt(data + offset) : NativeMemory.getByte(data + offset);
+        hash ^= Integer.rotateLeft(block * 0xCC9E2D51, 15) * 0x1B873593;
+        hash = Integer.rotateLeft(hash, 13) * 5 + 0xE6546B64;
+        offset += isWholeBlock ? 4 : 1;
+      }
+      hash ^= length;
+      hash = (hash ^ (hash >>> 16)) * 0x85EBCA6B;
+      hash = (hash ^ (hash >>> 13)) * 0xC2B2AE35;
+      return hash ^ (hash >>> 16);
+    }
+  },
+  XXHASH64 {
+    @Override
+    long hashBytes(long data, int length, long seed) {
+      return XxHash64Hasher.hash(NativeMemory.asSegment(data, length), seed);
+    }
+  };
+
+  private static final long INITIAL_SEED = 42;
+
+  abstract long hashBytes(long data, int length, long seed);
+
+  @Override
+  public void compute(Invocation call) {
+    long hash = INITIAL_SEED;
+    for (int index = 0; index < call.argumentCount(); index++) {
+      hash =
+          call.isNull(index)
+              ? hash
+              : hashValue(call.type(index), call.address(index), hash, call.buffer());
+    }
+    call.setInteger(hash);
+  }
+
+  private long hashValue(DataType type, long address, long seed, ValueBuffer buffer) {
+    return switch (type.physicalType()) {
+      case BOOLEAN -> hashWord(NativeMemory.getByte(address), 4, seed, buffer);
+      case INT32 -> hashBytes(address, 4, seed);
+      case INT64 -> hashBytes(address, 8, seed);
+      case FLOAT ->
+          hashWord(Float.floatToIntBits(NativeMemory.getFloat(address) + 0f), 4, seed, buffer);
+      case DOUBLE ->
+          hashWord(Double.doubleToLongBits(NativeMemory.getDouble(address) + 0d), 8, seed, buffer);
+      case INT128 -> {
+        byte[] bytes = Decimals.read(type, address).unscaledValue().toByteArray();
+        NativeMemory.copyFromArray(bytes, 0, buffer.slot(), bytes.length);
+        yield hashBytes(buffer.slot(), bytes.length, seed);
+      }
+      case VIEW ->
+          type.isNested()
+              ? hashElements(new ElementCursor(type, address, buffer), seed, buffer.next())
+              : hashBytes(StringView.dataAddress(address), StringView.length(address), seed);
+    };
+  }
+
+  private long hashWord(long word, int byteCount, long seed, ValueBuffer buffer) {
+    NativeMemory.putLong(buffer.slot(), word);
+    return hashBytes(buffer.slot(), byteCount, seed);
+  }
+
+  private long hashElements(ElementCursor cursor, long seed, ValueBuffer buffer) {
+    long hash = seed;
+    while (cursor.advance()) {
+      hash = cursor.isNull() ? hash : hashValue(cursor.type(), cursor.value(), hash, buffer);
+    }
+    return hash;
+  }
+}

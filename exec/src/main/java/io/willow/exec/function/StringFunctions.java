@@ -1,0 +1,298 @@
+package io.willow.exec.function;
+
+import io.willow.columnar.ByteWriter;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Values;
+import io.willow.memory.NativeMemory;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.PrimitiveIterator;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Functions that build new strings. {@link Substrings} has those that search and slice. */
+final class StringFunctions {
+  /** The edit distance takes quadratic time, and a row has no safe point. */
+  private static final int MAX_EDIT_DISTANCE_BYTES = 16 << 10;
+
+  /** A width or precision of five digits, which could make the formatter exhaust the heap. */
+  private static final Pattern EXCESSIVE_WIDTH = Pattern.compile("%[-#+ ,(<.$\\d]{0,32}\\d{5}");
+
+  private StringFunctions() {}
+
+  static @Nullable RowFunction create(BoundCall bound) {
+    return switch (bound.function()) {
+      case UPPER -> call -> changeCase(call, true);
+      case LOWER -> call -> changeCase(call, false);
+      case INITCAP -> StringFunctions::capitalizeWords;
+      // Encoded arrays concatenate like strings.
+      case CONCAT -> StringFunctions::concatenate;
+      case CONCAT_WS -> RowFunction.nullAware(StringFunctions::concatenateWithSeparator);
+      case LPAD -> call -> pad(call, true);
+      case RPAD -> call -> pad(call, false);
+      case REPLACE -> StringFunctions::replace;
+      case OVERLAY -> StringFunctions::overlay;
+      case TRANSLATE -> createTranslate();
+      case REPEAT -> StringFunctions::repeat;
+      case SPACE ->
+          call -> {
+            writeSpaces(call.writer(), Math.max(call.getInt(0), 0));
+            call.setWritten();
+          };
+      case REVERSE -> bound.resultType().isNested() ? null : StringFunctions::reverse;
+      case CHR ->
+          call ->
+              call.setString(
+                  call.getLong(0) < 0 ? "" : Character.toString((int) (call.getLong(0) & 0xFF)));
+      case LEVENSHTEIN -> StringFunctions::computeEditDistance;
+      case FORMAT_STRING -> createFormat();
+      default -> Substrings.create(bound);
+    };
+  }
+
+  private static void changeCase(Invocation call, boolean toUpper) {
+    long data = call.data(0);
+    int length = call.length(0);
+    if (!Utf8.isAscii(data, length)) {
+      String text = call.getString(0);
+      call.setString(toUpper ? text.toUpperCase(Locale.ROOT) : text.toLowerCase(Locale.ROOT));
+      return;
+    }
+    long target = call.writer().reserve(length);
+    int firstLetter = toUpper ? 'a' : 'A';
+    int offset = 0;
+    for (; offset + 8 <= length; offset += 8) {
+      NativeMemory.putLong(
+          target + offset, flipLetters(NativeMemory.getLong(data + offset), firstLetter));
+    }
+    for (; offset < length; offset++) {
+      NativeMemory.putByte(
+          target + offset, (byte) flipLetters(NativeMemory.getByte(data + offset), firstLetter));
+    }
+    call.setWritten();
+  }
+
+  /** Flips the case of those among eight ASCII bytes that are in the alphabet of firstLetter. */
+  private static long flipLetters(long word, int firstLetter) {
+    long fromFirst = word + (0x80 - firstLetter) * 0x0101010101010101L;
+    long pastLast = word + (0x80 - firstLetter - 26) * 0x0101010101010101L;
+    return word ^ ((fromFirst & ~pastLast & 0x8080808080808080L) >>> 2);
+  }
+
+  private static void capitalizeWords(Invocation call) {
+    int previous = ' ';
+    PrimitiveIterator.OfInt characters =
+        call.getString(0).toLowerCase(Locale.ROOT).codePoints().iterator();
+    while (characters.hasNext()) {
+      int character = characters.nextInt();
+      Utf8.writeCodePoint(
+          previous == ' ' ? Character.toTitleCase(character) : character, call.writer());
+      previous = character;
+    }
+    call.setWritten();
+  }
+
+  private static void concatenate(Invocation call) {
+    writeArguments(call);
+    call.setWritten();
+  }
+
+  static void writeArguments(Invocation call) {
+    for (int index = 0; index < call.argumentCount(); index++) {
+      call.writer().writeView(call.address(index));
+    }
+  }
+
+  private static void concatenateWithSeparator(Invocation call) {
+    if (call.isNull(0)) {
+      call.setNull();
+      return;
+    }
+    for (int index = 1; index < call.argumentCount(); index++) {
+      if (call.isNull(index)) {
+        continue;
+      }
+      if (call.type(index).isNested()) {
+        ElementCursor cursor =
+            new ElementCursor(call.type(index), call.address(index), call.buffer().next());
+        while (cursor.advance()) {
+          if (!cursor.isNull()) {
+            writeWithSeparator(call, cursor.type(), cursor.value());
+          }
+        }
+      } else {
+        writeWithSeparator(call, call.type(index), call.address(index));
+      }
+    }
+    setWithoutLastSeparator(call, call.length(0));
+  }
+
+  private static void writeWithSeparator(Invocation call, DataType type, long address) {
+    ValueText.write(type, address, call.writer(), call.buffer().next().next());
+    call.writer().writeView(call.address(0));
+  }
+
+  static void setWithoutLastSeparator(Invocation call, int separatorLength) {
+    call.writer().truncate(Math.max(call.writer().length() - separatorLength, 0));
+    call.setWritten();
+  }
+
+  private static void pad(Invocation call, boolean leading) {
+    long missingCount = (long) call.getInt(1) - Utf8.countCharacters(call.data(0), call.length(0));
+    boolean withSpaces = call.argumentCount() == 2;
+    int padCount = withSpaces ? 1 : Utf8.countCharacters(call.data(2), call.length(2));
+    if (missingCount <= 0 || padCount == 0) {
+      call.setSlice(0, 0, Utf8.skipCharacters(call.data(0), call.length(0), 0, call.getInt(1)));
+      return;
+    }
+    ByteWriter writer = call.writer();
+    writer.writeBytes(call.data(0), leading ? 0 : call.length(0));
+    if (withSpaces) {
+      writeSpaces(writer, missingCount);
+    } else {
+      writeRepeated(writer, call.data(2), call.length(2), missingCount / padCount);
+      writer.writeBytes(
+          call.data(2),
+          Utf8.skipCharacters(call.data(2), call.length(2), 0, missingCount % padCount));
+    }
+    writer.writeBytes(call.data(0), leading ? call.length(0) : 0);
+    call.setWritten();
+  }
+
+  private static void writeSpaces(ByteWriter writer, long count) {
+    NativeMemory.fill(writer.reserve(count), count, (byte) ' ');
+  }
+
+  private static void repeat(Invocation call) {
+    writeRepeated(call.writer(), call.data(0), call.length(0), Math.max(call.getInt(1), 0));
+    call.setWritten();
+  }
+
+  private static void writeRepeated(ByteWriter writer, long data, int length, long count) {
+    long target = writer.reserve(length * count);
+    for (long offset = 0; offset < length * count; offset += length) {
+      NativeMemory.copy(data, target + offset, length);
+    }
+  }
+
+  private static void replace(Invocation call) {
+    int match = call.length(1) == 0 ? -1 : Substrings.findNeedle(call, 0);
+    if (match < 0) {
+      call.setToArgument(0);
+      return;
+    }
+    int offset = 0;
+    for (; match >= 0; match = Substrings.findNeedle(call, offset)) {
+      call.writer().writeBytes(call.data(0) + offset, match - offset);
+      if (call.argumentCount() > 2) {
+        call.writer().writeView(call.address(2));
+      }
+      offset = match + call.length(1);
+    }
+    call.writer().writeBytes(call.data(0) + offset, call.length(0) - offset);
+    call.setWritten();
+  }
+
+  private static void overlay(Invocation call) {
+    long data = call.data(0);
+    int length = call.length(0);
+    long keptCount = call.getInt(2) - 1L;
+    int replacedCount = call.getInt(3, -1);
+    if (replacedCount < 0) {
+      replacedCount = Utf8.countCharacters(call.data(1), call.length(1));
+    }
+    int suffixStart = Utf8.skipCharacters(data, length, 0, keptCount + replacedCount);
+    call.writer().writeBytes(data, Utf8.skipCharacters(data, length, 0, keptCount));
+    call.writer().writeView(call.address(1));
+    call.writer().writeBytes(data + suffixStart, length - suffixStart);
+    call.setWritten();
+  }
+
+  private static RowFunction createTranslate() {
+    ParsedArgument<Map<Integer, Integer>> sources =
+        new ParsedArgument<>(1, StringFunctions::indexCharacters);
+    ParsedArgument<int[]> targets = new ParsedArgument<>(2, text -> text.codePoints().toArray());
+    return call -> translate(call, sources.get(call), targets.get(call));
+  }
+
+  private static Map<Integer, Integer> indexCharacters(String text) {
+    Map<Integer, Integer> indexes = new HashMap<>();
+    int[] characters = text.codePoints().toArray();
+    for (int index = 0; index < characters.length; index++) {
+      indexes.putIfAbsent(characters[index], index);
+    }
+    return indexes;
+  }
+
+  private static void translate(
+      Invocation call, Map<Integer, Integer> sourceIndexes, int[] targets) {
+    long data = call.data(0);
+    int length = call.length(0);
+    int offset = 0;
+    while (offset < length) {
+      int byteCount = Utf8.findNextCharacter(data, length, offset) - offset;
+      Integer index = sourceIndexes.get(Utf8.readCodePoint(data + offset, byteCount));
+      if (index == null) {
+        call.writer().writeBytes(data + offset, byteCount);
+      } else if (index < targets.length) {
+        Utf8.writeCodePoint(targets[index], call.writer());
+      }
+      offset += byteCount;
+    }
+    call.setWritten();
+  }
+
+  private static void reverse(Invocation call) {
+    long data = call.data(0);
+    int end = call.length(0);
+    while (end > 0) {
+      int start = Utf8.findPreviousCharacter(data, end);
+      call.writer().writeBytes(data + start, end - start);
+      end = start;
+    }
+    call.setWritten();
+  }
+
+  private static void computeEditDistance(Invocation call) {
+    if (Math.max(call.length(0), call.length(1)) > MAX_EDIT_DISTANCE_BYTES) {
+      throw new IllegalArgumentException(
+          "An argument exceeds " + MAX_EDIT_DISTANCE_BYTES + " bytes");
+    }
+    int[] source = call.getString(0).codePoints().toArray();
+    int[] target = call.getString(1).codePoints().toArray();
+    int[] distances = new int[target.length + 1];
+    Arrays.setAll(distances, index -> index);
+    for (int character : source) {
+      int diagonal = distances[0]++;
+      for (int index = 1; index <= target.length; index++) {
+        int substituted = diagonal + (character == target[index - 1] ? 0 : 1);
+        diagonal = distances[index];
+        distances[index] = Math.min(substituted, Math.min(diagonal, distances[index - 1]) + 1);
+      }
+    }
+    call.setInteger(distances[target.length]);
+  }
+
+  private static RowFunction createFormat() {
+    ParsedArgument<String> format = new ParsedArgument<>(0, StringFunctions::checkFormat);
+    return RowFunction.nullAware(
+        call -> call.setString(call.isNull(0) ? null : formatArguments(call, format.get(call))));
+  }
+
+  private static String checkFormat(String format) {
+    if (EXCESSIVE_WIDTH.matcher(format.replace("%%", "")).find()) {
+      throw new IllegalArgumentException("A width or precision exceeds 9999");
+    }
+    return format;
+  }
+
+  private static String formatArguments(Invocation call, String format) {
+    @Nullable Object[] values = new Object[call.argumentCount() - 1];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = Values.read(call.argument(index + 1), call.row());
+    }
+    return String.format(Locale.US, format, values);
+  }
+}

@@ -1,0 +1,184 @@
+package io.willow.exec.function;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.Decimals;
+import io.willow.columnar.StringView;
+import io.willow.columnar.TypeKind;
+import io.willow.memory.NativeMemory;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.Month;
+import java.time.Year;
+import java.util.Locale;
+
+/** Parses strings as {@code CAST} does. Surrounding whitespace is ignored. */
+final class TextScanner {
+  private static final long INVALID = Long.MIN_VALUE;
+
+  /** Parsing a decimal takes quadratic time, so longer strings are refused. */
+  private static final int MAX_LENGTH = 2048;
+
+  private long position;
+  private long end;
+
+  /** Parses the string at {@code view} and stores it; returns false if it is malformed. */
+  boolean tryParse(long view, DataType type, long target) {
+    position = StringView.dataAddress(view);
+    end = position + StringView.length(view);
+    while (position < end && isWhitespace(position)) {
+      position++;
+    }
+    while (position < end && isWhitespace(end - 1)) {
+      end--;
+    }
+    if (position == end || end - position > MAX_LENGTH) {
+      return false;
+    }
+    try {
+      return switch (type.kind()) {
+        case BOOLEAN -> parseBoolean(target);
+        case FLOAT, DOUBLE -> parseFloatingPoint(type, target);
+        case DECIMAL -> Decimals.tryWrite(type, target, new BigDecimal(readRest()));
+        case DATE -> parseDate(target);
+        case TIMESTAMP -> parseTimestamp(target);
+        default -> parseInteger(type, target);
+      };
+    } catch (NumberFormatException | DateTimeException | ArithmeticException e) {
+      return false;
+    }
+  }
+
+  private static boolean isWhitespace(long address) {
+    int character = NativeMemory.getByte(address) & 0xFF;
+    return character <= ' ' || character == 0x7F;
+  }
+
+  private String readRest() {
+    return ValueText.decode(position, (int) (end - position));
+  }
+
+  private boolean accept(char expected) {
+    boolean found = position < end && NativeMemory.getByte(position) == expected;
+    position += found ? 1 : 0;
+    return found;
+  }
+
+  /** Consumes an optional sign and returns whether it is a minus. */
+  private boolean acceptSign() {
+    return !accept('+') && accept('-');
+  }
+
+  private boolean isAtDigit() {
+    return position < end
+        && NativeMemory.getByte(position) >= '0'
+        && NativeMemory.getByte(position) <= '9';
+  }
+
+  private int readDigit() {
+    return NativeMemory.getByte(position++) - '0';
+  }
+
+  /** Returns -1 unless there are {@code minDigitCount} to {@code maxDigitCount} digits. */
+  private int readNumber(int minDigitCount, int maxDigitCount) {
+    int value = 0;
+    int digitCount = 0;
+    for (; isAtDigit(); digitCount++) {
+      value = 10 * value + readDigit();
+    }
+    return digitCount >= minDigitCount && digitCount <= maxDigitCount ? value : -1;
+  }
+
+  private boolean parseBoolean(long target) {
+    int value =
+        switch (readRest().toLowerCase(Locale.ROOT)) {
+          case "t", "true", "y", "yes", "1" -> 1;
+          case "f", "false", "n", "no", "0" -> 0;
+          default -> -1;
+        };
+    NativeMemory.putByte(target, (byte) value);
+    return value >= 0;
+  }
+
+  private boolean parseInteger(DataType type, long target) {
+    boolean negative = acceptSign();
+    boolean hasDigit = isAtDigit();
+    // Accumulating negatively makes room for Long.MIN_VALUE.
+    long negated = 0;
+    while (isAtDigit()) {
+      negated = Math.subtractExact(Math.multiplyExact(negated, 10), readDigit());
+    }
+    return hasDigit
+        && position == end
+        && Numbers.tryWriteInteger(type, target, negative ? negated : Math.negateExact(negated));
+  }
+
+  private boolean parseFloatingPoint(DataType type, long target) {
+    String text = readRest();
+    double value =
+        switch (text.toLowerCase(Locale.ROOT)) {
+          case "inf", "+inf", "infinity", "+infinity" -> Double.POSITIVE_INFINITY;
+          case "-inf", "-infinity" -> Double.NEGATIVE_INFINITY;
+          case "nan" -> Double.NaN;
+          default ->
+              type.kind() == TypeKind.FLOAT ? Float.parseFloat(text) : Double.parseDouble(text);
+        };
+    Numbers.writeFloatingPoint(type, target, value);
+    return true;
+  }
+
+  private boolean parseDate(long target) {
+    long epochDay = readEpochDay();
+    return epochDay != INVALID && Numbers.tryWriteInteger(DataType.DATE, target, epochDay);
+  }
+
+  /** Reads {@code yyyy[-m[-d]]} up to the end, or a full date and a time separator. */
+  private long readEpochDay() {
+    boolean negative = acceptSign();
+    int year = readNumber(4, 7);
+    int month = accept('-') ? readNumber(1, 2) : 1;
+    boolean hasDay = accept('-');
+    int day = hasDay ? readNumber(1, 2) : 1;
+    boolean terminated = position == end || (hasDay && (accept(' ') || accept('T')));
+    if (!terminated
+        || year < 0
+        || month < 1
+        || month > 12
+        || day < 1
+        || day > Month.of(month).length(Year.isLeap(year))) {
+      return INVALID;
+    }
+    return LocalDate.of(negative ? -year : year, month, day).toEpochDay();
+  }
+
+  /** Parses a date and an optional {@code h[:m[:s[.fraction]]][zone]}. */
+  private boolean parseTimestamp(long target) {
+    long epochDay = readEpochDay();
+    int hour = position < end ? readNumber(1, 2) : 0;
+    int minute = accept(':') ? readNumber(1, 2) : 0;
+    boolean hasSecond = accept(':');
+    int second = hasSecond ? readNumber(1, 2) : 0;
+    long fraction = hasSecond && accept('.') ? readMicros() : 0;
+    if (epochDay == INVALID
+        || (hour | minute | second) < 0
+        || hour > 23
+        || minute > 59
+        || second > 59) {
+      return false;
+    }
+    long timeOfDay = (3600L * hour + 60L * minute + second) * Dates.MICROS_PER_SECOND + fraction;
+    long micros = Math.addExact(Math.multiplyExact(epochDay, Dates.MICROS_PER_DAY), timeOfDay);
+    NativeMemory.putLong(
+        target,
+        position == end ? micros : TimeZones.toUtc(micros, TimeZones.parse(readRest().trim())));
+    return true;
+  }
+
+  private long readMicros() {
+    long micros = 0;
+    for (long weight = Dates.MICROS_PER_SECOND / 10; isAtDigit(); weight /= 10) {
+      micros += weight * readDigit();
+    }
+    return micros;
+  }
+}

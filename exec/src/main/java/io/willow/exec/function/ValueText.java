@@ -1,0 +1,122 @@
+package io.willow.exec.function;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.willow.columnar.ByteWriter;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Decimals;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.StringView;
+import io.willow.columnar.TypeKind;
+import io.willow.columnar.Vector;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+
+/** Formats values as {@code CAST(value AS VARCHAR)} does. */
+final class ValueText {
+  private static final int MAX_DESCRIPTION_BYTES = 100;
+
+  private ValueText() {}
+
+  /** Appends the non-null value at {@code address}. {@code buffer} must not own {@code writer}. */
+  static void write(DataType type, long address, ByteWriter writer, ValueBuffer buffer) {
+    switch (type.kind()) {
+      case BOOLEAN -> writer.writeUtf8(NativeMemory.getByte(address) != 0 ? "true" : "false");
+      case TINYINT, SMALLINT, INTEGER -> writeInteger(NativeMemory.getInt(address), 1, writer);
+      case BIGINT -> writeInteger(NativeMemory.getLong(address), 1, writer);
+      case FLOAT -> writer.writeUtf8(Float.toString(NativeMemory.getFloat(address)));
+      case DOUBLE -> writer.writeUtf8(Double.toString(NativeMemory.getDouble(address)));
+      case DECIMAL -> writer.writeUtf8(Decimals.read(type, address).toPlainString());
+      case VARCHAR, BINARY -> writer.writeView(address);
+      case DATE -> writeDate(NativeMemory.getInt(address), writer);
+      case TIMESTAMP -> writeTimestamp(NativeMemory.getLong(address), writer);
+      case ARRAY, STRUCT, MAP -> writeNested(type, address, writer, buffer);
+    }
+  }
+
+  /** Returns a value for an error message: quoted if it is a string, and abbreviated. */
+  static String describe(Vector vector, int row, Scratch scratch) {
+    if (vector.isNull(row)) {
+      return "NULL";
+    }
+    long address = vector.valueAddress(row);
+    boolean isView = vector.physicalType() == PhysicalType.VIEW;
+    String quote = isView && !vector.type().isNested() ? "'" : "";
+    if (isView && StringView.length(address) > MAX_DESCRIPTION_BYTES) {
+      return vector.type().isNested()
+          ? vector.type().toString()
+          : quote + decode(StringView.dataAddress(address), MAX_DESCRIPTION_BYTES) + "..." + quote;
+    }
+    ValueBuffer buffer = new ValueBuffer(scratch);
+    write(vector.type(), address, buffer.writer(), buffer.next());
+    return quote + decode(buffer.writer().address(), buffer.writer().length()) + quote;
+  }
+
+  /** Decodes {@code length} bytes of UTF-8. */
+  static String decode(long data, int length) {
+    return new String(NativeMemory.toByteArray(data, length), UTF_8);
+  }
+
+  /** Appends {@code value}, padded with zeros to {@code minDigitCount} digits. */
+  static void writeInteger(long value, int minDigitCount, ByteWriter writer) {
+    if (value < 0) {
+      writer.writeByte('-');
+    }
+    int digitCount = 0;
+    for (long rest = value; rest != 0 || digitCount < minDigitCount; rest /= 10) {
+      digitCount++;
+    }
+    long digits = writer.reserve(digitCount);
+    long rest = value;
+    for (int index = digitCount - 1; index >= 0; index--) {
+      NativeMemory.putByte(digits + index, (byte) ('0' + Math.abs(rest % 10)));
+      rest /= 10;
+    }
+  }
+
+  private static void writeDate(int epochDay, ByteWriter writer) {
+    int year = Dates.getYear(epochDay);
+    if (year > 9999) {
+      writer.writeByte('+');
+    }
+    writeInteger(year, 4, writer);
+    writeField('-', Dates.getMonth(epochDay), 2, writer);
+    writeField('-', Dates.getDayOfMonth(epochDay), 2, writer);
+  }
+
+  private static void writeTimestamp(long epochMicros, ByteWriter writer) {
+    writeDate(Dates.toEpochDay(epochMicros), writer);
+    int second = Dates.getSecondOfDay(epochMicros);
+    writeField(' ', second / 3600, 2, writer);
+    writeField(':', second / 60 % 60, 2, writer);
+    writeField(':', second % 60, 2, writer);
+    long fraction = Math.floorMod(epochMicros, Dates.MICROS_PER_SECOND);
+    if (fraction != 0) {
+      int digitCount = 6;
+      for (; fraction % 10 == 0; fraction /= 10) {
+        digitCount--;
+      }
+      writeField('.', fraction, digitCount, writer);
+    }
+  }
+
+  private static void writeField(char separator, long value, int digitCount, ByteWriter writer) {
+    writer.writeByte(separator);
+    writeInteger(value, digitCount, writer);
+  }
+
+  private static void writeNested(DataType type, long view, ByteWriter writer, ValueBuffer buffer) {
+    writer.writeByte(type.kind() == TypeKind.ARRAY ? '[' : '{');
+    for (ElementCursor cursor = new ElementCursor(type, view, buffer); cursor.advance(); ) {
+      if (cursor.index() > 0) {
+        writer.writeUtf8(cursor.isMapValue() ? " -> " : ", ");
+      }
+      if (cursor.isNull()) {
+        writer.writeUtf8("null");
+      } else {
+        write(cursor.type(), cursor.value(), writer, buffer.next());
+      }
+    }
+    writer.writeByte(type.kind() == TypeKind.ARRAY ? ']' : '}');
+  }
+}

@@ -4,6 +4,8 @@ import freemarker.template.Configuration;
 import freemarker.template.TemplateDirectiveModel;
 import freemarker.template.TemplateException;
 import freemarker.template.TemplateExceptionHandler;
+import freemarker.template.TemplateMethodModelEx;
+import freemarker.template.TemplateModelException;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Files;
@@ -20,6 +22,16 @@ import java.util.stream.Stream;
  * package with {@code <@file name="C.java">...</@file>}. Other {@code *.ftl} files are includes.
  */
 public final class TemplateExpander {
+  /** Lets a template iterate over the methods of a JDK interface. */
+  private static final TemplateMethodModelEx LOAD_CLASS =
+      arguments -> {
+        try {
+          return Class.forName(arguments.getFirst().toString());
+        } catch (ClassNotFoundException failure) {
+          throw new TemplateModelException(failure);
+        }
+      };
+
   private TemplateExpander() {}
 
   /** Takes the template directory and the output directory. */
@@ -40,7 +52,9 @@ public final class TemplateExpander {
                 source.toString());
           };
       StringWriter source = new StringWriter();
-      configuration.getTemplate(name).process(Map.of("file", fileDirective), source);
+      configuration
+          .getTemplate(name)
+          .process(Map.of("file", fileDirective, "loadClass", LOAD_CLASS), source);
       writeSource(outputFile, source.toString());
     }
   }

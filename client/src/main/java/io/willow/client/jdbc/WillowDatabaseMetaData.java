@@ -1,0 +1,250 @@
+package io.willow.client.jdbc;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.willow.api.TableInfo;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Lists tables and columns. Capabilities that are not overridden here are reported as absent. */
+public final class WillowDatabaseMetaData extends BaseDatabaseMetaData {
+  private final WillowConnection connection;
+  private final String url;
+
+  WillowDatabaseMetaData(WillowConnection connection, String url) {
+    this.connection = connection;
+    this.url = url;
+  }
+
+  @Override
+  public ResultSet getTables(
+      @Nullable String catalog,
+      @Nullable String schemaPattern,
+      @Nullable String tablePattern,
+      String @Nullable [] types)
+      throws SQLException {
+    return WillowResultSet.createFromRows(
+        "TABLE_CAT TABLE_SCHEM TABLE_NAME TABLE_TYPE REMARKS TYPE_CAT TYPE_SCHEM TYPE_NAME"
+            + " SELF_REFERENCING_COL_NAME REF_GENERATION",
+        listTables(tablePattern).stream()
+            .filter(table -> types == null || List.of(types).contains(getTableType(table)))
+            .sorted(Comparator.comparing(WillowDatabaseMetaData::getTableType))
+            .map(
+                table ->
+                    Arrays.asList(
+                        null,
+                        null,
+                        table.name(),
+                        getTableType(table),
+                        table.definition(),
+                        null,
+                        null,
+                        null,
+                        null,
+                        null))
+            .toList());
+  }
+
+  @Override
+  public ResultSet getColumns(
+      @Nullable String catalog,
+      @Nullable String schemaPattern,
+      @Nullable String tablePattern,
+      @Nullable String columnPattern)
+      throws SQLException {
+    Predicate<String> columnFilter = compileLikePattern(columnPattern);
+    List<List<?>> rows = new ArrayList<>();
+    for (TableInfo table : listTables(tablePattern)) {
+      for (int index = 0; index < table.columns().size(); index++) {
+        JdbcColumn column = JdbcColumn.parse(table.columns().get(index));
+        if (columnFilter.test(column.name())) {
+          rows.add(
+              Arrays.asList(
+                  null,
+                  null,
+                  table.name(),
+                  column.name(),
+                  column.type().code,
+                  column.typeName(),
+                  column.precision(),
+                  null,
+                  column.scale(),
+                  10,
+                  columnNullable,
+                  null,
+                  null,
+                  null,
+                  null,
+                  null,
+                  index + 1,
+                  "YES",
+                  null,
+                  null,
+                  null,
+                  null,
+                  "NO",
+                  "NO"));
+        }
+      }
+    }
+    return WillowResultSet.createFromRows(
+        "TABLE_CAT TABLE_SCHEM TABLE_NAME COLUMN_NAME DATA_TYPE# TYPE_NAME COLUMN_SIZE#"
+            + " BUFFER_LENGTH# DECIMAL_DIGITS# NUM_PREC_RADIX# NULLABLE# REMARKS COLUMN_DEF"
+            + " SQL_DATA_TYPE# SQL_DATETIME_SUB# CHAR_OCTET_LENGTH# ORDINAL_POSITION# IS_NULLABLE"
+            + " SCOPE_CATALOG SCOPE_SCHEMA SCOPE_TABLE SOURCE_DATA_TYPE# IS_AUTOINCREMENT"
+            + " IS_GENERATEDCOLUMN",
+        rows);
+  }
+
+  @Override
+  public ResultSet getTableTypes() {
+    return WillowResultSet.createFromRows("TABLE_TYPE", List.of(List.of("TABLE"), List.of("VIEW")));
+  }
+
+  private List<TableInfo> listTables(@Nullable String pattern) throws SQLException {
+    Predicate<String> filter = compileLikePattern(pattern);
+    return SqlExceptions.callClient(connection.client::listTables).stream()
+        .filter(table -> filter.test(table.name()))
+        .sorted(Comparator.comparing(TableInfo::name))
+        .toList();
+  }
+
+  private static String getTableType(TableInfo table) {
+    return table.kind() == TableInfo.Kind.VIEW ? "VIEW" : "TABLE";
+  }
+
+  private static Predicate<String> compileLikePattern(@Nullable String pattern) {
+    String expression =
+        Pattern.compile("(?s)\\\\?(.)")
+            .matcher(requireNonNullElse(pattern, "%"))
+            .results()
+            .map(
+                token ->
+                    switch (token.group()) {
+                      case "%" -> ".*";
+                      case "_" -> ".";
+                      default -> Pattern.quote(token.group(1));
+                    })
+            .collect(Collectors.joining());
+    return Pattern.compile("(?isu)" + expression).asMatchPredicate();
+  }
+
+  @Override
+  public Connection getConnection() {
+    return connection;
+  }
+
+  @Override
+  public String getURL() {
+    return url;
+  }
+
+  @Override
+  public String getDatabaseProductName() {
+    return "Willow";
+  }
+
+  @Override
+  public String getDatabaseProductVersion() {
+    return getDriverVersion();
+  }
+
+  @Override
+  public int getDatabaseMajorVersion() {
+    return WillowDriver.MAJOR_VERSION;
+  }
+
+  @Override
+  public int getDatabaseMinorVersion() {
+    return WillowDriver.MINOR_VERSION;
+  }
+
+  @Override
+  public String getDriverName() {
+    return "Willow JDBC";
+  }
+
+  @Override
+  public String getDriverVersion() {
+    return WillowDriver.MAJOR_VERSION + "." + WillowDriver.MINOR_VERSION;
+  }
+
+  @Override
+  public int getDriverMajorVersion() {
+    return WillowDriver.MAJOR_VERSION;
+  }
+
+  @Override
+  public int getDriverMinorVersion() {
+    return WillowDriver.MINOR_VERSION;
+  }
+
+  @Override
+  public int getJDBCMajorVersion() {
+    return 4;
+  }
+
+  @Override
+  public int getJDBCMinorVersion() {
+    return 2;
+  }
+
+  @Override
+  public String getIdentifierQuoteString() {
+    return "`";
+  }
+
+  @Override
+  public String getSearchStringEscape() {
+    return "\\";
+  }
+
+  @Override
+  public boolean storesMixedCaseIdentifiers() {
+    return true;
+  }
+
+  @Override
+  public boolean nullsAreSortedLow() {
+    return true;
+  }
+
+  @Override
+  public boolean supportsColumnAliasing() {
+    return true;
+  }
+
+  @Override
+  public boolean supportsGroupBy() {
+    return true;
+  }
+
+  @Override
+  public boolean supportsOuterJoins() {
+    return true;
+  }
+
+  @Override
+  public boolean supportsUnionAll() {
+    return true;
+  }
+
+  @Override
+  public int getDefaultTransactionIsolation() {
+    return Connection.TRANSACTION_NONE;
+  }
+
+  @Override
+  public boolean supportsResultSetType(int type) {
+    return type == ResultSet.TYPE_FORWARD_ONLY;
+  }
+}

@@ -1,0 +1,23 @@
+package io.willow.format;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.plan.DataFile;
+
+/** A decoder met bytes that violate their format. The caller adds the file's name. */
+public final class MalformedDataException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  public MalformedDataException(String message) {
+    super(message);
+  }
+
+  public MalformedDataException(String message, Throwable cause) {
+    super(message, cause);
+  }
+
+  public WillowException toUserError(DataFile file) {
+    return new WillowException(
+        ErrorCode.CORRUPT_FILE, "Cannot read " + file.location() + ": " + getMessage(), this);
+  }
+}

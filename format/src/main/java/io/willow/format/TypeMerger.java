@@ -1,0 +1,72 @@
+package io.willow.format;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.TypeKind;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The rules of schema evolution: how a column's type may differ between the files of a table. */
+public final class TypeMerger {
+  private TypeMerger() {}
+
+  /** Returns the narrowest type that both types are read as, or null if there is none. */
+  public static @Nullable DataType mergeTypes(DataType left, DataType right) {
+    if (left.equals(right)) {
+      return left;
+    }
+    if (left.isNumeric() && right.isNumeric()) {
+      return mergeNumericTypes(left, right);
+    }
+    if (isByteString(left) && isByteString(right)) {
+      return DataType.BINARY;
+    }
+    if (left.kind() != right.kind()) {
+      return null;
+    }
+    List<Field> children = new ArrayList<>(left.children());
+    Schema leftChildren = new Schema(children);
+    for (Field child : right.children()) {
+      int index = leftChildren.indexOf(child.name());
+      if (index < 0) {
+        children.add(child);
+        continue;
+      }
+      DataType merged = mergeTypes(left.childType(index), child.type());
+      if (merged == null) {
+        return null;
+      }
+      children.set(index, new Field(children.get(index).name(), merged));
+    }
+    return new DataType(left.kind(), 0, 0, children);
+  }
+
+  private static @Nullable DataType mergeNumericTypes(DataType left, DataType right) {
+    if (left.isInteger() && right.isInteger()) {
+      return countIntegerDigits(left) > countIntegerDigits(right) ? left : right;
+    }
+    if (left.isFloatingPoint() || right.isFloatingPoint()) {
+      // pandas writes an integer column as DOUBLE in each file where it has a NULL.
+      return left.isDecimal() || right.isDecimal() ? null : DataType.DOUBLE;
+    }
+    int scale = Math.max(left.scale(), right.scale());
+    int precision = scale + Math.max(countIntegerDigits(left), countIntegerDigits(right));
+    return precision > DataType.MAX_DECIMAL_PRECISION ? null : DataType.decimal(precision, scale);
+  }
+
+  private static int countIntegerDigits(DataType type) {
+    return switch (type.kind()) {
+      case TINYINT -> 3;
+      case SMALLINT -> 5;
+      case INTEGER -> 10;
+      case BIGINT -> 19;
+      default -> type.precision() - type.scale();
+    };
+  }
+
+  private static boolean isByteString(DataType type) {
+    return type.kind() == TypeKind.VARCHAR || type.kind() == TypeKind.BINARY;
+  }
+}

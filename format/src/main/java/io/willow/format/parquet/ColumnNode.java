@@ -1,0 +1,74 @@
+package io.willow.format.parquet;
+
+import io.willow.columnar.DataType;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.parquet.format.Type;
+
+/** A column of a Parquet file, or a part of one, without the wrapper groups of lists and maps. */
+public sealed interface ColumnNode {
+  String name();
+
+  DataType type();
+
+  /** Returns the lowest definition level at which this node is not NULL. */
+  int definitionLevel();
+
+  Stream<Leaf> streamLeaves();
+
+  /** How stored values differ from the vector layout of their SQL type. */
+  enum Representation {
+    NATIVE,
+    SIGNED_INT32,
+    UNSIGNED_INT32,
+    SIGNED_INT64,
+    UNSIGNED_INT64,
+    MILLISECONDS,
+    NANOSECONDS,
+    INT96,
+    FLOAT16,
+    BIG_ENDIAN_DECIMAL,
+    /** Arrow's null type, which is compatible with every SQL type. */
+    ALWAYS_NULL
+  }
+
+  /**
+   * A primitive column.
+   *
+   * @param index the position of its column chunk in each row group
+   * @param storedWidth the bytes of one decoded value; a BYTE_ARRAY is decoded to a string view
+   */
+  record Leaf(
+      String name,
+      DataType type,
+      int definitionLevel,
+      int repetitionLevel,
+      int index,
+      Type storedType,
+      int storedWidth,
+      Representation representation)
+      implements ColumnNode {
+    @Override
+    public Stream<Leaf> streamLeaves() {
+      return Stream.of(this);
+    }
+  }
+
+  /**
+   * A struct, array or map. An array or map is empty at {@code definitionLevel}.
+   *
+   * @param repetitionLevel the level that continues this array or map
+   */
+  record Group(
+      String name,
+      DataType type,
+      int definitionLevel,
+      int repetitionLevel,
+      List<ColumnNode> children)
+      implements ColumnNode {
+    @Override
+    public Stream<Leaf> streamLeaves() {
+      return children.stream().flatMap(ColumnNode::streamLeaves);
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package io.willow.format.parquet;
+
+import io.willow.format.MalformedDataException;
+import io.willow.format.io.InputFile;
+import io.willow.format.io.RangeInputStream;
+import io.willow.format.parquet.ColumnNode.Leaf;
+import io.willow.format.parquet.RowGroupMetadata.Chunk;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.jspecify.annotations.Nullable;
+import shaded.parquet.org.apache.thrift.TException;
+import shaded.parquet.org.apache.thrift.TFieldIdEnum;
+import shaded.parquet.org.apache.thrift.protocol.TField;
+import shaded.parquet.org.apache.thrift.protocol.TProtocol;
+import shaded.parquet.org.apache.thrift.protocol.TProtocolUtil;
+import shaded.parquet.org.apache.thrift.protocol.TType;
+
+/**
+ * Streams a Parquet footer to a visitor. A footer has an entry per column and row group, and can
+ * exceed a small worker's heap as objects, so only one column chunk is decoded at a time.
+ */
+public final class FooterReader {
+  /** "PAR1" as a little-endian integer. */
+  public static final int MAGIC = 0x31524150;
+
+  private static final int ENCRYPTED_MAGIC = 0x45524150;
+  private static final int TRAILER_BYTES = 8;
+  private static final int MAX_SCHEMA_ELEMENTS = 20_000;
+
+  /** Receives the schema, then each row group that has rows. */
+  public interface Visitor {
+    /** Returns those of the file's {@code columns} whose chunks are needed. */
+    List<ColumnNode> selectColumns(List<ColumnNode> columns);
+
+    void visitRowGroup(RowGroupMetadata rowGroup);
+  }
+
+  private final Visitor visitor;
+  private final long footerOffset;
+  private final BitSet selectedLeaves = new BitSet();
+  private List<Leaf> leaves = List.of();
+
+  private FooterReader(Visitor visitor, long footerOffset) {
+    this.visitor = visitor;
+    this.footerOffset = footerOffset;
+  }
+
+  public static void readFooter(InputFile file, long fileLength, Visitor visitor)
+      throws IOException {
+    if (fileLength < Integer.BYTES + TRAILER_BYTES) {
+      throw new MalformedDataException(
+          "the file is truncated or not Parquet: it has only " + fileLength + " bytes");
+    }
+    ByteBuffer trailer = ByteBuffer.allocate(TRAILER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    file.read(fileLength - TRAILER_BYTES, trailer);
+    if (trailer.getInt(4) != MAGIC) {
+      throw new MalformedDataException(
+          trailer.getInt(4) == ENCRYPTED_MAGIC
+              ? "encrypted Parquet files are not supported"
+              : "the file is truncated or not Parquet: it does not end with PAR1");
+    }
+    long footerBytes = Integer.toUnsignedLong(trailer.getInt(0));
+    long footerOffset = fileLength - TRAILER_BYTES - footerBytes;
+    if (footerOffset < Integer.BYTES) {
+      throw new MalformedDataException(
+          "the Parquet footer length " + footerBytes + " exceeds the file length " + fileLength);
+    }
+    Thrift.decode(
+        "footer",
+        new RangeInputStream(file, footerOffset, footerBytes),
+        footerBytes,
+        new FooterReader(visitor, footerOffset)::readFileMetadata);
+  }
+
+  private void readFileMetadata(TProtocol protocol) throws TException {
+    boolean hasRowGroups = false;
+    protocol.readStructBegin();
+    for (TField field = protocol.readFieldBegin();
+        field.type != TType.STOP;
+        field = protocol.readFieldBegin()) {
+      if (isField(field, FileMetaData._Fields.SCHEMA, TType.LIST) && leaves.isEmpty()) {
+        readSchema(protocol);
+      } else if (isField(field, FileMetaData._Fields.ROW_GROUPS, TType.LIST) && !leaves.isEmpty()) {
+        hasRowGroups = true;
+        for (int count = protocol.readListBegin().size; count > 0; count--) {
+          readRowGroup(protocol);
+        }
+      } else {
+        TProtocolUtil.skip(protocol, field.type);
+      }
+    }
+    if (!hasRowGroups) {
+      throw new MalformedDataException("the Parquet footer has no columns or no row group list");
+    }
+  }
+
+  private void readSchema(TProtocol protocol) throws TException {
+    int count = protocol.readListBegin().size;
+    if (count > MAX_SCHEMA_ELEMENTS) {
+      throw new MalformedDataException(
+          "the schema has " + count + " elements; the limit is " + MAX_SCHEMA_ELEMENTS);
+    }
+    List<SchemaElement> elements = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      elements.add(new SchemaElement());
+      elements.getLast().read(protocol);
+    }
+    List<ColumnNode> columns = SchemaReader.readColumns(elements);
+    leaves = columns.stream().flatMap(ColumnNode::streamLeaves).toList();
+    visitor.selectColumns(columns).stream()
+        .flatMap(ColumnNode::streamLeaves)
+        .forEach(leaf -> selectedLeaves.set(leaf.index()));
+  }
+
+  private void readRowGroup(TProtocol protocol) throws TException {
+    List<@Nullable Chunk> chunks = new ArrayList<>();
+    long rowCount = -1;
+    long offset = 0;
+    protocol.readStructBegin();
+    for (TField field = protocol.readFieldBegin();
+        field.type != TType.STOP;
+        field = protocol.readFieldBegin()) {
+      if (isField(field, RowGroup._Fields.COLUMNS, TType.LIST)) {
+        if (protocol.readListBegin().size != leaves.size()) {
+          throw new MalformedDataException("a row group's columns do not match the schema");
+        }
+        for (Leaf leaf : leaves) {
+          if (leaf.index() > 0 && !selectedLeaves.get(leaf.index())) {
+            TProtocolUtil.skip(protocol, TType.STRUCT);
+            chunks.add(null);
+            continue;
+          }
+          Chunk chunk = readChunk(protocol, leaf);
+          chunks.add(chunk);
+          offset = leaf.index() == 0 ? chunk.offset() : offset;
+        }
+      } else if (isField(field, RowGroup._Fields.NUM_ROWS, TType.I64)) {
+        rowCount = protocol.readI64();
+      } else {
+        TProtocolUtil.skip(protocol, field.type);
+      }
+    }
+    protocol.readStructEnd();
+    if (rowCount < 0 || chunks.size() != leaves.size()) {
+      throw new MalformedDataException("a row group has no row count or no columns");
+    }
+    if (rowCount > 0) {
+      validateChunks(chunks, rowCount);
+      visitor.visitRowGroup(new RowGroupMetadata(offset, rowCount, chunks));
+    }
+  }
+
+  private void validateChunks(List<@Nullable Chunk> chunks, long rowCount) {
+    for (Leaf leaf : leaves) {
+      Chunk chunk = chunks.get(leaf.index());
+      if (chunk == null) {
+        continue;
+      }
+      if (chunk.offset() < Integer.BYTES
+          || chunk.length() <= 0
+          || chunk.length() > footerOffset - chunk.offset()) {
+        throw new MalformedDataException(
+            "column %s has offset %d and length %d, outside the file's data"
+                .formatted(leaf.name(), chunk.offset(), chunk.length()));
+      }
+      if (leaf.repetitionLevel() == 0
+          ? chunk.valueCount() != rowCount
+          : chunk.valueCount() < rowCount) {
+        throw new MalformedDataException(
+            "column %s has %d values in a row group of %d rows"
+                .formatted(leaf.name(), chunk.valueCount(), rowCount));
+      }
+    }
+  }
+
+  private static Chunk readChunk(TProtocol protocol, Leaf leaf) throws TException {
+    ColumnChunk chunk = new ColumnChunk();
+    chunk.read(protocol);
+    ColumnMetaData metadata = chunk.getMeta_data();
+    if (metadata == null
+        || chunk.isSetCrypto_metadata()
+        || (chunk.isSetFile_path() && !chunk.getFile_path().isEmpty())) {
+      throw new MalformedDataException(
+          "column " + leaf.name() + " is encrypted or stored in another file");
+    }
+    long offset = metadata.getData_page_offset();
+    // Some writers store 0 for "no dictionary".
+    if (metadata.getDictionary_page_offset() > 0) {
+      offset = Math.min(offset, metadata.getDictionary_page_offset());
+    }
+    return new Chunk(
+        offset,
+        metadata.getTotal_compressed_size(),
+        metadata.getTotal_uncompressed_size(),
+        metadata.getNum_values(),
+        metadata.getCodec(),
+        StatisticsReader.readStatistics(leaf, metadata));
+  }
+
+  private static boolean isField(TField field, TFieldIdEnum expectedField, byte expectedType) {
+    return field.id == expectedField.getThriftFieldId() && field.type == expectedType;
+  }
+}

@@ -1,0 +1,87 @@
+package io.willow.format.parquet;
+
+import io.willow.format.ColumnStatistics;
+import io.willow.format.parquet.ColumnNode.Leaf;
+import io.willow.format.parquet.ColumnNode.Representation;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.concurrent.TimeUnit;
+import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Statistics;
+import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the statistics of a column chunk, keeping only what is safe to prune with. */
+final class StatisticsReader {
+  private static final int MAX_BOUND_BYTES = 256;
+
+  private StatisticsReader() {}
+
+  static ColumnStatistics readStatistics(Leaf leaf, ColumnMetaData metadata) {
+    Statistics statistics =
+        metadata.isSetStatistics() ? metadata.getStatistics() : new Statistics();
+    long nullCount = statistics.isSetNull_count() ? statistics.getNull_count() : -1;
+    if (leaf.representation() == Representation.ALWAYS_NULL
+        || nullCount == metadata.getNum_values()) {
+      return ColumnStatistics.ALL_NULL;
+    }
+    // The deprecated fields were computed by signed comparison, whatever the type.
+    boolean useDeprecated = !statistics.isSetMin_value() && hasSignedOrder(leaf);
+    Object min = decodeBound(leaf, useDeprecated ? statistics.getMin() : statistics.getMin_value());
+    Object max = decodeBound(leaf, useDeprecated ? statistics.getMax() : statistics.getMax_value());
+    boolean mayHaveNulls = leaf.definitionLevel() > 0 && nullCount != 0;
+    if (min == null || max == null || ColumnStatistics.compareBounds(min, max) > 0) {
+      return new ColumnStatistics(null, null, mayHaveNulls, true);
+    }
+    // Writers leave NaN out of the statistics, but in SQL it is the largest value.
+    return new ColumnStatistics(
+        min, leaf.type().isFloatingPoint() ? null : max, mayHaveNulls, true);
+  }
+
+  private static boolean hasSignedOrder(Leaf leaf) {
+    return leaf.storedType() != Type.BYTE_ARRAY
+        && leaf.storedType() != Type.FIXED_LEN_BYTE_ARRAY
+        && leaf.representation() != Representation.UNSIGNED_INT32
+        && leaf.representation() != Representation.UNSIGNED_INT64;
+  }
+
+  private static @Nullable Object decodeBound(Leaf leaf, byte @Nullable [] bytes) {
+    if (bytes == null
+        || bytes.length > MAX_BOUND_BYTES
+        || (leaf.storedType() != Type.BYTE_ARRAY && bytes.length != leaf.storedWidth())) {
+      return null;
+    }
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    return switch (leaf.storedType()) {
+      case BOOLEAN -> bytes[0] & 1L;
+      case INT32 -> decodeInteger(leaf, buffer.getInt());
+      case INT64 -> decodeInteger(leaf, buffer.getLong());
+      case FLOAT -> rejectNaN(buffer.getFloat());
+      case DOUBLE -> rejectNaN(buffer.getDouble());
+      case INT96 -> null;
+      case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY -> {
+        if (leaf.type().isDecimal() && bytes.length > 0) {
+          yield new BigDecimal(new BigInteger(bytes), leaf.type().scale());
+        }
+        yield leaf.representation() == Representation.NATIVE ? bytes : null;
+      }
+    };
+  }
+
+  private static @Nullable Double rejectNaN(double value) {
+    return Double.isNaN(value) ? null : value;
+  }
+
+  private static @Nullable Object decodeInteger(Leaf leaf, long value) {
+    return switch (leaf.representation()) {
+      case UNSIGNED_INT32 -> value & 0xFFFF_FFFFL;
+      case UNSIGNED_INT64 -> new BigDecimal(Long.toUnsignedString(value));
+      case MILLISECONDS -> TimeUnit.MILLISECONDS.toMicros(value);
+      case NANOSECONDS -> Math.floorDiv(value, 1000);
+      default ->
+          leaf.type().isDecimal() ? BigDecimal.valueOf(value, leaf.type().scale()) : (Object) value;
+    };
+  }
+}

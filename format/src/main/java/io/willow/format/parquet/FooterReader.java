@@ -22,7 +22,6 @@ import shaded.parquet.org.apache.thrift.TFieldIdEnum;
 import shaded.parquet.org.apache.thrift.protocol.TField;
 import shaded.parquet.org.apache.thrift.protocol.TProtocol;
 import shaded.parquet.org.apache.thrift.protocol.TProtocolUtil;
-import shaded.parquet.org.apache.thrift.protocol.TType;
 
 /**
  * Streams a Parquet footer to a visitor. A footer has an entry per column and row group, and can
@@ -35,6 +34,12 @@ public final class FooterReader {
   private static final int ENCRYPTED_MAGIC = 0x45524150;
   private static final int TRAILER_BYTES = 8;
   private static final int MAX_SCHEMA_ELEMENTS = 20_000;
+
+  // Constants of Thrift's TType, which the shaded library omits.
+  private static final byte TYPE_STOP = 0;
+  private static final byte TYPE_I64 = 10;
+  private static final byte TYPE_STRUCT = 12;
+  private static final byte TYPE_LIST = 15;
 
   /** Receives the schema, then each row group that has rows. */
   public interface Visitor {
@@ -85,11 +90,11 @@ public final class FooterReader {
     boolean hasRowGroups = false;
     protocol.readStructBegin();
     for (TField field = protocol.readFieldBegin();
-        field.type != TType.STOP;
+        field.type != TYPE_STOP;
         field = protocol.readFieldBegin()) {
-      if (isField(field, FileMetaData._Fields.SCHEMA, TType.LIST) && leaves.isEmpty()) {
+      if (isField(field, FileMetaData._Fields.SCHEMA, TYPE_LIST) && leaves.isEmpty()) {
         readSchema(protocol);
-      } else if (isField(field, FileMetaData._Fields.ROW_GROUPS, TType.LIST) && !leaves.isEmpty()) {
+      } else if (isField(field, FileMetaData._Fields.ROW_GROUPS, TYPE_LIST) && !leaves.isEmpty()) {
         hasRowGroups = true;
         for (int count = protocol.readListBegin().size; count > 0; count--) {
           readRowGroup(protocol);
@@ -127,15 +132,15 @@ public final class FooterReader {
     long offset = 0;
     protocol.readStructBegin();
     for (TField field = protocol.readFieldBegin();
-        field.type != TType.STOP;
+        field.type != TYPE_STOP;
         field = protocol.readFieldBegin()) {
-      if (isField(field, RowGroup._Fields.COLUMNS, TType.LIST)) {
+      if (isField(field, RowGroup._Fields.COLUMNS, TYPE_LIST)) {
         if (protocol.readListBegin().size != leaves.size()) {
           throw new MalformedDataException("a row group's columns do not match the schema");
         }
         for (Leaf leaf : leaves) {
           if (leaf.index() > 0 && !selectedLeaves.get(leaf.index())) {
-            TProtocolUtil.skip(protocol, TType.STRUCT);
+            TProtocolUtil.skip(protocol, TYPE_STRUCT);
             chunks.add(null);
             continue;
           }
@@ -143,7 +148,7 @@ public final class FooterReader {
           chunks.add(chunk);
           offset = leaf.index() == 0 ? chunk.offset() : offset;
         }
-      } else if (isField(field, RowGroup._Fields.NUM_ROWS, TType.I64)) {
+      } else if (isField(field, RowGroup._Fields.NUM_ROWS, TYPE_I64)) {
         rowCount = protocol.readI64();
       } else {
         TProtocolUtil.skip(protocol, field.type);

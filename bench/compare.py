@@ -1,0 +1,46 @@
+"""Run engines alternately on one workload, check every output, and print one JSON line per run."""
+
+import argparse
+import json
+import shlex
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from memory_cap import cap_memory
+from runner import parse_positive_integer
+
+BENCH_DIRECTORY = Path(__file__).parent
+
+
+def measure_engine(engine: str, workload_directory: Path, memory_cap_mib: int | None) -> dict[str, object]:
+    name, *options = shlex.split(engine)
+    with tempfile.TemporaryDirectory(prefix="outputs-") as output_directory:
+        common_options = ["--workload", str(workload_directory), "--outputs", output_directory]
+        with cap_memory(memory_cap_mib) as prefix:
+            command = [*prefix, sys.executable, str(BENCH_DIRECTORY / f"run_{name}.py"), *common_options, *options]
+            run = subprocess.run(command, stdout=subprocess.PIPE, text=True)
+        check_command = [sys.executable, str(BENCH_DIRECTORY / "check.py"), *common_options, "--check-order"]
+        check = subprocess.run(check_command, stdout=sys.stderr)
+    summary = json.loads(run.stdout.splitlines()[-1]) if run.stdout else {}
+    return {"command": engine, "exit_code": run.returncode, "outputs_match": check.returncode == 0, **summary}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("engines", nargs="+", help="duckdb, spark or willow with its options, as one argument")
+    parser.add_argument("--workload", type=Path, required=True, metavar="DIR")
+    parser.add_argument("--repeats", type=parse_positive_integer, default=3)
+    parser.add_argument("--memory-cap-mib", type=parse_positive_integer, help="for all of an engine's processes")
+    arguments = parser.parse_args()
+    all_match = True
+    for engine in arguments.engines * arguments.repeats:
+        result = measure_engine(engine, arguments.workload, arguments.memory_cap_mib)
+        print(json.dumps(result), flush=True)
+        all_match &= bool(result["outputs_match"])
+    return 0 if all_match else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,7 +1,17 @@
 package io.willow.rpc;
 
+import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
 /** An immutable file in the replicated store: the {@code fileIndex}th file of one task attempt. */
 public record BlockId(TaskAttemptId writer, int fileIndex) {
+  private static final String LOCATION_PREFIX = "block:";
+
+  public BlockId {
+    requireNonNull(writer, "writer");
+  }
+
   /** Parses the result of {@link #toString()}. */
   public static BlockId parse(String text) {
     String[] parts = text.split("\\.", -1);
@@ -16,6 +26,18 @@ public record BlockId(TaskAttemptId writer, int fileIndex) {
             Integer.parseInt(parts[2]),
             Long.parseLong(parts[3])),
         Integer.parseInt(parts[4]));
+  }
+
+  /** Returns the block that a file location names, or null if it names an external file. */
+  public static @Nullable BlockId parseLocation(String location) {
+    return location.startsWith(LOCATION_PREFIX)
+        ? parse(location.substring(LOCATION_PREFIX.length()))
+        : null;
+  }
+
+  /** Returns this block's {@link io.willow.plan.DataFile#location()}. */
+  public String toLocation() {
+    return LOCATION_PREFIX + this;
   }
 
   public long jobId() {

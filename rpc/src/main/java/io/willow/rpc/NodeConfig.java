@@ -61,6 +61,12 @@ public record NodeConfig(
         Map.copyOf(properties));
   }
 
+  public Properties toProperties() {
+    Properties result = new Properties();
+    result.putAll(properties);
+    return result;
+  }
+
   public String readToken() throws IOException {
     return Files.readString(tokenFile).strip();
   }

@@ -1,10 +1,20 @@
 package io.willow.rpc.control;
 
+import io.willow.plan.ScanSplit;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.WorkerAddress;
 import java.util.List;
+import java.util.Map;
 
 /** The data that one leaf of a stage reads in one task. */
 public sealed interface TaskInput {
-  record Scan(List<FileSplit> splits) implements TaskInput {}
+  /**
+   * Parts of table files. The location of a stored file is {@link BlockId#toLocation()}.
+   *
+   * @param replicas the workers that have a copy of each stored file in {@code splits}
+   */
+  record Scan(List<ScanSplit> splits, Map<BlockId, List<WorkerAddress>> replicas)
+      implements TaskInput {}
 
   /**
    * The partitions {@code [firstPartition, endPartition)} of the map tasks {@code [firstMap,

@@ -5,13 +5,8 @@ package io.willow.rpc.control;
  *
  * @param age the task's rank on the worker; lower runs first
  * @param maxRowBytes the largest input row known, or 0 for the default
- * @param scanMinimumBytes what the task's files need above the plan's minimum, or 0
  * @param predictedPeakBytes the expected peak reservation, or 0 if unknown
  * @param predictedCpuNanos the expected CPU time, or 0 if unknown
  */
 public record TaskResources(
-    long age,
-    long maxRowBytes,
-    long scanMinimumBytes,
-    long predictedPeakBytes,
-    long predictedCpuNanos) {}
+    long age, long maxRowBytes, long predictedPeakBytes, long predictedCpuNanos) {}

@@ -36,7 +36,11 @@ public final class ChunkStream {
    * @throws RemoteFailureException if the sender ended the stream with a failure
    */
   public static int readChunkLength(Connection connection) throws IOException {
-    int length = connection.readInt();
+    return parseChunkHeader(connection, connection.readInt());
+  }
+
+  /** Like {@link #readChunkLength}, for a caller that has read the {@code length} field. */
+  public static int parseChunkHeader(Connection connection, int length) throws IOException {
     if (length < 0) {
       throw new RemoteFailureException(connection.readMessageBody(FAILURE_CODEC, -length));
     }

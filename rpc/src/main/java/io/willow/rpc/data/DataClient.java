@@ -3,7 +3,6 @@ package io.willow.rpc.data;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
-import io.willow.rpc.codec.RecordCodec;
 import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.Transport;
 import java.io.IOException;
@@ -12,7 +11,7 @@ import java.nio.ByteBuffer;
 
 /** Reads blocks and query results from workers through heap buffers. Blocking and thread-safe. */
 public final class DataClient {
-  private static final RecordCodec<DataRequest> REQUEST_CODEC = RecordCodec.of(DataRequest.class);
+
   private static final int BUFFER_BYTES = 32 << 10;
 
   private final Transport transport;
@@ -25,7 +24,7 @@ public final class DataClient {
   public void readBlock(
       WorkerAddress worker, BlockId blockId, long offset, long length, OutputStream target)
       throws IOException {
-    copyResponse(worker, new DataRequest.ReadBlock(blockId, offset, length), target);
+    copyResponse(worker, new DataRequest.ReadBlock("coordinator", blockId, offset, length), target);
   }
 
   /** Copies a task's query result to {@code target}: one line with a JSON array for each row. */
@@ -37,7 +36,7 @@ public final class DataClient {
   private void copyResponse(WorkerAddress worker, DataRequest request, OutputStream target)
       throws IOException {
     try (Connection connection = transport.connect(worker.host(), worker.port())) {
-      connection.writeMessage(REQUEST_CODEC, request);
+      connection.writeMessage(DataRequest.CODEC, request);
       byte[] buffer = new byte[BUFFER_BYTES];
       for (int remaining; (remaining = ChunkStream.readChunkLength(connection)) > 0; ) {
         while (remaining > 0) {

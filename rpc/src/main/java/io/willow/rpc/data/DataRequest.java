@@ -1,21 +1,38 @@
 package io.willow.rpc.data;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.codec.RecordCodec;
 
 /**
  * A request to a worker's data port. A connection carries one request at a time, and each response
  * is a {@link ChunkStream}.
  */
 public sealed interface DataRequest {
+  RecordCodec<DataRequest> CODEC = RecordCodec.of(DataRequest.class);
+
   /** Reads {@code length} bytes of a block from {@code offset}, verified against its checksums. */
-  record ReadBlock(BlockId blockId, long offset, long length) implements DataRequest {}
+  record ReadBlock(String clientId, BlockId blockId, long offset, long length)
+      implements DataRequest {
+    public ReadBlock {
+      requireNonNull(clientId, "clientId");
+      requireNonNull(blockId, "blockId");
+    }
+  }
 
   /**
-   * Stores a replica. The sender follows the request with a chunk stream of the block's stored
-   * bytes, and the empty response means that they are verified and synced.
+   * Stores a replica. The sender follows the request with a chunk stream of the block's bytes, in
+   * multiples of 4 KB except for the last chunk, and then the block's 32-bit checksum. The empty
+   * response means that the replica is verified and synced.
    */
-  record WriteBlock(BlockId blockId) implements DataRequest {}
+  record WriteBlock(String clientId, BlockId blockId) implements DataRequest {
+    public WriteBlock {
+      requireNonNull(clientId, "clientId");
+      requireNonNull(blockId, "blockId");
+    }
+  }
 
   /** Reads a task's query result: one JSON array per row, each followed by a line feed. */
   record ReadResult(TaskAttemptId attemptId) implements DataRequest {}
@@ -24,6 +41,7 @@ public sealed interface DataRequest {
    * Reads the partitions {@code [firstPartition, endPartition)} of all listed map outputs.
    *
    * @param attempts the attempt of each task in {@code taskIndexes}
+   * @param skipBytes the length of the response's prefix that an earlier request has delivered
    */
   record FetchShuffle(
       long jobId,
@@ -31,6 +49,32 @@ public sealed interface DataRequest {
       int firstPartition,
       int endPartition,
       int[] taskIndexes,
-      long[] attempts)
-      implements DataRequest {}
+      long[] attempts,
+      long skipBytes)
+      implements DataRequest {
+    public FetchShuffle {
+      if (firstPartition < 0
+          || endPartition < firstPartition
+          || skipBytes < 0
+          || taskIndexes.length != attempts.length) {
+        throw new IllegalArgumentException(
+            "Invalid fetch: firstPartition=%d, endPartition=%d, skipBytes=%d, %d taskIndexes, %d attempts"
+                .formatted(
+                    firstPartition, endPartition, skipBytes, taskIndexes.length, attempts.length));
+      }
+    }
+
+    public int outputCount() {
+      return attempts.length;
+    }
+
+    public TaskAttemptId getAttemptId(int index) {
+      return new TaskAttemptId(jobId, stageId, taskIndexes[index], attempts[index]);
+    }
+
+    public FetchShuffle withSkipBytes(long newSkipBytes) {
+      return new FetchShuffle(
+          jobId, stageId, firstPartition, endPartition, taskIndexes, attempts, newSkipBytes);
+    }
+  }
 }

@@ -43,11 +43,12 @@ public final class Connection implements AutoCloseable {
   private volatile long writeStartNanos = NOT_BLOCKED;
   private volatile boolean isTimedOut;
 
-  Connection(SocketChannel socket, Duration timeout, Consumer<Connection> closeListener)
+  Connection(
+      SocketChannel socket, String peerName, Duration timeout, Consumer<Connection> closeListener)
       throws IOException {
     socket.setOption(StandardSocketOptions.TCP_NODELAY, true);
     this.socket = socket;
-    this.peerName = String.valueOf(socket.getRemoteAddress());
+    this.peerName = peerName;
     this.closeListener = closeListener;
     this.input = socket;
     this.output = socket;
@@ -112,6 +113,32 @@ public final class Connection implements AutoCloseable {
         source.limit(limit);
       }
     }
+  }
+
+  /** Reads what has arrived, without blocking. With TLS it reads nothing. */
+  public void tryRead(ByteBuffer target) throws IOException {
+    if (input == socket) {
+      socket.configureBlocking(false);
+      socket.read(target); // The next blocking read reports the end of the stream.
+      socket.configureBlocking(true);
+    }
+  }
+
+  /** Writes what the socket buffer accepts, without blocking. With TLS it writes nothing. */
+  public void tryWrite(ByteBuffer... sources) throws IOException {
+    if (output == socket) {
+      socket.configureBlocking(false);
+      socket.write(sources);
+      socket.configureBlocking(true);
+    }
+  }
+
+  /**
+   * Fixes the size of the kernel's send and receive buffers, which otherwise grow to several MB.
+   */
+  public void setSocketBufferBytes(int bytes) throws IOException {
+    socket.setOption(StandardSocketOptions.SO_SNDBUF, bytes);
+    socket.setOption(StandardSocketOptions.SO_RCVBUF, bytes);
   }
 
   public int readInt() throws IOException {
@@ -195,6 +222,18 @@ public final class Connection implements AutoCloseable {
 
   private boolean isExpired(long startNanos, long nowNanos) {
     return startNanos != NOT_BLOCKED && nowNanos - startNanos > timeoutNanos;
+  }
+
+  /** Returns false if the peer is known to have closed this idle connection. Never blocks. */
+  public boolean isReusable() {
+    try {
+      socket.configureBlocking(false);
+      int count = socket.read(ByteBuffer.allocate(1));
+      socket.configureBlocking(true);
+      return count == 0;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   public boolean isOpen() {

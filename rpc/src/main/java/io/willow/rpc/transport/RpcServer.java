@@ -64,19 +64,20 @@ public final class RpcServer implements AutoCloseable {
   }
 
   private void serveSocket(SocketChannel socket) {
+    boolean isAuthenticated = false;
     try (socket;
-        Connection connection = authenticate(socket)) {
+        Connection connection =
+            transport.registerConnection(socket, String.valueOf(socket.getRemoteAddress()))) {
+      transport.performHandshake(connection, false);
+      isAuthenticated = true;
+      handshakePermits.release();
       handler.serve(connection);
     } catch (IOException _) {
       // The peer disconnected, timed out or was refused. It sees the failure and reports it.
-    }
-  }
-
-  private Connection authenticate(SocketChannel socket) throws IOException {
-    try {
-      return transport.establishConnection(socket, false);
     } finally {
-      handshakePermits.release();
+      if (!isAuthenticated) {
+        handshakePermits.release();
+      }
     }
   }
 

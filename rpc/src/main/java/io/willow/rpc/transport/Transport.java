@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -38,12 +39,23 @@ public final class Transport implements AutoCloseable {
   }
 
   public Connection connect(String host, int port) throws IOException {
+    return connect(host, port, _ -> {});
+  }
+
+  /**
+   * Passes the connection to {@code observer} before blocking, so that it can be closed to abort.
+   */
+  public Connection connect(String host, int port, Consumer<Connection> observer)
+      throws IOException {
     SocketChannel socket = SocketChannel.open();
+    Connection connection = registerConnection(socket, host + ":" + port);
+    observer.accept(connection);
     try {
       socket.socket().connect(new InetSocketAddress(host, port), (int) CONNECT_TIMEOUT.toMillis());
-      return establishConnection(socket, true);
+      performHandshake(connection, true);
+      return connection;
     } catch (IOException e) {
-      socket.close();
+      connection.close();
       throw new IOException("Cannot connect to " + host + ":" + port + ": " + e.getMessage(), e);
     }
   }
@@ -53,22 +65,20 @@ public final class Transport implements AutoCloseable {
     return new RpcServer(this, new InetSocketAddress(host, port), handler);
   }
 
-  Connection establishConnection(SocketChannel socket, boolean isClient) throws IOException {
-    Connection connection = new Connection(socket, DEFAULT_TIMEOUT, connections::remove);
+  Connection registerConnection(SocketChannel socket, String peerName) throws IOException {
+    Connection connection = new Connection(socket, peerName, DEFAULT_TIMEOUT, connections::remove);
     connections.add(connection);
-    try {
-      if (tlsContext != null) {
-        connection.startTls(tlsContext, isClient);
-      }
-      if (isClient) {
-        authenticator.authenticateAsClient(connection);
-      } else {
-        authenticator.authenticateAsServer(connection);
-      }
-      return connection;
-    } catch (IOException e) {
-      connection.close();
-      throw e;
+    return connection;
+  }
+
+  void performHandshake(Connection connection, boolean isClient) throws IOException {
+    if (tlsContext != null) {
+      connection.startTls(tlsContext, isClient);
+    }
+    if (isClient) {
+      authenticator.authenticateAsClient(connection);
+    } else {
+      authenticator.authenticateAsServer(connection);
     }
   }
 

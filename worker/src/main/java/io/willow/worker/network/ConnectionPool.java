@@ -1,0 +1,150 @@
+package io.willow.worker.network;
+
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.data.DataRequest;
+import io.willow.rpc.transport.Connection;
+import io.willow.rpc.transport.Transport;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's outgoing data connections. Each is leased for one request. The number of idle ones is
+ * bounded, so connections grow with the running tasks and not with the cluster. Thread-safe.
+ */
+public final class ConnectionPool {
+  private static final int MAX_IDLE_CONNECTIONS = 64;
+
+  /** Servers close a connection that is idle for the transport's timeout. */
+  private static final long MAX_IDLE_NANOS = Transport.DEFAULT_TIMEOUT.toNanos() * 3 / 4;
+
+  private record IdleConnection(WorkerAddress worker, Connection connection, long sinceNanos) {}
+
+  private final Transport transport;
+  private final int socketBufferBytes;
+  private final Set<Lease> leases = ConcurrentHashMap.newKeySet();
+
+  /** Most recently used first. Guarded by this. */
+  private final ArrayDeque<IdleConnection> idleConnections = new ArrayDeque<>();
+
+  /** {@code socketBufferBytes} is 0 to let the kernel size the buffers. */
+  public ConnectionPool(Transport transport, int socketBufferBytes) {
+    this.transport = transport;
+    this.socketBufferBytes = socketBufferBytes;
+  }
+
+  /** Applies the worker's socket buffer budget to a data connection of either direction. */
+  public void limitSocketBuffers(Connection connection) throws IOException {
+    if (socketBufferBytes > 0) {
+      connection.setSocketBufferBytes(socketBufferBytes);
+    }
+  }
+
+  /** Returns a lease that is not connected yet. Never blocks. */
+  public Lease newLease(WorkerAddress worker) {
+    Lease lease = new Lease(worker);
+    leases.add(lease);
+    return lease;
+  }
+
+  /** Fails the transfers that are in progress with {@code workerId}. */
+  public void abortTransfers(String workerId) {
+    for (Lease lease : leases) {
+      if (lease.worker.id().equals(workerId)) {
+        lease.close();
+      }
+    }
+  }
+
+  private synchronized @Nullable Connection takeIdleConnection(WorkerAddress worker) {
+    while (!idleConnections.isEmpty()
+        && System.nanoTime() - idleConnections.getLast().sinceNanos > MAX_IDLE_NANOS) {
+      idleConnections.removeLast().connection.close();
+    }
+    for (Iterator<IdleConnection> iterator = idleConnections.iterator(); iterator.hasNext(); ) {
+      IdleConnection idle = iterator.next();
+      if (idle.worker.equals(worker)) {
+        iterator.remove();
+        if (idle.connection.isReusable()) {
+          return idle.connection;
+        }
+        idle.connection.close();
+      }
+    }
+    return null;
+  }
+
+  private synchronized void addIdleConnection(WorkerAddress worker, Connection connection) {
+    idleConnections.addFirst(new IdleConnection(worker, connection, System.nanoTime()));
+    if (idleConnections.size() > MAX_IDLE_CONNECTIONS) {
+      idleConnections.removeLast().connection.close();
+    }
+  }
+
+  /**
+   * The use of one connection at a time to one worker. Any thread may close it to abort that use.
+   */
+  public final class Lease implements AutoCloseable {
+    private final WorkerAddress worker;
+    private final AtomicReference<@Nullable Connection> current = new AtomicReference<>();
+    private volatile boolean isClosed;
+
+    private Lease(WorkerAddress worker) {
+      this.worker = worker;
+    }
+
+    /** Sends {@code request}. A repeated call replaces the failed connection by a new one. */
+    public Connection sendRequest(DataRequest request) throws IOException {
+      checkNotClosed();
+      Connection connection = closeCurrent() ? null : takeIdleConnection(worker);
+      if (connection == null) {
+        connection = transport.connect(worker.host(), worker.port(), this::setCurrent);
+        limitSocketBuffers(connection);
+      } else {
+        setCurrent(connection);
+      }
+      connection.writeMessage(DataRequest.CODEC, request);
+      return connection;
+    }
+
+    private void setCurrent(Connection connection) {
+      current.set(connection);
+      if (isClosed) {
+        closeCurrent();
+      }
+    }
+
+    private boolean closeCurrent() {
+      Connection connection = current.getAndSet(null);
+      if (connection != null) {
+        connection.close();
+      }
+      return connection != null;
+    }
+
+    private void checkNotClosed() throws IOException {
+      if (isClosed) {
+        throw new IOException("The transfer with " + worker + " was aborted");
+      }
+    }
+
+    /** Returns the connection to the pool. The whole response must have been read. */
+    public void recycle() {
+      Connection connection = current.getAndSet(null);
+      if (connection != null) {
+        addIdleConnection(worker, connection);
+      }
+    }
+
+    @Override
+    public void close() {
+      isClosed = true;
+      leases.remove(this);
+      closeCurrent();
+    }
+  }
+}

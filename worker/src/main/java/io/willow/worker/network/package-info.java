@@ -1,0 +1,2 @@
+/** The client side of transfers between workers. */
+package io.willow.worker.network;

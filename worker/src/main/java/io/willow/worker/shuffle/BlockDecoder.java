@@ -1,0 +1,131 @@
+package io.willow.worker.shuffle;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.CopyKernels;
+import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.StringView;
+import io.willow.columnar.Validity;
+import io.willow.columnar.Vector;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Decodes consecutive blocks into one batch, so that small blocks still give full batches. Strings
+ * are not copied: their views point into the blocks. Checksums must have been verified.
+ */
+final class BlockDecoder {
+  private final List<DataType> types;
+  private final Scratch scratch;
+  private final long[] values;
+  private final long[] validities;
+  private int batchRowCount;
+
+  BlockDecoder(List<DataType> types, Scratch scratch) {
+    this.types = types;
+    this.scratch = scratch;
+    this.values = new long[types.size()];
+    this.validities = new long[types.size()];
+  }
+
+  /** Returns how many rows fit the share of scratch that a source's batch may use. */
+  int computeMaxRowCount() {
+    long rowBytes = 1;
+    for (DataType type : types) {
+      rowBytes += type.physicalType().byteWidth();
+    }
+    return Math.clamp(scratch.capacityBytes() / 8 / rowBytes, 1, Batch.MAX_ROWS);
+  }
+
+  /** Decodes into scratch the blocks from {@code firstBlock} on that have {@code rowCount} rows. */
+  Batch decodeBlocks(long firstBlock, int rowCount) {
+    batchRowCount = rowCount;
+    for (int column = 0; column < values.length; column++) {
+      values[column] =
+          scratch.allocate((long) rowCount * types.get(column).physicalType().byteWidth());
+      validities[column] = 0;
+    }
+    long block = firstBlock;
+    for (int row = 0; row < rowCount; block += BlockFormat.getLength(block)) {
+      row += decodeBlock(block, row);
+    }
+    Vector[] columns = new Vector[values.length];
+    Arrays.setAll(
+        columns, column -> Vector.flat(types.get(column), values[column], validities[column]));
+    return new Batch(columns, rowCount);
+  }
+
+  private int decodeBlock(long block, int firstRow) {
+    int count = BlockFormat.getRowCount(block);
+    long position = block + BlockFormat.HEADER_BYTES;
+    for (int column = 0; column < values.length; column++) {
+      position = decodeColumn(column, position, firstRow, count);
+    }
+    return count;
+  }
+
+  private long decodeColumn(int column, long start, int firstRow, int count) {
+    int flags = NativeMemory.getByte(start);
+    long source = start + 1;
+    if ((flags & BlockFormat.HAS_NULLS) != 0) {
+      if (validities[column] == 0) {
+        validities[column] = Validity.allocateAllValid(batchRowCount, scratch);
+      }
+      copyNulls(source, count, validities[column], firstRow);
+      source += (count + 7) >>> 3;
+    }
+    PhysicalType type = types.get(column).physicalType();
+    long target = values[column] + (long) firstRow * type.byteWidth();
+    return switch (type) {
+      case VIEW ->
+          (flags & BlockFormat.IS_DICTIONARY) != 0
+              ? decodeDictionary(source, count, target)
+              : decodeStrings(source, count, target);
+      case INT128 ->
+          PackedIntegers.decode(
+              PackedIntegers.decode(source, count, target, 16), count, target + 8, 16);
+      default -> PackedIntegers.decode(source, count, target, type.byteWidth());
+    };
+  }
+
+  private static void copyNulls(long source, int count, long target, int firstRow) {
+    for (int start = 0; start < count; start += 64) {
+      long mask = count - start >= 64 ? -1 : (1L << (count - start)) - 1;
+      for (long nulls = ~NativeMemory.getLong(source + (start >>> 3)) & mask;
+          nulls != 0;
+          nulls &= nulls - 1) {
+        Validity.setNull(target, firstRow + start + Long.numberOfTrailingZeros(nulls));
+      }
+    }
+  }
+
+  private long decodeDictionary(long source, int count, long views) {
+    long mark = scratch.mark();
+    int entryCount = NativeMemory.getShort(source);
+    long entries = scratch.allocate((long) StringView.BYTES * entryCount);
+    long indexes = scratch.allocate(4L * count);
+    long end =
+        PackedIntegers.decode(decodeStrings(source + 2, entryCount, entries), count, indexes, 4);
+    CopyKernels.gather(PhysicalType.VIEW, entries, indexes, count, views);
+    scratch.release(mark);
+    return end;
+  }
+
+  private static long decodeStrings(long source, int count, long views) {
+    return completeViews(
+        views, count, PackedIntegers.decode(source, count, views, StringView.BYTES));
+  }
+
+  /** Points views that have only their length at consecutive strings from {@code data} on. */
+  private static long completeViews(long views, int count, long data) {
+    for (int i = 0; i < count; i++) {
+      long view = views + 16L * i;
+      int length = StringView.length(view);
+      StringView.set(view, data, length);
+      data += length;
+    }
+    return data;
+  }
+}

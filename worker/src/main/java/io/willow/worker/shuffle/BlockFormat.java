@@ -1,0 +1,70 @@
+package io.willow.worker.shuffle;
+
+import io.willow.memory.NativeMemory;
+import java.util.zip.CRC32C;
+
+/**
+ * The layout of a shuffle block. It lives no longer than the worker that wrote it, so the
+ * transport's protocol version covers it.
+ *
+ * <pre>
+ * block  = length (4) | inverted length (4) | CRC32C of the rest (4) | row count (2) | column...
+ * column = flags (1) | validity bitmap, if HAS_NULLS | values
+ * values = packed                                  fixed-width types; INT128 has two
+ *        | packed lengths | bytes                  strings
+ *        | entry count (2) | packed lengths | bytes | packed indexes       if IS_DICTIONARY
+ * </pre>
+ *
+ * where {@code packed} is {@link PackedIntegers}.
+ */
+final class BlockFormat {
+  private static final int INVERTED_LENGTH_OFFSET = 4;
+  private static final int CHECKSUM_OFFSET = 8;
+  private static final int ROW_COUNT_OFFSET = 12;
+  static final int HEADER_BYTES = 14;
+
+  static final int HAS_NULLS = 1;
+  static final int IS_DICTIONARY = 2;
+
+  /** The decoded size of a block's rows stays below this, unless it has only one row. */
+  static final int TARGET_BYTES = 96 << 10;
+
+  private BlockFormat() {}
+
+  /** Returns a bound on the length of a block whose rows have {@code rowBytes} when buffered. */
+  static long getMaxBlockBytes(long rowBytes, int columnCount) {
+    return HEADER_BYTES + rowBytes + columnCount * (4L + 2 * PackedIntegers.HEADER_BYTES);
+  }
+
+  static int getLength(long block) {
+    return NativeMemory.getInt(block);
+  }
+
+  static int getRowCount(long block) {
+    return NativeMemory.getShort(block + ROW_COUNT_OFFSET);
+  }
+
+  static void writeHeader(long block, int length, int rowCount) {
+    NativeMemory.putInt(block, length);
+    NativeMemory.putInt(block + INVERTED_LENGTH_OFFSET, ~length);
+    NativeMemory.putShort(block + ROW_COUNT_OFFSET, (short) rowCount);
+    NativeMemory.putInt(block + CHECKSUM_OFFSET, computeChecksum(block));
+  }
+
+  /** The length has a check of its own, because a reader needs it before it has the whole block. */
+  static boolean hasValidLength(long block) {
+    return getLength(block) >= HEADER_BYTES
+        && getLength(block) == ~NativeMemory.getInt(block + INVERTED_LENGTH_OFFSET);
+  }
+
+  static boolean hasValidChecksum(long block) {
+    return NativeMemory.getInt(block + CHECKSUM_OFFSET) == computeChecksum(block);
+  }
+
+  private static int computeChecksum(long block) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(
+        NativeMemory.asByteBuffer(block + ROW_COUNT_OFFSET, getLength(block) - ROW_COUNT_OFFSET));
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,195 @@
+package io.willow.worker.shuffle;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Selection;
+import io.willow.columnar.StringView;
+import io.willow.columnar.Validity;
+import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+
+/**
+ * Copies batches into buffered rows, one column at a time. Row {@code i} is at {@code firstRow - i
+ * * rowBytes}: rows grow down from the end of a page, and strings grow up from its start.
+ */
+final class RowAppender {
+  /** The size of a direct-mapped cache from dictionary indexes to buffered strings. */
+  static final int DICTIONARY_CACHE_BYTES = 32 << 10;
+
+  private static final int CACHE_INDEX_BITS = 12;
+
+  /** A cache entry is a 48-bit address below a tag: the index's remaining bits, plus one. */
+  private static final int ADDRESS_BITS = 48;
+
+  private final BufferedRowLayout layout;
+  private final int rowBytes;
+  private final Scratch scratch;
+
+  RowAppender(BufferedRowLayout layout, Scratch scratch) {
+    this.layout = layout;
+    this.rowBytes = layout.rowBytes();
+    this.scratch = scratch;
+  }
+
+  /** Returns an array in scratch with the buffered size of each row, including its strings. */
+  long computeRowSizes(Batch batch) {
+    int count = batch.rowCount();
+    long sizes = scratch.allocate(4L * count);
+    fillSizes(sizes, count);
+    long mark = scratch.mark();
+    for (int column = 0; column < layout.columnCount(); column++) {
+      if (layout.type(column) == PhysicalType.VIEW) {
+        Vector vector = batch.column(column);
+        addLengths(
+            vector.values(),
+            vector.validity(),
+            Vectors.valueIndexes(vector, batch, scratch),
+            count,
+            sizes);
+        scratch.release(mark);
+      }
+    }
+    return sizes;
+  }
+
+  private void fillSizes(long sizes, int count) {
+    for (int i = 0; i < count; i++) {
+      Selection.set(sizes, i, rowBytes);
+    }
+  }
+
+  private static void addLengths(long views, long validity, long indexes, int count, long sizes) {
+    for (int i = 0; i < count; i++) {
+      int index = Selection.get(indexes, i);
+      int length = Validity.isValid(validity, index) ? StringView.length(views + 16L * index) : 0;
+      Selection.set(sizes, i, Selection.get(sizes, i) + length);
+    }
+  }
+
+  /** Writes each row's partition, size and cleared null bits, and counts the rows by partition. */
+  void writeHeaders(
+      long firstRow, long partitions, long sizes, int count, int[] partitionRowCounts) {
+    long row = firstRow;
+    for (int i = 0; i < count; i++, row -= rowBytes) {
+      int partition = Selection.get(partitions, i);
+      partitionRowCounts[partition]++;
+      NativeMemory.putInt(row, partition);
+      NativeMemory.putInt(row + BufferedRowLayout.SIZE_OFFSET, Selection.get(sizes, i));
+    }
+    clearNullBits(firstRow + BufferedRowLayout.NULL_BITS_OFFSET, count);
+  }
+
+  private void clearNullBits(long firstBits, int count) {
+    for (int offset = 0; offset < layout.nullBitsBytes(); offset++) {
+      writeBytes(Selection.ZEROS, Selection.ZEROS, count, firstBits + offset);
+    }
+  }
+
+  /**
+   * Writes one column of {@code batch}.
+   *
+   * @param strings where to copy string bytes
+   * @param dictionaryCache the cache of the vector's dictionary, or 0 to copy every string
+   * @return the address after the copied string bytes
+   */
+  long writeColumn(Batch batch, int column, long firstRow, long strings, long dictionaryCache) {
+    long mark = scratch.mark();
+    Vector vector = batch.column(column);
+    int count = batch.rowCount();
+    long values = vector.values();
+    long indexes = Vectors.valueIndexes(vector, batch, scratch);
+    long slot = firstRow + layout.offset(column);
+    if (vector.mayHaveNulls()) {
+      writeNullBits(
+          vector.validity(),
+          indexes,
+          count,
+          firstRow + BufferedRowLayout.NULL_BITS_OFFSET + (column >>> 3),
+          column & 7);
+    }
+    switch (layout.type(column)) {
+      case BOOLEAN -> writeBytes(values, indexes, count, slot);
+      case INT32, FLOAT -> writeInts(values, indexes, count, slot);
+      case INT64, DOUBLE -> writeLongs(values, 8, indexes, count, slot);
+      case INT128 -> {
+        writeLongs(values, 16, indexes, count, slot);
+        writeLongs(values + 8, 16, indexes, count, slot + 8);
+      }
+      case VIEW ->
+          strings =
+              dictionaryCache == 0
+                  ? writeStrings(values, vector.validity(), indexes, count, slot, strings)
+                  : writeCachedStrings(
+                      values, vector.validity(), indexes, count, slot, strings, dictionaryCache);
+    }
+    scratch.release(mark);
+    return strings;
+  }
+
+  private void writeNullBits(long validity, long indexes, int count, long slot, int bit) {
+    for (int i = 0; i < count; i++, slot -= rowBytes) {
+      int nullBit = Validity.getBit(validity, Selection.get(indexes, i)) ^ 1;
+      NativeMemory.putByte(slot, (byte) (NativeMemory.getByte(slot) | (nullBit << bit)));
+    }
+  }
+
+  private void writeBytes(long values, long indexes, int count, long slot) {
+    for (int i = 0; i < count; i++, slot -= rowBytes) {
+      NativeMemory.putByte(slot, NativeMemory.getByte(values + Selection.get(indexes, i)));
+    }
+  }
+
+  private void writeInts(long values, long indexes, int count, long slot) {
+    for (int i = 0; i < count; i++, slot -= rowBytes) {
+      NativeMemory.putInt(slot, NativeMemory.getInt(values + 4L * Selection.get(indexes, i)));
+    }
+  }
+
+  private void writeLongs(long values, long stride, long indexes, int count, long slot) {
+    for (int i = 0; i < count; i++, slot -= rowBytes) {
+      NativeMemory.putLong(slot, NativeMemory.getLong(values + stride * Selection.get(indexes, i)));
+    }
+  }
+
+  private long writeStrings(
+      long views, long validity, long indexes, int count, long slot, long strings) {
+    for (int i = 0; i < count; i++, slot -= rowBytes) {
+      int index = Selection.get(indexes, i);
+      int length = 0;
+      if (Validity.isValid(validity, index)) {
+        long view = views + 16L * index;
+        length = StringView.length(view);
+        BufferedRowLayout.copyString(StringView.dataAddress(view), strings, length);
+      }
+      NativeMemory.putLong(slot, strings);
+      NativeMemory.putInt(slot + BufferedRowLayout.STRING_LENGTH_OFFSET, length);
+      // Strings never share an address, so the encoder can deduplicate them by address.
+      strings += Math.max(length, 1);
+    }
+    return strings;
+  }
+
+  private long writeCachedStrings(
+      long views, long validity, long indexes, int count, long slot, long strings, long cache) {
+    for (int i = 0; i < count; i++, slot -= rowBytes) {
+      int index = Selection.get(indexes, i);
+      long view = views + 16L * index;
+      int length = Validity.isValid(validity, index) ? StringView.length(view) : 0;
+      long entryAddress = cache + 8L * (index & ((1 << CACHE_INDEX_BITS) - 1));
+      long tag = ((index >>> CACHE_INDEX_BITS) + 1L) << ADDRESS_BITS;
+      long address = NativeMemory.getLong(entryAddress) ^ tag;
+      if (address >>> ADDRESS_BITS != 0) {
+        address = strings;
+        NativeMemory.putLong(entryAddress, tag | address);
+        BufferedRowLayout.copyString(
+            length == 0 ? view : StringView.dataAddress(view), strings, length);
+        strings += Math.max(length, 1);
+      }
+      NativeMemory.putLong(slot, address);
+      NativeMemory.putInt(slot + BufferedRowLayout.STRING_LENGTH_OFFSET, length);
+    }
+    return strings;
+  }
+}

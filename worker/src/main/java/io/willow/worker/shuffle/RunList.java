@@ -1,0 +1,120 @@
+package io.willow.worker.shuffle;
+
+import io.willow.memory.Reservation;
+import io.willow.memory.TaskContext;
+import io.willow.plan.ShuffleMinimums;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The runs of one unfinished task. Runs with short segments are merged by concatenating each
+ * partition's segments, because reading a spilled segment costs at least one whole page.
+ */
+final class RunList implements AutoCloseable {
+  /** Small enough that the current page of every merged run stays in the pool. */
+  private static final int MERGE_FAN_IN = 32;
+
+  private final TaskContext task;
+  private final int partitionCount;
+  private final ShuffleStore store;
+  private final Reservation reservation;
+  private final PagePinner pinner;
+  private final List<Run> runs = new ArrayList<>();
+
+  /** How often the data of each run has been merged. */
+  private final List<Integer> levels = new ArrayList<>();
+
+  RunList(TaskContext task, int partitionCount, ShuffleStore store) {
+    this.task = task;
+    this.partitionCount = partitionCount;
+    this.store = store;
+    this.reservation =
+        task.newReservation("task output", ShuffleMinimums.getRunWriterBytes(task.pageBytes()));
+    this.pinner = new PagePinner(reservation, 1);
+  }
+
+  RunWriter newRunWriter() {
+    return new RunWriter(reservation, task.pageBytes(), partitionCount, store.indexBudget());
+  }
+
+  void addRun(Run run) {
+    runs.add(run);
+    levels.add(0);
+  }
+
+  /**
+   * Merges full groups of runs of one level, so each byte is copied a logarithmic number of times.
+   */
+  void mergeFullLevels() {
+    int first = runs.size() - MERGE_FAN_IN;
+    while (first >= 0 && levels.get(first).equals(levels.getLast()) && tryMergeFrom(first)) {
+      first = runs.size() - MERGE_FAN_IN;
+    }
+  }
+
+  /** Merges the longest suffix of runs that needs it, and transfers all runs to the result. */
+  TaskOutput finish() {
+    int first = Math.max(0, runs.size() - 2 * MERGE_FAN_IN);
+    while (first < runs.size() - 1 && !tryMergeFrom(first)) {
+      first++;
+    }
+    TaskOutput output = new TaskOutput(List.copyOf(runs), partitionCount);
+    runs.clear();
+    return output;
+  }
+
+  private boolean tryMergeFrom(int first) {
+    List<Run> sources = runs.subList(first, runs.size());
+    long totalBytes = sources.stream().mapToLong(Run::dataBytes).sum();
+    if (totalBytes > Run.MAX_BYTES
+        || totalBytes / sources.size() / partitionCount >= store.getMinSegmentBytes()) {
+      return false;
+    }
+    Run merged = mergeRuns(sources);
+    sources.forEach(Run::free);
+    sources.clear();
+    runs.add(merged);
+    levels.subList(first + 1, levels.size()).clear();
+    levels.set(first, levels.get(first) + 1);
+    return true;
+  }
+
+  private Run mergeRuns(List<Run> sources) {
+    int[] positions = new int[sources.size()];
+    try (RunWriter writer = newRunWriter()) {
+      for (int partition = 0; partition < partitionCount; partition++) {
+        for (int index = 0; index < positions.length; index++) {
+          int end = sources.get(index).readStartOffset(partition + 1, pinner);
+          moveSegment(sources.get(index), positions[index], end, writer);
+          positions[index] = end;
+        }
+        writer.endPartition(partition);
+        task.safePoint();
+      }
+      return writer.finish();
+    }
+  }
+
+  private void moveSegment(Run source, int start, int end, RunWriter writer) {
+    while (start < end) {
+      PageSlice slice = source.getSlice(start, end);
+      long address = pinner.pin(slice.page());
+      try {
+        writer.append(address + slice.offset(), slice.length());
+      } finally {
+        pinner.unpin(slice.page());
+      }
+      if (slice.offset() + slice.length() == task.pageBytes()) {
+        slice.page().free();
+      }
+      start += slice.length();
+    }
+  }
+
+  @Override
+  public void close() {
+    runs.forEach(Run::free);
+    runs.clear();
+    reservation.close();
+  }
+}

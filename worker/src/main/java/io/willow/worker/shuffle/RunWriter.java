@@ -1,0 +1,92 @@
+package io.willow.worker.shuffle;
+
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Page;
+import io.willow.memory.Reservation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Semaphore;
+
+/** Writes one {@link Run}. It pins one page, and half a page more in {@link #finish}. */
+final class RunWriter implements AutoCloseable {
+  private final Reservation reservation;
+  private final int pageBytes;
+  private final Semaphore indexBudget;
+  private final int[] partitionEnds;
+  private final List<Page> pages = new ArrayList<>();
+  private int sizeBytes;
+
+  RunWriter(Reservation reservation, int pageBytes, int partitionCount, Semaphore indexBudget) {
+    this.reservation = reservation;
+    this.pageBytes = pageBytes;
+    this.indexBudget = indexBudget;
+    this.partitionEnds = new int[partitionCount];
+  }
+
+  int sizeBytes() {
+    return sizeBytes;
+  }
+
+  void append(long address, int length) {
+    while (length > 0) {
+      int count = Math.min(length, getPageRemainder());
+      NativeMemory.copy(address, extend(count), count);
+      address += count;
+      length -= count;
+    }
+  }
+
+  private int getPageRemainder() {
+    return pageBytes - (sizeBytes & (pageBytes - 1));
+  }
+
+  /** Adds {@code bytes}, at most {@link #getPageRemainder()}, and returns their address. */
+  private long extend(int bytes) {
+    int offset = sizeBytes & (pageBytes - 1);
+    if (offset == 0) {
+      if (!pages.isEmpty()) {
+        reservation.unpin(pages.getLast());
+      }
+      pages.add(reservation.allocate(pageBytes));
+    }
+    sizeBytes += bytes;
+    return pages.getLast().address() + offset;
+  }
+
+  /** Ends {@code partition}. Every partition is ended once, in ascending order. */
+  void endPartition(int partition) {
+    partitionEnds[partition] = sizeBytes;
+  }
+
+  /** Appends the index and transfers the pages to the returned run. */
+  Run finish() {
+    sizeBytes = Run.getIndexOffset(sizeBytes);
+    for (int index = 0; index < partitionEnds.length; ) {
+      int count = Math.min(partitionEnds.length - index, getPageRemainder() / 4);
+      NativeMemory.copyFromArray(partitionEnds, index, extend(4 * count), count);
+      index += count;
+    }
+    shrinkLastPage(sizeBytes - (pages.size() - 1) * pageBytes);
+    reservation.unpin(pages.getLast());
+    Run run = new Run(pages.toArray(Page[]::new), pageBytes, partitionEnds, indexBudget);
+    pages.clear();
+    return run;
+  }
+
+  private void shrinkLastPage(int usedBytes) {
+    if (Page.roundUpSize(usedBytes) < pageBytes) {
+      Page small = reservation.allocate(usedBytes);
+      Page large = pages.set(pages.size() - 1, small);
+      NativeMemory.copy(large.address(), small.address(), usedBytes);
+      reservation.free(large);
+    }
+    pages.getLast().setUsedBytes(usedBytes);
+  }
+
+  /** Frees the pages of an unfinished run. */
+  @Override
+  public void close() {
+    pages.forEach(reservation::free);
+    pages.clear();
+  }
+}

@@ -1,0 +1,175 @@
+package io.willow.worker.shuffle;
+
+import io.willow.columnar.DataType;
+import io.willow.exec.BatchSink;
+import io.willow.exec.Operator;
+import io.willow.exec.OperatorContext;
+import io.willow.memory.MinimumTooSmallException;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Page;
+import io.willow.memory.Reservation;
+import io.willow.plan.ShuffleMinimums;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.MapLocations;
+import io.willow.rpc.control.TaskInput;
+import io.willow.rpc.data.RemoteFailureException;
+import io.willow.worker.network.ConnectionPool;
+import io.willow.worker.network.ResponseStream;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** Reads a task's part of a stage's output, one source worker after another. */
+public final class ShuffleReader implements Operator {
+  /** The current source and the ones whose responses are already filling their socket buffers. */
+  private static final int MAX_OPEN_SOURCES = 3;
+
+  private final OperatorContext context;
+  private final List<DataType> types;
+  private final TaskAttemptId readerId;
+  private final TaskInput.Shuffle input;
+  private final MapLocations locations;
+  private final ShuffleStore store;
+  private final ConnectionPool connections;
+
+  public ShuffleReader(
+      OperatorContext context,
+      List<DataType> types,
+      TaskAttemptId readerId,
+      TaskInput.Shuffle input,
+      MapLocations locations,
+      ShuffleStore store,
+      ConnectionPool connections) {
+    this.context = context;
+    this.types = types;
+    this.readerId = readerId;
+    this.input = input;
+    this.locations = locations;
+    this.store = store;
+    this.connections = connections;
+  }
+
+  /** May be called again, and then fetches the same rows again. */
+  @Override
+  public void produce(BatchSink sink) {
+    long bufferBytes =
+        ShuffleMinimums.getReadBufferBytes(
+            types.size(), context.pageBytes(), context.maxRowBytes());
+    ArrayDeque<SourceStream> streams = new ArrayDeque<>();
+    try (Reservation reservation =
+        context.task().newReservation("shuffle reader", bufferBytes + context.pageBytes())) {
+      PagePinner pinner = new PagePinner(reservation, 1);
+      Page buffer = reservation.allocate(bufferBytes);
+      try {
+        int workerCount = locations.workers().size();
+        for (int step = 0; step < workerCount || !streams.isEmpty(); ) {
+          for (; step < workerCount && streams.size() < MAX_OPEN_SOURCES; step++) {
+            // Each task starts at another worker, which spreads the load over the sources.
+            ShuffleSource source =
+                ShuffleSource.findSource(
+                    readerId.jobId(),
+                    input,
+                    locations,
+                    (readerId.taskIndex() + step) % workerCount);
+            if (source != null) {
+              streams.add(openStream(source, pinner));
+            }
+          }
+          if (!streams.isEmpty()) {
+            readStream(streams.getFirst(), buffer, sink);
+            streams.remove().close();
+          }
+        }
+      } finally {
+        streams.forEach(SourceStream::close);
+        reservation.free(buffer);
+      }
+    }
+  }
+
+  private SourceStream openStream(ShuffleSource source, PagePinner pinner) {
+    if (source.worker().id().equals(store.workerId())) {
+      SliceCursor cursor = new SliceCursor(store, source.request(), pinner);
+      cursor.fillLookahead();
+      return new SourceStream.Local(source, cursor);
+    }
+    return new SourceStream.Remote(
+        source,
+        new ResponseStream(
+            connections, source.worker(), source.request()::withSkipBytes, context.task()::await));
+  }
+
+  private void readStream(SourceStream stream, Page buffer, BatchSink sink) {
+    BlockDecoder decoder = new BlockDecoder(types, context.scratch());
+    long start = buffer.address();
+    int bufferedBytes = 0;
+    for (int count;
+        (count = readBytes(stream, start + bufferedBytes, buffer.sizeBytes() - bufferedBytes))
+            > 0; ) {
+      long end = start + bufferedBytes + count;
+      long incompleteBlock = pushCompleteBlocks(stream.source(), decoder, start, end, sink);
+      bufferedBytes = (int) (end - incompleteBlock);
+      if (bufferedBytes == buffer.sizeBytes()) {
+        throw new MinimumTooSmallException(BlockFormat.getLength(start));
+      }
+      if (incompleteBlock != start) {
+        NativeMemory.copy(incompleteBlock, start, bufferedBytes);
+      }
+    }
+    if (bufferedBytes != 0) {
+      throw stream.source().createLostException(false, "the last block is truncated");
+    }
+  }
+
+  private static int readBytes(SourceStream stream, long address, int maxBytes) {
+    try {
+      return stream.read(address, maxBytes);
+    } catch (RemoteFailureException e) {
+      throw new InputLostException(
+          stream.source().worker().id(), e.failure().lostAttempts(), false, e.failure().message());
+    } catch (IOException e) {
+      throw stream.source().createLostException(true, e.toString());
+    }
+  }
+
+  private static boolean isComplete(ShuffleSource source, long block, long end) {
+    if (end - block < BlockFormat.HEADER_BYTES) {
+      return false;
+    }
+    if (!BlockFormat.hasValidLength(block)) {
+      throw source.createLostException(false, "a block has an invalid length");
+    }
+    return BlockFormat.getLength(block) <= end - block;
+  }
+
+  /** Pushes the complete blocks in {@code [start, end)}, and returns the address after them. */
+  private long pushCompleteBlocks(
+      ShuffleSource source, BlockDecoder decoder, long start, long end, BatchSink sink) {
+    int maxRowCount = decoder.computeMaxRowCount();
+    long maxBatchBytes = context.scratch().capacityBytes() / 8;
+    while (true) {
+      long block = start;
+      int rowCount = 0;
+      while (isComplete(source, block, end)) {
+        if (rowCount > 0
+            && (rowCount + BlockFormat.getRowCount(block) > maxRowCount
+                || block - start > maxBatchBytes)) {
+          break;
+        }
+        if (!BlockFormat.hasValidChecksum(block)) {
+          throw source.createLostException(false, "a block fails its checksum");
+        }
+        rowCount += BlockFormat.getRowCount(block);
+        block += BlockFormat.getLength(block);
+      }
+      if (rowCount == 0) {
+        return start;
+      }
+      long mark = context.scratch().mark();
+      sink.push(decoder.decodeBlocks(start, rowCount));
+      context.scratch().release(mark);
+      context.task().safePoint();
+      start = block;
+    }
+  }
+}

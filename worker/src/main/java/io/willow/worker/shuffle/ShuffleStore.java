@@ -1,0 +1,148 @@
+package io.willow.worker.shuffle;
+
+import io.willow.memory.MemoryManager;
+import io.willow.memory.MemoryStatistics;
+import io.willow.memory.PageLostException;
+import io.willow.memory.Reservation;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.data.ChunkStream;
+import io.willow.rpc.data.DataRequest;
+import io.willow.rpc.data.RemoteFailure;
+import io.willow.rpc.transport.Connection;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+
+/** Holds and serves the outputs of a worker's finished attempts. Thread-safe. */
+public final class ShuffleStore implements AutoCloseable {
+  /** Below this size a segment costs more to locate and send than to copy in a merge. */
+  private static final int MIN_RESIDENT_SEGMENT_BYTES = 8 << 10;
+
+  private final String workerId;
+  private final MemoryManager memory;
+  private final Reservation reservation;
+  private final PagePinner pinner;
+  private final Semaphore indexBudget;
+  private final Map<TaskAttemptId, TaskOutput> outputs = new ConcurrentHashMap<>();
+
+  /**
+   * @param servingPageCount how many pages are reserved for serving other workers
+   * @param indexHeapBytes the heap that cached run indexes may use
+   */
+  public ShuffleStore(
+      String workerId, MemoryManager memory, int servingPageCount, int indexHeapBytes) {
+    this.workerId = workerId;
+    this.memory = memory;
+    this.reservation =
+        memory.newReservation("shuffle service", (long) servingPageCount * memory.pageBytes());
+    this.pinner = new PagePinner(reservation, servingPageCount);
+    this.indexBudget = new Semaphore(indexHeapBytes / Integer.BYTES);
+  }
+
+  String workerId() {
+    return workerId;
+  }
+
+  Semaphore indexBudget() {
+    return indexBudget;
+  }
+
+  /**
+   * Returns the mean segment size below which runs are merged: more if they are likely to spill.
+   */
+  int getMinSegmentBytes() {
+    MemoryStatistics statistics = memory.getStatistics();
+    return statistics.spill().usedBytes() > 0 ? 2 * memory.pageBytes() : MIN_RESIDENT_SEGMENT_BYTES;
+  }
+
+  /** Takes ownership of {@code output}. */
+  public void addOutput(TaskAttemptId attemptId, TaskOutput output) {
+    outputs.put(attemptId, output);
+  }
+
+  /** Frees the output of {@code attemptId}, if it exists. */
+  public void removeOutput(TaskAttemptId attemptId) {
+    TaskOutput output = outputs.remove(attemptId);
+    if (output != null) {
+      output.free();
+    }
+  }
+
+  /** Returns the size of each partition of an output, or throws {@link InputLostException}. */
+  public long[] readPartitionBytes(TaskAttemptId attemptId) {
+    try {
+      return getOutput(attemptId).readPartitionBytes(pinner);
+    } catch (PageLostException | IllegalStateException e) {
+      throw discardOutputs(List.of(attemptId), e);
+    }
+  }
+
+  TaskOutput getOutput(TaskAttemptId attemptId) {
+    TaskOutput output = outputs.get(attemptId);
+    if (output == null) {
+      throw new InputLostException(
+          workerId, List.of(attemptId), false, "the output does not exist");
+    }
+    return output;
+  }
+
+  /** Throws one exception for all missing outputs, so that the driver reruns them together. */
+  void checkOutputsExist(DataRequest.FetchShuffle request) {
+    List<TaskAttemptId> missing = new ArrayList<>();
+    for (int index = 0; index < request.outputCount(); index++) {
+      TaskOutput output = outputs.get(request.getAttemptId(index));
+      if (output == null || request.endPartition() > output.partitionCount()) {
+        missing.add(request.getAttemptId(index));
+      }
+    }
+    if (!missing.isEmpty()) {
+      throw new InputLostException(workerId, missing, false, "the output does not exist");
+    }
+  }
+
+  /** Frees unreadable outputs, and returns the exception that reports them. */
+  InputLostException discardOutputs(List<TaskAttemptId> attempts, RuntimeException cause) {
+    attempts.forEach(this::removeOutput);
+    return new InputLostException(workerId, attempts, false, cause.toString());
+  }
+
+  public void serveResult(TaskAttemptId id, Connection connection) throws IOException {
+    serveFetch(
+        new DataRequest.FetchShuffle(
+            id.jobId(),
+            id.stageId(),
+            0,
+            1,
+            new int[] {id.taskIndex()},
+            new long[] {id.attempt()},
+            0),
+        connection);
+  }
+
+  public void serveFetch(DataRequest.FetchShuffle request, Connection connection)
+      throws IOException {
+    SliceCursor cursor;
+    try {
+      cursor = new SliceCursor(this, request, pinner);
+    } catch (InputLostException e) {
+      ChunkStream.writeFailure(
+          connection, new RemoteFailure(e.failure().message(), e.failure().attempts()));
+      return;
+    }
+    try {
+      new SliceSender(connection).sendSlices(cursor);
+    } catch (InputLostException e) {
+      // A chunk cannot be abandoned. The reader resumes on a new connection, and learns the cause.
+      throw new IOException(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    outputs.keySet().forEach(this::removeOutput);
+    reservation.close();
+  }
+}

@@ -1,0 +1,52 @@
+package io.willow.worker.shuffle;
+
+import io.willow.memory.NativeMemory;
+import io.willow.rpc.transport.Connection;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/**
+ * Sends a cursor's slices as a chunk stream, straight from the pool while the socket accepts them.
+ * It waits for the socket only with a small heap buffer and no pinned page, so a slow or paused
+ * reader cannot keep pages from other readers. The same buffer combines short slices.
+ */
+final class SliceSender {
+  private static final int BUFFER_BYTES = 8 << 10;
+
+  private final Connection connection;
+  private final ByteBuffer pending = ByteBuffer.allocate(BUFFER_BYTES);
+
+  SliceSender(Connection connection) {
+    this.connection = connection;
+  }
+
+  void sendSlices(SliceCursor cursor) throws IOException {
+    for (int chunkBytes; (chunkBytes = cursor.fillLookahead()) > 0; ) {
+      pending.putInt(chunkBytes);
+      while (chunkBytes > 0) {
+        chunkBytes -= cursor.consumeSlice(this::offerBytes);
+        cursor.fillLookahead();
+        if (pending.remaining() < Integer.BYTES) {
+          flushPending();
+        }
+      }
+    }
+    pending.putInt(0);
+    flushPending();
+  }
+
+  private int offerBytes(long address, int length) throws IOException {
+    ByteBuffer source = NativeMemory.asByteBuffer(address, length);
+    if (length > pending.remaining()) {
+      connection.tryWrite(pending.flip(), source);
+      pending.compact();
+    }
+    pending.put(source.limit(Math.min(length, source.position() + pending.remaining())));
+    return source.position();
+  }
+
+  private void flushPending() throws IOException {
+    connection.writeFully(pending.flip());
+    pending.clear();
+  }
+}

@@ -1,0 +1,112 @@
+package io.willow.worker.store;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.zip.CRC32C;
+
+/** Reads verified ranges of a file in the {@link BlockFileFormat}. Its methods block. */
+final class BlockFileReader implements AutoCloseable {
+  private static final int EDGE_BUFFER_BYTES = 8 << 10;
+
+  private final Path file;
+  private final FileChannel channel;
+  private final long dataBytes;
+  private final int blockChecksum;
+
+  BlockFileReader(Path file) throws IOException {
+    this.file = file;
+    this.channel = FileChannel.open(file);
+    try {
+      long fileBytes = channel.size();
+      ByteBuffer footer =
+          readFully(
+              ByteBuffer.allocate(BlockFileFormat.FOOTER_BYTES),
+              Math.max(0, fileBytes - BlockFileFormat.FOOTER_BYTES));
+      dataBytes = footer.getLong();
+      blockChecksum = footer.getInt();
+      if (footer.getInt() != BlockFileFormat.MAGIC
+          || dataBytes < 0
+          || BlockFileFormat.getFileBytes(dataBytes) != fileBytes) {
+        throw new CorruptBlockException(file, "the footer is invalid");
+      }
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  long dataBytes() {
+    return dataBytes;
+  }
+
+  /** Returns the block checksum, after verifying it against the chunk checksums. */
+  int readBlockChecksum() throws IOException {
+    CRC32C checksum = new CRC32C();
+    updateFromFile(
+        checksum,
+        BlockFileFormat.getChecksumOffset(dataBytes, 0),
+        BlockFileFormat.getFileBytes(dataBytes) - BlockFileFormat.FOOTER_BYTES);
+    if ((int) checksum.getValue() != blockChecksum) {
+      throw new CorruptBlockException(file, "the chunk checksums fail the block checksum");
+    }
+    return blockChecksum;
+  }
+
+  /** Fills {@code target} from {@code offset}, verifying every chunk. Keeps its position. */
+  void read(long offset, ByteBuffer target) throws IOException {
+    int length = target.remaining();
+    if (offset < 0 || length < 0 || offset > dataBytes - length) {
+      throw new EOFException(
+          "offset=%d, length=%d is outside the %d bytes of %s"
+              .formatted(offset, length, dataBytes, file));
+    }
+    long end = offset + length;
+    long firstChunk = offset / BlockFileFormat.CHUNK_BYTES;
+    int chunkCount = (int) (Math.ceilDiv(end, BlockFileFormat.CHUNK_BYTES) - firstChunk);
+    ByteBuffer data = readFully(target.slice(), offset);
+    ByteBuffer expected =
+        readFully(
+            ByteBuffer.allocate(Integer.BYTES * chunkCount),
+            BlockFileFormat.getChecksumOffset(dataBytes, firstChunk));
+    CRC32C checksum = new CRC32C();
+    for (long chunkStart = firstChunk * BlockFileFormat.CHUNK_BYTES;
+        chunkStart < end;
+        chunkStart += BlockFileFormat.CHUNK_BYTES) {
+      long chunkEnd = Math.min(chunkStart + BlockFileFormat.CHUNK_BYTES, dataBytes);
+      checksum.reset();
+      updateFromFile(checksum, chunkStart, offset);
+      checksum.update(data.limit((int) (Math.min(chunkEnd, end) - offset)));
+      updateFromFile(checksum, end, chunkEnd);
+      if ((int) checksum.getValue() != expected.getInt()) {
+        throw new CorruptBlockException(
+            file, "the chunk at offset " + chunkStart + " fails its checksum");
+      }
+    }
+  }
+
+  private void updateFromFile(CRC32C checksum, long start, long end) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(end - start, 0, EDGE_BUFFER_BYTES));
+    for (long position = start; position < end; position += EDGE_BUFFER_BYTES) {
+      checksum.update(
+          readFully(
+              buffer.clear().limit((int) Math.min(EDGE_BUFFER_BYTES, end - position)), position));
+    }
+  }
+
+  private ByteBuffer readFully(ByteBuffer target, long position) throws IOException {
+    while (target.hasRemaining()) {
+      if (channel.read(target, position + target.position()) < 0) {
+        throw new CorruptBlockException(file, "the file is truncated");
+      }
+    }
+    return target.flip();
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+}

@@ -1,0 +1,115 @@
+package io.willow.worker.store;
+
+import com.sun.nio.file.ExtendedOpenOption;
+import io.willow.memory.NativeMemory;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.zip.CRC32C;
+
+/**
+ * Writes a temporary file in the {@link BlockFileFormat}. Data bypasses the page cache, whose dirty
+ * pages would count against the worker's memory limit. Its methods block.
+ */
+final class BlockFileWriter implements AutoCloseable {
+  private final Path file;
+  private final FileChannel channel;
+  private final CRC32C chunkChecksum = new CRC32C();
+  private ByteBuffer checksums = ByteBuffer.allocate(256);
+  private long dataBytes;
+
+  BlockFileWriter(Path file) throws IOException {
+    this.file = file;
+    this.channel =
+        FileChannel.open(
+            file,
+            StandardOpenOption.CREATE_NEW,
+            StandardOpenOption.WRITE,
+            ExtendedOpenOption.DIRECT);
+  }
+
+  Path file() {
+    return file;
+  }
+
+  /**
+   * Appends bytes from the start of a page. Only the last call may pass a {@code length} that is
+   * not a multiple of 4 KB, and it overwrites the page up to the next multiple.
+   */
+  void append(long address, int length) throws IOException {
+    if (dataBytes % BlockFileFormat.ALIGNMENT != 0) {
+      throw new IOException("Cannot append to " + file + " at the unaligned offset " + dataBytes);
+    }
+    int alignedLength = (int) BlockFileFormat.alignUp(length);
+    NativeMemory.fill(address + length, alignedLength - length, (byte) 0);
+    writeFully(channel, NativeMemory.asByteBuffer(address, alignedLength), dataBytes);
+    ByteBuffer data = NativeMemory.asByteBuffer(address, length);
+    while (data.position() < length) {
+      int count =
+          Math.min(
+              length - data.position(),
+              BlockFileFormat.CHUNK_BYTES - (int) (dataBytes % BlockFileFormat.CHUNK_BYTES));
+      chunkChecksum.update(data.limit(data.position() + count));
+      dataBytes += count;
+      if (dataBytes % BlockFileFormat.CHUNK_BYTES == 0) {
+        endChunk();
+      }
+    }
+  }
+
+  private void endChunk() {
+    if (!checksums.hasRemaining()) {
+      checksums = ByteBuffer.allocate(2 * checksums.capacity()).put(checksums.flip());
+    }
+    checksums.putInt((int) chunkChecksum.getValue());
+    chunkChecksum.reset();
+  }
+
+  /** Ends the data, and returns the block checksum. */
+  int endData() {
+    if (checksums.position() / Integer.BYTES
+        < Math.ceilDiv(dataBytes, BlockFileFormat.CHUNK_BYTES)) {
+      endChunk();
+    }
+    CRC32C blockChecksum = new CRC32C();
+    blockChecksum.update(checksums.array(), 0, checksums.position());
+    return (int) blockChecksum.getValue();
+  }
+
+  /** Writes the checksums and the footer, and syncs the file. */
+  void sync() throws IOException {
+    ByteBuffer footer =
+        ByteBuffer.allocate(BlockFileFormat.FOOTER_BYTES)
+            .putLong(dataBytes)
+            .putInt(endData())
+            .putInt(BlockFileFormat.MAGIC);
+    try (FileChannel buffered = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      writeFully(
+          buffered,
+          checksums.slice(0, checksums.position()),
+          BlockFileFormat.getChecksumOffset(dataBytes, 0));
+      writeFully(
+          buffered,
+          footer.flip(),
+          BlockFileFormat.getFileBytes(dataBytes) - BlockFileFormat.FOOTER_BYTES);
+      buffered.force(true);
+    }
+  }
+
+  private static void writeFully(FileChannel target, ByteBuffer source, long position)
+      throws IOException {
+    while (source.hasRemaining()) {
+      position += target.write(source, position);
+    }
+  }
+
+  /** Closes the file, and deletes it unless it was renamed. */
+  @Override
+  public void close() throws IOException {
+    channel.close();
+    Files.deleteIfExists(file);
+  }
+}

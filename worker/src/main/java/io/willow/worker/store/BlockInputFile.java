@@ -1,0 +1,77 @@
+package io.willow.worker.store;
+
+import io.willow.format.io.InputFile;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.data.ChunkStream;
+import io.willow.rpc.data.DataRequest;
+import io.willow.rpc.transport.Connection;
+import io.willow.worker.network.ConnectionPool;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/** Reads a block from the first replica that works, and stays with that replica. */
+final class BlockInputFile implements InputFile {
+  private final BlockStore store;
+  private final BlockId blockId;
+  private final List<WorkerAddress> replicas;
+
+  BlockInputFile(BlockStore store, BlockId blockId, List<WorkerAddress> replicas) {
+    this.store = store;
+    this.blockId = blockId;
+    this.replicas = new ArrayList<>(replicas);
+    this.replicas.sort(Comparator.comparing(replica -> !isLocal(replica)));
+  }
+
+  private boolean isLocal(WorkerAddress replica) {
+    return replica.id().equals(store.workerId());
+  }
+
+  @Override
+  public void read(long position, ByteBuffer target) {
+    List<String> failures = new ArrayList<>();
+    while (failures.size() < replicas.size()) {
+      WorkerAddress replica = replicas.getFirst();
+      try {
+        if (isLocal(replica)) {
+          store.directory().readRange(blockId, position, target);
+        } else {
+          readRemote(replica, position, target.slice());
+        }
+        target.position(target.limit());
+        return;
+      } catch (IOException e) {
+        failures.add(replica.id() + ": " + e);
+        Collections.rotate(replicas, -1);
+      }
+    }
+    throw new ReplicaUnavailableException(
+        "No replica of block " + blockId + " is readable: " + failures);
+  }
+
+  private void readRemote(WorkerAddress replica, long position, ByteBuffer target)
+      throws IOException {
+    try (ConnectionPool.Lease lease = store.connections().newLease(replica)) {
+      Connection connection =
+          lease.sendRequest(
+              new DataRequest.ReadBlock(store.workerId(), blockId, position, target.capacity()));
+      int length;
+      while ((length = ChunkStream.readChunkLength(connection)) > 0
+          && length <= target.capacity() - target.position()) {
+        connection.readFully(target.limit(target.position() + length));
+      }
+      if (length != 0 || target.position() != target.capacity()) {
+        throw new IOException(
+            "The response does not have the requested length " + target.capacity());
+      }
+      lease.recycle();
+    }
+  }
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,149 @@
+package io.willow.worker.store;
+
+import io.willow.rpc.BlockId;
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.WorkerEvent;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.lang.System.Logger;
+import java.lang.System.Logger.Level;
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+
+/** The background work on a worker's blocks: repair, deletion, listing and scrubbing. */
+public final class BlockMaintenance implements AutoCloseable {
+  private static final Logger LOGGER = System.getLogger(BlockMaintenance.class.getName());
+
+  /** Throttles repair, so that it leaves disk and network bandwidth to tasks. */
+  private static final int MAX_CONCURRENT_COPIES = 2;
+
+  private static final int LIST_PAGE_SIZE = 2048;
+  private static final Duration SCRUB_INTERVAL = Duration.ofHours(24);
+  private static final long SCRUB_BYTES_PER_SECOND = 32 << 20;
+
+  private final BlockStore store;
+  private final Semaphore copyPermits = new Semaphore(MAX_CONCURRENT_COPIES, true);
+  private final Semaphore scrubRequests = new Semaphore(0);
+  private final Thread scrubber;
+
+  /** One thread, so a listing reflects every deletion that was requested before it. */
+  private final ThreadPoolExecutor directoryExecutor =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          10,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().name("block-directory").daemon().factory());
+
+  public BlockMaintenance(BlockStore store) {
+    this.store = store;
+    this.scrubber = Thread.ofVirtual().name("block-scrubber").start(this::scrubPeriodically);
+  }
+
+  public void startCopy(BlockId blockId, WorkerAddress target, Consumer<WorkerEvent> reply) {
+    Thread.startVirtualThread(
+        () -> {
+          String error = null;
+          copyPermits.acquireUninterruptibly();
+          try {
+            store.copyBlock(blockId, target);
+          } catch (IOException e) {
+            error = e.toString();
+          } finally {
+            copyPermits.release();
+          }
+          reply.accept(new WorkerEvent.BlockReplicated(blockId, target.id(), error));
+        });
+  }
+
+  public void startDeletion(List<BlockId> blockIds) {
+    startDirectoryOperation(
+        "delete blocks",
+        () -> {
+          for (BlockId blockId : blockIds) {
+            store.directory().deleteBlock(blockId);
+          }
+        });
+  }
+
+  public void startListing(long requestId, Consumer<WorkerEvent> reply) {
+    startDirectoryOperation(
+        "list blocks",
+        () -> {
+          List<BlockId> page = new ArrayList<>();
+          store
+              .directory()
+              .visitBlocks(
+                  blockId -> {
+                    page.add(blockId);
+                    if (page.size() == LIST_PAGE_SIZE) {
+                      reply.accept(new WorkerEvent.BlockList(requestId, List.copyOf(page), false));
+                      page.clear();
+                    }
+                  });
+          reply.accept(new WorkerEvent.BlockList(requestId, page, true));
+        });
+  }
+
+  private void startDirectoryOperation(String description, BlockingIo.Operation operation) {
+    directoryExecutor.execute(
+        () -> {
+          try {
+            operation.run();
+          } catch (IOException e) {
+            LOGGER.log(Level.WARNING, "Cannot " + description, e);
+          }
+        });
+  }
+
+  public void startScrub() {
+    scrubRequests.release();
+  }
+
+  private void scrubPeriodically() {
+    // The random first delay spreads the workers' scrubs, and covers workers that restart often.
+    long delayMillis = ThreadLocalRandom.current().nextLong(SCRUB_INTERVAL.toMillis());
+    while (true) {
+      try {
+        if (scrubRequests.tryAcquire(delayMillis, TimeUnit.MILLISECONDS)) {
+          scrubRequests.drainPermits();
+        }
+        delayMillis = SCRUB_INTERVAL.toMillis();
+        store.directory().visitBlocks(this::scrubBlock);
+      } catch (InterruptedException | InterruptedIOException _) {
+        return;
+      } catch (IOException e) {
+        LOGGER.log(Level.WARNING, "Cannot list blocks for scrubbing", e);
+      }
+    }
+  }
+
+  private void scrubBlock(BlockId blockId) throws InterruptedIOException {
+    if (Thread.currentThread().isInterrupted()) {
+      throw new InterruptedIOException("The scrubber was stopped");
+    }
+    try {
+      store.verifyBlock(
+          blockId, bytes -> LockSupport.parkNanos(bytes * 1_000_000_000L / SCRUB_BYTES_PER_SECOND));
+    } catch (NoSuchFileException _) {
+      // The block was deleted after it was listed.
+    } catch (IOException e) {
+      LOGGER.log(Level.WARNING, "Scrubbing block " + blockId + " failed", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    scrubber.interrupt();
+  }
+}

@@ -1,0 +1,224 @@
+package io.willow.worker.store;
+
+import io.willow.format.io.InputFile;
+import io.willow.memory.MemoryManager;
+import io.willow.memory.NativeMemory;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.data.ChunkStream;
+import io.willow.rpc.data.DataRequest;
+import io.willow.rpc.data.RemoteFailure;
+import io.willow.rpc.transport.Connection;
+import io.willow.rpc.transport.Transport;
+import io.willow.worker.network.ConnectionPool;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/**
+ * Serves, receives, copies and verifies a worker's blocks. Thread-safe. Methods block, and pass
+ * file I/O to platform threads, so that virtual threads may call them.
+ */
+public final class BlockStore implements AutoCloseable {
+  /** The longest gap between chunks of an upload. Its task may be paused meanwhile. */
+  private static final Duration UPLOAD_IDLE_TIMEOUT = Duration.ofMinutes(5);
+
+  /** The size and checksum of a block's content. */
+  private record BlockSummary(long dataBytes, int checksum) {}
+
+  private final String workerId;
+  private final BlockDirectory directory;
+  private final ConnectionPool connections;
+  private final ThreadPoolExecutor diskExecutor;
+
+  // Senders wait for receivers while they hold a buffer, so the two must not share buffers.
+  private final TransferBuffers sendBuffers;
+  private final TransferBuffers receiveBuffers;
+
+  /** {@code corruptionListener} is told about each local block that fails a checksum. */
+  public BlockStore(
+      String workerId,
+      Path dataDirectory,
+      MemoryManager memory,
+      int cores,
+      ConnectionPool connections,
+      Consumer<BlockId> corruptionListener)
+      throws IOException {
+    this.workerId = workerId;
+    this.directory = new BlockDirectory(dataDirectory, corruptionListener);
+    this.connections = connections;
+    this.sendBuffers = new TransferBuffers(memory, "block sending", Math.max(2, cores));
+    this.receiveBuffers = new TransferBuffers(memory, "block receiving", Math.max(2, cores));
+    int threadCount = 2 * cores + 2;
+    this.diskExecutor =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            30,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("block-io-", 0).daemon().factory());
+    diskExecutor.allowCoreThreadTimeOut(true);
+  }
+
+  String workerId() {
+    return workerId;
+  }
+
+  BlockDirectory directory() {
+    return directory;
+  }
+
+  ConnectionPool connections() {
+    return connections;
+  }
+
+  Executor diskExecutor() {
+    return diskExecutor;
+  }
+
+  public long getStoredBytes() {
+    return directory.getStoredBytes();
+  }
+
+  ReplicaUpload newUpload(BlockId blockId, WorkerAddress target) {
+    return new ReplicaUpload(connections, new DataRequest.WriteBlock(workerId, blockId), target);
+  }
+
+  /** Opens a block for a scan, which reads the local copy or else one of {@code replicas}. */
+  public InputFile openBlock(BlockId blockId, List<WorkerAddress> replicas) {
+    return new BlockInputFile(this, blockId, replicas);
+  }
+
+  @FunctionalInterface
+  private interface ChunkConsumer {
+    void accept(ByteBuffer chunk) throws IOException;
+  }
+
+  private void readChunks(
+      String peerId, BlockId blockId, long offset, long length, ChunkConsumer consumer)
+      throws IOException {
+    for (long done = 0; done < length; done += TransferBuffers.BUFFER_BYTES) {
+      long position = offset + done;
+      int count = (int) Math.min(length - done, TransferBuffers.BUFFER_BYTES);
+      sendBuffers.useBuffer(
+          peerId,
+          address -> {
+            ByteBuffer chunk = NativeMemory.asByteBuffer(address, count);
+            BlockingIo.runOperation(
+                diskExecutor, () -> directory.readRange(blockId, position, chunk));
+            consumer.accept(chunk);
+          });
+    }
+  }
+
+  private BlockSummary readSummary(BlockId blockId) throws IOException {
+    return BlockingIo.awaitResult(
+        BlockingIo.startCall(
+            diskExecutor,
+            () ->
+                directory.readBlock(
+                    blockId,
+                    reader -> new BlockSummary(reader.dataBytes(), reader.readBlockChecksum()))));
+  }
+
+  /** Copies the local block to {@code target}, and returns once it is synced there. */
+  public void copyBlock(BlockId blockId, WorkerAddress target) throws IOException {
+    BlockSummary summary = readSummary(blockId);
+    try (ReplicaUpload upload = newUpload(blockId, target)) {
+      readChunks(target.id(), blockId, 0, summary.dataBytes, upload::sendChunk);
+      upload.finish(summary.checksum);
+    }
+  }
+
+  /** Reads a whole local block, calling {@code throttle} with the length of each part. */
+  void verifyBlock(BlockId blockId, IntConsumer throttle) throws IOException {
+    long dataBytes = readSummary(blockId).dataBytes;
+    for (long offset = 0; offset < dataBytes; offset += TransferBuffers.BUFFER_BYTES) {
+      int length = (int) Math.min(dataBytes - offset, TransferBuffers.BUFFER_BYTES);
+      readChunks(workerId, blockId, offset, length, _ -> {});
+      throttle.accept(length);
+    }
+  }
+
+  public void serveRead(DataRequest.ReadBlock request, Connection connection) throws IOException {
+    try {
+      readChunks(
+          request.clientId(),
+          request.blockId(),
+          request.offset(),
+          request.length(),
+          chunk -> ChunkStream.writeChunk(connection, chunk));
+      ChunkStream.writeEnd(connection);
+    } catch (IOException e) {
+      // If the connection failed and not the disk, this write fails too.
+      ChunkStream.writeFailure(
+          connection,
+          new RemoteFailure(
+              "%s cannot read block %s: %s".formatted(workerId, request.blockId(), e), List.of()));
+    }
+  }
+
+  /**
+   * Receives a replica. After a failure the rest of the upload is unread, so the caller
+   * disconnects.
+   */
+  public void serveWrite(DataRequest.WriteBlock request, Connection connection) throws IOException {
+    BlockFileWriter writer =
+        BlockingIo.awaitResult(BlockingIo.startCall(diskExecutor, directory::createWriter));
+    try {
+      for (int chunkBytes; (chunkBytes = awaitChunk(connection)) > 0; ) {
+        receiveChunk(request.clientId(), connection, chunkBytes, writer);
+      }
+      if (connection.readInt() != writer.endData()) {
+        ChunkStream.writeFailure(
+            connection,
+            new RemoteFailure(
+                "Block " + request.blockId() + " fails its checksum after the transfer",
+                List.of()));
+        return;
+      }
+      BlockingIo.runOperation(
+          diskExecutor, () -> directory.publishBlock(writer, request.blockId()));
+      ChunkStream.writeEnd(connection);
+    } finally {
+      BlockingIo.runOperation(diskExecutor, writer::close);
+    }
+  }
+
+  private static int awaitChunk(Connection connection) throws IOException {
+    connection.setTimeout(UPLOAD_IDLE_TIMEOUT);
+    int chunkBytes = ChunkStream.readChunkLength(connection);
+    connection.setTimeout(Transport.DEFAULT_TIMEOUT);
+    return chunkBytes;
+  }
+
+  private void receiveChunk(
+      String peerId, Connection connection, int chunkBytes, BlockFileWriter writer)
+      throws IOException {
+    for (int remaining = chunkBytes; remaining > 0; remaining -= TransferBuffers.BUFFER_BYTES) {
+      int length = Math.min(remaining, TransferBuffers.BUFFER_BYTES);
+      receiveBuffers.useBuffer(
+          peerId,
+          address -> {
+            connection.readFully(NativeMemory.asByteBuffer(address, length));
+            BlockingIo.runOperation(diskExecutor, () -> writer.append(address, length));
+          });
+    }
+  }
+
+  /** Waits for transfers, whose connections must have been closed. */
+  @Override
+  public void close() throws IOException {
+    sendBuffers.close();
+    receiveBuffers.close();
+  }
+}

@@ -1,0 +1,69 @@
+package io.willow.worker;
+
+import io.willow.memory.MemoryConfig;
+import io.willow.memory.MemoryManager;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.transport.Connection;
+import io.willow.rpc.transport.RpcServer;
+import io.willow.rpc.transport.Transport;
+import io.willow.worker.network.ConnectionPool;
+import io.willow.worker.shuffle.ShuffleStore;
+import io.willow.worker.store.BlockStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** The data services of one worker, without tasks or coordinators, on a loopback port. */
+public final class DataNode implements AutoCloseable {
+  public final MemoryManager memory;
+  public final Transport transport = new Transport("test-token", null);
+  public final ConnectionPool connections = new ConnectionPool(transport, 128 << 10);
+  public final ShuffleStore shuffle;
+  public final BlockStore blocks;
+  public final WorkerAddress address;
+  public final Path directory;
+  public final BlockingQueue<BlockId> corruptBlocks = new LinkedBlockingQueue<>();
+  public final List<Connection> acceptedConnections = new CopyOnWriteArrayList<>();
+
+  private final RpcServer server;
+
+  /** {@code stress} revokes at every safe point, evicts every unpinned page and caches no index. */
+  public DataNode(Path parent, String id, boolean stress) throws IOException {
+    directory = parent.resolve(id);
+    memory =
+        MemoryManager.create(
+            MemoryConfig.builder(128 << 20, directory.resolve("spill"))
+                .cores(2)
+                .stress(stress)
+                .build());
+    shuffle = new ShuffleStore(id, memory, 2, stress ? 0 : 1 << 20);
+    blocks = new BlockStore(id, directory, memory, 2, connections, corruptBlocks::add);
+    server =
+        transport.listen(
+            "127.0.0.1",
+            0,
+            connection -> {
+              acceptedConnections.add(connection);
+              new DataService(shuffle, blocks, connections).serve(connection);
+            });
+    address = new WorkerAddress(id, "127.0.0.1", server.port());
+  }
+
+  /** Closes the port and all connections, as a crash would. */
+  public void disconnect() throws IOException {
+    server.close();
+    transport.close();
+  }
+
+  @Override
+  public void close() throws IOException {
+    disconnect();
+    blocks.close();
+    shuffle.close();
+    memory.close();
+  }
+}

@@ -1,0 +1,370 @@
+package io.willow.worker.shuffle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Selection;
+import io.willow.columnar.Vector;
+import io.willow.columnar.testing.TestBatches;
+import io.willow.exec.BatchSink;
+import io.willow.exec.OperatorContext;
+import io.willow.memory.MinimumTooSmallException;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Reservation;
+import io.willow.memory.TaskContext;
+import io.willow.memory.TaskSpec;
+import io.willow.plan.ShuffleMinimums;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.MapLocations;
+import io.willow.rpc.control.TaskFailure;
+import io.willow.rpc.control.TaskInput;
+import io.willow.rpc.data.ChunkStream;
+import io.willow.rpc.data.DataRequest;
+import io.willow.rpc.transport.Connection;
+import io.willow.worker.DataNode;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes rows on two nodes, reads them locally and over sockets, and compares the multisets. */
+class ShuffleTest {
+  private static final List<DataType> TYPES =
+      List.of(
+          DataType.BIGINT,
+          DataType.VARCHAR,
+          DataType.INTEGER,
+          DataType.BOOLEAN,
+          DataType.DOUBLE,
+          DataType.FLOAT,
+          DataType.decimal(38, 2),
+          DataType.VARCHAR,
+          DataType.BIGINT);
+
+  @TempDir Path directory;
+  private final List<DataNode> nodes = new ArrayList<>();
+  private final List<Integer> mapNodeIndexes = new ArrayList<>();
+  private List<DataType> types = TYPES;
+  private long maxRowBytes = OperatorContext.DEFAULT_MAX_ROW_BYTES;
+
+  private void startNodes(boolean stress) throws IOException {
+    nodes.add(new DataNode(directory, "worker-0", stress));
+    nodes.add(new DataNode(directory, "worker-1", stress));
+  }
+
+  @AfterEach
+  void stopNodes() throws IOException {
+    for (DataNode node : nodes) {
+      node.close();
+    }
+  }
+
+  private static List<List<Object>> generateRows(Random random, int count) {
+    List<List<Object>> rows = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      List<Object> row =
+          Arrays.asList(
+              (long) random.nextInt(500),
+              "v".repeat(random.nextInt(random.nextInt(20) == 0 ? 600 : 30)),
+              random.nextInt() >> random.nextInt(32),
+              random.nextBoolean(),
+              random.nextGaussian(),
+              random.nextFloat(),
+              new BigDecimal(new BigInteger(100, random).negate(), 2),
+              "browser-name-".repeat(random.nextInt(4)),
+              random.nextLong());
+      row.replaceAll(value -> random.nextInt(10) == 0 ? null : value);
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  private void runTask(DataNode node, long minimumBytes, Consumer<OperatorContext> body) {
+    TaskSpec spec =
+        new TaskSpec("test", 0, minimumBytes, maxRowBytes > 1 << 20 ? 3 * maxRowBytes : 0, 0);
+    node.memory
+        .submit(
+            spec,
+            task -> {
+              body.accept(new OperatorContext(task, maxRowBytes));
+              return true;
+            })
+        .result()
+        .join();
+  }
+
+  private void writeMap(
+      int nodeIndex, int partitionCount, BiConsumer<TaskContext, BatchSink> producer) {
+    DataNode node = nodes.get(nodeIndex);
+    runTask(
+        node,
+        ShuffleMinimums.getWriterBytes(types.size(), node.memory.pageBytes(), maxRowBytes),
+        context -> {
+          Partitioner partitioner =
+              new HashPartitioner(new int[] {0}, partitionCount, context.scratch());
+          try (ShuffleWriter writer =
+              new ShuffleWriter(context, types, partitioner, partitionCount, node.shuffle)) {
+            producer.accept(context.task(), writer);
+            node.shuffle.addOutput(getMapId(mapNodeIndexes.size()), writer.finish());
+          }
+        });
+    mapNodeIndexes.add(nodeIndex);
+  }
+
+  private void writeRows(
+      int nodeIndex, int partitionCount, List<List<Object>> rows, Random random) {
+    writeMap(
+        nodeIndex,
+        partitionCount,
+        (task, sink) -> {
+          for (int start = 0; start < rows.size(); ) {
+            int end =
+                Math.min(rows.size(), start + 1 + random.nextInt(Math.ceilDiv(1500, types.size())));
+            sink.push(
+                TestBatches.fromRows(types, rows.subList(start, end), task.scratch(), random));
+            task.scratch().release(0);
+            task.safePoint();
+            start = end;
+          }
+        });
+  }
+
+  private static TaskAttemptId getMapId(int taskIndex) {
+    return new TaskAttemptId(1, 0, taskIndex, 0);
+  }
+
+  private List<List<Object>> readRows(
+      int firstPartition, int endPartition, int firstMap, int endMap, Runnable afterBatch) {
+    DataNode node = nodes.getFirst();
+    MapLocations locations =
+        new MapLocations(
+            nodes.stream().map(source -> source.address).toList(),
+            mapNodeIndexes.stream().mapToInt(Integer::intValue).toArray(),
+            new long[mapNodeIndexes.size()]);
+    TaskInput.Shuffle input =
+        new TaskInput.Shuffle(0, firstPartition, endPartition, firstMap, endMap, false);
+    List<List<Object>> rows = new ArrayList<>();
+    runTask(
+        node,
+        ShuffleMinimums.getReaderBytes(types.size(), node.memory.pageBytes(), maxRowBytes),
+        context ->
+            new ShuffleReader(
+                    context,
+                    types,
+                    new TaskAttemptId(1, 1, firstPartition, 0),
+                    input,
+                    locations,
+                    node.shuffle,
+                    node.connections)
+                .produce(
+                    batch -> {
+                      rows.addAll(TestBatches.toRows(batch));
+                      afterBatch.run();
+                    }));
+    return rows;
+  }
+
+  private List<List<Object>> readPartitions(int firstPartition, int endPartition) {
+    return readRows(firstPartition, endPartition, 0, mapNodeIndexes.size(), () -> {});
+  }
+
+  private static Map<List<Object>, Long> countRows(List<List<Object>> rows) {
+    return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "7, false", "4096, false", "1, true", "13, true"})
+  void routesEachKeyToOnePartition(int partitionCount, boolean stress) throws IOException {
+    startNodes(stress);
+    long idlePageCount = nodes.getFirst().memory.getStatistics().pages().liveCount();
+    Random random = new Random(partitionCount);
+    List<List<Object>> expected = new ArrayList<>();
+    for (int rowCount : new int[] {stress ? 3500 : 30_000, 1, 0, stress ? 1000 : 20_000}) {
+      List<List<Object>> rows = generateRows(random, rowCount);
+      writeRows(mapNodeIndexes.size() % 2, partitionCount, rows, random);
+      expected.addAll(rows);
+    }
+
+    List<List<Object>> actual = new ArrayList<>();
+    Set<Object> seenKeys = new HashSet<>();
+    for (int first = 0; first < partitionCount; ) {
+      int end = Math.min(partitionCount, first + 1 + random.nextInt(1 + partitionCount / 4));
+      List<List<Object>> rows = readRows(first, end, 0, 2, () -> {});
+      rows.addAll(readRows(first, end, 2, 4, () -> {}));
+      assertThat(rows.stream().map(List::getFirst).distinct().filter(key -> !seenKeys.add(key)))
+          .isEmpty();
+      actual.addAll(rows);
+      first = end;
+    }
+    assertThat(countRows(actual)).isEqualTo(countRows(expected));
+
+    IntStream.range(0, 4).forEach(map -> nodes.getFirst().shuffle.removeOutput(getMapId(map)));
+    assertThat(nodes.getFirst().memory.getStatistics().pages().liveCount())
+        .isEqualTo(idlePageCount);
+  }
+
+  @Test
+  void storesRepeatedDictionaryEntriesOncePerBlock() throws IOException {
+    startNodes(false);
+    types = List.of(DataType.VARCHAR);
+    List<List<Object>> entries =
+        List.of(
+            List.of(""),
+            Collections.singletonList(null),
+            List.of("a".repeat(200)),
+            List.of("b".repeat(100)));
+    List<List<Object>> expected = new ArrayList<>();
+    writeMap(
+        1,
+        1,
+        (task, sink) -> {
+          long indices = task.scratch().allocate(4L * Batch.MAX_ROWS);
+          IntStream.range(0, Batch.MAX_ROWS)
+              .forEach(row -> Selection.set(indices, row, row % entries.size()));
+          Vector values = TestBatches.fromRows(types, entries, task.scratch()).column(0);
+          Batch batch =
+              new Batch(
+                  new Vector[] {
+                    Vector.dictionary(values, entries.size(), Vector.newDictionaryId(), indices)
+                  },
+                  Batch.MAX_ROWS);
+          expected.addAll(TestBatches.toRows(batch));
+          sink.push(batch);
+        });
+    assertThat(readPartitions(0, 1)).isEqualTo(expected);
+    assertThat(nodes.get(1).shuffle.readPartitionBytes(getMapId(0))[0])
+        .isLessThan(2L * Batch.MAX_ROWS);
+  }
+
+  @Test
+  void transfersAThousandColumns() throws IOException {
+    startNodes(false);
+    types = Collections.nCopies(112, TYPES).stream().flatMap(List::stream).toList();
+    Random random = new Random(1);
+    List<List<Object>> expected =
+        Stream.generate(() -> generateRows(random, 112).stream().flatMap(List::stream).toList())
+            .limit(100)
+            .toList();
+    writeRows(1, 3, expected, random);
+    assertThat(countRows(readPartitions(0, 3))).isEqualTo(countRows(expected));
+  }
+
+  @Test
+  void requiresALargerMinimumForAWideRow() throws IOException {
+    startNodes(false);
+    types = List.of(DataType.VARCHAR);
+    List<List<Object>> expected = List.of(List.of("short"), List.of("w".repeat(8 << 20)));
+    maxRowBytes = 9 << 20;
+    writeMap(
+        1, 1, (task, sink) -> sink.push(TestBatches.fromRows(types, expected, task.scratch())));
+    assertThat(readPartitions(0, 1)).isEqualTo(expected);
+
+    maxRowBytes = OperatorContext.DEFAULT_MAX_ROW_BYTES;
+    assertThatThrownBy(() -> readPartitions(0, 1))
+        .hasCauseInstanceOf(MinimumTooSmallException.class);
+  }
+
+  @Test
+  void resumesAfterEveryDisconnection() throws IOException {
+    startNodes(false);
+    Random random = new Random(1);
+    List<List<Object>> expected = generateRows(random, 40_000);
+    writeRows(1, 1, expected, random);
+    List<Connection> accepted = nodes.get(1).acceptedConnections;
+    assertThat(readRows(0, 1, 0, 1, () -> accepted.forEach(Connection::close))).isEqualTo(expected);
+    assertThat(accepted).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void servesOthersWhileReadersAreStalled() throws IOException {
+    startNodes(false);
+    Random random = new Random(1);
+    writeRows(1, 1, generateRows(random, 40_000), random);
+    WorkerAddress source = nodes.get(1).address;
+    for (int index = 0; index < 8; index++) { // More than the node has pages for serving.
+      Connection stalled =
+          nodes
+              .getFirst()
+              .connections
+              .newLease(source)
+              .sendRequest(new DataRequest.ReadResult(getMapId(0)));
+      assertThat(ChunkStream.readChunkLength(stalled)).isPositive();
+    }
+    assertThat(readPartitions(0, 1)).hasSize(40_000);
+    assertThat(nodes.get(1).acceptedConnections).allMatch(Connection::isOpen);
+  }
+
+  private TaskFailure.InputLost readUntilLost() {
+    return ((InputLostException) catchThrowable(() -> readPartitions(0, 1)).getCause()).failure();
+  }
+
+  @Test
+  void reportsExactlyTheLostOutputs() throws IOException {
+    startNodes(false);
+    Random random = new Random(1);
+    IntStream.of(0, 1, 1, 1)
+        .forEach(nodeIndex -> writeRows(nodeIndex, 1, generateRows(random, 10), random));
+    nodes.get(1).shuffle.removeOutput(getMapId(1));
+    nodes.get(1).shuffle.removeOutput(getMapId(3));
+    TaskFailure.InputLost missing = readUntilLost();
+    assertThat(missing.attempts()).containsExactly(getMapId(1), getMapId(3));
+    assertThat(missing.isUnreachable()).isFalse();
+
+    nodes.get(1).disconnect();
+    TaskFailure.InputLost unreachable = readUntilLost();
+    assertThat(unreachable.attempts()).containsExactly(getMapId(1), getMapId(2), getMapId(3));
+    assertThat(unreachable.isUnreachable()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void detectsEveryFlippedBit(int nodeIndex) throws IOException {
+    startNodes(false);
+    Random random = new Random(1);
+    writeRows(nodeIndex, 1, generateRows(random, 5000), random);
+    DataNode node = nodes.get(nodeIndex);
+    Run run = node.shuffle.getOutput(getMapId(0)).runs().getFirst();
+    int[] bits =
+        IntStream.concat(
+                IntStream.range(0, 8 * BlockFormat.HEADER_BYTES),
+                random.ints(30, 0, 8 * run.dataBytes()))
+            .toArray();
+    for (int bit : bits) {
+      flipBit(node, run, bit);
+      assertThat(readUntilLost().attempts()).as("bit %d", bit).containsExactly(getMapId(0));
+      flipBit(node, run, bit);
+    }
+  }
+
+  private static void flipBit(DataNode node, Run run, int bit) {
+    PageSlice slice = run.getSlice(bit / 8, run.dataBytes());
+    try (Reservation reservation = node.memory.newReservation("test", node.memory.pageBytes())) {
+      reservation.pin(slice.page());
+      long address = slice.page().address() + slice.offset();
+      NativeMemory.putByte(address, (byte) (NativeMemory.getByte(address) ^ (1 << (bit % 8))));
+    }
+  }
+}

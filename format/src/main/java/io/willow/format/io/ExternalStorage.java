@@ -41,6 +41,11 @@ public final class ExternalStorage implements FileStore {
   }
 
   @Override
+  public String normalizeLocation(String location) {
+    return localStore.normalizeLocation(location);
+  }
+
+  @Override
   public List<DataFile> listFiles(String location) throws IOException {
     List<DataFile> files = localStore.listFiles(location);
     if (files.size() > MAX_FILE_COUNT) {

@@ -16,6 +16,9 @@ public interface FileStore extends FileOpener {
    */
   List<DataFile> listFiles(String location) throws IOException;
 
+  /** Returns {@code location} as it is spelled at the start of its files' locations. */
+  String normalizeLocation(String location);
+
   /** Atomically creates or replaces the file at {@code location}, and its parent directories. */
   void writeFile(String location, InputStream content, long length) throws IOException;
 

@@ -22,4 +22,9 @@ public interface InputFile extends Closeable {
   default boolean tryReadCached(long position, long address, int length) throws IOException {
     return false;
   }
+
+  /** Returns the read size at which the cost per request stops mattering; a power of two. */
+  default int getPreferredReadBytes() {
+    return 64 << 10;
+  }
 }

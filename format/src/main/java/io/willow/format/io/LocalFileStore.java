@@ -40,8 +40,13 @@ final class LocalFileStore implements FileStore {
   }
 
   @Override
+  public String normalizeLocation(String location) {
+    return Path.of(location).toAbsolutePath().normalize().toString();
+  }
+
+  @Override
   public List<DataFile> listFiles(String location) throws IOException {
-    Path root = Path.of(location).toAbsolutePath().normalize();
+    Path root = Path.of(normalizeLocation(location));
     if (!Files.exists(resolveAllowed(root))) {
       throw new WillowException(ErrorCode.FILE_NOT_FOUND, "Path " + root + " does not exist");
     }

@@ -1,5 +1,7 @@
 package io.willow.format.io;
 
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
 import io.willow.plan.DataFile;
 import java.io.IOException;
@@ -17,6 +19,9 @@ public final class TaskInputFile implements InputFile {
 
   @Override
   public void read(long position, ByteBuffer target) throws IOException {
+    if (target.hasArray() && tryReadThroughScratch(position, target)) {
+      return;
+    }
     task.callBlocking(
         () -> {
           delegate.read(position, target);
@@ -24,9 +29,30 @@ public final class TaskInputFile implements InputFile {
         });
   }
 
+  private boolean tryReadThroughScratch(long position, ByteBuffer target) throws IOException {
+    Scratch scratch = task.scratch();
+    int length = target.remaining();
+    if (length > scratch.availableBytes()) {
+      return false;
+    }
+    long mark = scratch.mark();
+    long address = scratch.allocate(length);
+    boolean isCached = tryReadCached(position, address, length);
+    if (isCached) {
+      target.put(NativeMemory.asByteBuffer(address, length));
+    }
+    scratch.release(mark);
+    return isCached;
+  }
+
   @Override
   public boolean tryReadCached(long position, long address, int length) throws IOException {
     return delegate.tryReadCached(position, address, length);
+  }
+
+  @Override
+  public int getPreferredReadBytes() {
+    return delegate.getPreferredReadBytes();
   }
 
   @Override

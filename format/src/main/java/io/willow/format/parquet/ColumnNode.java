@@ -16,6 +16,10 @@ public sealed interface ColumnNode {
 
   Stream<Leaf> streamLeaves();
 
+  default boolean isAlwaysNull() {
+    return this instanceof Leaf leaf && leaf.representation() == Representation.ALWAYS_NULL;
+  }
+
   /** How stored values differ from the vector layout of their SQL type. */
   enum Representation {
     NATIVE,

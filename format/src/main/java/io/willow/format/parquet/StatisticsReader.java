@@ -23,8 +23,7 @@ final class StatisticsReader {
     Statistics statistics =
         metadata.isSetStatistics() ? metadata.getStatistics() : new Statistics();
     long nullCount = statistics.isSetNull_count() ? statistics.getNull_count() : -1;
-    if (leaf.representation() == Representation.ALWAYS_NULL
-        || nullCount == metadata.getNum_values()) {
+    if (leaf.isAlwaysNull() || nullCount == metadata.getNum_values()) {
       return ColumnStatistics.ALL_NULL;
     }
     // The deprecated fields were computed by signed comparison, whatever the type.

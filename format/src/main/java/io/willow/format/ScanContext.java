@@ -1,0 +1,30 @@
+package io.willow.format;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.Schema;
+import io.willow.memory.Reservation;
+import io.willow.memory.TaskContext;
+import java.util.function.Consumer;
+
+/**
+ * What a task's splits are scanned with.
+ *
+ * @param task has one standard page of its minimum unassigned
+ * @param columns the table's columns to read; those that a file lacks are NULL
+ */
+public record ScanContext(
+    TaskContext task,
+    Reservation reservation,
+    Schema columns,
+    ScanFilter filter,
+    Consumer<Batch> sink) {
+  /** Returns the scratch that the vectors of one batch may take. */
+  public long getBatchBytes() {
+    return task.scratch().capacityBytes() / 8;
+  }
+
+  public int getMaxBatchRows() {
+    long rowBytes = columns.types().stream().mapToLong(t -> t.physicalType().byteWidth()).sum();
+    return Math.clamp(getBatchBytes() / Math.max(1, rowBytes), 1, Batch.MAX_ROWS);
+  }
+}

@@ -1,0 +1,59 @@
+package io.willow.format.buffer;
+
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Page;
+import org.jspecify.annotations.Nullable;
+
+/** Contiguous, growable pool memory. Reading up to 64 bytes past its end is safe. */
+public final class Buffer {
+  private final BufferAllocator allocator;
+  private @Nullable Page page;
+  private long address;
+  private long capacity;
+
+  Buffer(BufferAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  public long address() {
+    return address;
+  }
+
+  public long capacity() {
+    return capacity;
+  }
+
+  /** Returns the address of at least {@code bytes}. Growing discards the content. */
+  public long ensureCapacity(long bytes) {
+    if (bytes > capacity || address == 0) {
+      long newBytes = Math.max(bytes, capacity * 2);
+      free();
+      ensureCapacity(newBytes, 0);
+    }
+    return address;
+  }
+
+  /** Returns the address of at least {@code bytes}, keeping the first {@code retainedBytes}. */
+  public long ensureCapacity(long bytes, long retainedBytes) {
+    if (bytes > capacity || address == 0) {
+      long newBytes = Math.max(bytes, capacity * 2);
+      Page newPage = allocator.tryAllocatePage(newBytes);
+      long newAddress = newPage == null ? allocator.allocateOverflow(newBytes) : newPage.address();
+      NativeMemory.copy(address, newAddress, retainedBytes);
+      free();
+      page = newPage;
+      address = newAddress;
+      capacity = newPage == null ? newBytes : newPage.sizeBytes();
+    }
+    return address;
+  }
+
+  public void free() {
+    if (page != null) {
+      allocator.freePage(page);
+      page = null;
+    }
+    address = 0;
+    capacity = 0;
+  }
+}

@@ -1,0 +1,69 @@
+package io.willow.format.parquet;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.format.ColumnStatistics;
+import io.willow.format.HivePartitions;
+import io.willow.format.TypeMerger;
+import io.willow.plan.DataFile;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Where each scanned column of a table comes from in one file. Names match regardless of case. */
+public record ColumnMapping(List<Source> sources) {
+  /** A column of the file or, if {@code node} is null, a constant: a partition value or NULL. */
+  public record Source(@Nullable ColumnNode node, @Nullable Object constant) {}
+
+  public static ColumnMapping of(
+      Schema columns,
+      List<ColumnNode> fileColumns,
+      DataFile file,
+      Map<String, String> partitionValues) {
+    Map<String, ColumnNode> nodes = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    fileColumns.forEach(node -> nodes.putIfAbsent(node.name(), node));
+    List<Source> sources = new ArrayList<>();
+    for (Field column : columns.fields()) {
+      String partitionValue = partitionValues.get(HivePartitions.toKey(column.name()));
+      ColumnNode node = nodes.get(column.name());
+      if (partitionValue != null) {
+        sources.add(new Source(null, HivePartitions.parseValue(column, partitionValue)));
+      } else if (node == null || node.isAlwaysNull()) {
+        sources.add(new Source(null, null));
+      } else if (column.type().equals(TypeMerger.mergeTypes(column.type(), node.type()))) {
+        sources.add(new Source(node, null));
+      } else {
+        throw new WillowException(
+            ErrorCode.SCHEMA_MISMATCH,
+            "Column %s is %s in %s, but %s in the table"
+                .formatted(column.name(), node.type(), file.location(), column.type()));
+      }
+    }
+    return new ColumnMapping(sources);
+  }
+
+  /** Returns the file's columns that are read. */
+  public List<ColumnNode> getNodes() {
+    List<ColumnNode> nodes = new ArrayList<>();
+    for (Source source : sources) {
+      if (source.node != null) {
+        nodes.add(source.node);
+      }
+    }
+    return nodes;
+  }
+
+  public List<ColumnStatistics> getStatistics(RowGroupMetadata rowGroup) {
+    return sources.stream()
+        .map(
+            source ->
+                source.node == null
+                    ? ColumnStatistics.ofConstant(source.constant)
+                    : rowGroup.getStatistics(source.node))
+        .toList();
+  }
+}

@@ -1,0 +1,19 @@
+package io.willow.format.parquet.read;
+
+import io.willow.columnar.Vector;
+import io.willow.memory.Scratch;
+
+/** A cursor over one column of a row group. */
+interface ColumnReader {
+  /**
+   * Invalidates earlier vectors, and returns how many rows the next {@link #read} may ask for, from
+   * 1 to {@code maxRows}. At least {@code maxRows} must remain. Leaves nothing in {@code scratch}.
+   */
+  int prepare(int maxRows, Scratch scratch);
+
+  /** Returns the next {@code rowCount} rows. The vector may point into the reader's buffers. */
+  Vector read(int rowCount, Scratch scratch);
+
+  /** Skips rows lazily: a page whose rows are all skipped is neither read nor decompressed. */
+  void skip(long rowCount);
+}

@@ -1,0 +1,80 @@
+package io.willow.format.parquet.read;
+
+import io.willow.columnar.CopyKernels;
+import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Validity;
+import io.willow.columnar.Vector;
+import io.willow.format.MalformedDataException;
+import io.willow.format.buffer.Buffer;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+import java.util.function.IntToLongFunction;
+
+/** The dictionary of a column chunk as a vector, followed by one entry for NULL. */
+final class Dictionary {
+  private final Vector entries;
+  private final int size;
+  private final long id = Vector.newDictionaryId();
+
+  /**
+   * Decodes {@code size} entries into {@code buffer}.
+   *
+   * @param decoder returns the address of the given number of further entries
+   */
+  Dictionary(DataType type, int size, IntToLongFunction decoder, Buffer buffer, Scratch scratch) {
+    this.size = size;
+    long width = type.physicalType().byteWidth();
+    long validityBytes = Validity.byteSize(size + 1);
+    long values = buffer.ensureCapacity((size + 1L) * width + validityBytes);
+    for (int done = 0; done < size; done += LeafReader.STEP_VALUES) {
+      int count = Math.min(LeafReader.STEP_VALUES, size - done);
+      long mark = scratch.mark();
+      NativeMemory.copy(decoder.applyAsLong(count), values + done * width, count * width);
+      scratch.release(mark);
+    }
+    NativeMemory.fill(values + size * width, width, (byte) 0);
+    long validity = values + (size + 1L) * width;
+    NativeMemory.fill(validity, validityBytes, (byte) -1);
+    Validity.setNull(validity, size);
+    entries = Vector.flat(type, values, validity);
+  }
+
+  /**
+   * Decodes {@code rowCount} rows. Strings stay dictionary-encoded; numbers are gathered, because
+   * operators are faster on flat ones.
+   *
+   * @param validity the rows' bitmap, with {@code valueCount} bits set; 0 if no row is NULL
+   */
+  Vector decodeRows(RleDecoder runs, int rowCount, long validity, int valueCount, Scratch scratch) {
+    int repeatedIndex = validity == 0 ? runs.peekRepeatedValue(rowCount) : -1;
+    if (repeatedIndex >= 0 && repeatedIndex < size) {
+      runs.skip(rowCount);
+      return Vector.constant(entries.type(), entries.valueAddress(repeatedIndex));
+    }
+    long indices = runs.readInts(valueCount, scratch);
+    checkIndices(indices, valueCount);
+    if (validity != 0) {
+      indices = NullExpander.expandInts(indices, validity, rowCount, size, scratch);
+    }
+    if (entries.physicalType() == PhysicalType.VIEW) {
+      Vector vector = Vector.dictionary(entries, size + 1, id, indices);
+      return validity == 0 ? vector.withoutNulls() : vector;
+    }
+    long values = Vector.allocate(entries.type(), rowCount, scratch).values();
+    CopyKernels.gather(entries.physicalType(), entries.values(), indices, rowCount, values);
+    return Vector.flat(entries.type(), values, validity);
+  }
+
+  private void checkIndices(long indices, int count) {
+    int maxIndex = size - 1;
+    int signs = 0;
+    for (int position = 0; position < count; position++) {
+      int index = NativeMemory.getInt(indices + 4L * position);
+      signs |= index | (maxIndex - index);
+    }
+    if (signs < 0) {
+      throw new MalformedDataException("an index is outside a dictionary of " + size + " entries");
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package io.willow.format.parquet.read;
+
+import io.willow.format.MalformedDataException;
+import io.willow.format.buffer.Buffer;
+import io.willow.format.buffer.BufferAllocator;
+import io.willow.format.buffer.ByteSource;
+import io.willow.format.buffer.ByteWindow;
+import io.willow.format.codec.Decompressor;
+import io.willow.format.io.InputFile;
+import io.willow.format.parquet.RowGroupMetadata.Chunk;
+import io.willow.format.parquet.Thrift;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Page;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.zip.CRC32;
+import org.apache.parquet.format.CompressionCodec;
+import org.apache.parquet.format.PageHeader;
+
+/**
+ * Reads the pages of one column chunk: a header, then either {@link #skipBody} or {@link
+ * #openBody}. Large pages are decompressed incrementally, so memory does not depend on page size.
+ */
+final class PageReader {
+  /** The window over a large page. It stays in the L2 cache between decompression and use. */
+  static final int WINDOW_BYTES = 256 << 10;
+
+  /** Up to this size, a page is no larger than the state for streaming it. */
+  private static final int MAX_WHOLE_PAGE_BYTES = 2 << 20;
+
+  /** The read-ahead, the codec's context and small buffers. */
+  private static final int FIXED_OVERHEAD_BYTES = 320 << 10;
+
+  private static final int STREAM_READ_BYTES = 128 << 10;
+
+  /** Above the best ratio of any codec but Brotli; rejects a corrupt size before allocating it. */
+  private static final long MAX_COMPRESSION_RATIO = 1 << 16;
+
+  private final InputFile file;
+  private final int readAheadBytes;
+  private final Chunk chunk;
+  private final Decompressor decompressor;
+  private final Buffer inputBuffer;
+  private final Buffer pageBuffer;
+  private final Buffer streamWorkspace;
+  private final Buffer sharedInputBuffer;
+  private ByteWindow input;
+  private PageHeader header = new PageHeader();
+  private long nextHeaderOffset;
+
+  /** Whether {@code inputBuffer} still holds the bytes of {@code input}. */
+  private boolean isInputValid;
+
+  PageReader(ReadContext context, Chunk chunk) {
+    this.chunk = chunk;
+    file = context.file();
+    readAheadBytes = context.readAheadBytes();
+    decompressor = context.decompressor();
+    sharedInputBuffer = context.compressedPage();
+    BufferAllocator allocator = context.allocator();
+    inputBuffer = allocator.newBuffer();
+    pageBuffer = allocator.newBuffer();
+    streamWorkspace = allocator.newBuffer();
+    input = new ByteWindow(0, 0);
+    nextHeaderOffset = chunk.offset();
+  }
+
+  /** Assumes that the chunk is a single page, since a footer has no page sizes. */
+  static long estimateBytes(Chunk chunk) {
+    return Page.roundUpSize(Math.min(chunk.uncompressedBytes(), Page.MAX_BYTES))
+        + Page.roundUpSize(chunk.length())
+        + FIXED_OVERHEAD_BYTES;
+  }
+
+  PageHeader readHeader() {
+    if (nextHeaderOffset == getChunkEnd()) {
+      throw new MalformedDataException("a column chunk has fewer values than the footer says");
+    }
+    if (!isInputValid) {
+      input = openRange(nextHeaderOffset, getChunkEnd(), inputBuffer, readAheadBytes);
+      isInputValid = true;
+    }
+    header = new PageHeader();
+    Thrift.decode("page header", input.asInputStream(), input.remainingBytes(), header::read);
+    long storedBytes = header.getCompressed_page_size();
+    long pageBytes = header.getUncompressed_page_size();
+    if (storedBytes < 0
+        || storedBytes > input.remainingBytes()
+        || pageBytes < 0
+        || (pageBytes > storedBytes * MAX_COMPRESSION_RATIO
+            && chunk.codec() != CompressionCodec.BROTLI)) {
+      throw new MalformedDataException(
+          "invalid page sizes: compressed=" + storedBytes + ", uncompressed=" + pageBytes);
+    }
+    nextHeaderOffset = getInputOffset() + storedBytes;
+    return header;
+  }
+
+  void skipBody() {
+    long bytes = nextHeaderOffset - getInputOffset();
+    if (bytes <= input.bufferedBytes()) {
+      input.take(bytes);
+    } else {
+      isInputValid = false;
+    }
+  }
+
+  /**
+   * Returns the decompressed body, valid until the next header is read.
+   *
+   * @param prefixBytes leading bytes that are never compressed; they go to {@code prefix} instead
+   */
+  ByteWindow openBody(long prefixBytes, Buffer prefix, boolean isCompressed) {
+    long storedBytes = header.getCompressed_page_size() - prefixBytes;
+    int pageBytes = (int) (header.getUncompressed_page_size() - prefixBytes);
+    if (storedBytes < 0 || pageBytes < 0) {
+      throw new MalformedDataException("a page's levels are longer than the page");
+    }
+    CompressionCodec codec = chunk.codec();
+    boolean isRaw = !isCompressed || pageBytes == 0 || codec == CompressionCodec.UNCOMPRESSED;
+    if (pageBytes > MAX_WHOLE_PAGE_BYTES && (isRaw || Decompressor.supportsStreaming(codec))) {
+      return openLargeBody(prefixBytes, prefix, isRaw, pageBytes);
+    }
+    long body = readBody(isRaw ? pageBuffer : sharedInputBuffer);
+    verifyChecksum(new ByteWindow(body, header.getCompressed_page_size()));
+    if (prefixBytes > 0) {
+      NativeMemory.copy(body, prefix.ensureCapacity(prefixBytes), prefixBytes);
+    }
+    if (isRaw) {
+      return new ByteWindow(body + prefixBytes, Math.min(storedBytes, pageBytes));
+    }
+    long page = pageBuffer.ensureCapacity(pageBytes);
+    decompressor.decompress(codec, body + prefixBytes, (int) storedBytes, page, pageBytes);
+    return new ByteWindow(page, pageBytes);
+  }
+
+  /** Returns the address of the stored body: in the read-ahead, or else read to {@code target}. */
+  private long readBody(Buffer target) {
+    int bytes = header.getCompressed_page_size();
+    if (bytes <= input.bufferedBytes()) {
+      return input.take(bytes);
+    }
+    isInputValid = false;
+    int bufferedBytes = (int) input.bufferedBytes();
+    long body = target.ensureCapacity(bytes);
+    NativeMemory.copy(input.take(bufferedBytes), body, bufferedBytes);
+    new FileSource(file, getInputOffset()).readFully(body + bufferedBytes, bytes - bufferedBytes);
+    return body;
+  }
+
+  private ByteWindow openLargeBody(long prefixBytes, Buffer prefix, boolean isRaw, int pageBytes) {
+    long bodyOffset = getInputOffset();
+    long start = bodyOffset + prefixBytes;
+    long end = nextHeaderOffset;
+    isInputValid = false;
+    verifyChecksum(openRange(bodyOffset, end, inputBuffer, STREAM_READ_BYTES));
+    if (prefixBytes > 0) {
+      new FileSource(file, bodyOffset)
+          .readFully(prefix.ensureCapacity(prefixBytes), (int) prefixBytes);
+    }
+    if (isRaw) {
+      return openRange(start, end, pageBuffer, WINDOW_BYTES);
+    }
+    ByteSource stream =
+        Decompressor.openStream(
+            chunk.codec(),
+            () -> openRange(start, end, inputBuffer, STREAM_READ_BYTES),
+            pageBytes,
+            streamWorkspace);
+    return new ByteWindow(stream, pageBytes, pageBuffer, WINDOW_BYTES);
+  }
+
+  /** Frees the current body. A dictionary page is often much larger than the pages after it. */
+  void freeBody() {
+    pageBuffer.free();
+    streamWorkspace.free();
+  }
+
+  private void verifyChecksum(ByteWindow body) {
+    if (!header.isSetCrc()) {
+      return;
+    }
+    CRC32 checksum = new CRC32();
+    while (body.remainingBytes() > 0) {
+      body.fill(1);
+      int bytes = (int) body.bufferedBytes();
+      checksum.update(NativeMemory.asByteBuffer(body.take(bytes), bytes));
+    }
+    if ((int) checksum.getValue() != header.getCrc()) {
+      throw new MalformedDataException(
+          "the page that ends at offset " + nextHeaderOffset + " does not match its checksum");
+    }
+  }
+
+  private long getChunkEnd() {
+    return chunk.offset() + chunk.length();
+  }
+
+  private long getInputOffset() {
+    return getChunkEnd() - input.remainingBytes();
+  }
+
+  private ByteWindow openRange(long start, long end, Buffer buffer, int windowBytes) {
+    return new ByteWindow(new FileSource(file, start), end - start, buffer, windowBytes);
+  }
+
+  private static final class FileSource implements ByteSource {
+    private final InputFile file;
+    private long position;
+
+    FileSource(InputFile file, long position) {
+      this.file = file;
+      this.position = position;
+    }
+
+    @Override
+    public void readFully(long target, int length) {
+      try {
+        if (!file.tryReadCached(position, target, length)) {
+          file.read(position, NativeMemory.asByteBuffer(target, length));
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      position += length;
+    }
+  }
+}

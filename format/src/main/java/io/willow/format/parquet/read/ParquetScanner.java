@@ -1,0 +1,60 @@
+package io.willow.format.parquet.read;
+
+import io.willow.format.ScanContext;
+import io.willow.format.ScanFilter.Residual;
+import io.willow.format.io.InputFile;
+import io.willow.format.parquet.ColumnMapping;
+import io.willow.format.parquet.ColumnNode;
+import io.willow.format.parquet.FooterReader;
+import io.willow.format.parquet.RowGroupMetadata;
+import io.willow.plan.ScanSplit;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Scans the row groups of one Parquet split. */
+public final class ParquetScanner implements FooterReader.Visitor {
+  private final ScanContext context;
+  private final ScanSplit split;
+  private final List<RowGroupMetadata> rowGroups = new ArrayList<>();
+  private ColumnMapping mapping = new ColumnMapping(List.of());
+
+  private ParquetScanner(ScanContext context, ScanSplit split) {
+    this.context = context;
+    this.split = split;
+  }
+
+  public static void scanSplit(ScanContext context, ScanSplit split, InputFile file)
+      throws IOException {
+    ParquetScanner scanner = new ParquetScanner(context, split);
+    FooterReader.readFooter(file, split.file().length(), scanner);
+    for (RowGroupMetadata rowGroup : scanner.rowGroups) {
+      context.task().safePoint();
+      Residual filter = context.filter().bindStatistics(scanner.mapping.getStatistics(rowGroup));
+      if (filter != null) {
+        new RowGroupScanner(context, file, rowGroup, scanner.mapping, filter).scanRows();
+      }
+    }
+  }
+
+  /** Estimates the memory for decoding {@code column} alone; see {@link ScanSplit}. */
+  public static long estimateWorkspaceBytes(RowGroupMetadata rowGroup, ColumnNode column) {
+    long bytes =
+        column.streamLeaves().map(rowGroup::getChunk).mapToLong(PageReader::estimateBytes).sum();
+    return Math.min(bytes, ScanSplit.MAX_WORKSPACE_BYTES);
+  }
+
+  @Override
+  public List<ColumnNode> selectColumns(List<ColumnNode> columns) {
+    mapping = ColumnMapping.of(context.columns(), columns, split.file(), split.partitionValues());
+    return mapping.getNodes();
+  }
+
+  @Override
+  public void visitRowGroup(RowGroupMetadata rowGroup) {
+    long relativeOffset = rowGroup.offset() - split.offset();
+    if (relativeOffset >= 0 && relativeOffset < split.length()) {
+      rowGroups.add(rowGroup);
+    }
+  }
+}

@@ -1,0 +1,152 @@
+package io.willow.format.parquet.read;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Selection;
+import io.willow.columnar.StringView;
+import io.willow.columnar.Validity;
+import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
+import io.willow.format.buffer.PagedBytes;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+
+/**
+ * A range of one column, decoded into spillable pages, from which it is read with no memory of its
+ * own. The layout is an int per row, the value's length or -1 for NULL, and then the values.
+ */
+final class SpooledColumn implements ColumnReader {
+  private static final int NULL_LENGTH = -1;
+  private static final int STAGING_BYTES = 16 << 10;
+
+  private final PagedBytes spool;
+  private final DataType type;
+  private final boolean isView;
+  private final long maxBatchBytes;
+  private long lengthsWriteOffset;
+  private long lengthsOffset;
+  private long valuesOffset;
+  private long pendingSkipCount;
+
+  /** Starts a column at the end of {@code spool}. Append all rows before starting the next one. */
+  SpooledColumn(PagedBytes spool, DataType type, long rowCount, long maxBatchBytes) {
+    this.spool = spool;
+    this.type = type;
+    this.maxBatchBytes = maxBatchBytes;
+    isView = type.physicalType() == PhysicalType.VIEW;
+    lengthsOffset = spool.extend(rowCount * Integer.BYTES);
+    lengthsWriteOffset = lengthsOffset;
+    valuesOffset = spool.length();
+  }
+
+  void appendRows(Vector vector, int rowCount, Scratch scratch) {
+    long lengths = scratch.allocate(4L * rowCount);
+    for (int row = 0; row < rowCount; row++) {
+      Selection.set(lengths, row, vector.isNull(row) ? NULL_LENGTH : getLength(vector, row));
+    }
+    spool.write(lengthsWriteOffset, lengths, 4L * rowCount);
+    lengthsWriteOffset += 4L * rowCount;
+    if (isView) {
+      appendStrings(vector, lengths, rowCount, scratch.allocate(STAGING_BYTES));
+    } else {
+      Vector flat = Vectors.gather(vector, Selection.ALL, rowCount, scratch);
+      spool.append(flat.values(), sumLengths(lengths, rowCount));
+    }
+  }
+
+  private int getLength(Vector vector, int row) {
+    return isView ? StringView.length(vector.valueAddress(row)) : 0;
+  }
+
+  private void appendStrings(Vector vector, long lengths, int rowCount, long staging) {
+    long stagedBytes = 0;
+    for (int row = 0; row < rowCount; row++) {
+      int length = Selection.get(lengths, row);
+      if (stagedBytes + length > STAGING_BYTES) {
+        spool.append(staging, stagedBytes);
+        stagedBytes = 0;
+      }
+      if (length > STAGING_BYTES) {
+        spool.append(StringView.dataAddress(vector.valueAddress(row)), length);
+      } else if (length > 0) {
+        long data = StringView.dataAddress(vector.valueAddress(row));
+        NativeMemory.copy(data, staging + stagedBytes, length);
+        stagedBytes += length;
+      }
+    }
+    spool.append(staging, stagedBytes);
+  }
+
+  @Override
+  public void skip(long rowCount) {
+    pendingSkipCount += rowCount;
+  }
+
+  @Override
+  public int prepare(int maxRows, Scratch scratch) {
+    long mark = scratch.mark();
+    while (pendingSkipCount > 0) {
+      int count = (int) Math.min(pendingSkipCount, LeafReader.STEP_VALUES);
+      advance(count, sumLengths(peekLengths(count, scratch), count));
+      pendingSkipCount -= count;
+      scratch.release(mark);
+    }
+    if (!isView) {
+      return maxRows;
+    }
+    long lengths = peekLengths(maxRows, scratch);
+    int rowCount = 0;
+    for (long bytes = 0; rowCount < maxRows; rowCount++) {
+      bytes += Math.max(0, Selection.get(lengths, rowCount));
+      if (bytes > maxBatchBytes) {
+        break;
+      }
+    }
+    scratch.release(mark);
+    return Math.max(1, rowCount);
+  }
+
+  @Override
+  public Vector read(int rowCount, Scratch scratch) {
+    Vector vector = Vector.allocateNullable(type, rowCount, scratch);
+    long lengths = peekLengths(rowCount, scratch);
+    long bytes = sumLengths(lengths, rowCount);
+    long data = isView ? scratch.allocate(bytes) : vector.values();
+    spool.read(valuesOffset, data, bytes);
+    advance(rowCount, bytes);
+    boolean hasNulls = false;
+    for (int row = 0; row < rowCount; row++) {
+      int length = Selection.get(lengths, row);
+      if (length == NULL_LENGTH) {
+        Validity.setNull(vector.validity(), row);
+        hasNulls = true;
+      } else if (isView) {
+        StringView.set(vector.valueAddress(row), data, length);
+        data += length;
+      }
+    }
+    return hasNulls ? vector : vector.withoutNulls();
+  }
+
+  private long peekLengths(int rowCount, Scratch scratch) {
+    long lengths = scratch.allocate(4L * rowCount);
+    spool.read(lengthsOffset, lengths, 4L * rowCount);
+    return lengths;
+  }
+
+  private long sumLengths(long lengths, int rowCount) {
+    if (!isView) {
+      return (long) rowCount * type.physicalType().byteWidth();
+    }
+    long bytes = 0;
+    for (int row = 0; row < rowCount; row++) {
+      bytes += Math.max(0, Selection.get(lengths, row));
+    }
+    return bytes;
+  }
+
+  private void advance(int rowCount, long bytes) {
+    lengthsOffset += 4L * rowCount;
+    valuesOffset += bytes;
+  }
+}

@@ -1,0 +1,156 @@
+package io.willow.format.parquet.read;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.Decimals;
+import io.willow.columnar.Int128;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.StringView;
+import io.willow.format.MalformedDataException;
+import io.willow.format.parquet.ColumnNode.Leaf;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
+
+/** Converts decoded values to the file's SQL type, and widens that to the table's type. */
+final class ValueConverter {
+  private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+  private static final long MICROS_PER_DAY = 86_400_000_000L;
+
+  @FunctionalInterface
+  private interface Step {
+    void convertValue(long source, long target);
+  }
+
+  private final Leaf leaf;
+  private final DataType tableType;
+  private final @Nullable Step toFileType;
+  private final @Nullable Step toTableType;
+
+  ValueConverter(Leaf leaf, DataType tableType) {
+    this.leaf = leaf;
+    this.tableType = tableType;
+    toFileType = selectDecodingStep(leaf);
+    toTableType = selectWideningStep(leaf.type(), tableType);
+  }
+
+  /** Returns the address of the converted values, which is {@code values} if nothing changes. */
+  long convert(long values, int count, Scratch scratch) {
+    int fileWidth = leaf.type().physicalType().byteWidth();
+    int tableWidth = tableType.physicalType().byteWidth();
+    long decoded = applyStep(toFileType, values, leaf.storedWidth(), fileWidth, count, scratch);
+    return applyStep(toTableType, decoded, fileWidth, tableWidth, count, scratch);
+  }
+
+  private static long applyStep(
+      @Nullable Step step, long source, long sourceWidth, long width, int count, Scratch scratch) {
+    if (step == null) {
+      return source;
+    }
+    long target = scratch.allocate(count * width);
+    for (int index = 0; index < count; index++) {
+      step.convertValue(source + index * sourceWidth, target + index * width);
+    }
+    return target;
+  }
+
+  private static @Nullable Step selectDecodingStep(Leaf leaf) {
+    int storedWidth = leaf.storedWidth();
+    boolean isFixedLength = leaf.storedType() == Type.FIXED_LEN_BYTE_ARRAY;
+    int width = leaf.type().physicalType().byteWidth();
+    return switch (leaf.representation()) {
+      case NATIVE, ALWAYS_NULL ->
+          isFixedLength ? (source, target) -> StringView.set(target, source, storedWidth) : null;
+      case SIGNED_INT32 ->
+          (source, target) -> NativeMemory.putLong(target, NativeMemory.getInt(source));
+      case UNSIGNED_INT32 ->
+          (source, target) ->
+              NativeMemory.putLong(target, Integer.toUnsignedLong(NativeMemory.getInt(source)));
+      case SIGNED_INT64 ->
+          (source, target) ->
+              putInt128(target, NativeMemory.getLong(source) >> 63, NativeMemory.getLong(source));
+      case UNSIGNED_INT64 -> (source, target) -> putInt128(target, 0, NativeMemory.getLong(source));
+      case MILLISECONDS ->
+          (source, target) ->
+              NativeMemory.putLong(target, convertMillis(NativeMemory.getLong(source)));
+      case NANOSECONDS ->
+          (source, target) ->
+              NativeMemory.putLong(target, Math.floorDiv(NativeMemory.getLong(source), 1000));
+      case INT96 -> (source, target) -> NativeMemory.putLong(target, readInt96(source));
+      case FLOAT16 ->
+          (source, target) ->
+              NativeMemory.putFloat(target, Float.float16ToFloat(NativeMemory.getShort(source)));
+      case BIG_ENDIAN_DECIMAL ->
+          isFixedLength
+              ? (source, target) -> convertBigEndian(source, storedWidth, target, width)
+              : (view, target) ->
+                  convertBigEndian(
+                      StringView.dataAddress(view), StringView.length(view), target, width);
+    };
+  }
+
+  private static long convertMillis(long millis) {
+    if (millis > Long.MAX_VALUE / 1000 || millis < Long.MIN_VALUE / 1000) {
+      throw new MalformedDataException("the timestamp " + millis + " ms is out of range");
+    }
+    return millis * 1000;
+  }
+
+  private static long readInt96(long source) {
+    long epochDay = NativeMemory.getInt(source + Long.BYTES) - JULIAN_DAY_OF_EPOCH;
+    return epochDay * MICROS_PER_DAY + NativeMemory.getLong(source) / 1000;
+  }
+
+  private static void convertBigEndian(long source, int length, long target, int width) {
+    long low = length > 0 && NativeMemory.getByte(source) < 0 ? -1 : 0;
+    long high = low;
+    for (int index = 0; index < length; index++) {
+      high = (high << 8) | (low >>> 56);
+      low = (low << 8) | (NativeMemory.getByte(source + index) & 0xFF);
+    }
+    if (width == Long.BYTES) {
+      NativeMemory.putLong(target, low);
+    } else {
+      putInt128(target, high, low);
+    }
+  }
+
+  private static void putInt128(long target, long high, long low) {
+    NativeMemory.putLong(target, low);
+    NativeMemory.putLong(target + Long.BYTES, high);
+  }
+
+  private static @Nullable Step selectWideningStep(DataType fileType, DataType tableType) {
+    PhysicalType physicalType = fileType.physicalType();
+    if (physicalType == tableType.physicalType() && fileType.scale() == tableType.scale()) {
+      return null;
+    }
+    if (physicalType == PhysicalType.FLOAT) {
+      return (source, target) -> NativeMemory.putDouble(target, NativeMemory.getFloat(source));
+    }
+    if (tableType.isFloatingPoint()) {
+      return (source, target) ->
+          NativeMemory.putDouble(target, (double) readInteger(physicalType, source));
+    }
+    if (tableType.isInteger()) {
+      return (source, target) -> NativeMemory.putLong(target, NativeMemory.getInt(source));
+    }
+    Int128 value = new Int128();
+    return (source, target) -> {
+      long low = readInteger(physicalType, source);
+      long high =
+          physicalType == PhysicalType.INT128
+              ? NativeMemory.getLong(source + Long.BYTES)
+              : low >> 63;
+      value.set(high, low);
+      if (!Decimals.tryRescale(value, tableType.scale() - fileType.scale())
+          || !Decimals.tryStore(tableType, target, value)) {
+        throw new MalformedDataException("a value exceeds its type " + fileType);
+      }
+    };
+  }
+
+  private static long readInteger(PhysicalType type, long source) {
+    return type == PhysicalType.INT32 ? NativeMemory.getInt(source) : NativeMemory.getLong(source);
+  }
+}

@@ -48,6 +48,16 @@ public final class Buffer {
     return address;
   }
 
+  /** Like {@link #ensureCapacity(long, long)}, but returns false if the memory is refused. */
+  public boolean tryEnsureCapacity(long bytes, long retainedBytes) {
+    try {
+      ensureCapacity(bytes, retainedBytes);
+      return true;
+    } catch (GrantRefusedException _) {
+      return false;
+    }
+  }
+
   public void free() {
     if (page != null) {
       allocator.freePage(page);

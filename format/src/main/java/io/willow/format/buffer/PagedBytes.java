@@ -38,7 +38,22 @@ public final class PagedBytes implements AutoCloseable {
     write(extend(bytes), source, bytes);
   }
 
+  /** Returns the number of bytes appended. */
+  public int append(byte[] source) {
+    writeRange(
+        extend(source.length),
+        source.length,
+        (done, target, count) ->
+            NativeMemory.copyFromArray(source, (int) done, target, (int) count));
+    return source.length;
+  }
+
   public void write(long offset, long source, long bytes) {
+    writeRange(
+        offset, bytes, (done, target, count) -> NativeMemory.copy(source + done, target, count));
+  }
+
+  private void writeRange(long offset, long bytes, RangeCopier source) {
     for (long done = 0; done < bytes; ) {
       int index = (int) ((offset + done) / pageBytes);
       long pageOffset = (offset + done) % pageBytes;
@@ -53,7 +68,7 @@ public final class PagedBytes implements AutoCloseable {
       } else {
         reservation.pin(page);
       }
-      NativeMemory.copy(source + done, page.address() + pageOffset, count);
+      source.copyRange(done, page.address() + pageOffset, count);
       reservation.unpin(page);
       done += count;
     }

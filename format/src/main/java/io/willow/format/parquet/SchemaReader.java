@@ -17,7 +17,7 @@ import org.apache.parquet.format.SchemaElement;
  * Builds column trees from a footer's flattened schema, following the backward-compatibility rules
  * for lists and maps in Parquet's LogicalTypes.md.
  */
-final class SchemaReader {
+public final class SchemaReader {
   private static final int MAX_DEPTH = 100;
 
   private record Tree(SchemaElement element, List<Tree> children) {}
@@ -26,7 +26,7 @@ final class SchemaReader {
 
   private SchemaReader() {}
 
-  static List<ColumnNode> readColumns(List<SchemaElement> elements) {
+  public static List<ColumnNode> readColumns(List<SchemaElement> elements) {
     return new SchemaReader().convertFields(readTree(elements.iterator(), 0), 0, 0);
   }
 

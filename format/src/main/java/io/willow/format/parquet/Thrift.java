@@ -43,11 +43,15 @@ public final class Thrift {
 
   public static byte[] encode(ProtocolAction action) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
+    encode(action, output);
+    return output.toByteArray();
+  }
+
+  public static void encode(ProtocolAction action, ByteArrayOutputStream output) {
     try {
       action.run(new TCompactProtocol(new TIOStreamTransport(output)));
     } catch (TException e) {
       throw new IllegalStateException("Cannot encode Parquet metadata", e);
     }
-    return output.toByteArray();
   }
 }

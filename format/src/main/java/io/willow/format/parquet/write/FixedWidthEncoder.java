@@ -1,0 +1,155 @@
+package io.willow.format.parquet.write;
+
+import io.willow.columnar.CopyKernels;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Selection;
+import io.willow.format.buffer.Buffer;
+import io.willow.memory.NativeMemory;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.apache.parquet.format.Encoding;
+import org.apache.parquet.format.Statistics;
+
+/** Encodes integers as deltas, which leaves the codec little to do, and other numbers as PLAIN. */
+final class FixedWidthEncoder implements ValueEncoder {
+  private final PhysicalType type;
+  private final Buffer buffer;
+
+  /** INT32 is buffered as longs, so that one delta encoder serves both integer types. */
+  private final long bufferedWidth;
+
+  private int valueCount;
+
+  // Floating-point bounds are held as integers of the same order.
+  private long min = Long.MAX_VALUE;
+  private long max = Long.MIN_VALUE;
+
+  FixedWidthEncoder(PhysicalType type, Buffer buffer) {
+    this.type = type;
+    this.buffer = buffer;
+    bufferedWidth = type == PhysicalType.INT32 ? Long.BYTES : type.byteWidth();
+  }
+
+  @Override
+  public int append(long values, long indexes, int count) {
+    long usedBytes = valueCount * bufferedWidth;
+    if (!buffer.tryEnsureCapacity(usedBytes + count * bufferedWidth, usedBytes)) {
+      return 0;
+    }
+    if (type == PhysicalType.INT32) {
+      gatherWidening(values, indexes, count, buffer.address() + usedBytes);
+    } else {
+      CopyKernels.gather(type, values, indexes, count, buffer.address() + usedBytes);
+    }
+    valueCount += count;
+    return count;
+  }
+
+  private static void gatherWidening(long values, long indexes, int count, long target) {
+    for (int index = 0; index < count; index++) {
+      NativeMemory.putLong(
+          target + 8L * index, NativeMemory.getInt(values + 4L * Selection.get(indexes, index)));
+    }
+  }
+
+  @Override
+  public Encoding getEncoding() {
+    boolean isInteger = type == PhysicalType.INT32 || type == PhysicalType.INT64;
+    return isInteger && valueCount > 0 ? Encoding.DELTA_BINARY_PACKED : Encoding.PLAIN;
+  }
+
+  @Override
+  public long encodePage(long target, long temporary) {
+    long values = buffer.address();
+    int count = valueCount;
+    valueCount = 0;
+    if (count == 0) {
+      return target;
+    }
+    return switch (type) {
+      case BOOLEAN -> BitPacker.encodeBooleans(values, count, target);
+      case INT32, INT64 -> {
+        updateIntegerBounds(values, count);
+        yield BitPacker.encodeDeltas(values, count, 8 * type.byteWidth(), temporary, target);
+      }
+      case FLOAT, DOUBLE -> {
+        updateFloatingPointBounds(values, count);
+        NativeMemory.copy(values, target, count * bufferedWidth);
+        yield target + count * bufferedWidth;
+      }
+      case INT128 -> encodeBigEndian(values, count, target);
+      case VIEW -> throw new IllegalStateException("VIEW has no fixed width");
+    };
+  }
+
+  private static long encodeBigEndian(long values, int count, long target) {
+    for (long offset = 0; offset < 16L * count; offset += Long.BYTES) {
+      NativeMemory.putLong(
+          target + offset, Long.reverseBytes(NativeMemory.getLong(values + (offset ^ Long.BYTES))));
+    }
+    return target + 16L * count;
+  }
+
+  private void updateIntegerBounds(long values, int count) {
+    long newMin = min;
+    long newMax = max;
+    for (int index = 0; index < count; index++) {
+      long value = NativeMemory.getLong(values + 8L * index);
+      newMin = Math.min(newMin, value);
+      newMax = Math.max(newMax, value);
+    }
+    min = newMin;
+    max = newMax;
+  }
+
+  private void updateFloatingPointBounds(long values, int count) {
+    for (int index = 0; index < count; index++) {
+      double value =
+          type == PhysicalType.FLOAT
+              ? NativeMemory.getFloat(values + 4L * index)
+              : NativeMemory.getDouble(values + 8L * index);
+      long key = flipNegative(Double.doubleToLongBits(value));
+      min = Math.min(min, key);
+      max = Math.max(max, key);
+    }
+  }
+
+  private static long flipNegative(long bits) {
+    return bits ^ ((bits >> 63) >>> 1);
+  }
+
+  @Override
+  public void takeBounds(Statistics statistics) {
+    if (type == PhysicalType.FLOAT || type == PhysicalType.DOUBLE) {
+      double minValue = Double.longBitsToDouble(flipNegative(min));
+      double maxValue = Double.longBitsToDouble(flipNegative(max));
+      // With a NaN, no bounds are safe for every reader. A zero bound must cover both zeros.
+      if (min <= max && !Double.isNaN(maxValue)) {
+        statistics.setMin_value(encodeFloatingPointBound(minValue == 0 ? -0.0 : minValue));
+        statistics.setMax_value(encodeFloatingPointBound(maxValue + 0.0));
+      }
+    } else if (min <= max) {
+      statistics.setMin_value(encodeBound(min)).setMax_value(encodeBound(max));
+    }
+    min = Long.MAX_VALUE;
+    max = Long.MIN_VALUE;
+  }
+
+  private byte[] encodeFloatingPointBound(double value) {
+    return encodeBound(
+        type == PhysicalType.FLOAT
+            ? Float.floatToIntBits((float) value)
+            : Double.doubleToLongBits(value));
+  }
+
+  private byte[] encodeBound(long bits) {
+    ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    return Arrays.copyOf(bytes.putLong(bits).array(), type.byteWidth());
+  }
+
+  @Override
+  public void freeBuffer() {
+    buffer.free();
+  }
+}

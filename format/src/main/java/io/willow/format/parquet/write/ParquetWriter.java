@@ -1,0 +1,196 @@
+package io.willow.format.parquet.write;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.Schema;
+import io.willow.format.buffer.BufferAllocator;
+import io.willow.format.buffer.PagedBytes;
+import io.willow.format.io.OutputFileFactory;
+import io.willow.format.parquet.ColumnNode;
+import io.willow.format.parquet.ColumnNode.Group;
+import io.willow.format.parquet.ColumnNode.Leaf;
+import io.willow.format.parquet.SchemaReader;
+import io.willow.format.parquet.Thrift;
+import io.willow.memory.Page;
+import io.willow.memory.Reservation;
+import io.willow.memory.Scratch;
+import io.willow.memory.TaskContext;
+import io.willow.plan.FileMinimums;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.parquet.format.ColumnChunk;
+import org.apache.parquet.format.RowGroup;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes a task's rows to a sequence of Parquet files. It pins one page buffer and dictionary per
+ * column, which are revocable; the compressed pages of the current row group are unpinned.
+ */
+public final class ParquetWriter implements AutoCloseable {
+  private static final int MAX_ROW_GROUP_ROWS = Integer.getInteger("rg", 256 << 10);
+  private static final int MAX_ROW_GROUP_BYTES = 16 << 20;
+
+  /** Bounds the heap for a row group's page list. */
+  private static final int MAX_ROW_GROUP_PAGES = 16 << 10;
+
+  private static final int TARGET_FILE_BYTES = 128 << 20;
+  private static final int OUTPUT_BUFFER_BYTES = 256 << 10;
+
+  private final TaskContext task;
+  private final OutputFileFactory files;
+  private final FileSchema schema;
+  private final Reservation fixedReservation;
+  private final Reservation columnReservation;
+  private final BufferAllocator allocator;
+  private final Page outputBuffer;
+  private final PageSpool spool;
+  private final PagedBytes rowGroupMetadata;
+  private final List<LeafWriter> leaves = new ArrayList<>();
+  private final List<ColumnWriter> columns = new ArrayList<>();
+  private Map<String, String> partitionValues = Map.of();
+  private @Nullable FileSink file;
+  private long fileRowCount;
+  private int rowGroupCount;
+  private int rowGroupRowCount;
+
+  /** Takes {@link FileMinimums#getWriteBytes} of the task's minimum until it is closed. */
+  public ParquetWriter(TaskContext task, Schema tableSchema, OutputFileFactory files) {
+    this.task = task;
+    this.files = files;
+    schema = new FileSchema(tableSchema);
+    long fixedBytes = (long) PageSpool.WORKSPACE_BYTES + OUTPUT_BUFFER_BYTES + task.pageBytes();
+    long totalBytes = FileMinimums.getWriteBytes(tableSchema.types(), task.pageBytes());
+    fixedReservation = task.newReservation("write workspace", fixedBytes);
+    columnReservation = task.newReservation("write columns", totalBytes - fixedBytes);
+    allocator = new BufferAllocator(columnReservation, null);
+    outputBuffer = fixedReservation.allocate(OUTPUT_BUFFER_BYTES);
+    try {
+      spool = new PageSpool(fixedReservation, task.pageBytes());
+    } catch (RuntimeException e) {
+      fixedReservation.free(outputBuffer);
+      throw e;
+    }
+    rowGroupMetadata = new PagedBytes(fixedReservation, task.pageBytes());
+    for (ColumnNode column : SchemaReader.readColumns(schema.getElements())) {
+      for (Leaf leaf : column.streamLeaves().toList()) {
+        leaves.add(new LeafWriter(leaf, spool, allocator, this::releaseColumnMemory));
+      }
+      columns.add(
+          column instanceof Group group
+              ? new NestedColumnWriter(group, leaves)
+              : new FlatColumnWriter(leaves.getLast()));
+    }
+    columnReservation.setRevocable(
+        _ -> {
+          if (columnReservation.pinnedBytes() > columnReservation.minimumBytes()) {
+            releaseColumnMemory();
+          }
+        });
+  }
+
+  /** Returns a complete file without rows. Needs no pool. */
+  public static byte[] encodeEmptyFile(Schema tableSchema) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.writeBytes(FooterWriter.encodeMagic());
+    bytes.writeBytes(new FooterWriter(new FileSchema(tableSchema), 0, 0).encodeTail(0));
+    return bytes.toByteArray();
+  }
+
+  /** Ends the current file. Later rows go to files of the partition with {@code values}. */
+  public void startPartition(Map<String, String> values) {
+    finishFile();
+    partitionValues = values;
+  }
+
+  public void writeBatch(Batch batch) {
+    Scratch scratch = task.scratch();
+    long mark = scratch.mark();
+    for (int column = 0; column < columns.size(); column++) {
+      columns.get(column).writeRows(batch.column(column), batch, scratch);
+      scratch.release(mark);
+    }
+    rowGroupRowCount += batch.rowCount();
+    if (rowGroupRowCount >= MAX_ROW_GROUP_ROWS
+        || spool.getSpooledBytes() >= MAX_ROW_GROUP_BYTES
+        || spool.getPageCount() >= MAX_ROW_GROUP_PAGES) {
+      finishRowGroup();
+      if (getOrCreateFile().position() >= TARGET_FILE_BYTES) {
+        finishFile();
+      }
+    }
+  }
+
+  private void releaseColumnMemory() {
+    leaves.forEach(LeafWriter::releaseMemory);
+  }
+
+  private FileSink getOrCreateFile() {
+    if (file == null) {
+      try {
+        file =
+            new FileSink(
+                task, task.callBlocking(() -> files.create(partitionValues)), outputBuffer);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      file.write(FooterWriter.encodeMagic());
+    }
+    return file;
+  }
+
+  private void finishRowGroup() {
+    FileSink sink = getOrCreateFile();
+    long start = sink.position();
+    List<ColumnChunk> chunks = new ArrayList<>();
+    long uncompressedBytes = 0;
+    for (int index = 0; index < leaves.size(); index++) {
+      chunks.add(leaves.get(index).finishChunk(sink, schema.getLeafPaths().get(index)));
+      uncompressedBytes += chunks.getLast().getMeta_data().getTotal_uncompressed_size();
+    }
+    RowGroup rowGroup = new RowGroup(chunks, uncompressedBytes, rowGroupRowCount);
+    rowGroup.setFile_offset(start).setTotal_compressed_size(sink.position() - start);
+    rowGroupMetadata.append(Thrift.encode(rowGroup::write));
+    spool.clear();
+    fileRowCount += rowGroupRowCount;
+    rowGroupRowCount = 0;
+    rowGroupCount++;
+  }
+
+  /** Completes the current file, if it has rows. Call this after the last batch. */
+  public void finishFile() {
+    if (rowGroupRowCount > 0) {
+      finishRowGroup();
+    }
+    if (file == null) {
+      return;
+    }
+    try (FileSink sink = file) {
+      file = null;
+      FooterWriter footer = new FooterWriter(schema, fileRowCount, rowGroupCount);
+      sink.write(footer.encodeHead());
+      sink.write(rowGroupMetadata, 0, rowGroupMetadata.length());
+      sink.write(footer.encodeTail(rowGroupMetadata.length()));
+      sink.finish(fileRowCount);
+    }
+    rowGroupMetadata.close();
+    fileRowCount = 0;
+    rowGroupCount = 0;
+  }
+
+  /** Frees all memory, and discards an unfinished file. */
+  @Override
+  public void close() {
+    allocator.close();
+    spool.close();
+    rowGroupMetadata.close();
+    fixedReservation.free(outputBuffer);
+    columnReservation.close();
+    fixedReservation.close();
+    if (file != null) {
+      file.close();
+    }
+  }
+}

@@ -33,6 +33,16 @@ public final class RowScatter {
     }
   }
 
+  /** Returns the size of the first selected row of {@code batch}. */
+  public static int computeFirstRowBytes(RowLayout layout, Batch batch, Scratch scratch) {
+    long mark = scratch.mark();
+    long sizes = scratch.allocate(Integer.BYTES);
+    computeRowSizes(layout, batch.slice(0, 1), sizes, scratch);
+    int rowBytes = NativeMemory.getInt(sizes);
+    scratch.release(mark);
+    return rowBytes;
+  }
+
   /** Writes the rows of {@code batch} to {@code scratch}, and returns their address array. */
   public static long scatterToScratch(RowLayout layout, Batch batch, Scratch scratch) {
     int count = batch.rowCount();

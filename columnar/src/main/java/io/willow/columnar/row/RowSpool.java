@@ -29,10 +29,11 @@ import java.util.List;
  */
 public final class RowSpool implements AutoCloseable {
   private final RowLayout layout;
-  private final Reservation reservation;
+
   private final int pageBytes;
   private final List<Page> pages = new ArrayList<>();
   private long[] firstRowIndexes = new long[2];
+  private Reservation reservation;
   private boolean pinned;
   private long rowCount;
   private long allocatedBytes;
@@ -69,8 +70,8 @@ public final class RowSpool implements AutoCloseable {
     long rows = LongArrays.allocate(batch.rowCount(), scratch);
     int appendedCount = tryAppend(batch, rows, scratch);
     if (appendedCount < batch.rowCount()) {
-      RowScatter.computeRowSizes(layout, batch.slice(appendedCount, 1), rows, scratch);
-      throw new MinimumTooSmallException(NativeMemory.getInt(rows));
+      throw new MinimumTooSmallException(
+          RowScatter.computeFirstRowBytes(layout, batch.slice(appendedCount, 1), scratch));
     }
     scratch.release(mark);
   }
@@ -134,6 +135,12 @@ public final class RowSpool implements AutoCloseable {
     }
   }
 
+  /** Unpins every page, and makes {@code newReservation} cover all later pins. */
+  public void transferTo(Reservation newReservation) {
+    unpinAll();
+    reservation = newReservation;
+  }
+
   /**
    * Pins every page for reading and writing, growing the reservation, and switches to pinned mode.
    * If the reservation is refused, returns false with every page unpinned.
@@ -191,6 +198,11 @@ public final class RowSpool implements AutoCloseable {
     return maxPageBytes;
   }
 
+  /** Returns the address of each page of a pinned spool. */
+  public long[] getPageAddresses() {
+    return pages.stream().mapToLong(Page::address).toArray();
+  }
+
   public int getMaxRowBytes() {
     return maxRowBytes;
   }
@@ -217,7 +229,8 @@ public final class RowSpool implements AutoCloseable {
     return pageIndex == pages.size() ? rowCount : firstRowIndexes[pageIndex];
   }
 
-  int findPageIndex(long rowIndex) {
+  /** Returns the index of the page that holds row {@code rowIndex}. */
+  public int findPageIndex(long rowIndex) {
     int result = Arrays.binarySearch(firstRowIndexes, 0, pages.size(), rowIndex);
     return result >= 0 ? result : -result - 2;
   }

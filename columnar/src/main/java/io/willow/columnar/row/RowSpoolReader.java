@@ -56,6 +56,11 @@ public final class RowSpoolReader implements RowCursor {
     position = rowIndex;
   }
 
+  /** Returns whether the next sequential {@link #read} invalidates the rows read so far. */
+  public boolean isAtPageEnd() {
+    return position >= pageEndIndex;
+  }
+
   public long getRemainingRowCount() {
     return spool.getRowCount() - position;
   }

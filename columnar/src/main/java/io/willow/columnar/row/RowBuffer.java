@@ -1,0 +1,40 @@
+package io.willow.columnar.row;
+
+import io.willow.memory.MinimumTooSmallException;
+import io.willow.memory.Page;
+import io.willow.memory.Reservation;
+import org.jspecify.annotations.Nullable;
+
+/** Pinned memory for one row that must outlive its batch. It never grows the reservation. */
+public final class RowBuffer implements AutoCloseable {
+  private final Reservation reservation;
+  private @Nullable Page page;
+
+  public RowBuffer(Reservation reservation) {
+    this.reservation = reservation;
+  }
+
+  /**
+   * Discards the content and returns the address of {@code rowBytes} bytes.
+   *
+   * @throws MinimumTooSmallException if the reservation does not cover them
+   */
+  public long allocate(int rowBytes) {
+    if (page == null || page.sizeBytes() < rowBytes) {
+      close();
+      if (reservation.availableBytes() < Page.roundUpSize(rowBytes)) {
+        throw new MinimumTooSmallException(rowBytes);
+      }
+      page = reservation.allocate(rowBytes);
+    }
+    return page.address();
+  }
+
+  @Override
+  public void close() {
+    if (page != null) {
+      reservation.free(page);
+      page = null;
+    }
+  }
+}

@@ -1,0 +1,295 @@
+package io.willow.exec.sort;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowCursor;
+import io.willow.columnar.row.RowGather;
+import io.willow.columnar.row.RowLayout;
+import io.willow.columnar.row.RowScatter;
+import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.sort.KeyPrefixEncoder;
+import io.willow.columnar.sort.RowOrder;
+import io.willow.columnar.sort.SortColumn;
+import io.willow.exec.BatchSink;
+import io.willow.exec.OperatorContext;
+import io.willow.memory.MinimumTooSmallException;
+import io.willow.memory.Reservation;
+import io.willow.memory.Scratch;
+import io.willow.memory.TaskContext;
+import io.willow.plan.SortMinimums;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts any number of rows into {@linkplain RowOrder#createTotalOrder total order} within {@link
+ * SortMinimums#getSortBytes}: {@link #add} every batch, then {@link #emit} once.
+ *
+ * <p>Rows collect in a buffer that grows as far as it is granted memory. A refusal or a revocation
+ * turns the buffer's unread rows into a sorted run. Runs are merged in as many passes as the memory
+ * requires. A revoked merge stops where it is, and its output and the rest of its inputs remain as
+ * runs, so no work is repeated and the next merge takes whatever width is then available.
+ */
+public final class ExternalSorter implements AutoCloseable {
+  private static final int MAX_MERGE_WIDTH = 512;
+
+  /** Bounds the heap of the run list: above this count, runs are merged during input. */
+  private static final int MAX_RUN_COUNT = 1024;
+
+  private final TaskContext task;
+  private final Scratch scratch;
+  private final RowLayout layout;
+  private final RowOrder order;
+  private final KeyPrefixEncoder encoder;
+
+  /** Covers the buffer, or the inputs of a merge. */
+  private final Reservation reservation;
+
+  /** Covers the page of the run being written, which the buffer must never be able to take. */
+  private final Reservation writeReservation;
+
+  private final SortBuffer buffer;
+  private final @Nullable RankFilter rankFilter;
+  private final List<SortedRun> runs = new ArrayList<>();
+  private @Nullable RunMerger merger;
+  private boolean revocationDeferred;
+  private boolean outputStarted;
+  private int revokedMergeCount;
+  private int pendingMinimumMergeCount;
+  private long writtenRunCount;
+
+  /** Receives row addresses that are valid during the call. It may leave scratch allocated. */
+  interface RowSink {
+    void push(long rows, int count);
+  }
+
+  public ExternalSorter(OperatorContext context, RowLayout layout, List<SortColumn> keys) {
+    this(context, layout, keys, null);
+  }
+
+  /** Creates a sorter that applies {@code rankFilter} to its runs and to its output. */
+  ExternalSorter(
+      OperatorContext context,
+      RowLayout layout,
+      List<SortColumn> keys,
+      @Nullable RankFilter rankFilter) {
+    SortMinimums minimums = new SortMinimums(context.pageBytes(), context.maxRowBytes());
+    this.task = context.task();
+    this.scratch = context.scratch();
+    this.layout = layout;
+    this.order = RowOrder.createTotalOrder(layout, keys);
+    this.encoder = new KeyPrefixEncoder(order);
+    this.reservation =
+        task.newReservation("sort", minimums.getSortBytes() - minimums.getRowPageBytes());
+    this.writeReservation = task.newReservation("sort run writer", minimums.getRowPageBytes());
+    this.buffer = new SortBuffer(task, reservation, order, encoder);
+    this.rankFilter = rankFilter;
+    reservation.setRevocable(_ -> revoke());
+  }
+
+  /** Adds the rows of {@code batch}. Contains safe points if it spills. */
+  public void add(Batch batch) {
+    int start = 0;
+    while (start < batch.rowCount()) {
+      Batch remainder = batch.slice(start, batch.rowCount() - start);
+      int appendedCount = buffer.tryAppend(remainder);
+      if (buffer.getMaxRowBytes() > writeReservation.minimumBytes()) {
+        throw new MinimumTooSmallException(buffer.getMaxRowBytes());
+      }
+      if (buffer.getRowCount() == 0) {
+        throw new MinimumTooSmallException(
+            RowScatter.computeFirstRowBytes(layout, remainder, scratch));
+      }
+      if (appendedCount == 0 || runs.size() > MAX_RUN_COUNT) {
+        spillBuffer();
+      }
+      while (runs.size() > MAX_RUN_COUNT) {
+        mergeSmallestRuns(reserveMergeWidth());
+      }
+      start += appendedCount;
+    }
+  }
+
+  /** Pushes all rows to {@code sink} in sorted order. */
+  public void emit(BatchSink sink) {
+    emitRows((rows, count) -> sink.push(RowGather.gatherBatch(layout, rows, count, scratch)));
+  }
+
+  @Override
+  public void close() {
+    freeRows();
+    writeReservation.close();
+    reservation.close();
+  }
+
+  /** Like {@link #emit}, without gathering. */
+  void emitRows(RowSink sink) {
+    int maxRows = RowGather.getMaxBatchRows(layout, scratch);
+    if (!runs.isEmpty()) {
+      spillBuffer();
+    }
+    RowCursor cursor = openOutputCursor();
+    RankFilter filter = restartRankFilter();
+    outputStarted = true;
+    while (transferBlock(cursor, maxRows, filter, sink)) {
+      task.safePoint();
+      cursor = openOutputCursor();
+    }
+    freeRows();
+  }
+
+  long getBufferedRowCount() {
+    return buffer.getRowCount();
+  }
+
+  boolean hasRuns() {
+    return !runs.isEmpty();
+  }
+
+  long getWrittenRunCount() {
+    return writtenRunCount;
+  }
+
+  /**
+   * Sorts and filters the buffer. Returns its new, sorted content, which stays pinned until the
+   * next run is written, or null if that content became a run for lack of memory.
+   */
+  @Nullable RowSpool compactBuffer() {
+    spillBuffer();
+    RowSpool spool = runs.getLast().spool();
+    if (!buffer.tryAdopt(spool)) {
+      return null;
+    }
+    runs.removeLast();
+    return spool;
+  }
+
+  private void revoke() {
+    if (revocationDeferred || reservation.pinnedBytes() <= reservation.minimumBytes()) {
+      return;
+    }
+    if (merger == null) {
+      spillBuffer();
+    } else {
+      closeMerger();
+      // An interrupted merge adds a run. Merges at the minimum cannot be interrupted, and ever
+      // more of them follow each interruption, so the run count falls under any revocations.
+      pendingMinimumMergeCount = revokedMergeCount++;
+    }
+  }
+
+  private void spillBuffer() {
+    if (buffer.getRowCount() > 0) {
+      revocationDeferred = true;
+      writeRun(buffer);
+      revocationDeferred = false;
+    }
+    buffer.close();
+  }
+
+  /** Returns the cursor of all remaining rows, first merging runs until one merge covers them. */
+  private RowCursor openOutputCursor() {
+    while (merger == null && !runs.isEmpty()) {
+      int width = reserveMergeWidth();
+      if (width == runs.size()) {
+        merger = new RunMerger(runs, order, encoder, reservation, scratch);
+      } else {
+        mergeSmallestRuns(Math.min(width, runs.size() - width + 1));
+      }
+    }
+    return merger == null ? buffer : merger;
+  }
+
+  /** Orders the runs by size and returns how many of the smallest the reservation can merge. */
+  private int reserveMergeWidth() {
+    reservation.releaseUnused();
+    boolean mayGrow = pendingMinimumMergeCount == 0;
+    pendingMinimumMergeCount = Math.max(0, pendingMinimumMergeCount - 1);
+    runs.sort(Comparator.comparingLong(SortedRun::getRemainingRowCount));
+    long inputBytes = 0;
+    int width = 0;
+    for (; width < Math.min(runs.size(), MAX_MERGE_WIDTH); width++) {
+      inputBytes += runs.get(width).spool().getMaxPageBytes();
+      long bytes = inputBytes + RunMerger.getBlockPageBytes(width + 1);
+      if (bytes > reservation.availableBytes()
+          && !(mayGrow && reservation.tryEnsureAvailable(bytes))) {
+        break;
+      }
+    }
+    return width;
+  }
+
+  private void mergeSmallestRuns(int width) {
+    merger = new RunMerger(runs.subList(0, width), order, encoder, reservation, scratch);
+    writeRun(merger);
+    closeMerger();
+  }
+
+  /** Copies {@code cursor} to a new run, until its end or until its merge is revoked. */
+  private void writeRun(RowCursor cursor) {
+    RankFilter filter = outputStarted ? null : restartRankFilter();
+    RowSpool spool = RowSpool.createUnpinned(layout, writeReservation, task.pageBytes());
+    try {
+      while ((cursor == buffer || cursor == merger)
+          && transferBlock(cursor, Batch.MAX_ROWS, filter, spool::appendRows)) {
+        task.safePoint();
+      }
+    } finally {
+      spool.transferTo(reservation);
+      runs.add(new SortedRun(spool));
+      writtenRunCount++;
+    }
+  }
+
+  /** Passes one block of rows from {@code cursor} to {@code sink}. Returns false at the end. */
+  private boolean transferBlock(
+      RowCursor cursor, int maxRows, @Nullable RankFilter filter, RowSink sink) {
+    boolean wasDeferred = revocationDeferred;
+    revocationDeferred = true;
+    buffer.prepareRead();
+    long mark = scratch.mark();
+    long rows = LongArrays.allocate(maxRows, scratch);
+    int count = cursor.read(rows, maxRows);
+    int selectedCount = filter == null || count == 0 ? count : filter.selectRanked(rows, count);
+    if (selectedCount > 0) {
+      sink.push(rows, selectedCount);
+    }
+    scratch.release(mark);
+    revocationDeferred = wasDeferred;
+    if (filter != null && filter.isFinished()) {
+      if (merger != null) {
+        merger.skipRemainingRows();
+      }
+      return false;
+    }
+    return count > 0;
+  }
+
+  private @Nullable RankFilter restartRankFilter() {
+    if (rankFilter != null) {
+      rankFilter.reset();
+    }
+    return rankFilter;
+  }
+
+  /** Ends the current merge, if any, and frees the runs that it exhausted. */
+  private void closeMerger() {
+    if (merger != null) {
+      merger.close();
+      merger = null;
+    }
+    for (int index = runs.size() - 1; index >= 0; index--) {
+      if (runs.get(index).getRemainingRowCount() == 0) {
+        runs.remove(index).close();
+      }
+    }
+  }
+
+  private void freeRows() {
+    closeMerger();
+    runs.forEach(SortedRun::close);
+    runs.clear();
+    buffer.close();
+  }
+}

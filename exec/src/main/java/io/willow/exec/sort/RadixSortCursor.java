@@ -1,0 +1,304 @@
+package io.willow.exec.sort;
+
+import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.sort.BlockSorter;
+import io.willow.columnar.sort.KeyPosition;
+import io.willow.columnar.sort.KeyPrefixEncoder;
+import io.willow.columnar.sort.RowOrder;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+import io.willow.memory.TaskContext;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+
+/**
+ * Reads a pinned spool in sorted order, sorting on demand.
+ *
+ * <p>Each row has one 64-bit entry: a key prefix above a row reference (page index and offset).
+ * Most-significant-digit passes partition the entries, without touching the rows, until a range
+ * fits the {@link BlockSorter}. A block is sorted only when it is read, so the sort and the reader
+ * share one cache miss per row. A large range whose prefixes are all equal gets new prefixes from
+ * the next part of the key.
+ */
+final class RadixSortCursor {
+  private static final int MAX_DIGIT_BITS = 10;
+
+  /** The mean bucket size that a pass aims at; adjacent buckets are combined into blocks. */
+  private static final int TARGET_BUCKET_ROWS = 64;
+
+  private final TaskContext task;
+  private final Scratch scratch;
+  private final RowOrder order;
+  private final BlockSorter blockSorter;
+  private final KeyPrefixEncoder rangeEncoder;
+  private final EntryArray primaryEntries;
+  private final EntryArray secondaryEntries;
+  private final long[] pageAddresses;
+  private final int offsetBits;
+  private final int referenceBits;
+  private final int prefixBits;
+
+  /** Unsorted ranges, in output order. */
+  private final Deque<Range> pendingRanges = new ArrayDeque<>();
+
+  /** The unread part of the last sorted block, whose entries are row addresses. */
+  private EntryArray sortedEntries;
+
+  private int sortedStart;
+  private int sortedEnd;
+  private long minimumEntry;
+  private long maximumEntry;
+
+  /**
+   * Entries {@code [start, end)}, whose rows are equal before {@code keyPosition} and whose
+   * prefixes determine the key up to {@code prefixEndPosition}.
+   */
+  private record Range(
+      EntryArray entries, int start, int end, long keyPosition, long prefixEndPosition) {
+    int size() {
+      return end - start;
+    }
+  }
+
+  private interface ChunkAction {
+    void apply(long entries, int count);
+  }
+
+  /**
+   * Builds the entries, with safe points.
+   *
+   * @param encoder has observed every row of {@code spool}
+   */
+  RadixSortCursor(
+      TaskContext task,
+      RowSpool spool,
+      RowOrder order,
+      KeyPrefixEncoder encoder,
+      EntryArray primaryEntries,
+      EntryArray secondaryEntries) {
+    this.task = task;
+    this.scratch = task.scratch();
+    this.order = order;
+    this.blockSorter = new BlockSorter(order, scratch);
+    this.rangeEncoder = new KeyPrefixEncoder(order);
+    this.primaryEntries = primaryEntries;
+    this.secondaryEntries = secondaryEntries;
+    this.sortedEntries = primaryEntries;
+    this.pageAddresses = spool.getPageAddresses();
+    this.offsetBits = Integer.numberOfTrailingZeros(spool.getMaxPageBytes());
+    this.referenceBits = offsetBits + getBitLength(pageAddresses.length - 1L);
+    this.prefixBits = Long.SIZE - 1 - referenceBits;
+
+    int rowCount = Math.toIntExact(spool.getRowCount());
+    Range all =
+        new Range(
+            primaryEntries, 0, rowCount, KeyPosition.START, encoder.getEndPosition(prefixBits));
+    try (RowSpoolReader reader = spool.openReader()) {
+      forEachChunk(
+          all,
+          (entries, count) -> {
+            loadReferences(spool, reader, entries, count);
+            encodePrefixes(encoder, entries, count);
+          });
+    }
+    pendingRanges.push(all);
+  }
+
+  /** Writes the addresses of the next rows and returns their count. Contains safe points. */
+  int read(long rows, int maxRows) {
+    if (sortedStart == sortedEnd && !sortNextBlock()) {
+      return 0;
+    }
+    int count = Math.min(maxRows, sortedEnd - sortedStart);
+    sortedEntries.copyTo(sortedStart, sortedStart + count, rows);
+    sortedStart += count;
+    return count;
+  }
+
+  /** Does the partitioning that the next {@link #read} needs, holding no scratch at safe points. */
+  void prepareRead() {
+    while (!pendingRanges.isEmpty() && pendingRanges.getFirst().size() > BlockSorter.MAX_ROWS) {
+      splitRange(pendingRanges.pop());
+    }
+  }
+
+  private boolean sortNextBlock() {
+    prepareRead();
+    Range range = pendingRanges.poll();
+    if (range == null) {
+      return false;
+    }
+    long mark = scratch.mark();
+    long entries = LongArrays.allocate(range.size(), scratch);
+    range.entries().copyTo(range.start(), range.end(), entries);
+    long rows = resolveRows(entries, range.size());
+    blockSorter.sort(rows, range.size(), range.keyPosition());
+    range.entries().copyFrom(rows, range.start(), range.end());
+    scratch.release(mark);
+    sortedEntries = range.entries();
+    sortedStart = range.start();
+    sortedEnd = range.end();
+    return true;
+  }
+
+  private void splitRange(Range range) {
+    if (order.isEnd(range.keyPosition())) {
+      int middle = range.start() + BlockSorter.MAX_ROWS;
+      pushRange(range, range.entries(), middle, range.end());
+      pushRange(range, range.entries(), range.start(), middle);
+      return;
+    }
+    minimumEntry = Long.MAX_VALUE;
+    maximumEntry = 0;
+    forEachChunk(range, this::updateExtremes);
+    long prefixSpan = (maximumEntry >>> referenceBits) - (minimumEntry >>> referenceBits);
+    if (prefixSpan == 0) {
+      reloadPrefixes(range);
+    } else {
+      partitionRange(range, minimumEntry & (-1L << referenceBits), getBitLength(prefixSpan));
+    }
+  }
+
+  private void reloadPrefixes(Range range) {
+    long position = range.prefixEndPosition();
+    long endPosition = position;
+    if (!order.isEnd(position)) {
+      rangeEncoder.reset(position, prefixBits);
+      forEachChunk(
+          range,
+          (entries, count) -> rangeEncoder.observe(resolveRows(entries, count), count, scratch));
+      forEachChunk(range, (entries, count) -> encodePrefixes(rangeEncoder, entries, count));
+      endPosition = rangeEncoder.getEndPosition(prefixBits);
+    }
+    pendingRanges.push(
+        new Range(range.entries(), range.start(), range.end(), position, endPosition));
+  }
+
+  private void partitionRange(Range range, long base, int spanBits) {
+    int digitBits =
+        Math.min(
+            spanBits, Math.min(MAX_DIGIT_BITS, getBitLength(range.size() / TARGET_BUCKET_ROWS)));
+    int shift = referenceBits + spanBits - digitBits;
+    int[] bucketStarts = new int[(1 << digitBits) + 1];
+    forEachChunk(range, (entries, count) -> countDigits(entries, count, base, shift, bucketStarts));
+    bucketStarts[0] = range.start();
+    for (int digit = 1; digit < bucketStarts.length; digit++) {
+      bucketStarts[digit] += bucketStarts[digit - 1];
+    }
+    int[] offsets = Arrays.copyOf(bucketStarts, 1 << digitBits);
+    EntryArray target = range.entries() == primaryEntries ? secondaryEntries : primaryEntries;
+    forEachChunk(
+        range, (entries, count) -> distributeEntries(entries, count, base, shift, offsets, target));
+    pushBuckets(range, target, bucketStarts);
+  }
+
+  /** Pushes the buckets from last to first, combining neighbors that fit in one block. */
+  private void pushBuckets(Range parent, EntryArray entries, int[] bucketStarts) {
+    int end = parent.end();
+    for (int digit = bucketStarts.length - 2; digit >= 0; digit--) {
+      if (end - bucketStarts[digit] > BlockSorter.MAX_ROWS) {
+        pushRange(parent, entries, bucketStarts[digit + 1], end);
+        end = bucketStarts[digit + 1];
+      }
+    }
+    pushRange(parent, entries, parent.start(), end);
+  }
+
+  private void pushRange(Range parent, EntryArray entries, int start, int end) {
+    if (start < end) {
+      pendingRanges.push(
+          new Range(entries, start, end, parent.keyPosition(), parent.prefixEndPosition()));
+    }
+  }
+
+  private void forEachChunk(Range range, ChunkAction action) {
+    int start = range.start();
+    while (start < range.end()) {
+      int count = range.entries().getChunkSize(start, range.end());
+      long mark = scratch.mark();
+      action.apply(range.entries().getAddress(start), count);
+      scratch.release(mark);
+      task.safePoint();
+      start += count;
+    }
+  }
+
+  private void loadReferences(RowSpool spool, RowSpoolReader reader, long entries, int count) {
+    int start = 0;
+    while (start < count) {
+      int pageIndex = spool.findPageIndex(reader.getPosition());
+      long rows = LongArrays.slice(entries, start);
+      int rowCount = reader.read(rows, count - start);
+      addToEach(rows, rowCount, ((long) pageIndex << offsetBits) - pageAddresses[pageIndex]);
+      start += rowCount;
+    }
+  }
+
+  private static void addToEach(long values, int count, long addend) {
+    for (int index = 0; index < count; index++) {
+      LongArrays.set(values, index, LongArrays.get(values, index) + addend);
+    }
+  }
+
+  private void encodePrefixes(KeyPrefixEncoder encoder, long entries, int count) {
+    long prefixes = LongArrays.allocate(count, scratch);
+    encoder.encode(resolveRows(entries, count), count, prefixBits, prefixes, scratch);
+    replacePrefixes(entries, count, prefixes, referenceBits);
+  }
+
+  private static void replacePrefixes(long entries, int count, long prefixes, int referenceBits) {
+    for (int index = 0; index < count; index++) {
+      long reference = LongArrays.get(entries, index) & ~(-1L << referenceBits);
+      LongArrays.set(
+          entries, index, (LongArrays.get(prefixes, index) << referenceBits) | reference);
+    }
+  }
+
+  /** Returns a scratch array of the addresses of the entries' rows. */
+  private long resolveRows(long entries, int count) {
+    long rows = LongArrays.allocate(count, scratch);
+    long[] addresses = pageAddresses;
+    int shift = offsetBits;
+    long referenceMask = ~(-1L << referenceBits);
+    for (int index = 0; index < count; index++) {
+      long reference = LongArrays.get(entries, index) & referenceMask;
+      LongArrays.set(
+          rows, index, addresses[(int) (reference >>> shift)] + (reference & ~(-1L << shift)));
+    }
+    return rows;
+  }
+
+  private void updateExtremes(long entries, int count) {
+    long minimum = minimumEntry;
+    long maximum = maximumEntry;
+    for (int index = 0; index < count; index++) {
+      long entry = LongArrays.get(entries, index);
+      minimum = Math.min(minimum, entry);
+      maximum = Math.max(maximum, entry);
+    }
+    minimumEntry = minimum;
+    maximumEntry = maximum;
+  }
+
+  /** Counts digit {@code d} in {@code counts[d + 1]}. */
+  private static void countDigits(long entries, int count, long base, int shift, int[] counts) {
+    for (int index = 0; index < count; index++) {
+      counts[(int) ((LongArrays.get(entries, index) - base) >>> shift) + 1]++;
+    }
+  }
+
+  private static void distributeEntries(
+      long entries, int count, long base, int shift, int[] offsets, EntryArray target) {
+    for (int index = 0; index < count; index++) {
+      long entry = LongArrays.get(entries, index);
+      NativeMemory.putLong(target.getAddress(offsets[(int) ((entry - base) >>> shift)]++), entry);
+    }
+  }
+
+  private static int getBitLength(long value) {
+    return Long.SIZE - Long.numberOfLeadingZeros(value);
+  }
+}

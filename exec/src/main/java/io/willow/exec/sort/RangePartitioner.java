@@ -1,0 +1,178 @@
+package io.willow.exec.sort;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Selection;
+import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowLayout;
+import io.willow.columnar.row.RowScatter;
+import io.willow.columnar.sort.KeyPrefixEncoder;
+import io.willow.columnar.sort.RowOrder;
+import io.willow.columnar.sort.SortColumn;
+import io.willow.exec.Operator;
+import io.willow.exec.OperatorContext;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Page;
+import io.willow.memory.Reservation;
+import io.willow.memory.Scratch;
+import io.willow.plan.SortMinimums;
+import java.util.List;
+
+/**
+ * Assigns rows to ordered partitions: a row's partition is the number of bounds that sort before
+ * its keys. The bounds are a function of a final {@link KeySampleOperator}'s output and the
+ * partition count, so every task and every attempt agrees on them.
+ */
+public final class RangePartitioner implements AutoCloseable {
+  private static final int PREFIX_BITS = 62;
+
+  private final SampledKeys keys;
+  private final RowLayout layout;
+  private final RowOrder order;
+  private final KeyPrefixEncoder encoder;
+  private final Scratch scratch;
+  private final Reservation reservation;
+
+  /** Holds the array of the bounds' addresses, followed by the bounds. */
+  private final Page page;
+
+  private final int maxKeyBytes;
+  private final int maxBoundCount;
+  private int boundCount;
+  private int quantileCount;
+
+  private RangePartitioner(OperatorContext context, SampledKeys keys, int partitionCount) {
+    this.keys = keys;
+    this.layout = keys.getLayout();
+    this.order = RowOrder.createKeyOrder(layout, keys.getProjectedKeys());
+    this.encoder = new KeyPrefixEncoder(order);
+    this.scratch = context.scratch();
+    long stringCount =
+        layout.getTypes().stream().filter(type -> type.physicalType() == PhysicalType.VIEW).count();
+    this.maxKeyBytes =
+        layout.getFixedBytes() + (int) stringCount * (SampledKeys.MAX_STRING_BYTES + 1);
+    int boundBytes = Long.BYTES + maxKeyBytes;
+    this.maxBoundCount =
+        Math.min(
+            Math.min(partitionCount, KeySampleOperator.QUANTILE_COUNT) - 1,
+            SortMinimums.RANGE_PARTITIONER_BYTES / boundBytes);
+    long pageBytes = Page.roundUpSize((long) maxBoundCount * boundBytes);
+    this.reservation = context.task().newReservation("range bounds", pageBytes);
+    this.page = reservation.allocate(pageBytes);
+  }
+
+  /** Reads the bounds from {@code quantiles}, the output of a final {@link KeySampleOperator}. */
+  public static RangePartitioner create(
+      OperatorContext context,
+      Operator quantiles,
+      List<DataType> inputTypes,
+      List<SortColumn> keys,
+      int partitionCount) {
+    RangePartitioner partitioner =
+        new RangePartitioner(context, new SampledKeys(inputTypes, keys), partitionCount);
+    try {
+      quantiles.produce(partitioner::addQuantiles);
+    } catch (RuntimeException | Error e) {
+      partitioner.close();
+      throw e;
+    }
+    return partitioner;
+  }
+
+  /** Writes the partition of each selected row of {@code batch} to an int32 array. */
+  public void partition(Batch batch, long partitions) {
+    int maxRows = Math.clamp(scratch.capacityBytes() / 8 / maxKeyBytes, 1, Batch.MAX_ROWS);
+    for (int start = 0; start < batch.rowCount(); start += maxRows) {
+      long mark = scratch.mark();
+      Batch block = keys.project(batch).slice(start, Math.min(maxRows, batch.rowCount() - start));
+      if (!layout.isFixedWidth()) {
+        // One byte more than any bound has decides every comparison as the whole string would.
+        block = SampledKeys.truncateStrings(block, SampledKeys.MAX_STRING_BYTES + 1, scratch);
+      }
+      long rows = RowScatter.scatterToScratch(layout, block, scratch);
+      partitionRows(rows, block.rowCount(), partitions + 4L * start);
+      scratch.release(mark);
+    }
+  }
+
+  @Override
+  public void close() {
+    reservation.free(page);
+    reservation.close();
+  }
+
+  private void addQuantiles(Batch batch) {
+    for (; boundCount < maxBoundCount; boundCount++) {
+      int quantile = (boundCount + 1) * KeySampleOperator.QUANTILE_COUNT / (maxBoundCount + 1);
+      if (quantile >= quantileCount + batch.rowCount()) {
+        break;
+      }
+      long element = LongArrays.slice(page.address(), boundCount);
+      long bound =
+          LongArrays.slice(page.address(), maxBoundCount) + (long) boundCount * maxKeyBytes;
+      LongArrays.set(element, 0, bound);
+      RowScatter.scatter(layout, batch.slice(quantile - quantileCount, 1), element, scratch);
+      if (boundCount > 0 && order.compare(LongArrays.get(element, -1), bound) > 0) {
+        throw new IllegalStateException("Range quantile " + quantile + " arrived out of order");
+      }
+      encoder.observe(element, 1, scratch);
+    }
+    quantileCount += batch.rowCount();
+  }
+
+  private void partitionRows(long rows, int count, long partitions) {
+    encoder.observe(rows, count, scratch);
+    long prefixes = LongArrays.allocate(count, scratch);
+    encoder.encode(rows, count, PREFIX_BITS, prefixes, scratch);
+    int paddedCount = Integer.highestOneBit(2 * boundCount + 1);
+    long boundPrefixes = LongArrays.allocate(paddedCount, scratch);
+    encoder.encode(page.address(), boundCount, PREFIX_BITS, boundPrefixes, scratch);
+    for (int index = boundCount; index < paddedCount; index++) {
+      LongArrays.set(boundPrefixes, index, Long.MAX_VALUE);
+    }
+    NativeMemory.fill(partitions, 4L * count, (byte) 0);
+    for (int step = paddedCount / 2; step > 0; step /= 2) {
+      searchOneLevel(prefixes, count, boundPrefixes, step, partitions);
+    }
+    if (!order.isEnd(encoder.getEndPosition(PREFIX_BITS))) {
+      resolveTies(rows, prefixes, count, boundPrefixes, partitions);
+    }
+  }
+
+  /** Advances every row's binary search by one branch-free step. */
+  private static void searchOneLevel(
+      long prefixes, int count, long boundPrefixes, int step, long partitions) {
+    for (int index = 0; index < count; index++) {
+      int partition = Selection.get(partitions, index);
+      long difference =
+          LongArrays.get(boundPrefixes, partition + step - 1) - LongArrays.get(prefixes, index);
+      Selection.set(partitions, index, partition + (step & (int) (difference >> 63)));
+    }
+  }
+
+  private void resolveTies(
+      long rows, long prefixes, int count, long boundPrefixes, long partitions) {
+    for (int index = 0; index < count; index++) {
+      int partition = Selection.get(partitions, index);
+      if (LongArrays.get(boundPrefixes, partition) == LongArrays.get(prefixes, index)) {
+        Selection.set(
+            partitions, index, searchByComparison(LongArrays.get(rows, index), partition));
+      }
+    }
+  }
+
+  private int searchByComparison(long row, int firstCandidate) {
+    int low = firstCandidate;
+    int high = boundCount;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (order.compare(LongArrays.get(page.address(), middle), row) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+}

@@ -1,0 +1,109 @@
+package io.willow.exec.sort;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowCursor;
+import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.sort.KeyPrefixEncoder;
+import io.willow.columnar.sort.RowOrder;
+import io.willow.memory.Reservation;
+import io.willow.memory.Scratch;
+import io.willow.memory.TaskContext;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows that a sort holds in memory: appended first, then read in sorted order. The memory for
+ * sorting is allocated along with the rows, so spilling the buffer needs no grant.
+ */
+final class SortBuffer implements RowCursor {
+  private static final int MAX_ROWS = 1 << 28;
+
+  private final TaskContext task;
+  private final RowOrder order;
+  private final KeyPrefixEncoder encoder;
+  private final EntryArray primaryEntries;
+  private final EntryArray secondaryEntries;
+  private RowSpool spool;
+  private @Nullable RadixSortCursor cursor;
+
+  /** Creates a buffer that shows every appended row to {@code encoder}. */
+  SortBuffer(TaskContext task, Reservation reservation, RowOrder order, KeyPrefixEncoder encoder) {
+    this.task = task;
+    this.order = order;
+    this.encoder = encoder;
+    this.primaryEntries = new EntryArray(reservation, task.pageBytes());
+    this.secondaryEntries = new EntryArray(reservation, task.pageBytes());
+    this.spool = RowSpool.createPinned(order.getLayout(), reservation, task.pageBytes());
+  }
+
+  long getRowCount() {
+    return spool.getRowCount();
+  }
+
+  int getMaxRowBytes() {
+    return spool.getMaxRowBytes();
+  }
+
+  /** Appends leading rows of {@code batch} until memory is refused, and returns their count. */
+  int tryAppend(Batch batch) {
+    // One entry page at a time, so that entries never take the memory that the first row needs.
+    int requestedCount = Math.min(batch.rowCount(), task.pageBytes() / Long.BYTES);
+    int count = (int) (growEntries(getRowCount() + requestedCount) - getRowCount());
+    if (count == 0) {
+      return 0;
+    }
+    Scratch scratch = task.scratch();
+    long mark = scratch.mark();
+    long rows = LongArrays.allocate(count, scratch);
+    int appendedCount = spool.tryAppend(batch.slice(0, count), rows, scratch);
+    if (appendedCount > 0) {
+      encoder.observe(rows, appendedCount, scratch);
+    }
+    scratch.release(mark);
+    return appendedCount;
+  }
+
+  /** Makes {@code run} the content of this empty buffer, or returns false if memory is refused. */
+  boolean tryAdopt(RowSpool run) {
+    if (growEntries(run.getRowCount()) < run.getRowCount() || !run.tryPinAll()) {
+      close();
+      return false;
+    }
+    spool = run;
+    return true;
+  }
+
+  /** Does the long part of the next {@link #read}, which the task can then yield in. */
+  void prepareRead() {
+    if (getRowCount() > 0) {
+      getOrCreateCursor().prepareRead();
+    }
+  }
+
+  @Override
+  public int read(long rows, int maxRows) {
+    return getRowCount() == 0 ? 0 : getOrCreateCursor().read(rows, maxRows);
+  }
+
+  /** Frees all memory. The buffer is then empty and may be used again. */
+  @Override
+  public void close() {
+    cursor = null;
+    spool.close();
+    primaryEntries.close();
+    secondaryEntries.close();
+  }
+
+  private RadixSortCursor getOrCreateCursor() {
+    if (cursor == null) {
+      cursor = new RadixSortCursor(task, spool, order, encoder, primaryEntries, secondaryEntries);
+    }
+    return cursor;
+  }
+
+  /** Returns how many of {@code rowCount} rows have entries. */
+  private long growEntries(long rowCount) {
+    long limit = Math.min(rowCount, MAX_ROWS);
+    return Math.min(limit, Math.min(primaryEntries.grow(limit), secondaryEntries.grow(limit)));
+  }
+}

@@ -7,4 +7,13 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>willow-memory</artifactId>
+
+  <dependencies>
+    <dependency>
+      <groupId>org.jetbrains.lincheck</groupId>
+      <artifactId>lincheck</artifactId>
+      <version>3.7</version>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
 </project>

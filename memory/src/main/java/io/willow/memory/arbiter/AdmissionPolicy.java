@@ -82,12 +82,16 @@ final class AdmissionPolicy {
   }
 
   /**
-   * Returns whether one more task should run: because a useful grant is free, or because every
-   * unpaused task waits for input, which a paused task may be the one to produce.
+   * Returns whether a paused task should take an idle core: because a useful grant is free, or
+   * because every unpaused task waits for input, which a paused task may be the one to produce.
    */
   boolean canResumeAnotherTask() {
+    if (!settings.damping().resumeNeedsUsefulGrant()) {
+      return true;
+    }
     long usefulBytes = arbiter.getElasticBytes() / settings.targetConcurrency();
-    return !arbiter.isUnderPressure()
+    return tasks.countTasks(TaskState.RUNNING) < settings.cores()
+        && !arbiter.isUnderPressure()
         && (arbiter.getUnclaimedBytes() >= usefulBytes || tasks.countSelfSufficientTasks() == 0);
   }
 }

@@ -27,16 +27,18 @@ public record ArbiterSettings(
   /** How long a victim may defer a revocation before the request is withdrawn as stale. */
   static final long REVOCATION_TIMEOUT_NANOS = 500_000_000;
 
+  /** How long a shortage counts as pressure, which stops optional admissions and resumptions. */
+  static final long PRESSURE_WINDOW_NANOS = 200_000_000;
+
   /**
    * The guards against a loop of pausing and resuming.
    *
    * @param maxPauseCount how often one task may be asked to pause
-   * @param pressureWindowNanos how long a shortage counts as pressure, which stops optional
-   *     admissions and resumptions
+   * @param resumeNeedsUsefulGrant whether a paused task waits for free memory and an idle core
    * @param protectionNanos how long a resumed task cannot be paused
    */
-  public record Damping(int maxPauseCount, long pressureWindowNanos, long protectionNanos) {
-    public static final Damping DEFAULT = new Damping(3, 200_000_000, 1_000_000_000);
+  public record Damping(int maxPauseCount, boolean resumeNeedsUsefulGrant, long protectionNanos) {
+    public static final Damping DEFAULT = new Damping(3, true, 1_000_000_000);
   }
 
   /**

@@ -100,9 +100,9 @@ final class PressurePolicy {
   /** Returns whether different accounts were short within the pressure window. */
   private boolean recordShortage(Account requester) {
     long nowNanos = clock.getAsLong();
-    long endNanos = nowNanos + settings.damping().pressureWindowNanos();
-    if (nowNanos <= pressureEndNanos && lastRequester != null && !requester.equals(lastRequester)) {
-      sharedPressureEndNanos = endNanos + 1;
+    long endNanos = nowNanos + ArbiterSettings.PRESSURE_WINDOW_NANOS;
+    if (isUnderPressure() && !requester.equals(lastRequester)) {
+      sharedPressureEndNanos = endNanos;
     }
     lastRequester = requester;
     pressureEndNanos = endNanos;

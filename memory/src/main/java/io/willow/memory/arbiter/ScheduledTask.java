@@ -52,6 +52,11 @@ public final class ScheduledTask extends Account {
     return scratchRegion;
   }
 
+  /** A paused task must hold nothing that others need: no scratch region, and almost no grant. */
+  public boolean canPause(boolean scratchEmpty) {
+    return (scratchEmpty || scratchRegion == NO_REGION) && revocableBytes <= minimumBytes;
+  }
+
   public int pauseCount() {
     return pauseCount;
   }

@@ -208,9 +208,7 @@ public final class TaskScheduler {
   /** Applies timeouts and ends quanta. To be called every few milliseconds unless idle. */
   public void tick() {
     arbiter.enforceTimeouts();
-    if (tasks.countTasks(PAUSED) > 0
-        && tasks.countTasks(RUNNING) < settings.cores()
-        && admission.canResumeAnotherTask()) {
+    if (tasks.countTasks(PAUSED) > 0 && admission.canResumeAnotherTask()) {
       resume(tasks.getTasks(PAUSED).first());
     }
     assignCores();
@@ -317,10 +315,7 @@ public final class TaskScheduler {
     return selected;
   }
 
-  /**
-   * The last region never goes to a new task. It lets a victim revoke, and lets an admitted task
-   * run while the holders of all other regions wait for it.
-   */
+  /** The last region never goes to a new task, so that a victim can usually revoke at once. */
   private boolean canGetScratchRegion(ScheduledTask task) {
     return !task.needsScratchRegion()
         || freeScratchRegions.size() > (task.state() == QUEUED ? 1 : 0);

@@ -158,7 +158,7 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
         return;
       }
       memory.runRevocations();
-      if (scheduled.isPauseRequested() && canPause()) {
+      if (scheduled.isPauseRequested() && scheduled.canPause(scratch.isEmpty())) {
         suspendUnlessSignalled(TaskState.PAUSED);
       }
       if (scheduled.isYieldRequested()) {
@@ -166,12 +166,6 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
       }
     } while (signalled);
     requestDeferred = scheduled.isVictim() || services.config().stress();
-  }
-
-  /** A paused task must hold nothing that others need: no scratch region, and almost no grant. */
-  private boolean canPause() {
-    return (scratch.isEmpty() || spec.privateScratchBytes() > 0)
-        && scheduled.revocableBytes() <= scheduled.minimumBytes();
   }
 
   private void suspendUnlessSignalled(TaskState state) {

@@ -1,6 +1,7 @@
 package io.willow.memory.pool;
 
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -50,7 +51,7 @@ final class BuddyFreeList {
   }
 
   private boolean removeBlock(long offset, long bytes) {
-    TreeSet<Long> offsets = getOffsets(bytes);
+    NavigableSet<Long> offsets = getOffsets(bytes);
     boolean removed = offsets.remove(offset);
     if (offsets.isEmpty()) {
       sizeMask &= ~bytes;
@@ -58,7 +59,7 @@ final class BuddyFreeList {
     return removed;
   }
 
-  private TreeSet<Long> getOffsets(long bytes) {
+  private NavigableSet<Long> getOffsets(long bytes) {
     return offsetsByOrder.get(Long.numberOfTrailingZeros(bytes));
   }
 }

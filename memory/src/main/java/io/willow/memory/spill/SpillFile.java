@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.sun.nio.file.ExtendedOpenOption;
+import io.willow.memory.DirectIo;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.NativeMemory;
 import java.io.Closeable;
@@ -41,7 +41,7 @@ final class SpillFile implements Closeable {
 
   SpillFile(Path directory, MemoryConfig.Spill config) throws IOException {
     path = Files.createDirectories(directory).resolve(FILE_NAME);
-    channel = FileChannel.open(path, CREATE, READ, WRITE, ExtendedOpenOption.DIRECT);
+    channel = FileChannel.open(path, CREATE, READ, WRITE, DirectIo.OPEN_OPTION);
     try {
       if (channel.tryLock() == null) {
         throw new OverlappingFileLockException();

@@ -1,0 +1,204 @@
+package io.willow.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.NoSuchFileException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class TaskExecutorTest extends ManagerTestBase {
+  private final CompletableFuture<Long> input = new CompletableFuture<>();
+
+  /** Takes all free memory, revocably, and waits for {@link #input}. */
+  private TaskHandle<Long> startHolder() {
+    TaskHandle<Long> handle =
+        manager.submit(
+            TaskSpec.of("holder", PAGE_BYTES),
+            task -> {
+              try (Reservation memory = task.newReservation("state", PAGE_BYTES)) {
+                List<Page> pages = allocateAll(memory);
+                memory.setRevocable(_ -> pages.forEach(memory::free));
+                task.await(input);
+                return memory.reservedBytes();
+              }
+            });
+    waitForState(handle, TaskState.WAITING_FOR_INPUT);
+    return handle;
+  }
+
+  @Test
+  void minimumThatCannotFitIsRefusedWithTheNumbers() {
+    startManager(newConfig());
+    long maxBytes = manager.getMaxMinimumBytes();
+    assertThatThrownBy(() -> manager.submit(TaskSpec.of("wide", maxBytes + 7), _ -> 1))
+        .isInstanceOf(AdmissionRefusedException.class)
+        .hasMessageContainingAll("wide", "guarantee " + maxBytes, "at least 7 bytes");
+    assertThat(manager.submit(TaskSpec.of("fits", maxBytes), _ -> 1).result().join()).isEqualTo(1);
+  }
+
+  @Test
+  void admissionRevokesFromATaskThatIsBlockedOnInput() {
+    startManager(newConfig());
+    TaskHandle<Long> holder = startHolder();
+    manager.submit(TaskSpec.of("producer", POOL_BYTES / 2), _ -> input.complete(0L));
+    assertThat(holder.result().join()).isEqualTo(PAGE_BYTES);
+    assertThat(manager.getStatistics().latencies().firstFreedBytes().count()).isPositive();
+  }
+
+  @Test
+  void taskFinishesAtItsMinimumWhileARivalTakesEveryFreedByte() {
+    startManager(newConfig());
+    TaskHandle<Long> handle =
+        manager.submit(
+            TaskSpec.of("small", PAGE_BYTES),
+            task -> task.await(input) + new ReverseSequenceTask(100).run(task));
+    try (Reservation rival = manager.newReservation("rival", 0)) {
+      do {
+        allocateAll(rival);
+        input.complete(0L);
+      } while (!handle.result().isDone());
+    }
+    assertThat(handle.result().join())
+        .isEqualTo(ReverseSequenceTask.computeExpectedSum(100, PAGE_BYTES));
+    assertThat(handle.getStatistics().peakBytes()).isEqualTo(PAGE_BYTES);
+  }
+
+  @Test
+  void queuedTasksStartOldestFirstAndHoldNoMemory() {
+    startManager(newConfig().taskSlots(1));
+    startHolder();
+    List<Integer> startOrder = new CopyOnWriteArrayList<>();
+    List<TaskHandle<Boolean>> handles = new ArrayList<>();
+    for (int age : List.of(3, 1, 2)) {
+      handles.add(
+          manager.submit(new TaskSpec("task", age, PAGE_BYTES, 0, 0), _ -> startOrder.add(age)));
+    }
+    assertThat(manager.listTasks().subList(1, 4))
+        .allMatch(task -> task.state() == TaskState.QUEUED && task.grantedBytes() == 0);
+    input.complete(0L);
+    handles.forEach(handle -> handle.result().join());
+    assertThat(startOrder).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void cancellationEndsQueuedWaitingAndRunningTasks() {
+    startManager(newConfig().taskSlots(2));
+    TaskHandle<Long> waiting = startHolder();
+    TaskHandle<Long> running = manager.submit(TaskSpec.of("running", 0), this::spinUntilInput);
+    TaskHandle<Long> queued = manager.submit(TaskSpec.of("queued", 0), _ -> 0L);
+    for (TaskHandle<Long> handle : List.of(queued, running, waiting)) {
+      handle.cancel();
+      assertThatThrownBy(handle.result()::join).hasCauseInstanceOf(TaskCancelledException.class);
+    }
+    assertThat(manager.getStatistics().pages().pinnedBytes()).isZero();
+  }
+
+  private long spinUntilInput(TaskContext task) {
+    long address = task.scratch().allocate(Long.BYTES);
+    NativeMemory.putLong(address, 42);
+    while (!input.isDone()) {
+      task.safePoint();
+    }
+    return NativeMemory.getLong(address);
+  }
+
+  @Test
+  void quantumSharesOneCoreAndPreservesScratch() {
+    startManager(newConfig().cores(1).quantum(Duration.ofMillis(1)));
+    TaskHandle<Long> spinner = manager.submit(TaskSpec.of("spinner", 0), this::spinUntilInput);
+    manager.submit(
+        TaskSpec.of("producer", 0),
+        task -> input.complete(task.scratch().allocateZeroed(task.scratch().capacityBytes())));
+    assertThat(spinner.result().join()).isEqualTo(42);
+  }
+
+  @Test
+  void privateScratchCanExceedTheSharedRegions() {
+    startManager(newConfig());
+    TaskBody<Long> body = task -> task.scratch().allocateZeroed(8 << 20);
+    assertThatThrownBy(manager.submit(TaskSpec.of("shared", 0), body).result()::join)
+        .hasCauseInstanceOf(ScratchExhaustedException.class);
+    assertThat(manager.submit(new TaskSpec("private", 0, 0, 5 << 20, 0), body).result().join())
+        .isPositive();
+    assertThat(manager.getStatistics().pages().liveCount()).isZero();
+  }
+
+  @Test
+  void blockingCallRethrowsItsIoException() {
+    startManager(newConfig());
+    TaskBody<Long> body =
+        task ->
+            task.callBlocking(
+                () -> {
+                  throw new NoSuchFileException("missing");
+                });
+    assertThatThrownBy(manager.submit(TaskSpec.of("reader", 0), body).result()::join)
+        .hasCauseInstanceOf(NoSuchFileException.class);
+  }
+
+  @Test
+  void sharedReservationIsRevokedForAnAdmission() {
+    startManager(newConfig());
+    try (Reservation table = manager.newReservation("table", 0)) {
+      List<Page> pages = allocateAll(table);
+      table.setRevocable(_ -> pages.forEach(table::free));
+      long maxBytes = manager.getMaxMinimumBytes();
+      assertThat(
+              manager
+                  .submit(TaskSpec.of("wide", maxBytes), _ -> table.reservedBytes())
+                  .result()
+                  .join())
+          .isZero();
+    }
+  }
+
+  @Test
+  void equalShareLimitsATaskToItsSlot() {
+    startManager(newConfig().policy(MemoryPolicy.parse("equal-share")).taskSlots(8));
+    TaskBody<Integer> body = task -> allocateAll(task.newReservation("state", 0)).size();
+    assertThat(manager.submit(TaskSpec.of("task", 0), body).result().join())
+        .isEqualTo((int) (manager.getMaxMinimumBytes() / 8 / PAGE_BYTES));
+  }
+
+  @Test
+  void peakPolicyQueuesATaskUntilItsPeakIsFree() {
+    startManager(newConfig().policy(MemoryPolicy.PEAK));
+    TaskSpec spec = new TaskSpec("task", 0, PAGE_BYTES, 0, 10 * POOL_BYTES);
+    TaskHandle<Long> first = manager.submit(spec, task -> task.await(input));
+    TaskHandle<Long> second = manager.submit(spec, _ -> 2L);
+    assertThat(first.getStatistics().grantedBytes()).isEqualTo(manager.getMaxMinimumBytes());
+    assertThat(second.getStatistics().state()).isEqualTo(TaskState.QUEUED);
+    input.complete(1L);
+    assertThat(second.result().join()).isEqualTo(2);
+  }
+
+  @Test
+  void watchdogReportsAStall() {
+    startManager(newConfig().watchdogTimeout(Duration.ofMillis(50)));
+    TaskHandle<Long> holder = startHolder();
+    waitUntil(() -> manager.getStatistics().tasks().watchdogReportCount() > 0);
+    assertThat(holder.result()).isNotDone();
+  }
+
+  @Test
+  void watchdogReportsATaskWithoutSafePoints() {
+    startManager(newConfig().watchdogTimeout(Duration.ofMillis(50)));
+    AtomicBoolean stopped = new AtomicBoolean();
+    TaskHandle<Boolean> handle =
+        manager.submit(
+            TaskSpec.of("spinner", 0),
+            _ -> {
+              waitUntil(stopped::get);
+              return true;
+            });
+    waitUntil(() -> manager.getStatistics().tasks().watchdogReportCount() > 0);
+    stopped.set(true);
+    assertThat(handle.result().join()).isTrue();
+  }
+}

@@ -74,6 +74,6 @@ public sealed interface WorkerCommand {
   /** Asks for one {@link WorkerEvent.TaskList}. */
   record ListTasks(long requestId) implements WorkerCommand {}
 
-  /** Fails this worker's transfers with an unresponsive worker now, instead of at their timeout. */
+  /** For 2 s, fails transfers with an unresponsive worker at once instead of at their timeout. */
   record AbortTransfers(String workerId) implements WorkerCommand {}
 }

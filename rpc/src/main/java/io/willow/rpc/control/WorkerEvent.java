@@ -62,6 +62,9 @@ public sealed interface WorkerEvent {
   record JobAdopted(long jobId, long epoch, List<TaskAttemptId> unfinishedAttempts)
       implements WorkerEvent {}
 
+  /** The epochs of jobs whose driver's channel is closed. Sent to all coordinators every 5 s. */
+  record OrphanedJobs(Map<Long, Long> jobEpochs) implements WorkerEvent {}
+
   /** One page of the answer to {@link WorkerCommand.ListBlocks}. */
   record BlockList(long requestId, List<BlockId> blockIds, boolean isLast) implements WorkerEvent {}
 

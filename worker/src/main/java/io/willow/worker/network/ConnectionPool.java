@@ -7,8 +7,10 @@ import io.willow.rpc.transport.Transport;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +24,14 @@ public final class ConnectionPool {
   /** Servers close a connection that is idle for the transport's timeout. */
   private static final long MAX_IDLE_NANOS = Transport.DEFAULT_TIMEOUT.toNanos() * 3 / 4;
 
+  private static final long ABORT_DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
   private record IdleConnection(WorkerAddress worker, Connection connection, long sinceNanos) {}
 
   private final Transport transport;
   private final int socketBufferBytes;
   private final Set<Lease> leases = ConcurrentHashMap.newKeySet();
+  private final Map<String, Long> lastAbortNanos = new ConcurrentHashMap<>();
 
   /** Most recently used first. Guarded by this. */
   private final ArrayDeque<IdleConnection> idleConnections = new ArrayDeque<>();
@@ -48,11 +53,16 @@ public final class ConnectionPool {
   public Lease newLease(WorkerAddress worker) {
     Lease lease = new Lease(worker);
     leases.add(lease);
+    Long abortNanos = lastAbortNanos.get(worker.id());
+    if (abortNanos != null && System.nanoTime() - abortNanos < ABORT_DURATION_NANOS) {
+      lease.close();
+    }
     return lease;
   }
 
-  /** Fails the transfers that are in progress with {@code workerId}. */
+  /** Fails the transfers with {@code workerId} that are in progress or start in the next 2 s. */
   public void abortTransfers(String workerId) {
+    lastAbortNanos.put(workerId, System.nanoTime());
     for (Lease lease : leases) {
       if (lease.worker.id().equals(workerId)) {
         lease.close();

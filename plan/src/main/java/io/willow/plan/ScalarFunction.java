@@ -138,6 +138,7 @@ public enum ScalarFunction {
   RIGHT("right", "VARCHAR, INTEGER -> VARCHAR"),
   /** Takes the string, then the characters to remove, which default to a space. */
   TRIM("btrim", "VARCHAR, VARCHAR? -> VARCHAR"),
+  /** As in Spark, LTRIM and RTRIM take the characters first if there are two arguments. */
   LTRIM("ltrim", "VARCHAR, VARCHAR? -> VARCHAR"),
   RTRIM("rtrim", "VARCHAR, VARCHAR? -> VARCHAR"),
   LPAD("lpad", "VARCHAR, INTEGER, VARCHAR? -> VARCHAR"),

@@ -22,9 +22,9 @@ final class Substrings {
       case RIGHT -> call -> sliceCharacters(call, -(long) call.getInt(1), call.getInt(1), false);
       case SUBSTRING_INDEX -> Substrings::sliceAtDelimiter;
       case SPLIT_PART -> Substrings::slicePart;
-      case TRIM -> call -> trim(call, true, true);
-      case LTRIM -> call -> trim(call, true, false);
-      case RTRIM -> call -> trim(call, false, true);
+      case TRIM -> call -> trim(call, 0, true, true);
+      case LTRIM -> call -> trim(call, call.argumentCount() - 1, true, false);
+      case RTRIM -> call -> trim(call, call.argumentCount() - 1, false, true);
       case POSITION -> call -> call.setInteger(locate(call, 1, 0, call.getInt(2, 1)));
       case INSTR -> call -> call.setInteger(locate(call, 0, 1, 1));
       case STARTS_WITH -> call -> call.setBoolean(hasNeedleAt(call, 0));
@@ -133,31 +133,34 @@ final class Substrings {
     return match < 0 ? -1 : match + call.length(1);
   }
 
-  private static void trim(Invocation call, boolean leading, boolean trailing) {
-    long data = call.data(0);
+  private static void trim(Invocation call, int textIndex, boolean leading, boolean trailing) {
+    long data = call.data(textIndex);
     int start = 0;
-    int end = call.length(0);
+    int end = call.length(textIndex);
     while (trailing && end > 0) {
       int previous = Utf8.findPreviousCharacter(data, end);
-      if (!isTrimmed(call, data + previous, end - previous)) {
+      if (!isTrimmed(call, 1 - textIndex, data + previous, end - previous)) {
         break;
       }
       end = previous;
     }
     while (leading && start < end) {
       int next = Utf8.findNextCharacter(data, end, start);
-      if (!isTrimmed(call, data + start, next - start)) {
+      if (!isTrimmed(call, 1 - textIndex, data + start, next - start)) {
         break;
       }
       start = next;
     }
-    call.setSlice(0, start, end);
+    call.setSlice(textIndex, start, end);
   }
 
-  private static boolean isTrimmed(Invocation call, long character, int byteCount) {
+  private static boolean isTrimmed(
+      Invocation call, int charactersIndex, long character, int byteCount) {
     return call.argumentCount() == 1
         ? NativeMemory.getByte(character) == ' '
-        : Utf8.indexOf(call.data(1), call.length(1), 0, character, byteCount) >= 0;
+        : Utf8.indexOf(
+                call.data(charactersIndex), call.length(charactersIndex), 0, character, byteCount)
+            >= 0;
   }
 
   private static int locate(Invocation call, int textIndex, int needleIndex, int position) {

@@ -1,0 +1,26 @@
+package io.willow.exec.expression;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.ScalarFunction;
+import java.util.List;
+
+/** Shorthand for building expressions. */
+public final class TestExpressions {
+  private TestExpressions() {}
+
+  public static Expression column(int index, DataType type) {
+    return new ColumnReference(index, type);
+  }
+
+  public static Literal literal(Object value, DataType type) {
+    return new Literal(value, type);
+  }
+
+  public static Expression call(ScalarFunction function, DataType type, Expression... arguments) {
+    return new Call(function, List.of(arguments), type);
+  }
+}

@@ -1,0 +1,167 @@
+package io.willow.exec.function;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Values;
+import io.willow.columnar.Vector;
+import io.willow.columnar.testing.TestBatches;
+import io.willow.memory.Scratch;
+import io.willow.plan.ScalarFunction;
+import java.lang.foreign.Arena;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Compares the kernels that replace JDK classes for speed with those classes, on random input. */
+class KernelModelTest {
+  private static final int TRIAL_COUNT = 20_000;
+
+  @AutoClose private final Arena arena = Arena.ofShared();
+  private final Scratch scratch = TestBatches.newScratch(arena, 1 << 16);
+  private final Random random = new Random(1);
+
+  private Object apply(
+      ScalarFunction function, DataType type, List<DataType> argumentTypes, Object... arguments) {
+    scratch.release(0);
+    Batch batch = TestBatches.fromRows(argumentTypes, List.of(List.of(arguments)), scratch);
+    Vector result = Vector.allocateNullable(type, 1, scratch);
+    Functions.createKernel(new BoundCall(function, argumentTypes, type))
+        .apply(batch, result, scratch);
+    return Values.read(result, 0);
+  }
+
+  private DataType nextDecimalType() {
+    int precision = random.nextInt(1, random.nextBoolean() ? 19 : 39);
+    return DataType.decimal(precision, random.nextBoolean() ? 0 : random.nextInt(precision + 1));
+  }
+
+  private BigDecimal nextDecimal(DataType type) {
+    BigInteger bound = BigInteger.TEN.pow(type.precision()).subtract(BigInteger.ONE);
+    BigInteger magnitude =
+        new BigInteger(random.nextInt(160), random).mod(bound).add(BigInteger.ONE);
+    return new BigDecimal(random.nextBoolean() ? magnitude : magnitude.negate(), type.scale());
+  }
+
+  private void assertDecimalResult(
+      BigDecimal exact,
+      ScalarFunction function,
+      List<DataType> argumentTypes,
+      Object... arguments) {
+    DataType type = nextDecimalType();
+    BigDecimal expected = exact.setScale(type.scale(), RoundingMode.HALF_UP);
+    if (expected.precision() <= type.precision()) {
+      assertThat(apply(function, type, argumentTypes, arguments))
+          .as("%s%s", function, List.of(arguments))
+          .isEqualTo(expected);
+    } else {
+      assertThatThrownBy(() -> apply(function, type, argumentTypes, arguments))
+          .hasMessageContaining("overflow");
+    }
+  }
+
+  @Test
+  void decimalArithmeticRoundsTheExactResultOnce() {
+    for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+      List<DataType> types = List.of(nextDecimalType(), nextDecimalType());
+      BigDecimal left = nextDecimal(types.get(0));
+      BigDecimal right = nextDecimal(types.get(1));
+      assertDecimalResult(left.add(right), ScalarFunction.ADD, types, left, right);
+      assertDecimalResult(left.subtract(right), ScalarFunction.SUBTRACT, types, left, right);
+      assertDecimalResult(left.multiply(right), ScalarFunction.MULTIPLY, types, left, right);
+      assertDecimalResult(
+          left.divide(right, 40, RoundingMode.DOWN), ScalarFunction.DIVIDE, types, left, right);
+      assertDecimalResult(left.remainder(right), ScalarFunction.MODULO, types, left, right);
+      assertDecimalResult(left, ScalarFunction.CAST, types.subList(0, 1), left);
+    }
+  }
+
+  @Test
+  void roundingMatchesBigDecimal() {
+    Map<ScalarFunction, RoundingMode> modes =
+        new TreeMap<>(
+            Map.of(
+                ScalarFunction.ROUND,
+                RoundingMode.HALF_UP,
+                ScalarFunction.BROUND,
+                RoundingMode.HALF_EVEN,
+                ScalarFunction.TRUNCATE,
+                RoundingMode.DOWN,
+                ScalarFunction.FLOOR,
+                RoundingMode.FLOOR,
+                ScalarFunction.CEIL,
+                RoundingMode.CEILING));
+    for (int trial = 0; trial < TRIAL_COUNT / 4; trial++) {
+      DataType type = nextDecimalType();
+      BigDecimal value = nextDecimal(type);
+      int digits = type.scale() - random.nextInt(-1, random.nextBoolean() ? 3 : 30);
+      modes.forEach(
+          (function, mode) -> {
+            assertDecimalResult(
+                value.setScale(digits, mode),
+                function,
+                List.of(type, DataType.INTEGER),
+                value,
+                digits);
+            assertThat(
+                    apply(
+                        function,
+                        DataType.DOUBLE,
+                        List.of(DataType.DOUBLE, DataType.INTEGER),
+                        value,
+                        digits))
+                .isEqualTo(
+                    BigDecimal.valueOf(value.doubleValue()).setScale(digits, mode).doubleValue());
+          });
+    }
+  }
+
+  private String nextString(String alphabet, int maxLength) {
+    int[] characters = alphabet.codePoints().toArray();
+    int[] chosen =
+        random
+            .ints(random.nextInt(maxLength + 1), 0, characters.length)
+            .map(index -> characters[index])
+            .toArray();
+    return new String(chosen, 0, chosen.length);
+  }
+
+  @Test
+  void searchingMatchesStringAndRegularExpressions() {
+    List<DataType> types = List.of(DataType.VARCHAR, DataType.VARCHAR);
+    for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+      String text = nextString("aabé😀", random.nextBoolean() ? 4 : 30);
+      String pattern = nextString("abé%%_", 6);
+      assertThat(apply(ScalarFunction.LIKE, DataType.BOOLEAN, types, text, pattern))
+          .as("'%s' LIKE '%s'", text, pattern)
+          .isEqualTo(text.matches(pattern.replace("%", ".*").replace('_', '.')));
+      String needle = nextString("abé", 4);
+      int offset = text.indexOf(needle);
+      assertThat(apply(ScalarFunction.INSTR, DataType.INTEGER, types, text, needle))
+          .isEqualTo(offset < 0 ? 0 : text.codePointCount(0, offset) + 1);
+    }
+  }
+
+  @Test
+  void calendarFieldsAndDateTextMatchLocalDate() {
+    for (int trial = 0; trial < TRIAL_COUNT; trial++) {
+      int epochDay = random.nextInt() >> random.nextInt(20);
+      LocalDate date = LocalDate.ofEpochDay(epochDay);
+      assertThat(Dates.getWeekday(epochDay) + 1).isEqualTo(date.getDayOfWeek().getValue());
+      assertThat(apply(ScalarFunction.CAST, DataType.VARCHAR, List.of(DataType.DATE), date))
+          .isEqualTo(date.toString());
+      assertThat(
+              apply(ScalarFunction.CAST, DataType.DATE, List.of(DataType.VARCHAR), date.toString()))
+          .isEqualTo(date);
+    }
+  }
+}

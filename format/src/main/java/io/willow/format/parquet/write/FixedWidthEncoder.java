@@ -34,7 +34,9 @@ final class FixedWidthEncoder implements ValueEncoder {
   @Override
   public int append(long values, long indexes, int count) {
     long usedBytes = valueCount * bufferedWidth;
-    if (!buffer.tryEnsureCapacity(usedBytes + count * bufferedWidth, usedBytes)) {
+    long requiredBytes = usedBytes + count * bufferedWidth;
+    if (requiredBytes > PageSpool.MAX_VALUE_BYTES
+        || !buffer.tryEnsureCapacity(requiredBytes, usedBytes)) {
       return 0;
     }
     if (type == PhysicalType.INT32) {

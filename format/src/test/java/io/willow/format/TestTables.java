@@ -1,0 +1,108 @@
+package io.willow.format;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.Schema;
+import io.willow.columnar.testing.TestBatches;
+import io.willow.format.io.ExternalStorage;
+import io.willow.format.io.FileStore;
+import io.willow.format.parquet.write.ParquetWriter;
+import io.willow.format.table.FileCatalog;
+import io.willow.format.table.TableListing;
+import io.willow.format.testing.DirectoryOutput;
+import io.willow.memory.Reservation;
+import io.willow.memory.TaskContext;
+import io.willow.memory.testing.TaskHarness;
+import io.willow.plan.FileMinimums;
+import io.willow.plan.ScanSplit;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Scans and copies files the way that a task does. */
+public final class TestTables {
+  public static final int PAGE_BYTES = 32 << 10;
+
+  /** The memory conditions under which results must be the same. */
+  public enum Memory {
+    AMPLE,
+    /** Every grant is refused. */
+    MINIMUM,
+    /** Grants succeed, and are revoked at the next safe point. */
+    REVOKED;
+
+    public TaskHarness newHarness(long minimumBytes) {
+      TaskHarness harness =
+          TaskHarness.withBudget(minimumBytes, minimumBytes + (this == MINIMUM ? 0 : 256 << 20))
+              .pageBytes(PAGE_BYTES)
+              .scratchBytes(1 << 20);
+      return this == REVOKED ? harness.stress() : harness;
+    }
+  }
+
+  /** A table with its splits. */
+  public record Table(FileStore store, TableListing listing, List<ScanSplit> splits) {
+    public Schema schema() {
+      return listing.schema();
+    }
+
+    public long getMinimumBytes() {
+      return ScanSplit.getMinimumBytes(splits) + FileMinimums.getScanBytes(PAGE_BYTES);
+    }
+
+    public void scan(TaskContext task, ScanFilter filter, Consumer<Batch> sink) {
+      try (Reservation reservation =
+          task.newReservation("scan", ScanSplit.getMinimumBytes(splits))) {
+        ScanContext context = new ScanContext(task, reservation, schema(), filter, sink);
+        splits.forEach(split -> SplitScanner.scanSplit(context, store, split));
+      }
+    }
+
+    public List<List<Object>> readRows() {
+      return readRows(Memory.AMPLE, ScanFilter.ALL_ROWS);
+    }
+
+    public List<List<Object>> readRows(Memory memory, ScanFilter filter) {
+      List<List<Object>> rows = new ArrayList<>();
+      memory
+          .newHarness(getMinimumBytes())
+          .run(task -> scan(task, filter, batch -> rows.addAll(TestBatches.toRows(batch))));
+      return rows;
+    }
+
+    public void copyTo(Path directory, Memory memory) {
+      copyTo(directory, memory, 1 << 20);
+    }
+
+    public void copyTo(Path directory, Memory memory, long scratchBytes) {
+      memory
+          .newHarness(getMinimumBytes() + FileMinimums.getWriteBytes(schema().types(), PAGE_BYTES))
+          .scratchBytes(scratchBytes)
+          .run(
+              task -> {
+                try (ParquetWriter writer =
+                    new ParquetWriter(task, schema(), new DirectoryOutput(directory))) {
+                  scan(task, ScanFilter.ALL_ROWS, writer::writeBatch);
+                  writer.finishFile();
+                }
+              });
+    }
+  }
+
+  private TestTables() {}
+
+  public static Table openTable(Path path) throws IOException {
+    return openTable(ExternalStorage.ofDirectory(path), path.toString(), 4 << 20);
+  }
+
+  public static Table openTable(FileStore store, String location, long splitBytes)
+      throws IOException {
+    FileCatalog catalog = new FileCatalog(store);
+    TableListing listing = catalog.describe(store, location);
+    return new Table(
+        store,
+        listing,
+        catalog.planSplits(listing.files(), listing.schema(), _ -> true, splitBytes));
+  }
+}

@@ -1,8 +1,10 @@
 package io.willow.columnar.row;
 
+import io.willow.columnar.Batch;
 import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
+import io.willow.memory.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /** Pinned memory for one row that must outlive its batch. It never grows the reservation. */
@@ -28,6 +30,17 @@ public final class RowBuffer implements AutoCloseable {
       page = reservation.allocate(rowBytes);
     }
     return page.address();
+  }
+
+  /** Replaces the content by the first selected row of {@code batch}, and returns its address. */
+  public long storeFirstRow(RowLayout layout, Batch batch, Scratch scratch) {
+    long row = allocate(RowScatter.computeFirstRowBytes(layout, batch, scratch));
+    long mark = scratch.mark();
+    long rows = LongArrays.allocate(1, scratch);
+    LongArrays.set(rows, 0, row);
+    RowScatter.scatter(layout, batch.slice(0, 1), rows, scratch);
+    scratch.release(mark);
+    return row;
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.willow.columnar.row;
 import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
 import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
 import java.util.List;
 
 /**
@@ -109,6 +110,14 @@ public final class RowLayout {
   public int getViewLength(long row, int column) {
     long boundaries = row + valueOffsets[column];
     return NativeMemory.getInt(boundaries + Integer.BYTES) - NativeMemory.getInt(boundaries);
+  }
+
+  /** Returns the address of a copy of {@code row} in {@code scratch}. */
+  public long copyToScratch(long row, Scratch scratch) {
+    int rowBytes = getRowBytes(row);
+    long copy = scratch.allocate(rowBytes);
+    NativeMemory.copy(row, copy, rowBytes);
+    return copy;
   }
 
   int getNullBytes() {

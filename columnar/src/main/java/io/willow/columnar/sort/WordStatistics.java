@@ -72,7 +72,8 @@ final class WordStatistics {
   private static void appendVaryingBits(
       long words, int count, long mask, int droppedBits, int bits, long prefixes) {
     for (int index = 0; index < count; index++) {
-      long code = Long.compress(LongArrays.get(words, index), mask) >>> droppedBits;
+      long unsignedWord = LongArrays.get(words, index) ^ Long.MIN_VALUE;
+      long code = Long.compress(unsignedWord, mask) >>> droppedBits;
       LongArrays.set(prefixes, index, (LongArrays.get(prefixes, index) << bits) | code);
     }
   }

@@ -1,0 +1,195 @@
+package io.willow.exec.sort;
+
+import static io.willow.exec.sort.SortTestData.ALL_TYPES;
+import static io.willow.exec.sort.SortTestData.PAGE_BYTES;
+import static io.willow.exec.sort.SortTestData.assertSameRows;
+import static io.willow.exec.sort.SortTestData.chooseKeys;
+import static io.willow.exec.sort.SortTestData.chooseTypes;
+import static io.willow.exec.sort.SortTestData.collectRows;
+import static io.willow.exec.sort.SortTestData.createSource;
+import static io.willow.exec.sort.SortTestData.generateRows;
+import static io.willow.exec.sort.SortTestData.runOperator;
+import static io.willow.exec.sort.SortTestData.sortRows;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.Hashing;
+import io.willow.columnar.row.RowLayout;
+import io.willow.columnar.sort.SortColumn;
+import io.willow.exec.OperatorContext;
+import io.willow.memory.MinimumTooSmallException;
+import io.willow.memory.testing.TaskHarness;
+import io.willow.plan.SortMinimums;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SortOperatorTest {
+  private static final long MINIMUM_BYTES = new SortMinimums(PAGE_BYTES, PAGE_BYTES).getSortBytes();
+  private static final List<SortColumn> FIRST_COLUMN = List.of(SortColumn.ascending(0));
+  private static final List<DataType> KEY_AND_TEXT = List.of(DataType.INTEGER, DataType.VARCHAR);
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("willow.sort.seeds", 40));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void sortsRandomRowsInMemoryAndUnderRevocation(int seed) {
+    Random random = new Random(Hashing.hashLong(seed));
+    List<DataType> types = chooseTypes(random);
+    List<SortColumn> keys = chooseKeys(types.size(), random);
+    List<List<?>> rows = generateRows(types, seed < 3 ? seed : random.nextInt(12_000), random);
+    List<List<?>> expected = sortRows(rows, keys);
+
+    assertSameRows(runSort(TaskHarness.ample(), types, rows, keys), expected);
+    long budgetBytes = MINIMUM_BYTES << random.nextInt(6);
+    assertSameRows(
+        runSort(TaskHarness.withBudget(MINIMUM_BYTES, budgetBytes).stress(), types, rows, keys),
+        expected);
+  }
+
+  @Test
+  void givesTheSameOutputAtEveryBudget() {
+    List<List<?>> rows = generateRows(ALL_TYPES, 4000, new Random(1));
+    List<List<?>> expected = sortRows(rows, FIRST_COLUMN);
+    for (long budgetBytes = MINIMUM_BYTES;
+        budgetBytes < 1 << 20;
+        budgetBytes += Math.max(PAGE_BYTES, budgetBytes / 8)) {
+      assertSameRows(
+          runSort(
+              TaskHarness.withBudget(MINIMUM_BYTES, budgetBytes), ALL_TYPES, rows, FIRST_COLUMN),
+          expected);
+    }
+  }
+
+  @Test
+  void mergesThousandsOfRunsAtTheMinimumWithBoundedAmplification() {
+    Random random = new Random(2);
+    String text = "t".repeat(1000);
+    List<List<?>> rows = generateRows(30_000, _ -> List.of(random.nextInt(), text));
+    TaskHarness harness = TaskHarness.withBudget(MINIMUM_BYTES, MINIMUM_BYTES);
+
+    List<List<?>> actual =
+        runOperator(
+            harness,
+            KEY_AND_TEXT,
+            rows,
+            (context, input) ->
+                sink -> {
+                  try (ExternalSorter sorter =
+                      new ExternalSorter(context, new RowLayout(KEY_AND_TEXT), FIRST_COLUMN)) {
+                    input.produce(sorter::add);
+                    assertThat(sorter.getWrittenRunCount()).isGreaterThan(1400);
+                    sorter.emit(sink);
+                  }
+                });
+
+    assertSameRows(actual, sortRows(rows, FIRST_COLUMN));
+    // 1,500 runs take four intermediate passes at most at a merge width of 5.
+    assertThat(harness.getStatistics().spill().spilledBytes())
+        .isBetween(1L, 5L * rows.size() * 1024);
+  }
+
+  @Test
+  void spillsTheUnreadRowsWhenRevokedDuringOutput() {
+    Random random = new Random(3);
+    List<List<?>> rows =
+        generateRows(20_000, index -> List.of(random.nextInt(), "row number " + index));
+    TaskHarness harness = TaskHarness.withBudget(MINIMUM_BYTES, 16 << 20);
+
+    List<List<?>> actual =
+        runOperator(
+            harness,
+            KEY_AND_TEXT,
+            rows,
+            (context, input) ->
+                sink -> {
+                  try (ExternalSorter sorter =
+                      new ExternalSorter(context, new RowLayout(KEY_AND_TEXT), FIRST_COLUMN)) {
+                    input.produce(sorter::add);
+                    assertThat(sorter.getWrittenRunCount()).isZero();
+                    sorter.emit(
+                        batch -> {
+                          harness.getManager().setBudgetBytes(MINIMUM_BYTES);
+                          context.task().safePoint();
+                          sink.push(batch);
+                        });
+                    assertThat(sorter.getWrittenRunCount()).isEqualTo(1);
+                  }
+                });
+
+    assertSameRows(actual, sortRows(rows, FIRST_COLUMN));
+  }
+
+  @Test
+  void sortsStringsThatArePrefixesOfEachOther() {
+    List<DataType> types = List.of(DataType.VARCHAR);
+    List<List<?>> rows = generateRows(6000, index -> List.of("a".repeat(index * 7919 % 1500)));
+    List<SortColumn> keys = List.of(new SortColumn(0, true, false));
+
+    assertSameRows(runSort(TaskHarness.ample(), types, rows, keys), sortRows(rows, keys));
+  }
+
+  @Test
+  void sortsEightMegabyteKeysAtTheMinimum() {
+    String prefix = "x".repeat(8 << 20);
+    List<List<?>> rows = generateRows(8, index -> List.of(prefix + (index * 5 % 8)));
+
+    assertSortsAtMinimum(List.of(DataType.VARCHAR), rows, 9 << 20, 1);
+  }
+
+  @Test
+  void sortsAThousandColumnsAtTheMinimum() {
+    List<DataType> types =
+        IntStream.range(0, 1000)
+            .mapToObj(index -> ALL_TYPES.get(index % ALL_TYPES.size()))
+            .toList();
+
+    assertSortsAtMinimum(types, generateRows(types, 200, new Random(4)), 32 << 10, 8);
+  }
+
+  @Test
+  void requestsALargerMinimumForAWideRow() {
+    List<List<?>> rows = List.of(List.of(1, "x".repeat(100_000)));
+
+    assertThatThrownBy(
+            () ->
+                runSort(
+                    TaskHarness.withBudget(MINIMUM_BYTES, MINIMUM_BYTES),
+                    KEY_AND_TEXT,
+                    rows,
+                    FIRST_COLUMN))
+        .isInstanceOfSatisfying(
+            MinimumTooSmallException.class,
+            e -> assertThat(e.requiredRowBytes()).isGreaterThan(100_000));
+  }
+
+  private static void assertSortsAtMinimum(
+      List<DataType> types, List<List<?>> rows, int maxRowBytes, int maxBatchRows) {
+    long minimumBytes = new SortMinimums(PAGE_BYTES, maxRowBytes).getSortBytes();
+    List<List<?>> actual =
+        TaskHarness.withBudget(minimumBytes, minimumBytes)
+            .pageBytes(PAGE_BYTES)
+            .scratchBytes(Math.max(4 << 20, maxRowBytes))
+            .call(
+                task ->
+                    collectRows(
+                        new SortOperator(
+                            new OperatorContext(task, maxRowBytes),
+                            createSource(task, types, rows, maxBatchRows),
+                            types,
+                            FIRST_COLUMN)));
+    assertSameRows(actual, sortRows(rows, FIRST_COLUMN));
+  }
+
+  private static List<List<?>> runSort(
+      TaskHarness harness, List<DataType> types, List<List<?>> rows, List<SortColumn> keys) {
+    return runOperator(
+        harness, types, rows, (context, input) -> new SortOperator(context, input, types, keys));
+  }
+}

@@ -5,7 +5,6 @@ import io.willow.columnar.Vector;
 import io.willow.memory.Scratch;
 
 /** A predicate that is never NULL, such as IS NULL, and so is defined by its true rows. */
-@FunctionalInterface
 interface TwoValuedNode extends Node {
   Batch selectTrue(Batch batch, Scratch scratch);
 

@@ -59,7 +59,7 @@ public final class Functions {
   }
 
   private static boolean isDistinct(Invocation call) {
-    return call.isNull(0) || call.isNull(1)
+    return (call.isNull(0) || call.isNull(1))
         ? call.isNull(0) != call.isNull(1)
         : compareArguments(call, 0, 1) != 0;
   }

@@ -11,7 +11,6 @@ import java.time.DateTimeException;
  * ArithmeticException}, {@link DateTimeException} or {@link IllegalArgumentException}, which become
  * user errors that show the arguments.
  */
-@FunctionalInterface
 interface RowFunction extends Kernel {
   /** Reads the arguments of the current row from {@code call} and stores the result there. */
   void compute(Invocation call);
@@ -43,7 +42,6 @@ interface RowFunction extends Kernel {
   }
 
   /** A row function that is also called for rows with NULL arguments. */
-  @FunctionalInterface
   interface NullAware extends RowFunction {
     @Override
     default boolean acceptsNulls() {

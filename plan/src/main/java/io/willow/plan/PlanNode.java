@@ -1,0 +1,208 @@
+package io.willow.plan;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
+import io.willow.columnar.sort.SortColumn;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A node of a stage's operator tree. Columns are identified by their index in the input. */
+public sealed interface PlanNode {
+  /** Returns the types of the output columns. */
+  List<DataType> types();
+
+  default List<PlanNode> inputs() {
+    return List.of();
+  }
+
+  /** A node with one input, whose columns it keeps unless it overrides {@link #types}. */
+  sealed interface Unary extends PlanNode {
+    PlanNode input();
+
+    @Override
+    default List<PlanNode> inputs() {
+      return List.of(input());
+    }
+
+    @Override
+    default List<DataType> types() {
+      return input().types();
+    }
+  }
+
+  /**
+   * Reads the task's splits of a table.
+   *
+   * @param id unique among the leaves of the stage
+   * @param columns the columns that are read; the first {@code outputColumnCount} are emitted
+   * @param filters conjuncts over {@code columns}, applied exactly and in order
+   * @param sampled whether a deterministic subset of the row groups is sufficient
+   */
+  record Scan(
+      int id,
+      String table,
+      List<Field> columns,
+      int outputColumnCount,
+      List<Expression> filters,
+      boolean sampled)
+      implements PlanNode {
+    @Override
+    public List<DataType> types() {
+      return columns.stream().limit(outputColumnCount).map(Field::type).toList();
+    }
+  }
+
+  /** Reads the task's partitions of another stage's output, or all of it if {@code broadcast}. */
+  record Exchange(int id, int stageId, List<DataType> types, boolean broadcast)
+      implements PlanNode {}
+
+  /** Literal rows. A stage with this leaf has exactly one task. */
+  record Values(List<DataType> types, List<List<Expression.Literal>> rows) implements PlanNode {}
+
+  record Filter(PlanNode input, Expression predicate) implements Unary {}
+
+  record Project(PlanNode input, List<Expression> expressions) implements Unary {
+    @Override
+    public List<DataType> types() {
+      return expressions.stream().map(Expression::type).toList();
+    }
+  }
+
+  /** Emits each row once per projection. Projections hold only columns and literals. */
+  record Expand(PlanNode input, List<List<Expression>> projections) implements Unary {
+    @Override
+    public List<DataType> types() {
+      return projections.getFirst().stream().map(Expression::type).toList();
+    }
+  }
+
+  /**
+   * Emits the keys, then each call's result or, for {@link Step#PARTIAL}, its intermediate columns.
+   * The input of {@link Step#FINAL} is exactly the output of the partial step. Without keys, the
+   * final and single steps emit one row.
+   */
+  record Aggregate(PlanNode input, List<Integer> keys, List<AggregateCall> calls, Step step)
+      implements Unary {
+    /** A partial step may emit a key more than once. */
+    public enum Step {
+      SINGLE,
+      PARTIAL,
+      FINAL
+    }
+
+    @Override
+    public List<DataType> types() {
+      return Stream.concat(
+              keys.stream().map(input.types()::get),
+              calls.stream()
+                  .flatMap(
+                      call ->
+                          step == Step.PARTIAL
+                              ? call.getIntermediateTypes().stream()
+                              : Stream.of(call.type())))
+          .toList();
+    }
+  }
+
+  /**
+   * A hash join. Corresponding keys have equal types, and there may be none.
+   *
+   * @param nullSafeKeys for each key, whether NULL equals NULL
+   * @param residual a further match condition over the probe columns followed by the build columns
+   * @param outputColumns indexes into the probe columns, the build columns and then the mark column
+   */
+  record Join(
+      JoinType joinType,
+      PlanNode probe,
+      PlanNode build,
+      List<Integer> probeKeys,
+      List<Integer> buildKeys,
+      List<Boolean> nullSafeKeys,
+      @Nullable Expression residual,
+      List<Integer> outputColumns)
+      implements PlanNode {
+    @Override
+    public List<PlanNode> inputs() {
+      return List.of(probe, build);
+    }
+
+    @Override
+    public List<DataType> types() {
+      List<DataType> types =
+          Stream.of(probe.types(), build.types(), List.of(DataType.BOOLEAN))
+              .flatMap(List::stream)
+              .toList();
+      return outputColumns.stream().map(types::get).toList();
+    }
+  }
+
+  /** Sorts by {@code keys} and then by all other columns. */
+  record Sort(PlanNode input, List<SortColumn> keys) implements Unary {}
+
+  /** A sort followed by a limit. Without keys it makes a bare LIMIT deterministic. */
+  record TopN(PlanNode input, List<SortColumn> keys, long limit, long offset) implements Unary {}
+
+  /**
+   * Keeps the rows whose {@code ranking} is at most {@code limit}, sorted by {@code keys}. If
+   * {@code partial}, it may keep more and does not sort.
+   *
+   * @param keys {@code partitionKeyCount} partition keys, then the order keys
+   */
+  record PartitionTopN(
+      PlanNode input,
+      List<SortColumn> keys,
+      int partitionKeyCount,
+      WindowCall.Function ranking,
+      long limit,
+      boolean partial)
+      implements Unary {}
+
+  /**
+   * Samples by content for range partitioning. The partial step keeps the input's columns; the
+   * final step emits quantiles of the key columns.
+   */
+  record KeySample(PlanNode input, List<SortColumn> keys, boolean partial) implements Unary {
+    @Override
+    public List<DataType> types() {
+      List<DataType> types = input.types();
+      return partial ? types : keys.stream().map(key -> types.get(key.column())).toList();
+    }
+  }
+
+  /** Appends one column per call to an input that is sorted by partition and order keys. */
+  record Window(
+      PlanNode input,
+      List<Integer> partitionKeys,
+      List<SortColumn> orderKeys,
+      List<WindowCall> calls)
+      implements Unary {
+    @Override
+    public List<DataType> types() {
+      return Stream.concat(input.types().stream(), calls.stream().map(WindowCall::type)).toList();
+    }
+  }
+
+  /** Appends the position, then the element of an array or the key and value of a map. */
+  record Explode(PlanNode input, int column, boolean outer) implements Unary {
+    @Override
+    public List<DataType> types() {
+      List<DataType> types = new ArrayList<>(input.types());
+      types.add(DataType.INTEGER);
+      types.get(column).children().forEach(child -> types.add(child.type()));
+      return List.copyOf(types);
+    }
+  }
+
+  /** Keeps rows in arrival order, and stops its input early. */
+  record Limit(PlanNode input, long limit, long offset) implements Unary {}
+
+  /** UNION ALL of inputs with equal types. */
+  record Union(List<PlanNode> inputs) implements PlanNode {
+    @Override
+    public List<DataType> types() {
+      return inputs.getFirst().types();
+    }
+  }
+}

@@ -1,0 +1,20 @@
+package io.willow.sql;
+
+import io.willow.plan.PlanNode;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+
+/** Everything besides a statement's text that determines its plan. */
+public interface PlanningContext {
+  /** Looks up a lower-case name in the job's snapshot of the catalog. */
+  Optional<CatalogEntry> findEntry(String name);
+
+  Map<String, String> getParameters();
+
+  /** Returns the value of {@code now()}, which also seeds random functions. */
+  Instant getStartTime();
+
+  /** Returns the fraction of the table's rows that remain after partition and row group pruning. */
+  double estimateScannedFraction(PlanNode.Scan scan);
+}

@@ -1,0 +1,13 @@
+package io.willow.sql;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lower-case names that a statement writes and reads.
+ *
+ * @param target null for a query
+ * @param inputs the names in the statement's text, which may be views; the target of an INSERT is
+ *     included only if the query reads it
+ */
+public record StatementSummary(@Nullable String target, List<String> inputs, boolean isDrop) {}

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Partition values as text, and Hive's {@code name=value} directories. */
 public final class HivePartitions {
+  private static final int MAX_VALUE_LENGTH = 1024;
   private static final Pattern ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})++");
 
   private HivePartitions() {}
@@ -87,8 +88,20 @@ public final class HivePartitions {
       case BigDecimal decimal -> decimal.toPlainString();
       case LocalDateTime time ->
           DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time).replace('T', ' ');
+      case String text
+          when text.equals(ScanSplit.NULL_PARTITION_VALUE) || text.length() > MAX_VALUE_LENGTH ->
+          throw new WillowException(
+              ErrorCode.INVALID_ARGUMENT,
+              "A partition value cannot be %s or longer than %d characters"
+                  .formatted(ScanSplit.NULL_PARTITION_VALUE, MAX_VALUE_LENGTH));
+      case byte[] _, List<?> _, Map<?, ?> _ -> throw newUnsupportedTypeError();
       default -> value.toString();
     };
+  }
+
+  private static WillowException newUnsupportedTypeError() {
+    return new WillowException(
+        ErrorCode.UNSUPPORTED, "A partition column cannot be BINARY, ARRAY, STRUCT or MAP");
   }
 
   /** The inverse of {@link #formatValue}. */
@@ -107,9 +120,7 @@ public final class HivePartitions {
         case VARCHAR -> text;
         case DATE -> LocalDate.parse(text);
         case TIMESTAMP -> LocalDateTime.parse(text.replace(' ', 'T'));
-        case BINARY, ARRAY, STRUCT, MAP ->
-            throw new WillowException(
-                ErrorCode.UNSUPPORTED, "A table cannot be partitioned by " + column);
+        case BINARY, ARRAY, STRUCT, MAP -> throw newUnsupportedTypeError();
       };
     } catch (NumberFormatException | DateTimeException e) {
       throw new WillowException(

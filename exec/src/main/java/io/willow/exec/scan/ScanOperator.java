@@ -1,0 +1,48 @@
+package io.willow.exec.scan;
+
+import io.willow.columnar.Schema;
+import io.willow.exec.BatchSink;
+import io.willow.exec.Operator;
+import io.willow.exec.OperatorContext;
+import io.willow.format.ScanContext;
+import io.willow.format.SplitScanner;
+import io.willow.format.io.FileOpener;
+import io.willow.memory.Reservation;
+import io.willow.plan.PlanNode;
+import io.willow.plan.ScanSplit;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Produces the rows of a task's splits that satisfy the scan's filters. */
+public final class ScanOperator implements Operator {
+  private final OperatorContext context;
+  private final PlanNode.Scan node;
+  private final List<ScanSplit> splits;
+  private final FileOpener opener;
+
+  public ScanOperator(
+      OperatorContext context, PlanNode.Scan node, List<ScanSplit> splits, FileOpener opener) {
+    this.context = context;
+    this.node = node;
+    this.splits = splits;
+    this.opener = opener;
+  }
+
+  @Override
+  public void produce(BatchSink sink) {
+    int[] outputColumns = IntStream.range(0, node.outputColumnCount()).toArray();
+    try (Reservation reservation =
+        context.task().newReservation("scan", ScanSplit.getMinimumBytes(splits))) {
+      ScanContext scanContext =
+          new ScanContext(
+              context.task(),
+              reservation,
+              new Schema(node.columns()),
+              new ScanPredicate(node.filters(), context.scratch()),
+              batch -> sink.push(batch.project(outputColumns)));
+      for (ScanSplit split : splits) {
+        SplitScanner.scanSplit(scanContext, opener, split);
+      }
+    }
+  }
+}

@@ -12,7 +12,7 @@ public record SortMinimums(int pageBytes, long maxRowBytes) {
     return Page.roundUpSize(Math.max(pageBytes, maxRowBytes));
   }
 
-  /** Covers a merge of two runs into a third, and a merge of six if rows fit standard pages. */
+  /** Covers a merge of two runs into a third, and a wider merge if rows fit standard pages. */
   public long getSortBytes() {
     return 3 * getRowPageBytes() + 5L * pageBytes;
   }

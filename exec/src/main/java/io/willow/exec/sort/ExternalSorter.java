@@ -195,7 +195,8 @@ public final class ExternalSorter implements AutoCloseable {
       if (width == runs.size()) {
         merger = new RunMerger(runs, order, encoder, reservation, scratch);
       } else {
-        mergeSmallestRuns(Math.min(width, runs.size() - width + 1));
+        // As in a Huffman tree, only the first and cheapest merge is narrower than the width.
+        mergeSmallestRuns((runs.size() - 2) % (width - 1) + 2);
       }
     }
     return merger == null ? buffer : merger;

@@ -46,9 +46,8 @@ final class SortBuffer implements RowCursor {
 
   /** Appends leading rows of {@code batch} until memory is refused, and returns their count. */
   int tryAppend(Batch batch) {
-    // One entry page at a time, so that entries never take the memory that the first row needs.
-    int requestedCount = Math.min(batch.rowCount(), task.pageBytes() / Long.BYTES);
-    int count = (int) (growEntries(getRowCount() + requestedCount) - getRowCount());
+    // Entries grow only when they are full, so that they take no memory that rows need first.
+    int count = (int) Math.min(batch.rowCount(), growEntries(getRowCount() + 1) - getRowCount());
     if (count == 0) {
       return 0;
     }
@@ -101,9 +100,9 @@ final class SortBuffer implements RowCursor {
     return cursor;
   }
 
-  /** Returns how many of {@code rowCount} rows have entries. */
+  /** Grows the entries toward {@code rowCount}, and returns how many rows they have room for. */
   private long growEntries(long rowCount) {
     long limit = Math.min(rowCount, MAX_ROWS);
-    return Math.min(limit, Math.min(primaryEntries.grow(limit), secondaryEntries.grow(limit)));
+    return Math.min(MAX_ROWS, Math.min(primaryEntries.grow(limit), secondaryEntries.grow(limit)));
   }
 }

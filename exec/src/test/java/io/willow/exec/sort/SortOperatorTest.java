@@ -90,9 +90,9 @@ class SortOperatorTest {
                 });
 
     assertSameRows(actual, sortRows(rows, FIRST_COLUMN));
-    // 1,500 runs take four intermediate passes at most at a merge width of 5.
+    // With these pages the merge width is 4, so 1,500 runs write a row log4(1500) = 5.3 times.
     assertThat(harness.getStatistics().spill().spilledBytes())
-        .isBetween(1L, 5L * rows.size() * 1024);
+        .isBetween(1L, 6L * rows.size() * 1024);
   }
 
   @Test

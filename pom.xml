@@ -23,6 +23,7 @@
     <module>client</module>
     <module>cli</module>
     <module>tests</module>
+    <module>bench/jvm</module>
   </modules>
 
   <properties>

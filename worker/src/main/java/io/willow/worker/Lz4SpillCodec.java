@@ -6,7 +6,7 @@ import io.willow.memory.SpillCodec;
 import java.lang.foreign.MemorySegment;
 
 /** Compresses spilled pages with the native LZ4 library, which is loaded on first use. */
-final class Lz4SpillCodec implements SpillCodec {
+public final class Lz4SpillCodec implements SpillCodec {
   /** A compressor holds a hash table. Only the few spill I/O threads use one. */
   private static final ThreadLocal<Lz4NativeCompressor> COMPRESSOR =
       ThreadLocal.withInitial(Lz4NativeCompressor::new);

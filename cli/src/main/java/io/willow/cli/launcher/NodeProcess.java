@@ -13,7 +13,7 @@ import java.util.Properties;
 import java.util.UUID;
 
 /** Starts, finds and stops the detached JVM of one node. {@code directory} holds its logs. */
-record NodeProcess(Path directory) {
+public record NodeProcess(Path directory) {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final List<String> COMMON_FLAGS =
       List.of(
@@ -45,7 +45,7 @@ record NodeProcess(Path directory) {
   }
 
   /** Starts {@code mainClass}. A positive {@code memoryLimitBytes} asks for a cgroup. */
-  void start(
+  public void start(
       String module,
       String mainClass,
       List<String> jvmFlags,
@@ -89,7 +89,7 @@ record NodeProcess(Path directory) {
   }
 
   /** Returns the node's process. Its working directory tells it from one that reuses the pid. */
-  Optional<ProcessHandle> findProcess() throws IOException {
+  public Optional<ProcessHandle> findProcess() throws IOException {
     try {
       String pid = Files.readString(getPidFile());
       return Files.isSameFile(Path.of("/proc", pid, "cwd"), directory)
@@ -105,7 +105,7 @@ record NodeProcess(Path directory) {
   }
 
   /** Waits for the process to exit, and kills it if it does not. */
-  void awaitStop() throws IOException, InterruptedException {
+  public void awaitStop() throws IOException, InterruptedException {
     if (!Polling.waitUntil(STOP_TIMEOUT, () -> findProcess().isEmpty())) {
       findProcess().ifPresent(ProcessHandle::destroyForcibly);
       if (!Polling.waitUntil(STOP_TIMEOUT, () -> findProcess().isEmpty())) {
@@ -116,11 +116,11 @@ record NodeProcess(Path directory) {
     removeCgroup();
   }
 
-  boolean isMemoryLimitEnforced() {
+  public boolean isMemoryLimitEnforced() {
     return Files.exists(getCgroupFile());
   }
 
-  String readOutputTail() throws IOException {
+  public String readOutputTail() throws IOException {
     List<String> lines = Files.readAllLines(getOutputFile());
     return String.join("\n", lines.subList(Math.max(0, lines.size() - 20), lines.size()));
   }

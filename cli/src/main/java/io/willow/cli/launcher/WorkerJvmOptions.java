@@ -3,7 +3,7 @@ package io.willow.cli.launcher;
 import java.util.List;
 
 /** Divides a worker's memory limit between the JVM and the pool, and caps each part of the JVM. */
-record WorkerJvmOptions(long limitBytes, int cores) {
+public record WorkerJvmOptions(long limitBytes, int cores) {
   private static final long MEGABYTE = 1L << 20;
 
   /** The heap holds plans, page handles and task stacks, so it grows slowly with the pool. */
@@ -16,11 +16,11 @@ record WorkerJvmOptions(long limitBytes, int cores) {
     return Math.min(80 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128);
   }
 
-  long getPoolBytes() {
+  public long getPoolBytes() {
     return (limitBytes - getHeapBytes() - getNativeOverheadBytes()) / MEGABYTE * MEGABYTE;
   }
 
-  List<String> listFlags() {
+  public List<String> listFlags() {
     long heapMegabytes = getHeapBytes() / MEGABYTE;
     return List.of(
         "-XX:+UseSerialGC",

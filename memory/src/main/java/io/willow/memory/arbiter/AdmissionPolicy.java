@@ -9,6 +9,9 @@ final class AdmissionPolicy {
   /** Tasks beyond the target concurrency may bring the minimums to this fraction of the budget. */
   private static final int OPTIONAL_MINIMUMS_DIVISOR = 3;
 
+  /** The fraction does not apply while all tasks wait for input and one has waited this long. */
+  private static final long INPUT_STALL_NANOS = 1_000_000_000;
+
   private final ArbiterSettings settings;
   private final Arbiter arbiter;
   private final TaskTable tasks;
@@ -61,7 +64,8 @@ final class AdmissionPolicy {
     }
     if (arbiter.isUnderPressure()
         || tasks.countTasks(TaskState.PAUSED) > 0
-        || minimumsBytes > arbiter.budgetBytes() / OPTIONAL_MINIMUMS_DIVISOR) {
+        || (minimumsBytes > arbiter.budgetBytes() / OPTIONAL_MINIMUMS_DIVISOR
+            && !tasks.isStalledOnInput(INPUT_STALL_NANOS))) {
       return false;
     }
     long growthBytes = Math.max(task.minimumBytes, capPrediction(task));

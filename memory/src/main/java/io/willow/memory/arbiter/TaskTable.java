@@ -46,6 +46,14 @@ final class TaskTable {
         - countTasks(TaskState.WAITING_FOR_INPUT);
   }
 
+  /** Returns whether no admitted task can progress, and the oldest waiter has waited long. */
+  boolean isStalledOnInput(long stallNanos) {
+    NavigableSet<ScheduledTask> waitingTasks = getTasks(TaskState.WAITING_FOR_INPUT);
+    return countSelfSufficientTasks() == 0
+        && !waitingTasks.isEmpty()
+        && clock.getAsLong() - waitingTasks.first().stateStartNanos() >= stallNanos;
+  }
+
   void transition(ScheduledTask task, TaskState newState) {
     long nowNanos = clock.getAsLong();
     if (task.state() == TaskState.RUNNING) {

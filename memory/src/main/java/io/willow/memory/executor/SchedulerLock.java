@@ -2,6 +2,8 @@ package io.willow.memory.executor;
 
 import io.willow.memory.arbiter.ArbiterSettings;
 import io.willow.memory.arbiter.TaskScheduler;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -12,6 +14,7 @@ import java.util.function.Function;
 final class SchedulerLock {
   private final long originNanos = System.nanoTime();
   private final TaskScheduler scheduler;
+  private final List<Runnable> deferredWakeups = new ArrayList<>();
   private long operationStartNanos;
   private long heldNanos;
 
@@ -24,13 +27,29 @@ final class SchedulerLock {
     return System.nanoTime() - originNanos;
   }
 
-  synchronized <T> T call(Function<TaskScheduler, T> operation) {
-    operationStartNanos = getNowNanos();
+  <T> T call(Function<TaskScheduler, T> operation) {
+    List<Runnable> wakeups = List.of();
     try {
-      return operation.apply(scheduler);
+      synchronized (this) {
+        operationStartNanos = getNowNanos();
+        try {
+          return operation.apply(scheduler);
+        } finally {
+          if (!deferredWakeups.isEmpty()) {
+            wakeups = List.copyOf(deferredWakeups);
+            deferredWakeups.clear();
+          }
+          heldNanos += getNowNanos() - operationStartNanos;
+        }
+      }
     } finally {
-      heldNanos += getNowNanos() - operationStartNanos;
+      wakeups.forEach(Runnable::run);
     }
+  }
+
+  /** Runs {@code wakeup} when the current operation ends: waking a thread is a system call. */
+  synchronized void deferWakeup(Runnable wakeup) {
+    deferredWakeups.add(wakeup);
   }
 
   void run(Consumer<TaskScheduler> operation) {

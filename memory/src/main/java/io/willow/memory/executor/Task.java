@@ -120,12 +120,8 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
 
   @Override
   public void dispatch() {
-    if (started) {
-      LockSupport.unpark(thread);
-    } else {
-      started = true;
-      thread.start();
-    }
+    schedulerLock.deferWakeup(started ? () -> LockSupport.unpark(thread) : thread::start);
+    started = true;
   }
 
   @Override
@@ -178,6 +174,10 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
 
   /** Tests {@code wakeCondition} under the scheduler's lock, so that no wakeup is lost. */
   private void suspendUnless(TaskState state, BooleanSupplier wakeCondition) {
+    if (state == TaskState.WAITING_FOR_INPUT || state == TaskState.RUNNABLE) {
+      // These waits can be long, and an unused grant is the cheapest memory for others to get.
+      memory.releaseSurplus(0);
+    }
     schedulerLock.run(
         scheduler -> {
           if (!wakeCondition.getAsBoolean()) {

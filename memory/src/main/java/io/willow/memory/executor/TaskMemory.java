@@ -142,7 +142,7 @@ final class TaskMemory {
     }
   }
 
-  private void releaseSurplus(long retainedBytes) {
+  void releaseSurplus(long retainedBytes) {
     long bytes = Math.min(getSurplusBytes() - retainedBytes, account.revocableBytes());
     if (bytes <= 0) {
       return;

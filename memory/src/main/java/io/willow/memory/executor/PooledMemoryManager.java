@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Connects the pool and the scheduler to real threads and a real clock. */
 public final class PooledMemoryManager implements MemoryManager {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
-  private static final long TRIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long TRIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final MemoryConfig config;
   private final PoolLayout layout;

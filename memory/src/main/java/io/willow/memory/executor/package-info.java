@@ -1,0 +1,2 @@
+/** Internal: runs the scheduler's decisions on virtual threads, and implements reservations. */
+package io.willow.memory.executor;

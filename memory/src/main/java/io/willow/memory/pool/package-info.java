@@ -1,0 +1,2 @@
+/** Internal: address space, block allocation, pinning and eviction. */
+package io.willow.memory.pool;

@@ -1,0 +1,2 @@
+/** Internal: spill files and the scheduling of their I/O. */
+package io.willow.memory.spill;

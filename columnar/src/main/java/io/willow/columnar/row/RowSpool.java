@@ -268,7 +268,8 @@ public final class RowSpool implements AutoCloseable {
     return index;
   }
 
-  private boolean tryEnsureCapacity(int rowBytes) {
+  /** Returns whether a row of {@code rowBytes} can be appended now, opening a page if needed. */
+  public boolean tryEnsureCapacity(int rowBytes) {
     return writeLimit - writeAddress >= rowBytes || tryOpenPage(rowBytes);
   }
 

@@ -1,0 +1,55 @@
+package io.willow.exec.accumulator;
+
+import io.willow.columnar.DataType;
+import io.willow.memory.Scratch;
+import io.willow.plan.AggregateCall;
+import io.willow.plan.AggregateFunction;
+import java.util.List;
+
+/** Creates the accumulator of an aggregate call. */
+public final class Accumulators {
+  private Accumulators() {}
+
+  /** Returns an accumulator that takes the call's arguments as columns 0, 1 and so on. */
+  public static Accumulator create(AggregateCall call, StateHeap heap, Scratch scratch) {
+    AggregateFunction function = call.function();
+    List<DataType> types = call.getArgumentTypes();
+    return switch (function) {
+      case COUNT -> new CountAccumulator(scratch);
+      case COUNT_IF -> CountAccumulator.createConditional(scratch);
+      case SUM -> createSum(call, scratch);
+      case AVG -> CountedAccumulator.createAverage(createSum(call, scratch), call.type(), scratch);
+      case MIN, ANY_VALUE, BOOL_AND -> createExtremum(types.getFirst(), false, heap, scratch);
+      case MAX, LAST, BOOL_OR -> createExtremum(types.getFirst(), true, heap, scratch);
+      case SINGLE_VALUE ->
+          CountedAccumulator.createSingleValue(
+              createExtremum(types.getFirst(), false, heap, scratch), scratch);
+      case BIT_AND, BIT_OR, BIT_XOR -> new BitwiseAccumulator(function, types.getFirst(), scratch);
+      case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP, COVAR_POP, COVAR_SAMP, CORR ->
+          new MomentsAccumulator(function, types.size(), scratch);
+      case MIN_BY, MAX_BY ->
+          new ExtremumByAccumulator(types, function == AggregateFunction.MAX_BY, heap, scratch);
+      case APPROX_COUNT_DISTINCT -> new HyperLogLogAccumulator(scratch);
+      case COLLECT_LIST, COLLECT_SET, STRING_AGG, MEDIAN, PERCENTILE, PERCENTILE_APPROX ->
+          new CollectingAccumulator(call, heap, scratch);
+    };
+  }
+
+  private static SumAccumulator createSum(AggregateCall call, Scratch scratch) {
+    DataType type = call.getArgumentTypes().getFirst();
+    return switch (type.physicalType()) {
+      case FLOAT, DOUBLE -> new FloatSumAccumulator(scratch);
+      case INT128 -> new DecimalSumAccumulator(type, call.type(), scratch);
+      default -> new IntegerSumAccumulator(type, call.type(), scratch);
+    };
+  }
+
+  private static Accumulator createExtremum(
+      DataType type, boolean isMax, StateHeap heap, Scratch scratch) {
+    return switch (type.physicalType()) {
+      case VIEW -> new ViewExtremumAccumulator(type, isMax, heap, scratch);
+      case INT128 -> new DecimalExtremumAccumulator(type, isMax, scratch);
+      default -> new WordExtremumAccumulator(type, isMax, scratch);
+    };
+  }
+}

@@ -1,0 +1,107 @@
+package io.willow.exec.accumulator;
+
+import static io.willow.memory.NativeMemory.getByte;
+import static io.willow.memory.NativeMemory.getFloat;
+import static io.willow.memory.NativeMemory.getInt;
+import static io.willow.memory.NativeMemory.putByte;
+import static io.willow.memory.NativeMemory.putDouble;
+import static io.willow.memory.NativeMemory.putInt;
+import static io.willow.memory.NativeMemory.putLong;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Selection;
+import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
+import io.willow.memory.Scratch;
+
+/**
+ * Selects argument rows and converts them to dense arrays, so that one kernel serves every encoding
+ * and type.
+ */
+public final class Arguments {
+  private Arguments() {}
+
+  /** Narrows the selection to the rows in which no column is NULL. */
+  static Batch selectNonNull(Batch batch, Scratch scratch) {
+    Batch selected = batch;
+    for (int column = 0; column < batch.columnCount(); column++) {
+      selected = Vectors.selectNonNull(batch.column(column), selected, scratch);
+    }
+    return selected;
+  }
+
+  /** Returns the values of the selected rows, in their own physical type. */
+  static long toArray(Batch batch, int column, Scratch scratch) {
+    return Vectors.flatten(batch.column(column).withoutNulls(), batch, scratch).values();
+  }
+
+  /** Returns the selected rows of a BOOLEAN, INT32 or INT64 column as 64-bit integers. */
+  static long toLongs(Batch batch, int column, Scratch scratch) {
+    PhysicalType type = batch.column(column).physicalType();
+    long values = toArray(batch, column, scratch);
+    if (type == PhysicalType.INT64) {
+      return values;
+    }
+    long longs = scratch.allocate(8L * batch.rowCount());
+    if (type == PhysicalType.BOOLEAN) {
+      widenBytes(values, batch.rowCount(), longs);
+    } else {
+      widenInts(values, batch.rowCount(), longs);
+    }
+    return longs;
+  }
+
+  /** Returns the selected rows of a FLOAT or DOUBLE column as doubles. */
+  static long toDoubles(Batch batch, int column, Scratch scratch) {
+    long values = toArray(batch, column, scratch);
+    if (batch.column(column).physicalType() == PhysicalType.DOUBLE) {
+      return values;
+    }
+    int count = batch.rowCount();
+    long doubles = scratch.allocate(8L * count);
+    for (int i = 0; i < count; i++) {
+      putDouble(doubles + 8L * i, getFloat(values + 4L * i));
+    }
+    return doubles;
+  }
+
+  /** The inverse of {@link #toLongs} for one row of the flat vector {@code target}. */
+  static void storeLong(Vector target, int row, long value) {
+    switch (target.physicalType()) {
+      case BOOLEAN -> putByte(target.values() + row, (byte) value);
+      case INT32 -> putInt(target.values() + 4L * row, (int) value);
+      default -> putLong(target.values() + 8L * row, value);
+    }
+  }
+
+  private static void widenBytes(long values, int count, long longs) {
+    for (int i = 0; i < count; i++) {
+      putLong(longs + 8L * i, getByte(values + i));
+    }
+  }
+
+  private static void widenInts(long values, int count, long longs) {
+    for (int i = 0; i < count; i++) {
+      putLong(longs + 8L * i, getInt(values + 4L * i));
+    }
+  }
+
+  /** Narrows the selection to the rows in which {@code filter} is true. */
+  public static Batch selectTrue(Vector filter, Batch input, Scratch scratch) {
+    Batch batch = Vectors.selectNonNull(filter, input, scratch);
+    int count = batch.rowCount();
+    if (filter.isConstant()) {
+      return filter.getBoolean(0) ? batch : batch.slice(0, 0);
+    }
+    long flags = Vectors.flatten(filter.withoutNulls(), batch, scratch).values();
+    long rows = Selection.toArray(batch.selection());
+    long selection = scratch.allocate(4L * count);
+    int selectedCount = 0;
+    for (int i = 0; i < count; i++) {
+      Selection.set(selection, selectedCount, Selection.get(rows, i));
+      selectedCount += getByte(flags + i);
+    }
+    return batch.withSelection(selection, selectedCount);
+  }
+}

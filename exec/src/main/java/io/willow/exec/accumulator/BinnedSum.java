@@ -1,0 +1,188 @@
+package io.willow.exec.accumulator;
+
+import static io.willow.memory.NativeMemory.getByte;
+import static io.willow.memory.NativeMemory.getLong;
+import static io.willow.memory.NativeMemory.putLong;
+
+import io.willow.columnar.Int128;
+import java.math.BigInteger;
+import java.util.Arrays;
+
+/**
+ * An order-independent sum of doubles.
+ *
+ * <p>The binary digits of all doubles are divided into fixed bins of 62 bits. A state keeps the
+ * {@code binCount} highest bins that any value has reached, each as a separate integer. No carry
+ * crosses bins, so a bin holds the same integer whether lower bins were dropped early or late. Each
+ * value is truncated at least {@code 62 * (binCount - 1)} bits below the largest value's top bit.
+ *
+ * <p>Bins are stored highest first, 16 bytes each: the low word, then the high word times 256. The
+ * first bin's spare byte is the header: the number of that bin (0 while the state is empty) and one
+ * flag for each infinity. NaN sets both flags.
+ */
+final class BinnedSum {
+  static final int BIN_BYTES = 16;
+
+  private static final int BIN_BITS = 62;
+  private static final double BIN_RANGE = 0x1p62;
+  private static final int HEADER_OFFSET = 8;
+  private static final int HEADER_BITS = 8;
+  private static final int BIN_NUMBER_MASK = 0x3F;
+  private static final int POSITIVE_INFINITY = 0x40;
+  private static final int NEGATIVE_INFINITY = 0x80;
+  private static final int NAN = POSITIVE_INFINITY | NEGATIVE_INFINITY;
+
+  /** The exponent of the lowest bit of bin 0, which is that of {@link Double#MIN_VALUE}. */
+  private static final int MIN_EXPONENT = -1074;
+
+  /** By header, the factor that scales a value to units of the top bin; NaN if there is none. */
+  private static final double[] SCALES = new double[1 << HEADER_BITS];
+
+  static {
+    Arrays.fill(SCALES, Double.NaN);
+    for (int bin = 1; bin <= getTopBin(Double.MAX_VALUE); bin++) {
+      SCALES[bin] = Math.scalb(1.0, -getExponent(bin));
+    }
+  }
+
+  private BinnedSum() {}
+
+  static boolean isEmpty(long state) {
+    return getHeader(state) == 0;
+  }
+
+  static boolean isFinite(long state) {
+    return (getHeader(state) & NAN) == 0;
+  }
+
+  static void add(long state, int binCount, double value) {
+    double scaled = value * SCALES[getHeader(state)];
+    if (!(Math.abs(scaled) < BIN_RANGE)) {
+      scaled = raiseAndScale(state, binCount, value);
+    }
+    for (int index = 0; index < binCount; index++) {
+      long digit = (long) scaled;
+      addToBin(state + (long) BIN_BYTES * index, digit >> 63, digit);
+      scaled = (scaled - (double) digit) * BIN_RANGE;
+    }
+  }
+
+  /** Handles the first value, a value above the top bin, and infinities. */
+  private static double raiseAndScale(long state, int binCount, double value) {
+    if (!Double.isFinite(value)) {
+      int flags = Double.isNaN(value) ? NAN : value > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY;
+      setHeader(state, getHeader(state) | flags);
+    }
+    if (!isFinite(state)) {
+      return 0;
+    }
+    raiseTopBin(state, binCount, getTopBin(value));
+    return value * SCALES[getHeader(state)];
+  }
+
+  private static void raiseTopBin(long state, int binCount, int newTopBin) {
+    int distance = newTopBin - getHeader(state);
+    if (distance <= 0) {
+      return;
+    }
+    if (!isEmpty(state)) {
+      setHeader(state, 0);
+      for (int index = binCount - 1; index >= 0; index--) {
+        long bin = state + (long) BIN_BYTES * index;
+        long source = bin - (long) BIN_BYTES * distance;
+        putLong(bin, index < distance ? 0 : getLong(source));
+        putLong(bin + 8, index < distance ? 0 : getLong(source + 8));
+      }
+    }
+    setHeader(state, newTopBin);
+  }
+
+  /** Adds the state at {@code other}. */
+  static void merge(long state, int binCount, long other) {
+    if (!isFinite(state) || !isFinite(other)) {
+      setHeader(state, getHeader(state) | (getHeader(other) & NAN));
+      return;
+    }
+    raiseTopBin(state, binCount, getHeader(other));
+    long source = other;
+    for (int index = getHeader(state) - getHeader(other); index < binCount; index++) {
+      addToBin(state + (long) BIN_BYTES * index, getHighWord(source), getLong(source));
+      source += BIN_BYTES;
+    }
+  }
+
+  private static void addToBin(long bin, long high, long low) {
+    long oldLow = getLong(bin);
+    putLong(bin, oldLow + low);
+    putLong(bin + 8, getLong(bin + 8) + ((high + Int128.getCarry(oldLow, low)) << HEADER_BITS));
+  }
+
+  /** Returns the double nearest to a state of two bins. */
+  static double roundTwoBins(long state) {
+    int header = getHeader(state);
+    if (!isFinite(state)) {
+      return switch (header & NAN) {
+        case POSITIVE_INFINITY -> Double.POSITIVE_INFINITY;
+        case NEGATIVE_INFINITY -> Double.NEGATIVE_INFINITY;
+        default -> Double.NaN;
+      };
+    }
+    // upper * 2^62 + lower, where all but the lowest 62 bits of lower are carried into upper.
+    long lowerLow = getLong(state + BIN_BYTES);
+    long carry = (getHighWord(state + BIN_BYTES) << 2) | (lowerLow >>> BIN_BITS);
+    long middle = getLong(state) + carry;
+    long high = getHighWord(state) + (carry >> 63) + Int128.getCarry(getLong(state), carry);
+    long low = lowerLow << 2;
+    int exponent = getExponent(header) + 64;
+    if (high >= 0) {
+      return roundMagnitude(high, middle, low, exponent);
+    }
+    return -roundMagnitude(
+        (middle | low) == 0 ? -high : ~high, low == 0 ? -middle : ~middle, -low, exponent);
+  }
+
+  /** Rounds an unsigned 192-bit number whose {@code high} word has the unit 2^{@code exponent}. */
+  private static double roundMagnitude(long high, long middle, long low, int exponent) {
+    if (high == 0) {
+      return (middle | low) == 0 ? 0 : roundMagnitude(middle, low, 0, exponent - 64);
+    }
+    int shift = Long.numberOfLeadingZeros(high);
+    long top = (high << shift) | (middle >>> 1 >>> (63 - shift));
+    long stickyBit = ((top & 1) | (middle << shift) | low) == 0 ? 0 : 1;
+    return Math.scalb((double) ((top >>> 1) | stickyBit), exponent - shift + 1);
+  }
+
+  /** Returns the exact value of a finite state. */
+  static BinaryFraction toFraction(long state, int binCount) {
+    BigInteger total = BigInteger.ZERO;
+    Int128 value = new Int128();
+    for (int index = 0; index < binCount; index++) {
+      long bin = state + (long) BIN_BYTES * index;
+      value.set(getHighWord(bin), getLong(bin));
+      total = total.shiftLeft(BIN_BITS).add(value.toBigInteger());
+    }
+    return new BinaryFraction(
+        total, getExponent((getHeader(state) & BIN_NUMBER_MASK) - binCount + 1));
+  }
+
+  private static int getTopBin(double value) {
+    return Math.max(1, (Math.getExponent(value) - MIN_EXPONENT) / BIN_BITS);
+  }
+
+  private static int getExponent(int bin) {
+    return MIN_EXPONENT + BIN_BITS * bin;
+  }
+
+  private static long getHighWord(long bin) {
+    return getLong(bin + 8) >> HEADER_BITS;
+  }
+
+  private static int getHeader(long state) {
+    return getByte(state + HEADER_OFFSET) & 0xFF;
+  }
+
+  private static void setHeader(long state, int header) {
+    // A whole-word store can be forwarded to the load in addToBin; a byte store cannot.
+    putLong(state + HEADER_OFFSET, (getLong(state + HEADER_OFFSET) & ~0xFFL) | header);
+  }
+}

@@ -1,0 +1,89 @@
+package io.willow.exec.accumulator;
+
+import static io.willow.memory.NativeMemory.getLong;
+import static io.willow.memory.NativeMemory.putLong;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Selection;
+import io.willow.columnar.Values;
+import io.willow.columnar.Vector;
+import io.willow.memory.Scratch;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the rows in which no argument is NULL. */
+class CountAccumulator implements Accumulator {
+  private final Scratch scratch;
+
+  CountAccumulator(Scratch scratch) {
+    this.scratch = scratch;
+  }
+
+  /** COUNT_IF: counts the rows whose argument is true. */
+  static Accumulator createConditional(Scratch scratch) {
+    return new CountAccumulator(scratch) {
+      @Override
+      Batch selectCountedRows(Batch arguments) {
+        return Arguments.selectTrue(arguments.column(0), arguments, scratch);
+      }
+    };
+  }
+
+  Batch selectCountedRows(Batch rows) {
+    return Arguments.selectNonNull(rows, scratch);
+  }
+
+  @Override
+  public int stateBytes() {
+    return Long.BYTES;
+  }
+
+  @Override
+  public void update(Batch arguments, States states) {
+    Batch batch = selectCountedRows(arguments);
+    long rows = Selection.toArray(batch.selection());
+    int count = batch.rowCount();
+    long bases = states.bases();
+    int offset = states.offset();
+    for (int i = 0; i < count; i++) {
+      long state = getLong(bases + 8L * Selection.get(rows, i)) + offset;
+      putLong(state, getLong(state) + 1);
+    }
+  }
+
+  @Override
+  public void merge(Batch intermediates, States states) {
+    long counts = Arguments.toArray(intermediates, 0, scratch);
+    long rows = Selection.toArray(intermediates.selection());
+    int count = intermediates.rowCount();
+    long bases = states.bases();
+    int offset = states.offset();
+    for (int i = 0; i < count; i++) {
+      long state = getLong(bases + 8L * Selection.get(rows, i)) + offset;
+      putLong(state, getLong(state) + getLong(counts + 8L * i));
+    }
+  }
+
+  @Override
+  public Vector[] emitIntermediate(States states, int count) {
+    return new Vector[] {emitResult(states, count)};
+  }
+
+  @Override
+  public Vector emitResult(States states, int count) {
+    Vector result = Vector.allocate(DataType.BIGINT, count, scratch);
+    long values = result.values();
+    for (int row = 0; row < count; row++) {
+      putLong(values + 8L * row, getLong(states.getAddress(row)));
+    }
+    return result;
+  }
+
+  @Override
+  public Vector @Nullable [] convertToIntermediate(Batch arguments) {
+    if (selectCountedRows(arguments).rowCount() < arguments.rowCount()) {
+      return null;
+    }
+    return new Vector[] {Values.constant(DataType.BIGINT, 1L, scratch)};
+  }
+}

@@ -1,0 +1,105 @@
+package io.willow.exec.accumulator;
+
+import static io.willow.memory.NativeMemory.getDouble;
+import static io.willow.memory.NativeMemory.getLong;
+import static io.willow.memory.NativeMemory.putDouble;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Selection;
+import io.willow.columnar.StringView;
+import io.willow.columnar.Validity;
+import io.willow.columnar.Vector;
+import io.willow.memory.Scratch;
+
+/**
+ * The sum of FLOAT or DOUBLE values, as a {@link BinnedSum} of two bins.
+ *
+ * <p>The intermediate column is BINARY: the state, or the 8 bytes of a single double.
+ */
+final class FloatSumAccumulator implements SumAccumulator {
+  private static final int BIN_COUNT = 2;
+  private static final int STATE_BYTES = BIN_COUNT * BinnedSum.BIN_BYTES;
+
+  private final Scratch scratch;
+
+  FloatSumAccumulator(Scratch scratch) {
+    this.scratch = scratch;
+  }
+
+  @Override
+  public int stateBytes() {
+    return STATE_BYTES;
+  }
+
+  @Override
+  public void update(Batch arguments, States states) {
+    Batch batch = Arguments.selectNonNull(arguments, scratch);
+    long values = Arguments.toDoubles(batch, 0, scratch);
+    long rows = Selection.toArray(batch.selection());
+    addValues(values, rows, batch.rowCount(), states.bases(), states.offset());
+  }
+
+  private static void addValues(long values, long rows, int count, long bases, int offset) {
+    for (int i = 0; i < count; i++) {
+      long state = getLong(bases + 8L * Selection.get(rows, i)) + offset;
+      BinnedSum.add(state, BIN_COUNT, getDouble(values + 8L * i));
+    }
+  }
+
+  @Override
+  public void merge(Batch intermediates, States states) {
+    Batch batch = Arguments.selectNonNull(intermediates, scratch);
+    long views = Arguments.toArray(batch, 0, scratch);
+    long rows = Selection.toArray(batch.selection());
+    int count = batch.rowCount();
+    for (int i = 0; i < count; i++) {
+      long state = states.getAddress(Selection.get(rows, i));
+      long view = views + (long) StringView.BYTES * i;
+      if (StringView.length(view) == Double.BYTES) {
+        BinnedSum.add(state, BIN_COUNT, getDouble(StringView.dataAddress(view)));
+      } else {
+        BinnedSum.merge(state, BIN_COUNT, StringView.dataAddress(view));
+      }
+    }
+  }
+
+  @Override
+  public Vector[] emitIntermediate(States states, int count) {
+    return new Vector[] {states.toBinary(count, STATE_BYTES, scratch)};
+  }
+
+  @Override
+  public Vector emitResult(States states, int count) {
+    Vector result = Vector.allocateNullable(DataType.DOUBLE, count, scratch);
+    for (int row = 0; row < count; row++) {
+      long state = states.getAddress(row);
+      if (BinnedSum.isEmpty(state)) {
+        Validity.setNull(result.validity(), row);
+      } else {
+        putDouble(result.valueAddress(row), BinnedSum.roundTwoBins(state));
+      }
+    }
+    return result;
+  }
+
+  @Override
+  public void writeMean(long state, long count, long target) {
+    putDouble(target, BinnedSum.roundTwoBins(state) / (double) count);
+  }
+
+  @Override
+  public Vector[] convertToIntermediate(Batch arguments) {
+    Vector input = arguments.column(0);
+    Vector result = Vector.allocateNullable(DataType.BINARY, arguments.rowLimit(), scratch);
+    long values = Arguments.toDoubles(arguments, 0, scratch);
+    for (int i = 0; i < arguments.rowCount(); i++) {
+      int row = arguments.rowAt(i);
+      StringView.set(result.valueAddress(row), values + 8L * i, Double.BYTES);
+      if (input.isNull(row)) {
+        Validity.setNull(result.validity(), row);
+      }
+    }
+    return new Vector[] {input.mayHaveNulls() ? result : result.withoutNulls()};
+  }
+}

@@ -1,0 +1,142 @@
+package io.willow.exec.accumulator;
+
+import static io.willow.memory.NativeMemory.getByte;
+import static io.willow.memory.NativeMemory.getLong;
+import static io.willow.memory.NativeMemory.getShort;
+import static io.willow.memory.NativeMemory.putByte;
+import static io.willow.memory.NativeMemory.putLong;
+import static io.willow.memory.NativeMemory.putShort;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.ByteWriter;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Hashing;
+import io.willow.columnar.StringView;
+import io.willow.columnar.Vector;
+import io.willow.memory.Scratch;
+
+/**
+ * APPROX_COUNT_DISTINCT by HyperLogLog with 1,024 one-byte registers: a standard error of 3.3%.
+ * Registers keep maxima, so the estimate does not depend on the order of the rows.
+ *
+ * <p>The BINARY intermediate is the registers or, if that is shorter, one 16-bit entry (rank, then
+ * 10 bits of register index) per nonzero register.
+ */
+final class HyperLogLogAccumulator implements Accumulator {
+  private static final int INDEX_BITS = 10;
+  private static final int REGISTER_COUNT = 1 << INDEX_BITS;
+
+  private final Scratch scratch;
+
+  HyperLogLogAccumulator(Scratch scratch) {
+    this.scratch = scratch;
+  }
+
+  @Override
+  public int stateBytes() {
+    return REGISTER_COUNT;
+  }
+
+  @Override
+  public void update(Batch arguments, States states) {
+    Batch batch = Arguments.selectNonNull(arguments, scratch);
+    long hashes = scratch.allocate(8L * batch.rowCount());
+    Hashing.hashVector(batch.column(0), batch, hashes, scratch);
+    for (int i = 0; i < batch.rowCount(); i++) {
+      long hash = getLong(hashes + 8L * i);
+      int rank = Long.numberOfLeadingZeros(hash | (REGISTER_COUNT - 1)) + 1;
+      raiseRegister(states.getAddress(batch.rowAt(i)) + (hash & (REGISTER_COUNT - 1)), rank);
+    }
+  }
+
+  private static void raiseRegister(long register, int rank) {
+    putByte(register, (byte) Math.max(getByte(register), rank));
+  }
+
+  @Override
+  public void merge(Batch intermediates, States states) {
+    for (int i = 0; i < intermediates.rowCount(); i++) {
+      int row = intermediates.rowAt(i);
+      mergeSketch(states.getAddress(row), intermediates.column(0).valueAddress(row));
+    }
+  }
+
+  private static void mergeSketch(long state, long view) {
+    long sketch = StringView.dataAddress(view);
+    int length = StringView.length(view);
+    if (length == REGISTER_COUNT) {
+      for (int index = 0; index < REGISTER_COUNT; index++) {
+        raiseRegister(state + index, getByte(sketch + index));
+      }
+    } else {
+      for (int offset = 0; offset < length; offset += Short.BYTES) {
+        int entry = getShort(sketch + offset) & 0xFFFF;
+        raiseRegister(state + (entry & (REGISTER_COUNT - 1)), entry >>> INDEX_BITS);
+      }
+    }
+  }
+
+  @Override
+  public Vector[] emitIntermediate(States states, int count) {
+    Vector result = states.toBinary(count, REGISTER_COUNT, scratch);
+    ByteWriter writer = new ByteWriter(scratch);
+    for (int row = 0; row < count; row++) {
+      writeEntries(states.getAddress(row), writer);
+      if (writer.length() < REGISTER_COUNT) {
+        writer.finish(result.valueAddress(row));
+      } else {
+        writer.truncate(0);
+      }
+    }
+    return new Vector[] {result};
+  }
+
+  private static void writeEntries(long state, ByteWriter writer) {
+    for (int start = 0; start < REGISTER_COUNT; start += Long.BYTES) {
+      long ranks = getLong(state + start);
+      for (int index = start; ranks != 0; index++, ranks >>>= 8) {
+        if ((ranks & 0xFF) != 0) {
+          putShort(writer.reserve(Short.BYTES), (short) ((ranks << INDEX_BITS) | index));
+        }
+      }
+    }
+  }
+
+  @Override
+  public Vector emitResult(States states, int count) {
+    Vector result = Vector.allocate(DataType.BIGINT, count, scratch);
+    for (int row = 0; row < count; row++) {
+      putLong(result.valueAddress(row), estimateCardinality(states.getAddress(row)));
+    }
+    return result;
+  }
+
+  /** Ertl's improved raw estimator, which needs no table of bias corrections. */
+  private static long estimateCardinality(long state) {
+    int zeroCount = 0;
+    double sum = 0;
+    for (int index = 0; index < REGISTER_COUNT; index++) {
+      int rank = getByte(state + index);
+      if (rank == 0) {
+        zeroCount++;
+      } else {
+        sum += 1.0 / (double) (1L << rank);
+      }
+    }
+    if (zeroCount == REGISTER_COUNT) {
+      return 0;
+    }
+    sum += REGISTER_COUNT * computeSigma((double) zeroCount / REGISTER_COUNT);
+    return Math.round(REGISTER_COUNT * (REGISTER_COUNT / (2 * StrictMath.log(2) * sum)));
+  }
+
+  /** Returns x + x^2 + 2 x^4 + 4 x^8 + ... for {@code x} below 1. */
+  private static double computeSigma(double x) {
+    double sigma = x;
+    double weight = 1;
+    for (double power = x * x; power > 0; power *= power, weight *= 2) {
+      sigma += power * weight;
+    }
+    return sigma;
+  }
+}

@@ -1,0 +1,159 @@
+package io.willow.exec.accumulator;
+
+import static io.willow.memory.NativeMemory.getDouble;
+import static io.willow.memory.NativeMemory.getLong;
+import static io.willow.memory.NativeMemory.putDouble;
+import static io.willow.memory.NativeMemory.putLong;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.StringView;
+import io.willow.columnar.Validity;
+import io.willow.columnar.Vector;
+import io.willow.memory.Scratch;
+import io.willow.plan.AggregateFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Variance, standard deviation, covariance and correlation of DOUBLE arguments.
+ *
+ * <p>Streaming formulas such as Welford's depend on the order of the rows. This class uses power
+ * sums instead, and avoids their cancellation by precision: products are split exactly into two
+ * doubles, each {@link BinnedSum} keeps at least 186 bits, and the final subtraction is exact.
+ *
+ * <p>The state, which is also the BINARY intermediate, is the row count followed by the sums.
+ */
+final class MomentsAccumulator implements Accumulator {
+  private static final int BIN_COUNT = 4;
+  private static final int SUM_BYTES = BIN_COUNT * BinnedSum.BIN_BYTES;
+  private static final int X = Long.BYTES;
+  private static final int XX = X + SUM_BYTES;
+  private static final int Y = XX + SUM_BYTES;
+  private static final int YY = Y + SUM_BYTES;
+  private static final int XY = YY + SUM_BYTES;
+
+  private final AggregateFunction function;
+  private final boolean isBivariate;
+  private final Scratch scratch;
+
+  MomentsAccumulator(AggregateFunction function, int argumentCount, Scratch scratch) {
+    this.function = function;
+    this.isBivariate = argumentCount == 2;
+    this.scratch = scratch;
+  }
+
+  @Override
+  public int stateBytes() {
+    return (isBivariate ? XY : XX) + SUM_BYTES;
+  }
+
+  @Override
+  public void update(Batch arguments, States states) {
+    Batch batch = Arguments.selectNonNull(arguments, scratch);
+    long xValues = Arguments.toDoubles(batch, 0, scratch);
+    long yValues = isBivariate ? Arguments.toDoubles(batch, 1, scratch) : 0;
+    for (int i = 0; i < batch.rowCount(); i++) {
+      long state = states.getAddress(batch.rowAt(i));
+      double x = getDouble(xValues + 8L * i);
+      putLong(state, getLong(state) + 1);
+      addProduct(state + X, x, 1);
+      addProduct(state + XX, x, x);
+      if (isBivariate) {
+        double y = getDouble(yValues + 8L * i);
+        addProduct(state + Y, y, 1);
+        addProduct(state + YY, y, y);
+        addProduct(state + XY, x, y);
+      }
+    }
+  }
+
+  private static void addProduct(long sum, double left, double right) {
+    double product = left * right;
+    BinnedSum.add(sum, BIN_COUNT, product);
+    double roundingError = Math.fma(left, right, -product);
+    if (roundingError != 0 && Double.isFinite(product)) {
+      BinnedSum.add(sum, BIN_COUNT, roundingError);
+    }
+  }
+
+  @Override
+  public void merge(Batch intermediates, States states) {
+    for (int i = 0; i < intermediates.rowCount(); i++) {
+      int row = intermediates.rowAt(i);
+      long state = states.getAddress(row);
+      long other = StringView.dataAddress(intermediates.column(0).valueAddress(row));
+      putLong(state, getLong(state) + getLong(other));
+      for (int offset = X; offset < stateBytes(); offset += SUM_BYTES) {
+        BinnedSum.merge(state + offset, BIN_COUNT, other + offset);
+      }
+    }
+  }
+
+  @Override
+  public Vector[] emitIntermediate(States states, int count) {
+    return new Vector[] {states.toBinary(count, stateBytes(), scratch)};
+  }
+
+  @Override
+  public Vector emitResult(States states, int count) {
+    Vector result = Vector.allocateNullable(DataType.DOUBLE, count, scratch);
+    for (int row = 0; row < count; row++) {
+      Double value = computeResult(states.getAddress(row));
+      if (value == null) {
+        Validity.setNull(result.validity(), row);
+      } else {
+        putDouble(result.valueAddress(row), value);
+      }
+    }
+    return result;
+  }
+
+  private @Nullable Double computeResult(long state) {
+    long rowCount = getLong(state);
+    long degreesOfFreedom =
+        switch (function) {
+          case VAR_POP, STDDEV_POP, COVAR_POP -> rowCount;
+          default -> rowCount - 1;
+        };
+    if (degreesOfFreedom <= 0) {
+      return null;
+    }
+    for (int offset = X; offset < stateBytes(); offset += SUM_BYTES) {
+      if (!BinnedSum.isFinite(state + offset)) {
+        return Double.NaN;
+      }
+    }
+    double divisor = (double) rowCount * (double) degreesOfFreedom;
+    return switch (function) {
+      case COVAR_POP, COVAR_SAMP -> computeCovariance(state, X, Y, XY, divisor);
+      case VAR_POP, VAR_SAMP -> computeVariance(state, X, XX, divisor);
+      case STDDEV_POP, STDDEV_SAMP -> Math.sqrt(computeVariance(state, X, XX, divisor));
+      default -> computeCorrelation(state, divisor);
+    };
+  }
+
+  private static @Nullable Double computeCorrelation(long state, double divisor) {
+    double deviations =
+        Math.sqrt(computeVariance(state, X, XX, divisor))
+            * Math.sqrt(computeVariance(state, Y, YY, divisor));
+    if (deviations == 0) {
+      return null;
+    }
+    return Math.clamp(computeCovariance(state, X, Y, XY, divisor) / deviations, -1.0, 1.0);
+  }
+
+  private static double computeVariance(long state, int values, int squares, double divisor) {
+    // Squares below 1e-308 lose digits, which can make the difference negative.
+    return Math.max(0, computeCovariance(state, values, values, squares, divisor));
+  }
+
+  /** Returns {@code (n * sum(products) - sum(left) * sum(right)) / divisor}. */
+  private static double computeCovariance(
+      long state, int left, int right, int products, double divisor) {
+    BinaryFraction leftSum = BinnedSum.toFraction(state + left, BIN_COUNT);
+    return BinnedSum.toFraction(state + products, BIN_COUNT)
+        .multiply(getLong(state))
+        .subtract(leftSum.multiply(BinnedSum.toFraction(state + right, BIN_COUNT)))
+        .divide(divisor);
+  }
+}

@@ -1,0 +1,71 @@
+package io.willow.exec.accumulator;
+
+import static io.willow.memory.NativeMemory.getDouble;
+import static io.willow.memory.NativeMemory.getLong;
+import static io.willow.memory.NativeMemory.putByte;
+import static io.willow.memory.NativeMemory.putFloat;
+import static io.willow.memory.NativeMemory.putLong;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Selection;
+import io.willow.columnar.Vector;
+import io.willow.memory.Scratch;
+
+/**
+ * MIN or MAX of values of at most 64 bits.
+ *
+ * <p>Values are mapped to signed integers of the same order, complemented for MIN. The state is the
+ * greatest of those with its sign bit inverted, which makes zero the identity and the kernel free
+ * of branches. NaN is above infinity, and -0.0 is below 0.0 so that arrival order cannot matter.
+ */
+final class WordExtremumAccumulator extends SelfMergingAccumulator {
+  private final long complementMask;
+
+  WordExtremumAccumulator(DataType type, boolean isMax, Scratch scratch) {
+    super(type, Long.BYTES, scratch);
+    this.complementMask = isMax ? 0 : -1;
+  }
+
+  @Override
+  void addValues(Batch values, States states) {
+    long keys =
+        type.isFloatingPoint() ? encodeDoubles(values) : Arguments.toLongs(values, 0, scratch);
+    long rows = Selection.toArray(values.selection());
+    addKeys(keys, complementMask, rows, values.rowCount(), states.bases(), states.offset());
+  }
+
+  private static void addKeys(long keys, long mask, long rows, int count, long bases, int offset) {
+    for (int i = 0; i < count; i++) {
+      long state = getLong(bases + 8L * Selection.get(rows, i)) + offset;
+      long greatest = Math.max(getLong(state) ^ Long.MIN_VALUE, getLong(keys + 8L * i) ^ mask);
+      putLong(state, greatest ^ Long.MIN_VALUE);
+      putByte(state + Long.BYTES, (byte) 1);
+    }
+  }
+
+  private long encodeDoubles(Batch values) {
+    long doubles = Arguments.toDoubles(values, 0, scratch);
+    int count = values.rowCount();
+    long keys = scratch.allocate(8L * count);
+    for (int i = 0; i < count; i++) {
+      putLong(keys + 8L * i, flipNegative(Double.doubleToLongBits(getDouble(doubles + 8L * i))));
+    }
+    return keys;
+  }
+
+  private static long flipNegative(long bits) {
+    return bits ^ ((bits >> 63) >>> 1);
+  }
+
+  @Override
+  void writeValue(long state, Vector result, int row) {
+    long key = getLong(state) ^ Long.MIN_VALUE ^ complementMask;
+    switch (result.physicalType()) {
+      case DOUBLE -> putLong(result.valueAddress(row), flipNegative(key));
+      case FLOAT ->
+          putFloat(result.valueAddress(row), (float) Double.longBitsToDouble(flipNegative(key)));
+      default -> Arguments.storeLong(result, row, key);
+    }
+  }
+}

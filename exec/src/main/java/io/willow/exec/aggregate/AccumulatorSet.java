@@ -1,0 +1,111 @@
+package io.willow.exec.aggregate;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.Vector;
+import io.willow.exec.accumulator.Accumulator;
+import io.willow.exec.accumulator.Accumulators;
+import io.willow.exec.accumulator.Arguments;
+import io.willow.exec.accumulator.StateHeap;
+import io.willow.exec.accumulator.States;
+import io.willow.memory.Scratch;
+import io.willow.plan.AggregateCall;
+import io.willow.plan.Expression;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The accumulators of one aggregation, whose states lie side by side in each group. */
+final class AccumulatorSet {
+  private record Member(
+      Accumulator accumulator,
+      int stateOffset,
+      int[] argumentColumns,
+      int filterColumn,
+      int[] intermediateColumns) {}
+
+  private final List<Member> members = new ArrayList<>();
+  private final Scratch scratch;
+  private final int stateBytes;
+
+  AccumulatorSet(Aggregation aggregation, StateHeap heap, Scratch scratch) {
+    this.scratch = scratch;
+    int offset = 0;
+    int column = aggregation.keyTypes().size();
+    for (AggregateCall call : aggregation.calls()) {
+      Accumulator accumulator = Accumulators.create(call, heap, scratch);
+      int[] arguments =
+          call.arguments().stream().mapToInt(Expression.ColumnReference::index).toArray();
+      int[] intermediates =
+          IntStream.range(column, column + call.getIntermediateTypes().size()).toArray();
+      members.add(new Member(accumulator, offset, arguments, call.filterColumn(), intermediates));
+      offset += accumulator.stateBytes();
+      column += intermediates.length;
+    }
+    this.stateBytes = offset;
+  }
+
+  int getStateBytes() {
+    return stateBytes;
+  }
+
+  /** Adds input rows to {@code groups}, an array of addresses that is indexed by vector row. */
+  void update(Batch input, long groups) {
+    for (Member member : members) {
+      update(member, input, new States(groups, member.stateOffset));
+    }
+  }
+
+  private void update(Member member, Batch input, States states) {
+    Batch selected =
+        member.filterColumn == AggregateCall.NO_FILTER
+            ? input
+            : Arguments.selectTrue(input.column(member.filterColumn), input, scratch);
+    if (selected.rowCount() > 0) {
+      member.accumulator.update(selected.project(member.argumentColumns), states);
+    }
+  }
+
+  /** Like {@link #update}, for rows of keys and intermediate columns. */
+  void merge(Batch intermediates, long groups) {
+    for (Member member : members) {
+      member.accumulator.merge(
+          intermediates.project(member.intermediateColumns),
+          new States(groups, member.stateOffset));
+    }
+  }
+
+  /** Returns {@code keys} followed by the results, or else the intermediates, of the groups. */
+  Batch emit(Batch keys, long groups, boolean emitsResults) {
+    List<Vector> columns = new ArrayList<>(Arrays.asList(keys.columns()));
+    for (Member member : members) {
+      States states = new States(groups, member.stateOffset);
+      if (emitsResults) {
+        columns.add(member.accumulator.emitResult(states, keys.rowCount()));
+      } else {
+        Collections.addAll(columns, member.accumulator.emitIntermediate(states, keys.rowCount()));
+      }
+    }
+    return keys.withColumns(columns.toArray(Vector[]::new));
+  }
+
+  /** Returns {@code keys} followed by intermediates in which each input row is a group. */
+  Batch convertToIntermediate(Batch keys, Batch input) {
+    List<Vector> columns = new ArrayList<>(Arrays.asList(keys.columns()));
+    for (Member member : members) {
+      Accumulator accumulator = member.accumulator;
+      Vector[] converted =
+          member.filterColumn == AggregateCall.NO_FILTER
+              ? accumulator.convertToIntermediate(input.project(member.argumentColumns))
+              : null;
+      if (converted == null) {
+        States states = States.allocate(input.rowLimit(), accumulator.stateBytes(), scratch);
+        update(member, input, states);
+        converted = accumulator.emitIntermediate(states, input.rowLimit());
+      }
+      Collections.addAll(columns, converted);
+    }
+    return input.withColumns(columns.toArray(Vector[]::new));
+  }
+}

@@ -1,0 +1,243 @@
+package io.willow.exec.aggregate;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.Selection;
+import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
+import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowGather;
+import io.willow.columnar.row.RowLayout;
+import io.willow.exec.BatchSink;
+import io.willow.exec.OperatorContext;
+import io.willow.exec.accumulator.StateHeap;
+import io.willow.exec.hash.ArenaCursor;
+import io.willow.memory.MinimumTooSmallException;
+import io.willow.memory.Reservation;
+import io.willow.memory.Revocable;
+import io.willow.memory.Scratch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aggregates rows in memory. Whatever does not fit, or is revoked, goes to an overflow sink as rows
+ * of keys and intermediate columns: the next operator of a partial aggregation, or the spill
+ * partitions of a final one.
+ */
+final class Combiner implements Revocable, AutoCloseable {
+  /**
+   * The size at which a table that cannot hold all groups is flushed. Beyond it, cache and TLB
+   * misses cost more than the further reduction saves.
+   */
+  private static final long MAX_PARTIAL_TABLE_BYTES = 32 << 20;
+
+  private final OperatorContext context;
+  private final Scratch scratch;
+  private final Reservation reservation;
+  private final BatchSink overflow;
+  private final boolean isPartial;
+  private final boolean isInputIntermediate;
+  private final int[] keyColumns;
+  private final PagedStateHeap heap;
+  private final AccumulatorSet accumulators;
+  private final AccumulatorSet converters;
+  private final RowLayout layout;
+  private final GroupTable table;
+  private final GroupCache cache;
+  private final BypassPolicy policy = new BypassPolicy();
+  private final BatchSizer conversionSizer;
+  private final BatchSizer outputSizer;
+  private boolean hasOverflowed;
+  private boolean isBusy;
+
+  /** The groups that are not yet emitted as results. */
+  private @Nullable ArenaCursor resultCursor;
+
+  Combiner(
+      Aggregation aggregation,
+      Reservation reservation,
+      BatchSink overflow,
+      OperatorContext context) {
+    this.context = context;
+    this.scratch = context.scratch();
+    this.reservation = reservation;
+    this.overflow = overflow;
+    this.isPartial = aggregation.isPartial();
+    this.isInputIntermediate = aggregation.isInputIntermediate();
+    this.keyColumns = aggregation.keyColumns().stream().mapToInt(Integer::intValue).toArray();
+    this.heap = new PagedStateHeap(reservation, context.pageBytes());
+    this.accumulators = new AccumulatorSet(aggregation, heap, scratch);
+    this.converters = new AccumulatorSet(aggregation, StateHeap.NONE, scratch);
+    this.layout = new RowLayout(aggregation.keyTypes(), accumulators.getStateBytes());
+    this.table = new GroupTable(layout, reservation, context);
+    this.cache = new GroupCache(table, keyColumns.length, reservation, scratch);
+    this.conversionSizer = new BatchSizer(scratch);
+    this.outputSizer = new BatchSizer(scratch);
+  }
+
+  void add(Batch batch) {
+    isBusy = true;
+    long mark = scratch.mark();
+    long groups = LongArrays.allocate(batch.rowLimit(), scratch);
+    long missingRows = scratch.allocate(4L * batch.rowCount());
+    for (Batch remaining = batch; remaining.rowCount() > 0; ) {
+      remaining = addUntilFull(remaining, groups, missingRows);
+    }
+    scratch.release(mark);
+    if ((isPartial || hasOverflowed)
+        && (reservation.pinnedBytes() >= MAX_PARTIAL_TABLE_BYTES
+            || policy.shouldFlush(table.getGroupCount()))) {
+      flush();
+    }
+    isBusy = false;
+  }
+
+  /** Returns the rows that remain to be added, whose selection is stored at {@code missingRows}. */
+  private Batch addUntilFull(Batch batch, long groups, long missingRows) {
+    long mark = scratch.mark();
+    boolean mayInsert = policy.mayInsert();
+    Batch found = batch;
+    Batch missing = batch.slice(0, 0);
+    if (!cache.findGroups(batch.project(keyColumns), groups, mayInsert)) {
+      long foundRows = scratch.allocate(4L * batch.rowCount());
+      found = batch.withSelection(foundRows, splitRows(batch, groups, foundRows, missingRows));
+      missing = batch.withSelection(missingRows, batch.rowCount() - found.rowCount());
+    }
+    if (isInputIntermediate) {
+      accumulators.merge(found, groups);
+    } else {
+      accumulators.update(found, groups);
+    }
+    policy.recordRows(found.rowCount());
+    boolean canProgress = mayInsert && table.getGroupCount() > 0;
+    if (heap.getRefusedBytes() > 0 || (mayInsert && missing.rowCount() > 0)) {
+      if (table.getGroupCount() == 0 || heap.getRefusedBytes() > 0) {
+        requireDivisibleTable();
+      }
+      flush();
+    }
+    scratch.release(mark);
+    if (canProgress || missing.rowCount() == 0) {
+      return missing;
+    }
+    bypass(missing);
+    return missing.slice(0, 0);
+  }
+
+  /** Divides the rows into those with and without a group, and returns the count of the former. */
+  private static int splitRows(Batch batch, long groups, long foundRows, long missingRows) {
+    long selection = Selection.toArray(batch.selection());
+    int count = batch.rowCount();
+    int foundCount = 0;
+    for (int i = 0; i < count; i++) {
+      int row = Selection.get(selection, i);
+      Selection.set(foundRows, foundCount, row);
+      Selection.set(missingRows, i - foundCount, row);
+      foundCount += (int) (-LongArrays.get(groups, row) >>> 63);
+    }
+    return foundCount;
+  }
+
+  /** Partitioning cannot shrink a single group, so a final aggregation must hold it in memory. */
+  private void requireDivisibleTable() {
+    if (!isPartial && table.getGroupCount() <= 1) {
+      throw new MinimumTooSmallException(
+          Math.max(
+              heap.getRefusedBytes(), 2 * Math.max(context.maxRowBytes(), context.pageBytes())));
+    }
+  }
+
+  private void bypass(Batch batch) {
+    hasOverflowed = true;
+    policy.recordRows(batch.rowCount());
+    if (isInputIntermediate) {
+      overflow.push(batch);
+      return;
+    }
+    conversionSizer.pushInSlices(
+        batch.rowCount(),
+        (offset, count) -> {
+          Batch slice =
+              count == batch.rowCount() && count > batch.rowLimit() / 2
+                  ? batch
+                  : Vectors.compact(batch.slice(offset, count), scratch);
+          return converters.convertToIntermediate(slice.project(keyColumns), slice);
+        },
+        overflow);
+  }
+
+  /** Returns whether any row went to the overflow sink, so the table's groups are incomplete. */
+  boolean hasOverflowed() {
+    return hasOverflowed;
+  }
+
+  /** Moves all groups to the overflow sink, and frees all memory. */
+  void flush() {
+    boolean wasBusy = isBusy;
+    isBusy = true;
+    policy.recordFlush(table.getGroupCount());
+    ArenaCursor cursor = resultCursor == null ? table.openCursor() : resultCursor;
+    while (emitBatch(cursor, false, overflow)) {
+      hasOverflowed = true;
+      context.task().safePoint();
+    }
+    close();
+    isBusy = wasBusy;
+  }
+
+  /** Emits the results. If memory is revoked meanwhile, the remaining groups overflow instead. */
+  void emitResults(BatchSink sink) {
+    if (keyColumns.length == 0) {
+      long mark = scratch.mark();
+      if (!table.findGroups(new Batch(new Vector[0], 1), LongArrays.allocate(1, scratch), true)) {
+        requireDivisibleTable();
+      }
+      scratch.release(mark);
+    }
+    cache.close();
+    ArenaCursor cursor = table.openCursor();
+    resultCursor = cursor;
+    isBusy = true;
+    while (emitBatch(cursor, true, sink)) {
+      isBusy = false;
+      context.task().safePoint();
+      isBusy = true;
+    }
+  }
+
+  private boolean emitBatch(ArenaCursor cursor, boolean emitsResults, BatchSink sink) {
+    long mark = scratch.mark();
+    long groupBytes = 1 + reservation.pinnedBytes() / (table.getGroupCount() + Batch.MAX_ROWS / 8);
+    int maxCount = Math.clamp(scratch.capacityBytes() / 4 / groupBytes, 1, Batch.MAX_ROWS);
+    long groups = LongArrays.allocate(maxCount, scratch);
+    int groupCount = cursor.readAcrossPages(groups, maxCount);
+    outputSizer.pushInSlices(
+        groupCount,
+        (offset, count) -> {
+          long slice = LongArrays.slice(groups, offset);
+          Batch keys = RowGather.gatherBatch(layout, slice, count, scratch);
+          return accumulators.emit(keys, slice, emitsResults);
+        },
+        sink);
+    scratch.release(mark);
+    return groupCount > 0;
+  }
+
+  @Override
+  public void revoke(long targetBytes) {
+    if (!isBusy && reservation.pinnedBytes() > reservation.minimumBytes()) {
+      cache.close();
+      if (reservation.pinnedBytes() > reservation.minimumBytes()) {
+        if (resultCursor == null) {
+          requireDivisibleTable();
+        }
+        flush();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    cache.close();
+    table.close();
+    heap.close();
+  }
+}

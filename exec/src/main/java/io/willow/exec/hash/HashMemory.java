@@ -1,0 +1,86 @@
+package io.willow.exec.hash;
+
+import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowCursor;
+import io.willow.columnar.row.RowGather;
+import io.willow.columnar.row.RowLayout;
+import io.willow.columnar.row.RowSpool;
+import io.willow.exec.Operator;
+import io.willow.exec.OperatorContext;
+import io.willow.memory.Reservation;
+import io.willow.memory.Scratch;
+import io.willow.plan.HashMinimums;
+
+/**
+ * The reservations of a hash operator that spills. They are separate, so that a growing table can
+ * never take the memory that spilling it needs.
+ *
+ * @param table holds the hash table, grows, and is revocable
+ * @param spill holds the pages being written to and read from partitions, and never grows
+ */
+public record HashMemory(Reservation table, Reservation spill, OperatorContext context)
+    implements AutoCloseable {
+  /** Receives rows that are valid during the call. */
+  @FunctionalInterface
+  public interface RowSink {
+    /** Takes {@code count} row addresses in the int64 array {@code rows}, which it may modify. */
+    void accept(long rows, int count);
+  }
+
+  public static HashMemory open(String operatorName, OperatorContext context) {
+    HashMinimums minimums = getMinimums(context);
+    return new HashMemory(
+        context.task().newReservation(operatorName + " table", minimums.getTableBytes()),
+        context.task().newReservation(operatorName + " spill", minimums.getSpillBytes()),
+        context);
+  }
+
+  private static HashMinimums getMinimums(OperatorContext context) {
+    return new HashMinimums(context.pageBytes(), context.maxRowBytes());
+  }
+
+  /** Returns an empty, unpinned spool on the spill reservation. */
+  public RowSpool createSpool(RowLayout layout) {
+    return RowSpool.createUnpinned(layout, spill, getMinimums(context).getPartitionPageBytes());
+  }
+
+  /** Returns an operator that produces the rows of {@code spool}, freeing pages as it goes. */
+  public Operator drain(RowSpool spool) {
+    return sink ->
+        scan(
+            spool.openConsumingReader(),
+            spool.getLayout(),
+            (rows, count) ->
+                sink.push(
+                    RowGather.gatherBatch(spool.getLayout(), rows, count, context.scratch())));
+  }
+
+  /** Passes all rows of {@code cursor} to {@code sink}, with safe points, and closes it. */
+  public void scan(RowCursor cursor, RowLayout layout, RowSink sink) {
+    try (cursor) {
+      while (scanBlock(cursor, layout, sink)) {
+        context.task().safePoint();
+      }
+    }
+  }
+
+  /** Passes the next rows of {@code cursor} to {@code sink}. Returns false at the end. */
+  public boolean scanBlock(RowCursor cursor, RowLayout layout, RowSink sink) {
+    Scratch scratch = context.scratch();
+    long mark = scratch.mark();
+    int maxCount = RowGather.getMaxBatchRows(layout, scratch);
+    long rows = LongArrays.allocate(maxCount, scratch);
+    int count = cursor.read(rows, maxCount);
+    if (count > 0) {
+      sink.accept(rows, count);
+    }
+    scratch.release(mark);
+    return count > 0;
+  }
+
+  @Override
+  public void close() {
+    table.close();
+    spill.close();
+  }
+}

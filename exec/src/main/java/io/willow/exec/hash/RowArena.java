@@ -1,0 +1,125 @@
+package io.willow.exec.hash;
+
+import io.willow.memory.Page;
+import io.willow.memory.Reservation;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The pinned pages that hold the rows of a hash table.
+ *
+ * <p>A row is named by an unsigned 32-bit id, which is its page number and its offset. Ids are half
+ * the size of addresses, stay valid when pages are evicted, and grow in the order of allocation.
+ * Page numbers start at 1, so the id 0 means no row, and its address is 0.
+ */
+public final class RowArena implements AutoCloseable {
+  private final Reservation reservation;
+  private final int pageBytes;
+  private final int pageShift;
+  private final List<Page> pages = new ArrayList<>();
+  private long[] pageAddresses = new long[4];
+  private long allocatedBytes;
+  private int usedBytes;
+  private int capacityBytes;
+
+  public RowArena(Reservation reservation, int pageBytes) {
+    this.reservation = reservation;
+    this.pageBytes = pageBytes;
+    this.pageShift = Integer.numberOfTrailingZeros(pageBytes);
+  }
+
+  /** Returns the id of {@code bytes} uninitialized bytes, or 0 if the reservation is refused. */
+  public int tryAllocate(int bytes) {
+    if (!hasRoom(bytes) && !tryAddPage(bytes)) {
+      return 0;
+    }
+    int id = getFirstId(pages.size()) | usedBytes;
+    usedBytes += bytes;
+    return id;
+  }
+
+  /** Returns whether {@code bytes} can be allocated without a new page. */
+  public boolean hasRoom(int bytes) {
+    return bytes <= capacityBytes - usedBytes;
+  }
+
+  private boolean tryAddPage(int rowBytes) {
+    int newCapacity = Math.max(rowBytes, pageBytes);
+    boolean hasIds = pages.size() < getPageNumber(-1);
+    Page page = hasIds ? reservation.tryAllocate(newCapacity) : null;
+    if (page == null) {
+      return false;
+    }
+    seal();
+    pages.add(page);
+    if (pages.size() == pageAddresses.length) {
+      pageAddresses = Arrays.copyOf(pageAddresses, 2 * pages.size());
+    }
+    pageAddresses[pages.size()] = page.address();
+    allocatedBytes += page.sizeBytes();
+    capacityBytes = newCapacity;
+    return true;
+  }
+
+  /** Ends the last page, so that {@link Page#usedBytes} is the size of every page's rows. */
+  public void seal() {
+    if (capacityBytes > 0) {
+      pages.getLast().setUsedBytes(usedBytes);
+    }
+    usedBytes = 0;
+    capacityBytes = 0;
+  }
+
+  public long getAddress(int id) {
+    return pageAddresses[getPageNumber(id)] + getOffset(id);
+  }
+
+  public int getPageNumber(int id) {
+    return id >>> pageShift;
+  }
+
+  public int getOffset(int id) {
+    return id & (pageBytes - 1);
+  }
+
+  public int getFirstId(int pageNumber) {
+    return pageNumber << pageShift;
+  }
+
+  public Page getPage(int pageNumber) {
+    return pages.get(pageNumber - 1);
+  }
+
+  public int getPageCount() {
+    return pages.size();
+  }
+
+  public long getAllocatedBytes() {
+    return allocatedBytes;
+  }
+
+  /** Unpins the pages of a sealed arena. Ids stay valid, and addresses do not. */
+  public void unpin() {
+    pages.forEach(reservation::unpin);
+  }
+
+  /** Pins the pages again, for reading. The reservation must cover them. */
+  public void pinReadOnly() {
+    pages.forEach(Page::prefetch);
+    for (int number = 1; number <= pages.size(); number++) {
+      reservation.pinReadOnly(getPage(number));
+      pageAddresses[number] = getPage(number).address();
+    }
+  }
+
+  /** Frees all rows. The arena may be used again. */
+  @Override
+  public void close() {
+    pages.forEach(reservation::free);
+    pages.clear();
+    allocatedBytes = 0;
+    usedBytes = 0;
+    capacityBytes = 0;
+  }
+}

@@ -1,0 +1,96 @@
+package io.willow.exec.hash;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.Selection;
+import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowLayout;
+import io.willow.columnar.row.RowSpool;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+import io.willow.plan.HashMinimums;
+import java.util.Arrays;
+
+/**
+ * Rows divided by key hash into unpinned spools. Only the page that each partition is writing is
+ * pinned, within the operator's minimum, so spilling needs no grant.
+ */
+public final class SpillPartitions implements AutoCloseable {
+  public static final int COUNT = HashMinimums.PARTITION_COUNT;
+
+  private final RowLayout layout;
+  private final int level;
+  private final Scratch scratch;
+  private final RowSpool[] spools = new RowSpool[COUNT];
+
+  /** Creates empty partitions for partitioning pass {@code level}, counted from 0. */
+  public SpillPartitions(RowLayout layout, int level, HashMemory memory) {
+    this.layout = layout;
+    this.level = level;
+    this.scratch = memory.context().scratch();
+    Arrays.setAll(spools, _ -> memory.createSpool(layout));
+  }
+
+  /** Appends the selected rows of {@code batch}, whose {@link KeyHashes} are {@code hashes}. */
+  public void append(Batch batch, long hashes) {
+    long mark = scratch.mark();
+    int count = batch.rowCount();
+    long selections = scratch.allocate(4L * count * COUNT);
+    int[] counts = distribute(Selection.toArray(batch.selection()), hashes, count, selections);
+    long rows = LongArrays.allocate(count, scratch);
+    for (int partition = 0; partition < COUNT; partition++) {
+      if (counts[partition] > 0) {
+        long selection = selections + 4L * count * partition;
+        appendTo(spools[partition], batch.withSelection(selection, counts[partition]), rows);
+      }
+    }
+    scratch.release(mark);
+  }
+
+  private int[] distribute(long selection, long hashes, int count, long selections) {
+    int[] counts = new int[COUNT];
+    for (int i = 0; i < count; i++) {
+      int partition = KeyHashes.getPartition(Selection.get(hashes, i), level);
+      Selection.set(
+          selections, count * partition + counts[partition]++, Selection.get(selection, i));
+    }
+    return counts;
+  }
+
+  private void appendTo(RowSpool spool, Batch batch, long rows) {
+    int start = spool.tryAppend(batch, rows, scratch);
+    while (start < batch.rowCount()) {
+      // A wide row takes the memory of all partitions.
+      unpinAll();
+      spool.append(batch.slice(start++, 1), scratch);
+      start += spool.tryAppend(batch.slice(start, batch.rowCount() - start), rows, scratch);
+    }
+  }
+
+  /** Appends a copy of the row at address {@code row}, with its header. */
+  public void appendRow(long row, int hash) {
+    RowSpool spool = spools[KeyHashes.getPartition(hash, level)];
+    int rowBytes = layout.getRowBytes(row);
+    if (!spool.tryEnsureCapacity(rowBytes)) {
+      unpinAll();
+    }
+    NativeMemory.copy(row, spool.allocateRow(rowBytes), rowBytes);
+  }
+
+  /** Unpins the pages being written, so that the reservation is free for others. */
+  public void unpinAll() {
+    for (RowSpool spool : spools) {
+      spool.unpinAll();
+    }
+  }
+
+  public RowSpool get(int partition) {
+    return spools[partition];
+  }
+
+  @Override
+  public void close() {
+    for (RowSpool spool : spools) {
+      spool.close();
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.willow.plan;
+
+import io.willow.memory.Page;
+
+/** The minimum reservations of hash aggregation and hash join. */
+public record HashMinimums(int pageBytes, long maxRowBytes) {
+  /** The number of partitions into which one pass divides spilled rows. */
+  public static final int PARTITION_COUNT = 16;
+
+  /** Returns the size of the pages of spilled partitions. */
+  public int getPartitionPageBytes() {
+    return Math.max(pageBytes / 4, Page.MIN_BYTES);
+  }
+
+  /** Covers one page per partition, or one wide row, being written and one page being read. */
+  public long getSpillBytes() {
+    long rowPageBytes = Page.roundUpSize(Math.max(getPartitionPageBytes(), maxRowBytes));
+    return Math.max((long) PARTITION_COUNT * getPartitionPageBytes(), rowPageBytes) + rowPageBytes;
+  }
+
+  /** Covers a table's slots, one page of rows or one wide row, and a page of string states. */
+  public long getTableBytes() {
+    return 2L * pageBytes + Page.roundUpSize(Math.max(pageBytes, maxRowBytes));
+  }
+
+  /**
+   * A partial aggregation passes on the rows that do not fit, so it needs no room for wide rows.
+   */
+  public long getAggregationBytes(PlanNode.Aggregate.Step step) {
+    return step == PlanNode.Aggregate.Step.PARTIAL
+        ? 3L * pageBytes
+        : getTableBytes() + getSpillBytes();
+  }
+
+  public long getJoinBytes() {
+    return getTableBytes() + getSpillBytes();
+  }
+}

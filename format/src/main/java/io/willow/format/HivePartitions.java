@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.plan.ScanSplit;
 import java.math.BigDecimal;
@@ -14,6 +15,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -128,5 +130,18 @@ public final class HivePartitions {
           "'" + text + "' is not a value of partition column " + column,
           e);
     }
+  }
+
+  /** Returns what a file's {@code values} prove about {@code columns}. */
+  public static List<ColumnStatistics> getStatistics(Map<String, String> values, Schema columns) {
+    List<ColumnStatistics> statistics = new ArrayList<>();
+    for (Field column : columns.fields()) {
+      String text = values.get(toKey(column.name()));
+      statistics.add(
+          text == null
+              ? ColumnStatistics.UNKNOWN
+              : ColumnStatistics.ofConstant(parseValue(column, text)));
+    }
+    return statistics;
   }
 }

@@ -4,6 +4,7 @@ import io.willow.format.io.FileOpener;
 import io.willow.format.io.InputFile;
 import io.willow.format.io.TaskInputFile;
 import io.willow.format.parquet.read.ParquetScanner;
+import io.willow.format.text.TextScanner;
 import io.willow.plan.FileFormat;
 import io.willow.plan.ScanSplit;
 import java.io.IOException;
@@ -18,6 +19,7 @@ public final class SplitScanner {
     try (InputFile file = new TaskInputFile(context.task(), opener, split.file())) {
       switch (split.format()) {
         case FileFormat.Parquet _ -> ParquetScanner.scanSplit(context, split, file);
+        case FileFormat.Text text -> new TextScanner(context, split, text, file).scanSplit();
       }
     } catch (MalformedDataException e) {
       throw e.toUserError(split.file());

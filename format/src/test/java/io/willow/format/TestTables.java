@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Scans and copies files the way that a task does. */
@@ -93,16 +94,18 @@ public final class TestTables {
   private TestTables() {}
 
   public static Table openTable(Path path) throws IOException {
-    return openTable(ExternalStorage.ofDirectory(path), path.toString(), 4 << 20);
+    return openTable(path, Map.of());
   }
 
-  public static Table openTable(FileStore store, String location, long splitBytes)
+  public static Table openTable(Path path, Map<String, String> options) throws IOException {
+    return openTable(ExternalStorage.ofDirectory(path), path.toString(), options);
+  }
+
+  public static Table openTable(FileStore store, String location, Map<String, String> options)
       throws IOException {
     FileCatalog catalog = new FileCatalog(store);
-    TableListing listing = catalog.describe(store, location);
+    TableListing listing = catalog.describe(store, location, options);
     return new Table(
-        store,
-        listing,
-        catalog.planSplits(listing.files(), listing.schema(), _ -> true, splitBytes));
+        store, listing, catalog.planSplits(listing.files(), listing.schema(), _ -> true, 4 << 20));
   }
 }

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The part of a file that one task scans: the row groups that start in a byte range. Any set of
- * ranges that covers a file without overlap therefore yields each row once.
+ * The part of a file that one task scans: the row groups or lines that start in a byte range. Any
+ * set of ranges that covers a file without overlap therefore yields each row once.
  *
  * @param partitionValues the unescaped directory value of each partition column, by lower-case
  *     name; {@link #NULL_PARTITION_VALUE} stands for NULL

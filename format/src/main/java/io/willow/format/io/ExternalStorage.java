@@ -9,18 +9,43 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
+import org.jspecify.annotations.Nullable;
 
 /** A node's access to users' files, restricted to the cluster's allowed paths. */
 public final class ExternalStorage implements FileStore {
-  private final LocalFileStore localStore;
+  private final Properties configuration;
+  private final List<String> allowedPaths;
+  private final FileStore localStore;
 
-  /** Reads {@code allowed.paths} from a node's configuration. */
+  /** Created on first use, so that other nodes do not load the client. */
+  private @Nullable FileStore s3Store;
+
+  /** Reads {@code allowed.paths} and the {@code s3.*} settings from a node's configuration. */
   public ExternalStorage(Properties configuration) {
-    List<String> allowedPaths =
+    this.configuration = configuration;
+    allowedPaths =
         Arrays.stream(configuration.getProperty("allowed.paths", "").split(",", -1))
             .filter(path -> !path.isBlank())
             .toList();
-    localStore = new LocalFileStore(allowedPaths.stream().map(Path::of).toList());
+    localStore =
+        new LocalFileStore(
+            allowedPaths.stream().filter(path -> !isS3Location(path)).map(Path::of).toList());
+  }
+
+  public static boolean isS3Location(String location) {
+    return location.startsWith("s3://") || location.startsWith("s3a://");
+  }
+
+  private synchronized FileStore getStore(String location) {
+    if (!isS3Location(location)) {
+      return localStore;
+    }
+    if (s3Store == null) {
+      s3Store =
+          new S3FileStore(
+              configuration, allowedPaths.stream().filter(ExternalStorage::isS3Location).toList());
+    }
+    return s3Store;
   }
 
   /** Returns a storage that allows one local directory. */
@@ -30,24 +55,24 @@ public final class ExternalStorage implements FileStore {
     return new ExternalStorage(configuration);
   }
 
-  /** Throws {@code PERMISSION_DENIED} unless {@code location} is under an allowed path. */
+  @Override
   public void checkAllowed(String location) throws IOException {
-    localStore.resolveAllowed(Path.of(location));
+    getStore(location).checkAllowed(location);
   }
 
   @Override
   public InputFile open(DataFile file) throws IOException {
-    return localStore.open(file);
+    return getStore(file.location()).open(file);
   }
 
   @Override
   public String normalizeLocation(String location) {
-    return localStore.normalizeLocation(location);
+    return getStore(location).normalizeLocation(location);
   }
 
   @Override
   public List<DataFile> listFiles(String location) throws IOException {
-    List<DataFile> files = localStore.listFiles(location);
+    List<DataFile> files = getStore(location).listFiles(location);
     if (files.size() > MAX_FILE_COUNT) {
       throw new WillowException(
           ErrorCode.LIMIT_EXCEEDED, location + " has more than " + MAX_FILE_COUNT + " files");
@@ -57,7 +82,7 @@ public final class ExternalStorage implements FileStore {
 
   @Override
   public void writeFile(String location, InputStream content, long length) throws IOException {
-    localStore.writeFile(location, content, length);
+    getStore(location).writeFile(location, content, length);
   }
 
   static WillowException newNotAllowedError(String location, List<?> allowedPaths) {

@@ -19,6 +19,9 @@ public interface FileStore extends FileOpener {
   /** Returns {@code location} as it is spelled at the start of its files' locations. */
   String normalizeLocation(String location);
 
+  /** Throws {@code PERMISSION_DENIED} unless {@code location} is under an allowed path. */
+  void checkAllowed(String location) throws IOException;
+
   /** Atomically creates or replaces the file at {@code location}, and its parent directories. */
   void writeFile(String location, InputStream content, long length) throws IOException;
 

@@ -114,7 +114,12 @@ final class LocalFileStore implements FileStore {
     }
   }
 
-  Path resolveAllowed(Path path) throws IOException {
+  @Override
+  public void checkAllowed(String location) throws IOException {
+    resolveAllowed(Path.of(location));
+  }
+
+  private Path resolveAllowed(Path path) throws IOException {
     Path realPath = resolveLinks(path);
     for (Path allowedPath : allowedPaths) {
       if (realPath.startsWith(resolveLinks(allowedPath))) {

@@ -13,15 +13,21 @@ public final class RangeInputStream extends InputStream {
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final InputFile file;
+  private final long start;
   private final long end;
   private final ByteBuffer buffer;
   private long position;
 
   public RangeInputStream(InputFile file, long offset, long length) {
     this.file = file;
+    start = offset;
     position = offset;
     end = offset + length;
     buffer = ByteBuffer.allocate((int) Math.min(length, BUFFER_BYTES)).limit(0);
+  }
+
+  public long getConsumedBytes() {
+    return position - buffer.remaining() - start;
   }
 
   @Override

@@ -2,17 +2,14 @@ package io.willow.format.table;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.willow.columnar.ErrorCode;
-import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
-import io.willow.columnar.WillowException;
 import io.willow.format.ColumnStatistics;
+import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.format.MalformedDataException;
 import io.willow.format.io.FileOpener;
 import io.willow.format.io.FileStore;
 import io.willow.format.io.InputFile;
-import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.FooterReader;
 import io.willow.plan.DataFile;
 import io.willow.plan.FileFormat;
@@ -27,7 +24,14 @@ import java.util.stream.Gatherers;
 
 /** A coordinator's view of table files: schemas and splits. Thread-safe, and needs no pool. */
 public final class FileCatalog {
-  private static final int CONCURRENT_READS = 8;
+  static final int CONCURRENT_READS = 8;
+  private static final long MAX_UNSPLIT_TEXT_BYTES = 32 << 20;
+  private static final long TEXT_SPLIT_BYTES = 8 << 20;
+
+  /** Weights text against decoded Parquet, which takes far less time per byte. */
+  private static final long TEXT_COST_FACTOR = 4;
+
+  private static final long GZIP_RATIO = 5;
 
   private final FileOpener opener;
   private final Cache<DataFile, Footer> footers =
@@ -42,48 +46,10 @@ public final class FileCatalog {
   }
 
   /** Lists the file or directory at {@code location} and derives the table's schema. */
-  public TableListing describe(FileStore store, String location) throws IOException {
-    List<DataFile> dataFiles = store.listFiles(location);
-    if (dataFiles.isEmpty()) {
-      throw new WillowException(ErrorCode.FILE_NOT_FOUND, location + " has no data files");
-    }
-    SchemaMerger merger = new SchemaMerger();
-    List<TableFile> files = new ArrayList<>();
-    int rootLength = store.normalizeLocation(location).length();
-    dataFiles.stream()
-        .gather(Gatherers.mapConcurrent(CONCURRENT_READS, file -> Map.entry(file, getFooter(file))))
-        .forEachOrdered(
-            entry -> {
-              DataFile file = entry.getKey();
-              merger.startFile(file.location());
-              for (ColumnNode column : entry.getValue().getColumns()) {
-                merger.addColumn(column.name(), column.isAlwaysNull() ? null : column.type());
-              }
-              Map<String, String> values =
-                  HivePartitions.parseDirectories(file.location().substring(rootLength));
-              long rowCount = entry.getValue().getRowCount();
-              files.add(new TableFile(file, FileFormat.PARQUET, values, rowCount));
-            });
-    List<String> partitionColumns = getPartitionColumns(files);
-    for (String key : partitionColumns) {
-      List<String> values =
-          files.stream().map(file -> file.partitionValues().get(key)).distinct().toList();
-      merger.addPartitionColumn(key, HivePartitions.inferType(values));
-    }
-    return new TableListing(merger.getSchema(), partitionColumns, files);
-  }
-
-  private static List<String> getPartitionColumns(List<TableFile> files) {
-    TableFile first = files.getFirst();
-    for (TableFile file : files) {
-      if (!file.partitionValues().keySet().equals(first.partitionValues().keySet())) {
-        throw new WillowException(
-            ErrorCode.SCHEMA_MISMATCH,
-            "%s and %s are partitioned by different columns"
-                .formatted(first.file().location(), file.file().location()));
-      }
-    }
-    return List.copyOf(first.partitionValues().keySet());
+  public TableListing describe(FileStore store, String location, Map<String, String> options)
+      throws IOException {
+    return new TableDescriber(store, location, new FileOptions(options), this::getFooter)
+        .describeTable();
   }
 
   /**
@@ -96,25 +62,41 @@ public final class FileCatalog {
       Predicate<List<ColumnStatistics>> mayMatch,
       long targetBytes) {
     return files.stream()
-        .filter(file -> mayMatch.test(getPartitionStatistics(file, columns)))
+        .filter(
+            file -> mayMatch.test(HivePartitions.getStatistics(file.partitionValues(), columns)))
         .gather(
-            Gatherers.mapConcurrent(
-                CONCURRENT_READS,
-                file -> getFooter(file.file()).splitRowGroups(file, columns, mayMatch)))
+            Gatherers.mapConcurrent(CONCURRENT_READS, file -> splitFile(file, columns, mayMatch)))
         .flatMap(splits -> mergeAdjacentSplits(splits, targetBytes).stream())
         .toList();
   }
 
-  private static List<ColumnStatistics> getPartitionStatistics(TableFile file, Schema columns) {
-    List<ColumnStatistics> statistics = new ArrayList<>();
-    for (Field column : columns.fields()) {
-      String text = file.partitionValues().get(HivePartitions.toKey(column.name()));
-      statistics.add(
-          text == null
-              ? ColumnStatistics.UNKNOWN
-              : ColumnStatistics.ofConstant(HivePartitions.parseValue(column, text)));
+  private List<ScanSplit> splitFile(
+      TableFile file, Schema columns, Predicate<List<ColumnStatistics>> mayMatch) {
+    if (!(file.format() instanceof FileFormat.Text text)) {
+      return getFooter(file.file()).splitRowGroups(file, columns, mayMatch);
     }
-    return statistics;
+    long length = file.file().length();
+    long splitCount =
+        text.encoding().isSplittable() && length > MAX_UNSPLIT_TEXT_BYTES
+            ? length / TEXT_SPLIT_BYTES
+            : 1;
+    long costFactor = TEXT_COST_FACTOR * (text.encoding().isGzipped() ? GZIP_RATIO : 1);
+    List<ScanSplit> splits = new ArrayList<>();
+    for (long index = 0; index < splitCount; index++) {
+      long start = length * index / splitCount;
+      long bytes = length * (index + 1) / splitCount - start;
+      splits.add(
+          new ScanSplit(
+              file.file(),
+              text,
+              start,
+              bytes,
+              file.partitionValues(),
+              file.rowCount() / splitCount,
+              bytes * costFactor,
+              0));
+    }
+    return splits;
   }
 
   private static List<ScanSplit> mergeAdjacentSplits(List<ScanSplit> splits, long targetBytes) {

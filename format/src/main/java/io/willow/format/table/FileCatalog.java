@@ -99,11 +99,13 @@ public final class FileCatalog {
     return splits;
   }
 
-  private static List<ScanSplit> mergeAdjacentSplits(List<ScanSplit> splits, long targetBytes) {
+  /** Joins contiguous ranges of a file into splits of at most {@code targetBytes}. */
+  public static List<ScanSplit> mergeAdjacentSplits(List<ScanSplit> splits, long targetBytes) {
     List<ScanSplit> merged = new ArrayList<>();
     for (ScanSplit split : splits) {
       ScanSplit last = merged.isEmpty() ? null : merged.getLast();
       if (last == null
+          || !last.file().equals(split.file())
           || last.offset() + last.length() != split.offset()
           || last.estimatedBytes() + split.estimatedBytes() > targetBytes) {
         merged.add(split);

@@ -1,0 +1,291 @@
+package io.willow.coordinator;
+
+import io.willow.coordinator.driver.DriverManager;
+import io.willow.coordinator.driver.JobPreparer;
+import io.willow.coordinator.leader.BlockInventory;
+import io.willow.coordinator.leader.BlockRepairer;
+import io.willow.coordinator.leader.JobDispatcher;
+import io.willow.coordinator.membership.WorkerChannel;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.runtime.ReplicatedLog;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.LogEntry;
+import io.willow.coordinator.state.Members;
+import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.StateListener;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.control.WorkerInfo;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All control logic of one coordinator, as a deterministic state machine on one event loop. Its
+ * clock, randomness, network, planner and log are injected, so the seeded simulation runs this same
+ * code. Every method must be called on the loop.
+ */
+public final class ControlPlane {
+  /** The period of timeouts and background work. No step of a healthy job waits for a tick. */
+  private static final long TICK_MILLIS = 250;
+
+  /** What the control plane gets from its surroundings. */
+  public record Environment(
+      EventLoop loop,
+      RandomGenerator random,
+      ReplicatedLog log,
+      JobPreparer preparer,
+      Observer observer) {}
+
+  /** Lets the client-facing service follow the control plane. */
+  public interface Observer {
+    /** The replicated state, the leader or the driver of a query has changed. */
+    default void onProgress() {}
+
+    default void onRunSubmitted(Run run) {}
+
+    default void onRunFinished(Run run) {}
+
+    default void onTaskList(WorkerSession worker, WorkerEvent.TaskList tasks) {}
+
+    default void onHeartbeat(WorkerSession worker, WorkerEvent.Heartbeat heartbeat) {}
+  }
+
+  /** Exists only on the leader, and is rebuilt from the replicated state after each election. */
+  private record LeaderRole(
+      JobDispatcher dispatcher, BlockInventory inventory, BlockRepairer repairer) {}
+
+  private final Members.Coordinator self;
+  private final Environment environment;
+  private final int unshardedJobCount;
+  private final ControlContext context;
+  private final DriverManager drivers;
+  private @Nullable LeaderRole leader;
+  private boolean isCaughtUp;
+  private boolean isRegistering;
+
+  /** See {@link JobDispatcher} for {@code unshardedJobCount}. */
+  public ControlPlane(Members.Coordinator self, Environment environment, int unshardedJobCount) {
+    this.self = self;
+    this.environment = environment;
+    this.unshardedJobCount = unshardedJobCount;
+    EventLoop loop = environment.loop();
+    EventRouter router = new EventRouter();
+    ClusterState state = new ClusterState(router);
+    context =
+        new ControlContext(
+            self.sessionId(),
+            loop,
+            state,
+            new Proposer(self.sessionId(), loop, environment.log()),
+            new WorkerRegistry(loop, environment.random(), state.members(), router));
+    drivers =
+        new DriverManager(context, environment.preparer(), environment.observer()::onProgress);
+  }
+
+  public ControlContext getContext() {
+    return context;
+  }
+
+  public ClusterState getState() {
+    return context.state();
+  }
+
+  public DriverManager getDrivers() {
+    return drivers;
+  }
+
+  /**
+   * Returns the leader, or null if there is none or this process has not caught up with the log.
+   */
+  public @Nullable String findLeaderId() {
+    return isCaughtUp ? environment.log().getLeaderId() : null;
+  }
+
+  public void start() {
+    runTick();
+  }
+
+  private void runTick() {
+    // A delayed entry of this coordinator's previous process can replace the registration.
+    if (!isRegistering && !self.equals(context.state().members().findCoordinator(self.id()))) {
+      isRegistering = true;
+      context
+          .proposer()
+          .propose(
+              new Command.RegisterCoordinator(self),
+              () -> {
+                isRegistering = false;
+                isCaughtUp = true;
+                updateRole();
+              });
+    }
+    context.proposer().resendIfOverdue();
+    context.workers().detectFailures();
+    drivers.onTick();
+    updateRole();
+    runIfLeader(
+        role -> {
+          role.dispatcher().onTick();
+          role.inventory().onTick();
+          role.repairer().onTick();
+        });
+    environment.observer().onProgress();
+    context.loop().schedule(TICK_MILLIS, this::runTick);
+  }
+
+  private void updateRole() {
+    if (!self.id().equals(findLeaderId())) {
+      leader = null;
+    } else if (leader == null) {
+      leader =
+          new LeaderRole(
+              new JobDispatcher(context, environment.log(), unshardedJobCount),
+              new BlockInventory(context, environment.random()),
+              new BlockRepairer(context));
+    }
+  }
+
+  private void runIfLeader(Consumer<LeaderRole> action) {
+    if (leader != null) {
+      action.accept(leader);
+    }
+  }
+
+  public void onLeaderChanged() {
+    updateRole();
+    context.proposer().resendEntry();
+  }
+
+  public void applyEntry(LogEntry entry) {
+    context.state().applyEntry(entry);
+    onStateAdvanced();
+  }
+
+  public void restoreSnapshot(ClusterState.Snapshot snapshot) {
+    context.state().restoreSnapshot(snapshot);
+    leader = null;
+    context
+        .state()
+        .members()
+        .getWorkers()
+        .forEach(worker -> context.workers().refreshWorker(worker.id()));
+    drivers.reconcileAllJobs();
+    onStateAdvanced();
+  }
+
+  private void onStateAdvanced() {
+    context.proposer().onSequenceApplied(context.state().getAppliedSequence(self.sessionId()));
+    environment.observer().onProgress();
+  }
+
+  public WorkerSession onWorkerConnected(WorkerEvent.Register register, WorkerChannel channel) {
+    WorkerInfo info = register.worker();
+    if (!info.equals(context.state().members().findWorker(info.id()))) {
+      context.proposer().propose(new Command.RegisterWorker(info));
+    }
+    WorkerSession worker = context.workers().openSession(info, channel);
+    releaseEndedJobs(worker, register.jobEpochs());
+    return worker;
+  }
+
+  public void onWorkerDisconnected(WorkerSession worker) {
+    context.workers().closeSession(worker);
+  }
+
+  public void onWorkerEvent(WorkerSession worker, WorkerEvent event) {
+    if (!context.workers().recordEvent(worker, event)) {
+      return;
+    }
+    switch (event) {
+      case WorkerEvent.Heartbeat heartbeat -> environment.observer().onHeartbeat(worker, heartbeat);
+      case WorkerEvent.TaskEnded ended ->
+          drivers.onJobEvent(ended.attemptId().jobId(), worker, event);
+      case WorkerEvent.StageHeld held -> drivers.onJobEvent(held.jobId(), worker, event);
+      case WorkerEvent.JobAdopted adopted -> drivers.onJobEvent(adopted.jobId(), worker, event);
+      case WorkerEvent.OrphanedJobs orphaned -> releaseEndedJobs(worker, orphaned.jobEpochs());
+      case WorkerEvent.BlockList page ->
+          runIfLeader(role -> role.inventory().onBlockList(worker, page));
+      case WorkerEvent.BlockReplicated replicated ->
+          runIfLeader(role -> role.repairer().onBlockReplicated(replicated));
+      case WorkerEvent.BlockCorrupt corrupt ->
+          runIfLeader(
+              _ ->
+                  context
+                      .proposer()
+                      .propose(
+                          new Command.UpdateReplicas(
+                              worker.getId(), List.of(), List.of(corrupt.blockId()))));
+      case WorkerEvent.TaskList tasks -> environment.observer().onTaskList(worker, tasks);
+      case WorkerEvent.Register _ -> context.workers().closeSession(worker);
+    }
+  }
+
+  private void releaseEndedJobs(WorkerSession worker, Map<Long, Long> jobEpochs) {
+    jobEpochs.forEach(
+        (jobId, epoch) -> {
+          if (context.state().jobs().hasEnded(jobId)) {
+            worker.send(new WorkerCommand.EndJob(jobId, epoch));
+          }
+        });
+  }
+
+  private final class EventRouter implements StateListener, WorkerRegistry.Listener {
+    @Override
+    public void onWorkerAvailable(WorkerSession worker) {
+      drivers.onWorkerAvailable(worker);
+      runIfLeader(role -> role.inventory().onWorkerAvailable(worker));
+    }
+
+    @Override
+    public void onWorkerUnavailable(WorkerSession worker) {
+      drivers.onWorkerUnavailable(worker);
+      runIfLeader(role -> role.repairer().onWorkerUnavailable(worker.getId()));
+    }
+
+    @Override
+    public void onWorkerChanged(String workerId) {
+      context.workers().refreshWorker(workerId);
+      runIfLeader(role -> role.repairer().checkWorkerBlocks(workerId));
+    }
+
+    @Override
+    public void onRunSubmitted(Run run) {
+      environment.observer().onRunSubmitted(run);
+    }
+
+    @Override
+    public void onRunFinished(Run run) {
+      environment.observer().onRunFinished(run);
+    }
+
+    @Override
+    public void onJobChanged(Job job) {
+      drivers.reconcileJob(job.id());
+      runIfLeader(role -> role.dispatcher().onJobChanged(job));
+    }
+
+    @Override
+    public void onReplicasChanged(BlockId blockId) {
+      runIfLeader(
+          role -> {
+            role.inventory().onReplicasChanged(blockId);
+            role.repairer().checkBlock(blockId);
+          });
+    }
+
+    @Override
+    public void onBlockUnreferenced(BlockId blockId, List<String> workerIds) {
+      runIfLeader(role -> role.inventory().onBlockUnreferenced(blockId, workerIds));
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.willow.coordinator;
+
+import io.willow.rpc.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.logging.Level;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The coordinator process. Its only argument is the node's configuration file. */
+public final class CoordinatorMain {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorMain.class);
+
+  /** Held here because java.util.logging forgets the level of an unreferenced logger. */
+  private static final java.util.logging.Logger RATIS_LOG =
+      java.util.logging.Logger.getLogger("org.apache.ratis");
+
+  private CoordinatorMain() {}
+
+  public static void main(String[] arguments) throws IOException, InterruptedException {
+    Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
+    if (arguments.length != 1) {
+      throw new IllegalArgumentException("Usage: CoordinatorMain CONFIG_FILE");
+    }
+    RATIS_LOG.setLevel(Level.WARNING);
+    NodeConfig config = NodeConfig.load(Path.of(arguments[0]));
+    CoordinatorNode node = new CoordinatorNode(config, CoordinatorMain::haltProcess);
+    node.start();
+    LOG.info("{} is serving", config.nodeId());
+    while (!node.hasFailed()) {
+      Thread.sleep(Duration.ofSeconds(1));
+    }
+    throw new IllegalStateException("The Raft server has stopped");
+  }
+
+  /** The process is crash-only: its peers take over, and a restart recovers from the log. */
+  private static void haltProcess(Throwable failure) {
+    try {
+      LOG.error("The coordinator stops after a fatal error", failure);
+    } finally {
+      Runtime.getRuntime().halt(1);
+    }
+  }
+}

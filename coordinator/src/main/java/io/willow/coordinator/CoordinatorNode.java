@@ -1,0 +1,259 @@
+package io.willow.coordinator;
+
+import io.willow.api.CoordinatorApi;
+import io.willow.coordinator.http.HttpEndpoint;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.peer.PeerNetwork;
+import io.willow.coordinator.peer.PeerReply;
+import io.willow.coordinator.peer.PeerRequest;
+import io.willow.coordinator.planning.SqlJobPreparer;
+import io.willow.coordinator.raft.LogConsumer;
+import io.willow.coordinator.raft.RaftNode;
+import io.willow.coordinator.runtime.ReplicatedLog;
+import io.willow.coordinator.runtime.ThreadEventLoop;
+import io.willow.coordinator.service.BlockFile;
+import io.willow.coordinator.service.ControlAccess;
+import io.willow.coordinator.service.CoordinatorService;
+import io.willow.coordinator.service.WorkerTelemetry;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.LogEntry;
+import io.willow.coordinator.state.Members;
+import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.StateCodec;
+import io.willow.format.io.ExternalStorage;
+import io.willow.format.io.InputFile;
+import io.willow.format.table.FileCatalog;
+import io.willow.plan.DataFile;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.CoordinatorAddress;
+import io.willow.rpc.NodeConfig;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.data.DataClient;
+import io.willow.rpc.transport.Connection;
+import io.willow.rpc.transport.MessageChannel;
+import io.willow.rpc.transport.TlsContexts;
+import io.willow.rpc.transport.Transport;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Connects a {@link ControlPlane} to real time, Raft, the network, the planner and HTTP. */
+public final class CoordinatorNode implements AutoCloseable {
+  private static final long DEFAULT_SNAPSHOT_INTERVAL = 8_192;
+  private static final long DEFAULT_UNSHARDED_JOBS = 64;
+
+  /** A worker's reader blocks beyond this backlog, which pushes back through TCP. */
+  private static final int MAX_QUEUED_EVENTS_PER_WORKER = 256;
+
+  private final NodeConfig config;
+  private final ThreadEventLoop loop;
+  private final Transport transport;
+  private final PeerNetwork peers;
+  private final RaftNode raft;
+  private final ControlPlane controlPlane;
+  private final ControlAccess access;
+  private final WorkerTelemetry telemetry;
+  private final DataClient dataClient;
+  private final ExternalStorage storage;
+  private final SqlJobPreparer preparer;
+  private final Deque<AutoCloseable> servers = new ArrayDeque<>();
+  private volatile boolean isServing;
+
+  /** {@code failureHandler} receives errors after which the node must not continue. */
+  public CoordinatorNode(NodeConfig config, Consumer<Throwable> failureHandler) throws IOException {
+    this.config = config;
+    loop = new ThreadEventLoop(failureHandler);
+    transport = Transport.create(config);
+    dataClient = new DataClient(transport);
+    storage = new ExternalStorage(config.toProperties());
+    peers =
+        new PeerNetwork(
+            transport,
+            config.coordinators().stream()
+                .filter(address -> !address.id().equals(config.nodeId()))
+                .toList());
+    telemetry = new WorkerTelemetry(loop);
+    preparer = new SqlJobPreparer(storage, new FileCatalog(this::openFile));
+    RaftBridge bridge = new RaftBridge();
+    raft =
+        new RaftNode(
+            new RaftNode.Options(
+                config.nodeId(),
+                config.coordinators().stream().map(CoordinatorAddress::id).toList(),
+                config.dataDirectory().resolve("raft"),
+                Math.toIntExact(
+                    config.getLong("coordinator.snapshot-interval", DEFAULT_SNAPSHOT_INTERVAL))),
+            peers,
+            bridge);
+    Members.Coordinator self =
+        new Members.Coordinator(
+            config.nodeId(),
+            new SecureRandom().nextLong(1, Long.MAX_VALUE),
+            ProcessHandle.current().pid(),
+            config.dataDirectory().toString());
+    controlPlane =
+        new ControlPlane(
+            self,
+            new ControlPlane.Environment(
+                loop, new SplittableRandom(), bridge, preparer, new ServiceObserver()),
+            Math.toIntExact(config.getLong("coordinator.unsharded-jobs", DEFAULT_UNSHARDED_JOBS)));
+    access = new ControlAccess(loop, controlPlane);
+  }
+
+  public void start() throws IOException {
+    CoordinatorAddress self =
+        config.coordinators().stream()
+            .filter(address -> address.id().equals(config.nodeId()))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "coordinators does not list node.id " + config.nodeId()));
+    CompletableFuture<Void> warmUp = preparer.warmUp();
+    servers.push(peers.listen(config.host(), self.raftPort(), this::handlePeerRequest));
+    raft.start();
+    loop.execute(controlPlane::start);
+    servers.push(transport.listen(config.host(), config.rpcPort(), this::serveWorker));
+    warmUp.join();
+    String token = config.readToken();
+    Path keystore = config.tlsKeystore();
+    CoordinatorApi service =
+        new CoordinatorService(config, access, telemetry, peers, dataClient, storage);
+    servers.push(
+        HttpEndpoint.start(
+            new InetSocketAddress(config.host(), self.httpPort()),
+            token,
+            keystore == null ? null : TlsContexts.loadContext(keystore, token),
+            service));
+    isServing = true;
+  }
+
+  /** Returns true once the Raft server has stopped itself, for example after a disk error. */
+  public boolean hasFailed() {
+    return raft.hasStopped();
+  }
+
+  private InputFile openFile(DataFile file) throws IOException {
+    BlockId blockId = BlockId.parseLocation(file.location());
+    return blockId == null ? storage.open(file) : new BlockFile(access, dataClient, blockId);
+  }
+
+  private void serveWorker(Connection connection) {
+    var channel = new MessageChannel<>(connection, WorkerEvent.class, WorkerCommand.class);
+    WorkerConnection worker = new WorkerConnection(controlPlane, channel::send, channel::close);
+    Semaphore backlog = new Semaphore(MAX_QUEUED_EVENTS_PER_WORKER);
+    try {
+      channel.receiveUntilClosed(
+          event -> {
+            backlog.acquireUninterruptibly();
+            loop.execute(
+                () -> {
+                  backlog.release();
+                  worker.onEvent(event);
+                });
+          });
+    } finally {
+      loop.execute(worker::onClosed);
+    }
+  }
+
+  private PeerReply handlePeerRequest(PeerRequest request) throws IOException {
+    return switch (request) {
+      case PeerRequest.Raft call -> new PeerReply.Raft(raft.handleRequest(call.request()));
+      case PeerRequest.CheckReady _ ->
+          isServing && access.call(control -> control.findLeaderId() != null)
+              ? new PeerReply.Ready(config.nodeId())
+              : new PeerReply.Failure("not ready");
+      case PeerRequest.ListProgress _ ->
+          new PeerReply.Progress(access.call(control -> control.getDrivers().listProgress()));
+      case PeerRequest.GetProgress get ->
+          new PeerReply.Progress(
+              access.call(
+                  control ->
+                      Stream.ofNullable(control.getDrivers().findProgress(get.jobId())).toList()));
+    };
+  }
+
+  @Override
+  public void close() throws Exception {
+    while (!servers.isEmpty()) {
+      servers.pop().close();
+    }
+    raft.close();
+    transport.close();
+    preparer.close();
+    loop.close();
+  }
+
+  /** Moves entries and snapshots between Ratis's threads and the event loop. */
+  private final class RaftBridge implements ReplicatedLog, LogConsumer {
+    @Override
+    public void append(LogEntry entry) {
+      raft.append(StateCodec.ENTRY.encode(entry));
+    }
+
+    @Override
+    public @Nullable String getLeaderId() {
+      return raft.getLeaderId();
+    }
+
+    @Override
+    public boolean isResponsive(String coordinatorId) {
+      return raft.isResponsive(coordinatorId);
+    }
+
+    @Override
+    public void applyEntry(byte[] bytes) {
+      LogEntry entry = StateCodec.ENTRY.decode(bytes);
+      loop.execute(() -> controlPlane.applyEntry(entry));
+    }
+
+    @Override
+    public byte[] createSnapshot() {
+      return StateCodec.SNAPSHOT.encode(loop.call(controlPlane.getState()::createSnapshot));
+    }
+
+    @Override
+    public void restoreSnapshot(byte[] bytes) {
+      ClusterState.Snapshot snapshot = StateCodec.SNAPSHOT.decode(bytes);
+      loop.execute(() -> controlPlane.restoreSnapshot(snapshot));
+    }
+
+    @Override
+    public void onLeaderChanged() {
+      loop.execute(controlPlane::onLeaderChanged);
+    }
+  }
+
+  private final class ServiceObserver implements ControlPlane.Observer {
+    @Override
+    public void onProgress() {
+      access.onProgress();
+    }
+
+    @Override
+    public void onRunSubmitted(Run run) {
+      telemetry.onRunSubmitted(run);
+    }
+
+    @Override
+    public void onRunFinished(Run run) {
+      telemetry.onRunFinished(run);
+    }
+
+    @Override
+    public void onHeartbeat(WorkerSession worker, WorkerEvent.Heartbeat heartbeat) {
+      telemetry.onHeartbeat(worker.getInfo(), heartbeat);
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package io.willow.coordinator.driver;
+
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.CoalescedAction;
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.state.Job;
+import io.willow.rpc.control.TaskFailure;
+import io.willow.rpc.control.WorkerEvent;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SequencedMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The drivers of the jobs assigned to this coordinator. It routes worker events to them and gives
+ * each free task slot to the first runnable job in rank order, as soon as either appears.
+ */
+public final class DriverManager implements WorkerRegistry.Listener {
+  static final Comparator<JobDriver> RANK_ORDER =
+      Comparator.comparingLong(JobDriver::getRank).thenComparingLong(JobDriver::getJobId);
+
+  /** Bounds the time for which one round of placement delays other events. */
+  private static final int MAX_STARTS_PER_ROUND = 128;
+
+  private static final int MAX_ENDED_JOB_STATISTICS = 2_000;
+
+  private final ControlContext context;
+  private final JobPreparer preparer;
+  private final Runnable queryListener;
+  private final Map<Long, JobDriver> drivers = new LinkedHashMap<>();
+  private final NavigableSet<JobDriver> runnableDrivers = new TreeSet<>(RANK_ORDER);
+  private final SequencedMap<Long, JobProgress> endedJobs = new LinkedHashMap<>();
+  private final CoalescedAction placementRound;
+  private final DiskPressurePolicy diskPressure;
+
+  /** {@code queryListener} runs after each change of the driver of a query. */
+  public DriverManager(ControlContext context, JobPreparer preparer, Runnable queryListener) {
+    this.context = context;
+    this.preparer = preparer;
+    this.queryListener = queryListener;
+    placementRound = new CoalescedAction(context.loop(), this::startTasks);
+    diskPressure = new DiskPressurePolicy(context, drivers.values());
+  }
+
+  public @Nullable JobDriver findDriver(long jobId) {
+    return drivers.get(jobId);
+  }
+
+  /** Starts, replaces or stops the job's local driver to match the replicated state. */
+  public void reconcileJob(long jobId) {
+    Job job = context.state().jobs().findJob(jobId);
+    Job.Execution execution = job == null ? null : job.execution();
+    JobDriver previous = drivers.get(jobId);
+    if (previous != null) {
+      if (execution != null && execution.epoch() == previous.getEpoch()) {
+        return;
+      }
+      closeDriver(previous, execution == null);
+    }
+    if (job != null && execution != null && execution.sessionId() == context.sessionId()) {
+      JobDriver driver = new JobDriver(context, preparer, job, this::onDriverChanged);
+      drivers.put(jobId, driver);
+      driver.prepareJob();
+    }
+  }
+
+  /** Call after the state was replaced by a snapshot. */
+  public void reconcileAllJobs() {
+    List.copyOf(drivers.keySet()).forEach(this::reconcileJob);
+    context.state().jobs().getJobs().forEach(job -> reconcileJob(job.id()));
+  }
+
+  private void closeDriver(JobDriver driver, boolean hasJobEnded) {
+    drivers.remove(driver.getJobId());
+    diskPressure.removeDriver(driver);
+    driver.close(hasJobEnded);
+    if (hasJobEnded) {
+      endedJobs.put(driver.getJobId(), driver.getProgress(true));
+      if (endedJobs.size() > MAX_ENDED_JOB_STATISTICS) {
+        endedJobs.pollFirstEntry();
+      }
+    }
+  }
+
+  private void onDriverChanged(JobDriver driver) {
+    if (driver.hasRunnableTask()) {
+      runnableDrivers.add(driver);
+    } else {
+      runnableDrivers.remove(driver);
+    }
+    if (canStartTask()) {
+      placementRound.request();
+    }
+    if (driver.isQuery()) {
+      queryListener.run();
+    }
+  }
+
+  private boolean canStartTask() {
+    return !runnableDrivers.isEmpty() && context.workers().getPlacement().hasFreeSlot();
+  }
+
+  private void startTasks() {
+    for (int count = 0; count < MAX_STARTS_PER_ROUND && canStartTask(); count++) {
+      runnableDrivers.first().startNextTask();
+    }
+  }
+
+  public void onJobEvent(long jobId, WorkerSession worker, WorkerEvent event) {
+    JobDriver driver = drivers.get(jobId);
+    if (driver != null) {
+      driver.onWorkerEvent(worker, event);
+      if (event instanceof WorkerEvent.TaskFailed failed
+          && failed.failure() instanceof TaskFailure.DiskFull) {
+        diskPressure.onDiskFull();
+      }
+    }
+  }
+
+  @Override
+  public void onWorkerAvailable(WorkerSession worker) {
+    drivers.values().forEach(driver -> driver.onWorkerAvailable(worker));
+  }
+
+  @Override
+  public void onWorkerUnavailable(WorkerSession worker) {
+    drivers.values().forEach(driver -> driver.onWorkerUnavailable(worker));
+  }
+
+  public void onTick() {
+    diskPressure.resumeIfPossible();
+    if (runnableDrivers.isEmpty()) {
+      drivers.values().forEach(JobDriver::speculateStragglers);
+    } else {
+      // A worker's backoff or drain may have ended, which no driver observes.
+      placementRound.request();
+    }
+  }
+
+  /** Returns the progress, without stages, of every job that this coordinator drives. */
+  public List<JobProgress> listProgress() {
+    return drivers.values().stream().map(driver -> driver.getProgress(false)).toList();
+  }
+
+  /** Returns the progress, with stages, of a job that runs here or ended here recently. */
+  public @Nullable JobProgress findProgress(long jobId) {
+    JobDriver driver = drivers.get(jobId);
+    return driver == null ? endedJobs.get(jobId) : driver.getProgress(true);
+  }
+}

@@ -1,0 +1,406 @@
+package io.willow.coordinator.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.api.JobState;
+import io.willow.api.StageStatus;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobOutcome;
+import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.StageLayout;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.control.WorkerInfo;
+import io.willow.rpc.control.WrittenBlock;
+import io.willow.scheduler.ClusterCapacity;
+import io.willow.scheduler.JobRank;
+import io.willow.scheduler.StageSizing;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drives one job in one epoch: an event-driven state machine with no threads, I/O or clock.
+ *
+ * <pre>
+ * PREPARING -> ADOPTING -> RUNNING <-> SUSPENDED
+ * any of these -> ENDING (the outcome is proposed) -> CLOSED (the job ended or has a new driver)
+ * </pre>
+ */
+public final class JobDriver {
+  private static final Logger LOG = LoggerFactory.getLogger(JobDriver.class);
+
+  /** How long a new driver waits for workers to report their outputs before it starts tasks. */
+  private static final long ADOPTION_TIMEOUT_MILLIS = 2_000;
+
+  private static final long PREPARE_RETRY_MILLIS = 500;
+
+  private enum Phase {
+    PREPARING,
+    ADOPTING,
+    RUNNING,
+    SUSPENDED,
+    ENDING,
+    CLOSED
+  }
+
+  private record Prepared(PreparedJob job, JobExecution execution, RetryPolicy retryPolicy) {
+    StageGraph graph() {
+      return execution.getGraph();
+    }
+  }
+
+  private final ControlContext context;
+  private final JobPreparer preparer;
+  private final Consumer<JobDriver> changeListener;
+  private final Job job;
+  private final Job.Execution assignment;
+  private final Run run;
+  private Phase phase = Phase.PREPARING;
+  private @Nullable Prepared prepared;
+  private List<StageExecution> runnableStages = List.of();
+  private @Nullable String waitReason;
+  private long rank;
+
+  JobDriver(
+      ControlContext context, JobPreparer preparer, Job job, Consumer<JobDriver> changeListener) {
+    this.context = context;
+    this.preparer = preparer;
+    this.job = job;
+    this.changeListener = changeListener;
+    assignment = requireNonNull(job.execution());
+    run = context.state().jobs().getRun(job);
+  }
+
+  long getJobId() {
+    return job.id();
+  }
+
+  long getEpoch() {
+    return assignment.epoch();
+  }
+
+  /** Constant once the job is prepared. */
+  long getRank() {
+    return rank;
+  }
+
+  boolean isQuery() {
+    return run.spec().hasOwner();
+  }
+
+  void prepareJob() {
+    Map<String, TableVersion> tables = new TreeMap<>();
+    assignment
+        .snapshot()
+        .forEach(
+            (name, versionId) -> tables.put(name, context.state().catalog().getVersion(versionId)));
+    var _ =
+        preparer
+            .prepareJob(new JobPreparer.Request(job, run.spec(), tables))
+            .whenComplete(
+                (result, failure) ->
+                    context
+                        .loop()
+                        .execute(
+                            () ->
+                                applyEvent(
+                                    () -> {
+                                      if (failure == null) {
+                                        onPrepared(result);
+                                      } else {
+                                        onPreparationFailed(
+                                            failure instanceof CompletionException
+                                                ? requireNonNull(failure.getCause())
+                                                : failure);
+                                      }
+                                    })));
+  }
+
+  private void onPreparationFailed(Throwable failure) {
+    if (failure instanceof JobPreparer.InputUnavailableException) {
+      waitReason = failure.getMessage();
+      context.loop().schedule(PREPARE_RETRY_MILLIS, () -> applyEvent(this::prepareJob));
+    } else {
+      failJob(failure);
+    }
+  }
+
+  private void onPrepared(PreparedJob preparedJob) {
+    waitReason = null;
+    String refusal = findRefusal(preparedJob);
+    if (refusal != null) {
+      proposeEnd(
+          new JobOutcome(JobState.REFUSED, ErrorCode.LIMIT_EXCEEDED, refusal, getCounters()),
+          new CatalogChange.None(),
+          List.of());
+      return;
+    }
+    StageGraph graph = new StageGraph(preparedJob.stages());
+    // A different fingerprint means that attached files changed: the job then starts afresh.
+    if (assignment.planFingerprint() == preparedJob.fingerprint()) {
+      assignment.layouts().forEach((stageId, layout) -> graph.getStage(stageId).setLayout(layout));
+    }
+    rank =
+        JobRank.computeRank(
+            run.submittedAtMillis(),
+            run.spec().priority(),
+            graph.getScanBytes() + job.spec().downstreamBytes());
+    JobExecution execution =
+        new JobExecution(
+            context, job.id(), assignment.epoch(), rank, graph, () -> applyEvent(() -> {}));
+    prepared = new Prepared(preparedJob, execution, new RetryPolicy(context.workers(), execution));
+    phase = Phase.ADOPTING;
+    if (assignment.epoch() > 1) {
+      context.workers().listAvailable().forEach(execution::onWorkerAvailable);
+      context.loop().schedule(ADOPTION_TIMEOUT_MILLIS, () -> applyEvent(this::endAdoption));
+    }
+  }
+
+  private void endAdoption() {
+    if (phase == Phase.ADOPTING) {
+      phase = Phase.RUNNING;
+      if (assignment.epoch() > 1) {
+        LOG.info(
+            "Adopted job {} in epoch {} with {} finished tasks",
+            job.id(),
+            assignment.epoch(),
+            requireNonNull(prepared).graph().getStages().stream()
+                .mapToInt(StageExecution::getOutputCount)
+                .sum());
+      }
+    }
+  }
+
+  private @Nullable String findRefusal(PreparedJob preparedJob) {
+    Collection<WorkerInfo> workers = context.state().members().getWorkers();
+    for (PreparedStage stage : preparedJob.stages()) {
+      if (!workers.isEmpty() && workers.stream().noneMatch(stage::fitsWorker)) {
+        WorkerInfo largest =
+            Collections.max(workers, Comparator.comparingLong(WorkerInfo::maxMinimumBytes));
+        return ("A task of stage %d needs a minimum reservation of %,d bytes, but the largest"
+                    + " worker (%s) admits at most %,d. Increase --worker-memory, or use fewer"
+                    + " columns or operators in one statement")
+            .formatted(
+                stage.id(),
+                stage.minimumBytes().applyAsLong(largest.pageBytes()),
+                largest.id(),
+                largest.maxMinimumBytes());
+      }
+    }
+    return null;
+  }
+
+  /** Applies an event and derives the next steps. An exception fails this job and no other. */
+  private void applyEvent(Runnable event) {
+    if (phase == Phase.ENDING || phase == Phase.CLOSED) {
+      return;
+    }
+    try {
+      event.run();
+      if (prepared != null) {
+        advance(prepared);
+      }
+    } catch (RuntimeException e) {
+      failJob(e);
+    }
+    changeListener.accept(this);
+  }
+
+  private void applyIfPrepared(Consumer<Prepared> event) {
+    Prepared current = prepared;
+    if (current != null) {
+      applyEvent(() -> event.accept(current));
+    }
+  }
+
+  private void advance(Prepared current) {
+    if (!current.execution().isAdopting()) {
+      endAdoption();
+    }
+    if (phase != Phase.RUNNING) {
+      return;
+    }
+    if (current.graph().isComplete() && !isQuery()) {
+      List<WrittenBlock> blocks =
+          current.graph().getFinalOutputs().stream()
+              .flatMap(output -> output.blocks().stream())
+              .toList();
+      proposeEnd(
+          new JobOutcome(JobState.COMMITTED, null, null, getCounters()),
+          current.job().change(),
+          blocks);
+      return;
+    }
+    ClusterCapacity capacity = context.workers().getCapacity();
+    runnableStages = capacity.workerCount() == 0 ? List.of() : current.graph().findRunnableStages();
+    for (StageExecution stage : runnableStages) {
+      if (!stage.hasLayout()) {
+        stage.setLayout(
+            new StageLayout(
+                assignment.epoch(), current.graph().chooseShape(stage, new StageSizing(capacity))));
+        // Tasks start without waiting for the log. If the layout is never committed, the next
+        // driver discards their output.
+        context
+            .proposer()
+            .propose(
+                new Command.FixLayout(
+                    job.id(), current.job().fingerprint(), stage.plan.id(), stage.getLayout()));
+      }
+    }
+  }
+
+  private void failJob(Throwable failure) {
+    JobOutcome outcome;
+    if (failure instanceof WillowException error) {
+      outcome = new JobOutcome(JobState.FAILED, error.code(), error.getMessage(), getCounters());
+    } else {
+      LOG.error("Job {} failed", job.id(), failure);
+      outcome = new JobOutcome(JobState.FAILED, null, "Internal error: " + failure, getCounters());
+    }
+    proposeEnd(outcome, new CatalogChange.None(), List.of());
+  }
+
+  private void proposeEnd(JobOutcome outcome, CatalogChange change, List<WrittenBlock> blocks) {
+    context
+        .proposer()
+        .propose(new Command.EndJob(job.id(), assignment.epoch(), outcome, change, blocks));
+    phase = Phase.ENDING;
+  }
+
+  boolean hasRunnableTask() {
+    return phase == Phase.RUNNING && !runnableStages.isEmpty();
+  }
+
+  void startNextTask() {
+    applyIfPrepared(current -> current.execution().startNextTask(runnableStages.getFirst()));
+  }
+
+  void onWorkerEvent(WorkerSession worker, WorkerEvent event) {
+    applyIfPrepared(
+        current -> {
+          switch (event) {
+            case WorkerEvent.TaskSucceeded succeeded ->
+                current.execution().onTaskSucceeded(worker, succeeded);
+            case WorkerEvent.TaskFailed failed ->
+                current.retryPolicy().handleFailure(worker, failed);
+            case WorkerEvent.StageHeld held -> current.execution().onStageHeld(worker, held);
+            case WorkerEvent.JobAdopted adopted ->
+                current.execution().onJobAdopted(worker, adopted);
+            default -> throw new IllegalArgumentException("Not a job event: " + event);
+          }
+        });
+  }
+
+  void onWorkerAvailable(WorkerSession worker) {
+    applyIfPrepared(current -> current.execution().onWorkerAvailable(worker));
+  }
+
+  void onWorkerUnavailable(WorkerSession worker) {
+    applyIfPrepared(current -> current.execution().onWorkerUnavailable(worker));
+  }
+
+  void speculateStragglers() {
+    if (phase == Phase.RUNNING) {
+      applyIfPrepared(current -> current.execution().speculateStragglers());
+    }
+  }
+
+  /** Returns whether the job is running and has started a task. */
+  boolean isActive() {
+    return phase == Phase.RUNNING && getCounters().startedTaskCount() > 0;
+  }
+
+  /** Gives up all intermediate data, and returns the size of the outputs measured so far. */
+  long suspend() {
+    applyIfPrepared(
+        current -> {
+          phase = Phase.SUSPENDED;
+          current.graph().getStages().forEach(current.execution()::releaseStage);
+        });
+    return requireNonNull(prepared).graph().getStages().stream()
+        .mapToLong(stage -> stage.statistics.outputBytes)
+        .sum();
+  }
+
+  void setWaitReason(String reason) {
+    waitReason = reason;
+  }
+
+  void resume() {
+    waitReason = null;
+    applyEvent(() -> phase = Phase.RUNNING);
+  }
+
+  /** Returns a query's result, or null while any part of it is missing. */
+  public @Nullable QueryOutput findQueryOutput() {
+    if (phase != Phase.RUNNING || prepared == null || !prepared.graph().isComplete()) {
+      return null;
+    }
+    return new QueryOutput(
+        prepared.job().result(),
+        prepared.graph().getFinalOutputs().stream()
+            .map(
+                output ->
+                    new QueryOutput.Part(
+                        output.worker().getInfo().address(), output.id(), output.blocks()))
+            .toList());
+  }
+
+  /** Recomputes a part of the query's result that could not be read. */
+  public void discardQueryPart(QueryOutput.Part part) {
+    applyIfPrepared(current -> current.execution().discardOutput(part.attemptId()));
+  }
+
+  /** Ends a query whose result has been delivered. */
+  public void completeQuery() {
+    applyEvent(
+        () ->
+            proposeEnd(
+                new JobOutcome(JobState.COMMITTED, null, null, getCounters()),
+                new CatalogChange.None(),
+                List.of()));
+  }
+
+  private JobOutcome.Counters getCounters() {
+    return prepared == null ? JobOutcome.Counters.ZERO : prepared.execution().getCounters();
+  }
+
+  JobProgress getProgress(boolean includeStages) {
+    if (prepared == null) {
+      return new JobProgress(job.id(), 0, getCounters(), waitReason, List.of());
+    }
+    List<StageStatus> stages =
+        includeStages
+            ? prepared.graph().getStages().stream().map(StageExecution::getStatus).toList()
+            : List.of();
+    return new JobProgress(
+        job.id(),
+        prepared.graph().getProgress(),
+        getCounters(),
+        waitReason != null ? waitReason : prepared.execution().getWaitReason(),
+        stages);
+  }
+
+  void close(boolean hasJobEnded) {
+    phase = Phase.CLOSED;
+    if (prepared != null) {
+      prepared.execution().close(hasJobEnded);
+    }
+    changeListener.accept(this);
+  }
+}

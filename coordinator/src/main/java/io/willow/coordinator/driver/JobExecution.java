@@ -1,0 +1,357 @@
+package io.willow.coordinator.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.state.JobOutcome;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.TaskAssignment;
+import io.willow.rpc.control.TaskInput;
+import io.willow.rpc.control.TaskResources;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.control.WrittenBlock;
+import io.willow.scheduler.ClusterCapacity;
+import io.willow.scheduler.TaskPlacement;
+import io.willow.scheduler.WorkerSlots;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts the task attempts of one prepared job and tracks their outputs. An unavailable worker is
+ * forgotten entirely; if it returns, its work is adopted exactly as after a driver failover.
+ */
+final class JobExecution {
+  private static final int REPLICA_CANDIDATE_COUNT = 3;
+  private static final long BLOCKED_RETRY_MILLIS = 250;
+  private static final long MIN_STRAGGLER_MILLIS = 3_000;
+  private static final int STRAGGLER_FACTOR = 4;
+
+  /** Consumed output is kept for recovery unless it exceeds this fraction of all pools... */
+  private static final double RETAINED_POOL_FRACTION = 0.02;
+
+  /** ...and the whole cluster could recompute it within this time. */
+  private static final long MAX_RECOMPUTE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  private final ControlContext context;
+  private final long jobId;
+  private final long epoch;
+  private final long rank;
+  private final StageGraph graph;
+  private final WorkerLinks links;
+  private final TaskInputs taskInputs;
+  private final TaskPlacement placement;
+  private final Runnable changeListener;
+  private @Nullable String waitReason;
+  private long startedTaskCount;
+  private long taskRetryCount;
+
+  JobExecution(
+      ControlContext context,
+      long jobId,
+      long epoch,
+      long rank,
+      StageGraph graph,
+      Runnable changeListener) {
+    this.context = context;
+    this.jobId = jobId;
+    this.epoch = epoch;
+    this.rank = rank;
+    this.graph = graph;
+    this.changeListener = changeListener;
+    links = new WorkerLinks(jobId, epoch);
+    taskInputs = new TaskInputs(context);
+    placement = context.workers().getPlacement();
+  }
+
+  StageGraph getGraph() {
+    return graph;
+  }
+
+  boolean isAdopting() {
+    return links.isAnyAdopting();
+  }
+
+  @Nullable String getWaitReason() {
+    return waitReason;
+  }
+
+  JobOutcome.Counters getCounters() {
+    return new JobOutcome.Counters(startedTaskCount, taskRetryCount, 0);
+  }
+
+  /** Starts the stage's next pending task, or delays it if no worker can run it now. */
+  void startNextTask(StageExecution stage) {
+    Task task = stage.getNextPendingTask();
+    waitReason =
+        tryStartAttempt(stage, task, worker -> !worker.getId().equals(task.failedWorkerId));
+    if (waitReason != null) {
+      task.failedWorkerId = null;
+      delayTask(stage, task, BLOCKED_RETRY_MILLIS);
+    }
+  }
+
+  /** Returns null on success, and otherwise the reason why the attempt cannot start. */
+  private @Nullable String tryStartAttempt(
+      StageExecution stage, Task task, Predicate<WorkerSession> filter) {
+    Map<Integer, TaskInput> inputs = taskInputs.createInputs(stage, task.slice);
+    BlockId unavailable = TaskInputs.findUnavailableBlock(inputs);
+    if (unavailable != null) {
+      context.checkBlockExists(unavailable);
+      return "Every worker with a copy of file " + unavailable + " is down";
+    }
+    long cpuNanos = stage.statistics.predictCpuNanos(task.slice);
+    WorkerSlots slots =
+        placement.chooseWorker(
+            cpuNanos,
+            taskInputs.findPreferredWorkers(inputs),
+            candidate ->
+                isEligible(getSession(candidate), stage) && filter.test(getSession(candidate)));
+    if (slots == null) {
+      return "No worker that can run stage " + stage.plan.id() + " has a free task slot";
+    }
+    WorkerSession worker = getSession(slots);
+    List<WorkerAddress> replicaCandidates = List.of();
+    if (stage.plan.output() == PreparedStage.Output.TABLE
+        && context.state().members().getCommitCopyCount() > 1) {
+      replicaCandidates =
+          context
+              .workers()
+              .chooseReplicaTargets(
+                  Set.of(worker.getInfo().failureDomain()), REPLICA_CANDIDATE_COUNT)
+              .stream()
+              .map(target -> target.getInfo().address())
+              .toList();
+      if (replicaCandidates.isEmpty()) {
+        return "A commit needs two copies, but no worker in a second failure domain is up with free"
+                   + " disk space";
+      }
+    }
+    // The epoch keeps attempt numbers, and with them block ids, unique across drivers.
+    TaskAttemptId id =
+        new TaskAttemptId(
+            jobId, stage.plan.id(), task.index, (epoch - 1) << Integer.SIZE | task.startCount);
+    long maxRowBytes =
+        stage.producers.stream()
+            .mapToLong(producer -> producer.statistics.maxRowBytes)
+            .max()
+            .orElse(0);
+    links.startTask(
+        worker,
+        stage,
+        new TaskAssignment(
+            id, inputs, new TaskResources(rank, maxRowBytes, 0, cpuNanos), replicaCandidates));
+    startedTaskCount++;
+    taskRetryCount += task.startCount++ > 0 ? 1 : 0;
+    addAttempt(stage, task, id, worker);
+    return null;
+  }
+
+  private WorkerSession getSession(WorkerSlots slots) {
+    return requireNonNull(context.workers().findAvailable(slots.getWorkerId()));
+  }
+
+  private boolean isEligible(WorkerSession worker, StageExecution stage) {
+    return !links.isAdopting(worker) && stage.plan.fitsWorker(worker.getInfo());
+  }
+
+  private void addAttempt(StageExecution stage, Task task, TaskAttemptId id, WorkerSession worker) {
+    long cpuNanos = stage.statistics.predictCpuNanos(task.slice);
+    task.attempts.add(new Task.Attempt(id, worker, context.loop().getElapsedMillis(), cpuNanos));
+    placement.addTask(worker.getSlots(), cpuNanos);
+    stage.updatePending(task);
+  }
+
+  void removeAttempt(StageExecution stage, Task task, Task.Attempt attempt) {
+    task.attempts.remove(attempt);
+    placement.removeTask(attempt.worker().getSlots(), attempt.predictedCpuNanos());
+    stage.updatePending(task);
+  }
+
+  private void cancelAttempts(StageExecution stage, Task task) {
+    while (!task.attempts.isEmpty()) {
+      Task.Attempt attempt = task.attempts.getLast();
+      links.cancelAttempt(attempt.worker(), attempt.id());
+      removeAttempt(stage, task, attempt);
+    }
+  }
+
+  void delayTask(StageExecution stage, Task task, long delayMillis) {
+    task.isBackingOff = true;
+    stage.updatePending(task);
+    context
+        .loop()
+        .schedule(
+            delayMillis,
+            () -> {
+              task.isBackingOff = false;
+              stage.updatePending(task);
+              changeListener.run();
+            });
+  }
+
+  /** The first success of a task becomes its output. Other attempts are cancelled. */
+  void onTaskSucceeded(WorkerSession worker, WorkerEvent.TaskSucceeded result) {
+    TaskAttemptId id = result.attemptId();
+    Task task = graph.findTask(id);
+    if (task == null) {
+      return;
+    }
+    StageExecution stage = graph.getStage(id.stageId());
+    Task.Attempt attempt = task.findAttempt(id);
+    if (attempt != null) {
+      removeAttempt(stage, task, attempt);
+    } else if (!links.isAdoptable(worker, id)
+        || (task.output != null && task.output.id().equals(id))) {
+      return;
+    }
+    if (task.output != null || !result.blocks().stream().allMatch(this::isDurable)) {
+      links.cancelAttempt(worker, id);
+      return;
+    }
+    stage.setOutput(task, new Task.Output(id, worker, result.blocks()));
+    cancelAttempts(stage, task);
+    if (!task.isCounted) {
+      task.isCounted = true;
+      stage.statistics.addTask(task.slice, result);
+    }
+    if (stage.isComplete()) {
+      stage.producers.forEach(this::releaseIfConsumed);
+    }
+  }
+
+  private boolean isDurable(WrittenBlock block) {
+    long domainCount =
+        block.workerIds().stream()
+            .map(context.workers()::findAvailable)
+            .filter(Objects::nonNull)
+            .map(worker -> worker.getInfo().failureDomain())
+            .distinct()
+            .count();
+    return domainCount >= context.state().members().getCommitCopyCount();
+  }
+
+  private void releaseIfConsumed(StageExecution stage) {
+    ClusterCapacity capacity = context.workers().getCapacity();
+    if (stage.consumers.stream().allMatch(StageExecution::isComplete)
+        && stage.statistics.outputBytes > capacity.poolBytes() * RETAINED_POOL_FRACTION
+        && stage.statistics.cpuNanos < MAX_RECOMPUTE_NANOS * capacity.coreCount()) {
+      releaseStage(stage);
+    }
+  }
+
+  /** Frees the stage's attempts and outputs. They are recomputed if a consumer needs them again. */
+  void releaseStage(StageExecution stage) {
+    forgetTasks(stage, _ -> true, _ -> true);
+    links.releaseStage(stage.plan.id());
+  }
+
+  /** Discards an output that a consumer could not read, unless it was replaced already. */
+  void discardOutput(TaskAttemptId id) {
+    Task task = graph.findTask(id);
+    if (task != null && task.output != null && task.output.id().equals(id)) {
+      links.cancelAttempt(task.output.worker(), id);
+      task.failedWorkerId = task.output.worker().getId();
+      graph.getStage(id.stageId()).setOutput(task, null);
+    }
+  }
+
+  void onWorkerUnavailable(WorkerSession worker) {
+    boolean wasUsed = links.removeWorker(worker);
+    for (StageExecution stage : graph.getStages()) {
+      // A worker can hold replicas of written blocks without having run a task.
+      if (wasUsed || stage.plan.output() == PreparedStage.Output.TABLE) {
+        forgetTasks(
+            stage,
+            attempt -> attempt.worker().equals(worker),
+            output -> output.dependsOn(worker.getId()));
+      }
+    }
+  }
+
+  private void forgetTasks(
+      StageExecution stage,
+      Predicate<Task.Attempt> attemptFilter,
+      Predicate<Task.Output> outputFilter) {
+    for (Task task : stage.getTasks()) {
+      for (int index = task.attempts.size() - 1; index >= 0; index--) {
+        if (attemptFilter.test(task.attempts.get(index))) {
+          removeAttempt(stage, task, task.attempts.get(index));
+        }
+      }
+      if (task.output != null && outputFilter.test(task.output)) {
+        stage.setOutput(task, null);
+      }
+    }
+  }
+
+  void onWorkerAvailable(WorkerSession worker) {
+    if (links.needsAdoption(worker)) {
+      links.beginAdoption(worker);
+    }
+  }
+
+  void onStageHeld(WorkerSession worker, WorkerEvent.StageHeld held) {
+    if (held.epoch() == epoch && links.isAdopting(worker)) {
+      links.adoptStage(worker, held, graph.findStage(held.stageId()));
+    }
+  }
+
+  void onJobAdopted(WorkerSession worker, WorkerEvent.JobAdopted adopted) {
+    if (adopted.epoch() != epoch || !links.isAdopting(worker)) {
+      return;
+    }
+    for (TaskAttemptId id : adopted.unfinishedAttempts()) {
+      Task task = graph.findTask(id);
+      if (task != null && task.output == null && links.isAdoptable(worker, id)) {
+        addAttempt(graph.getStage(id.stageId()), task, id, worker);
+      } else {
+        links.cancelAttempt(worker, id);
+      }
+    }
+    links.endAdoption(worker);
+  }
+
+  /** Duplicates attempts that take far longer than their siblings, using only idle cores. */
+  void speculateStragglers() {
+    long nowMillis = context.loop().getElapsedMillis();
+    for (StageExecution stage : graph.getStages()) {
+      if (stage.hasUnstartedTasks()
+          || stage.isComplete()
+          || stage.getOutputCount() * 2 < stage.getTasks().size()
+          || !stage.areInputsComplete()) {
+        continue;
+      }
+      for (Task task : stage.getTasks()) {
+        if (task.attempts.size() != 1) {
+          continue;
+        }
+        Task.Attempt attempt = task.attempts.getFirst();
+        long expectedMillis =
+            TimeUnit.NANOSECONDS.toMillis(stage.statistics.predictActiveNanos(task.slice));
+        if (nowMillis - attempt.startedAtMillis()
+            > Math.max(MIN_STRAGGLER_MILLIS, STRAGGLER_FACTOR * expectedMillis)) {
+          tryStartAttempt(
+              stage,
+              task,
+              worker -> !worker.equals(attempt.worker()) && worker.getSlots().hasIdleCore());
+        }
+      }
+    }
+  }
+
+  /** Returns all task slots. Workers keep the job's state for its next driver unless it ended. */
+  void close(boolean hasJobEnded) {
+    graph.getStages().forEach(stage -> forgetTasks(stage, _ -> true, _ -> false));
+    if (hasJobEnded) {
+      links.endJob();
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.willow.coordinator.driver;
+
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.RunSpec;
+import io.willow.coordinator.state.TableVersion;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Plans jobs off the event loop. The result depends only on the request and on attached files. */
+public interface JobPreparer {
+  /** {@code tables} is the job's snapshot, by lower-case name. */
+  record Request(Job job, RunSpec run, Map<String, TableVersion> tables) {}
+
+  /** No worker with a copy of an input file is reachable now. The driver tries again later. */
+  final class InputUnavailableException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    public InputUnavailableException(String message, @Nullable Throwable cause) {
+      super(message, cause);
+    }
+  }
+
+  /** The result may complete on any thread; a {@link WillowException} is a user error. */
+  CompletableFuture<PreparedJob> prepareJob(Request request);
+}

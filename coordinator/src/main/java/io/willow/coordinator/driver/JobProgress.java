@@ -1,0 +1,14 @@
+package io.willow.coordinator.driver;
+
+import io.willow.api.StageStatus;
+import io.willow.coordinator.state.JobOutcome;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A driver's volatile knowledge of its job. {@code stages} is empty unless it was requested. */
+public record JobProgress(
+    long jobId,
+    double fraction,
+    JobOutcome.Counters counters,
+    @Nullable String waitReason,
+    List<StageStatus> stages) {}

@@ -1,0 +1,44 @@
+package io.willow.coordinator.driver;
+
+import io.willow.columnar.Schema;
+import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.TableVersion;
+import java.util.List;
+
+/**
+ * A planned job with its input files resolved.
+ *
+ * @param fingerprint equal for two preparations only if their stages and splits are equal
+ * @param stages in dependency order; the last one produces the job's output
+ * @param change what the commit does to the job's target
+ * @param result what a client receives, if the job is a query
+ */
+public record PreparedJob(
+    long fingerprint, List<PreparedStage> stages, CatalogChange change, Result result) {
+  /** The kinds of query result. */
+  public sealed interface Result {}
+
+  public record NoResult() implements Result {}
+
+  /** The output of the last stage. */
+  public record Rows(Schema schema) implements Result {}
+
+  /** The files of an export: {@code blocks}, or those that the last stage writes. */
+  public record ExportFiles(Schema schema, List<TableVersion.Block> blocks) implements Result {}
+
+  /** The text of an EXPLAIN. */
+  public record PlanText(String text) implements Result {}
+
+  /** The stage statistics of an EXPLAIN ANALYZE. */
+  public record Statistics() implements Result {}
+
+  /** Returns a query that runs no task. */
+  public static PreparedJob ofResult(Result result) {
+    return new PreparedJob(0, List.of(), new CatalogChange.None(), result);
+  }
+
+  /** Returns a job that runs no task. */
+  public static PreparedJob ofChange(CatalogChange change) {
+    return new PreparedJob(0, List.of(), change, new NoResult());
+  }
+}

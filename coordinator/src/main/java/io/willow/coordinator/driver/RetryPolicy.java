@@ -1,0 +1,84 @@
+package io.willow.coordinator.driver;
+
+import io.willow.columnar.WillowException;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.rpc.control.TaskFailure;
+import io.willow.rpc.control.WorkerEvent;
+import java.util.HashMap;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Decides what follows a failed attempt of one job. */
+final class RetryPolicy {
+  private static final Logger LOG = LoggerFactory.getLogger(RetryPolicy.class);
+
+  /** Unclassified failures that repeat this often, with growing delays, indicate a defect. */
+  private static final int MAX_INTERNAL_FAILURES = 8;
+
+  private static final long BASE_DELAY_MILLIS = 50;
+  private static final int MAX_DELAY_DOUBLINGS = 6;
+  private static final long WORKER_BACKOFF_MILLIS = 500;
+  private static final long FULL_DISK_BACKOFF_MILLIS = 2_000;
+
+  private final WorkerRegistry workers;
+  private final JobExecution execution;
+
+  /** For each source worker, the last worker that could not reach it. */
+  private final Map<String, String> unreachableReporters = new HashMap<>();
+
+  RetryPolicy(WorkerRegistry workers, JobExecution execution) {
+    this.workers = workers;
+    this.execution = execution;
+  }
+
+  /** Schedules a retry, or throws if the failure ends the job. */
+  void handleFailure(WorkerSession worker, WorkerEvent.TaskFailed event) {
+    Task task = execution.getGraph().findTask(event.attemptId());
+    Task.Attempt attempt = task == null ? null : task.findAttempt(event.attemptId());
+    if (task == null || attempt == null) {
+      return;
+    }
+    LOG.info(
+        "Attempt {} failed on {}: {}", attempt.id(), worker.getId(), event.failure().message());
+    StageExecution stage = execution.getGraph().getStage(attempt.id().stageId());
+    execution.removeAttempt(stage, task, attempt);
+    execution.delayTask(
+        stage, task, BASE_DELAY_MILLIS << Math.min(task.failureCount++, MAX_DELAY_DOUBLINGS));
+    switch (event.failure()) {
+      case TaskFailure.UserError error -> throw new WillowException(error.code(), error.message());
+      case TaskFailure.InputLost lost -> handleLostInput(worker, task, lost);
+      case TaskFailure.DiskFull _ -> workers.suspendPlacement(worker, FULL_DISK_BACKOFF_MILLIS);
+      case TaskFailure.ReplicaUnavailable _ ->
+          workers.suspendPlacement(worker, WORKER_BACKOFF_MILLIS);
+      case TaskFailure.Internal internal -> {
+        if (++task.internalFailureCount >= MAX_INTERNAL_FAILURES) {
+          throw new IllegalStateException(
+              "Task %d of stage %d failed %d times, last on %s: %s"
+                  .formatted(
+                      task.index,
+                      stage.plan.id(),
+                      task.internalFailureCount,
+                      worker.getId(),
+                      internal.message()));
+        }
+        task.failedWorkerId = worker.getId();
+      }
+    }
+  }
+
+  private void handleLostInput(WorkerSession reader, Task task, TaskFailure.InputLost lost) {
+    if (lost.isUnreachable() && workers.isAvailable(lost.workerId())) {
+      // Either side may be the one that is cut off. An isolated reader must not discard everyone's
+      // output, so that takes a second reporter or a task that fails repeatedly.
+      String previousReporter = unreachableReporters.put(lost.workerId(), reader.getId());
+      task.failedWorkerId = reader.getId();
+      if ((previousReporter == null || previousReporter.equals(reader.getId()))
+          && task.failureCount < 3) {
+        return;
+      }
+    }
+    lost.attempts().forEach(execution::discardOutput);
+  }
+}

@@ -1,0 +1,162 @@
+package io.willow.coordinator.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.api.StageStatus;
+import io.willow.coordinator.state.StageLayout;
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.MapLocations;
+import io.willow.scheduler.TaskSlice;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The tasks of one stage and which of them have an output. It sends no messages. */
+final class StageExecution {
+  /** Large tasks start first, so that a skewed one does not become the stage's tail. */
+  private static final Comparator<Task> START_ORDER =
+      Comparator.<Task>comparingLong(task -> -task.slice.inputBytes())
+          .thenComparingInt(task -> task.index);
+
+  final PreparedStage plan;
+
+  /** The producer of each of {@code plan.exchanges()}. */
+  final List<StageExecution> producers;
+
+  final List<StageExecution> consumers = new ArrayList<>();
+  final StageStatistics statistics = new StageStatistics();
+  private final NavigableSet<Task> pendingTasks = new TreeSet<>(START_ORDER);
+  private List<Task> tasks = List.of();
+  private @Nullable StageLayout layout;
+  private @Nullable MapLocations locations;
+  private int outputCount;
+  private int outputVersion;
+
+  /** Whether the job's result, or a consumer task that has yet to start, needs this stage. */
+  boolean isNeeded;
+
+  StageExecution(PreparedStage plan, List<StageExecution> producers) {
+    this.plan = plan;
+    this.producers = producers;
+  }
+
+  void setLayout(StageLayout newLayout) {
+    layout = newLayout;
+    List<TaskSlice> slices = newLayout.shape().tasks();
+    tasks =
+        IntStream.range(0, slices.size())
+            .mapToObj(index -> new Task(index, slices.get(index)))
+            .toList();
+    pendingTasks.addAll(tasks);
+  }
+
+  boolean hasLayout() {
+    return layout != null;
+  }
+
+  StageLayout getLayout() {
+    return requireNonNull(layout);
+  }
+
+  int getPartitionCount() {
+    return getLayout().shape().partitionCount();
+  }
+
+  List<Task> getTasks() {
+    return tasks;
+  }
+
+  int getOutputCount() {
+    return outputCount;
+  }
+
+  /** Returns a number that changes whenever {@link #getLocations()} does. */
+  int getOutputVersion() {
+    return outputVersion;
+  }
+
+  boolean isComplete() {
+    return layout != null && outputCount == tasks.size();
+  }
+
+  boolean areInputsComplete() {
+    for (StageExecution producer : producers) {
+      if (!producer.isComplete()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean hasUnstartedTasks() {
+    return layout == null || !pendingTasks.isEmpty();
+  }
+
+  Task getNextPendingTask() {
+    return pendingTasks.first();
+  }
+
+  void setOutput(Task task, Task.@Nullable Output output) {
+    outputCount += (output == null ? 0 : 1) - (task.output == null ? 0 : 1);
+    task.output = output;
+    locations = null;
+    outputVersion++;
+    updatePending(task);
+  }
+
+  /** Call after any change of the task's attempts or backoff. */
+  void updatePending(Task task) {
+    if (task.output == null && task.attempts.isEmpty() && !task.isBackingOff) {
+      pendingTasks.add(task);
+    } else {
+      pendingTasks.remove(task);
+    }
+  }
+
+  /** Returns where the output of this complete stage is. */
+  MapLocations getLocations() {
+    if (locations == null) {
+      Map<WorkerAddress, Integer> workers = new LinkedHashMap<>();
+      int[] workerIndexes = new int[tasks.size()];
+      long[] attempts = new long[tasks.size()];
+      for (Task task : tasks) {
+        Task.Output output = requireNonNull(task.output);
+        workerIndexes[task.index] =
+            workers.computeIfAbsent(output.worker().getInfo().address(), _ -> workers.size());
+        attempts[task.index] = output.id().attempt();
+      }
+      locations = new MapLocations(List.copyOf(workers.keySet()), workerIndexes, attempts);
+    }
+    return locations;
+  }
+
+  StageStatus getStatus() {
+    Map<String, Integer> waitReasons =
+        pendingTasks.isEmpty() || !isNeeded
+            ? Map.of()
+            : Map.of(
+                areInputsComplete() ? "no free task slot" : "lost input is being recomputed",
+                pendingTasks.size());
+    return new StageStatus(
+        plan.id(),
+        plan.description(),
+        tasks.size(),
+        (int) tasks.stream().filter(task -> !task.attempts.isEmpty()).count(),
+        statistics.taskCount,
+        statistics.outputRows,
+        statistics.outputBytes,
+        statistics.cpuNanos / 1e9,
+        statistics.activeNanos / 1e9 / Math.max(1, statistics.taskCount),
+        statistics.maxActiveNanos / 1e9,
+        statistics.peakTaskBytes,
+        0,
+        statistics.pauseCount,
+        waitReasons);
+  }
+}

@@ -1,0 +1,112 @@
+package io.willow.coordinator.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.format.table.FileCatalog;
+import io.willow.plan.ScanSplit;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.TaskInput;
+import io.willow.scheduler.TaskSlice;
+import io.willow.scheduler.WorkerSlots;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Translates a task's slice into the input of each leaf of its stage. */
+final class TaskInputs {
+  private final ControlContext context;
+
+  TaskInputs(ControlContext context) {
+    this.context = context;
+  }
+
+  Map<Integer, TaskInput> createInputs(StageExecution stage, TaskSlice slice) {
+    Map<Integer, TaskInput> inputs = new TreeMap<>();
+    int offset = 0;
+    for (PreparedStage.Scan scan : stage.plan.scans()) {
+      int count = scan.splits().size();
+      List<ScanSplit> splits =
+          slice instanceof TaskSlice.Splits range
+              ? scan.splits()
+                  .subList(
+                      Math.clamp(range.first() - offset, 0, count),
+                      Math.clamp(range.end() - offset, 0, count))
+              : List.of();
+      inputs.put(
+          scan.nodeId(),
+          new TaskInput.Scan(
+              FileCatalog.mergeAdjacentSplits(splits, Long.MAX_VALUE), locateBlocks(splits)));
+      offset += count;
+    }
+    for (int index = 0; index < stage.producers.size(); index++) {
+      PreparedStage.Exchange exchange = stage.plan.exchanges().get(index);
+      inputs.put(
+          exchange.nodeId(), createShuffleInput(exchange, stage.producers.get(index), slice));
+    }
+    return inputs;
+  }
+
+  private static TaskInput createShuffleInput(
+      PreparedStage.Exchange exchange, StageExecution producer, TaskSlice slice) {
+    int partitionCount = producer.getPartitionCount();
+    int mapCount = producer.getTasks().size();
+    if (exchange.isBroadcast()) {
+      return new TaskInput.Shuffle(exchange.stageId(), 0, partitionCount, 0, mapCount, true);
+    }
+    if (slice instanceof TaskSlice.Partitions range && range.first() < partitionCount) {
+      return new TaskInput.Shuffle(
+          exchange.stageId(),
+          range.first(),
+          Math.min(range.end(), partitionCount),
+          0,
+          mapCount,
+          false);
+    }
+    return new TaskInput.Shuffle(exchange.stageId(), 0, 0, 0, 0, false);
+  }
+
+  /** Replicas are looked up for each attempt, because repair moves them while a job runs. */
+  private Map<BlockId, List<WorkerAddress>> locateBlocks(List<ScanSplit> splits) {
+    Map<BlockId, List<WorkerAddress>> replicas = new LinkedHashMap<>();
+    for (ScanSplit split : splits) {
+      BlockId blockId = BlockId.parseLocation(split.file().location());
+      if (blockId != null) {
+        replicas.computeIfAbsent(blockId, context::locateBlock);
+      }
+    }
+    return replicas;
+  }
+
+  /** Returns an input block that no available worker has, or null. */
+  static @Nullable BlockId findUnavailableBlock(Map<Integer, TaskInput> inputs) {
+    return getReplicas(inputs)
+        .filter(entry -> entry.getValue().isEmpty())
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the workers that store the task's first input block. */
+  List<WorkerSlots> findPreferredWorkers(Map<Integer, TaskInput> inputs) {
+    return getReplicas(inputs)
+        .limit(1)
+        .flatMap(entry -> entry.getValue().stream())
+        .map(address -> requireNonNull(context.workers().findAvailable(address.id())).getSlots())
+        .toList();
+  }
+
+  private static Stream<Map.Entry<BlockId, List<WorkerAddress>>> getReplicas(
+      Map<Integer, TaskInput> inputs) {
+    return inputs.values().stream()
+        .flatMap(
+            input ->
+                input instanceof TaskInput.Scan scan
+                    ? scan.replicas().entrySet().stream()
+                    : Stream.empty());
+  }
+}

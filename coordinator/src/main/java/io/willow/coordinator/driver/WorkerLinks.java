@@ -1,0 +1,144 @@
+package io.willow.coordinator.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.TaskAssignment;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What one driver has told each worker, so that plans and map locations are sent only once. */
+final class WorkerLinks {
+  private static final class Link {
+    final BitSet definedStages = new BitSet();
+    final Map<Integer, Integer> locationVersions = new HashMap<>();
+    boolean isAdopting;
+  }
+
+  private final long jobId;
+  private final long epoch;
+  private final Map<WorkerSession, Link> links = new LinkedHashMap<>();
+  private final Map<String, WorkerSession> lostWorkers = new LinkedHashMap<>();
+  private int adoptingCount;
+
+  WorkerLinks(long jobId, long epoch) {
+    this.jobId = jobId;
+    this.epoch = epoch;
+  }
+
+  /** Returns whether the worker may hold state of this job that the driver does not know. */
+  boolean needsAdoption(WorkerSession worker) {
+    return epoch > 1 || lostWorkers.containsKey(worker.getId());
+  }
+
+  void beginAdoption(WorkerSession worker) {
+    Link link = new Link();
+    link.isAdopting = true;
+    links.put(worker, link);
+    adoptingCount++;
+    lostWorkers.remove(worker.getId());
+    worker.send(new WorkerCommand.AdoptJob(jobId, epoch));
+  }
+
+  boolean isAdopting(WorkerSession worker) {
+    Link link = links.get(worker);
+    return link != null && link.isAdopting;
+  }
+
+  boolean isAnyAdopting() {
+    return adoptingCount > 0;
+  }
+
+  /** Keeps a stage that the worker holds only if it was defined with the job's logged layout. */
+  void adoptStage(
+      WorkerSession worker, WorkerEvent.StageHeld held, @Nullable StageExecution stage) {
+    if (stage != null
+        && stage.hasLayout()
+        && Arrays.equals(held.driverState(), encodeLayoutId(stage))) {
+      requireNonNull(links.get(worker)).definedStages.set(held.stageId());
+    } else {
+      worker.send(new WorkerCommand.ReleaseStage(jobId, epoch, held.stageId()));
+    }
+  }
+
+  /** A driver decides each stage's layout at most once, so its epoch identifies the layout. */
+  private static byte[] encodeLayoutId(StageExecution stage) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(stage.getLayout().epoch()).array();
+  }
+
+  boolean isAdoptable(WorkerSession worker, TaskAttemptId id) {
+    Link link = links.get(worker);
+    return link != null && link.isAdopting && link.definedStages.get(id.stageId());
+  }
+
+  void endAdoption(WorkerSession worker) {
+    requireNonNull(links.get(worker)).isAdopting = false;
+    adoptingCount--;
+  }
+
+  /** Forgets the worker, and returns whether the job used it. */
+  boolean removeWorker(WorkerSession worker) {
+    Link link = links.remove(worker);
+    if (link == null) {
+      return false;
+    }
+    adoptingCount -= link.isAdopting ? 1 : 0;
+    lostWorkers.put(worker.getId(), worker);
+    return true;
+  }
+
+  void startTask(WorkerSession worker, StageExecution stage, TaskAssignment assignment) {
+    Link link = links.computeIfAbsent(worker, _ -> new Link());
+    if (!link.definedStages.get(stage.plan.id())) {
+      link.definedStages.set(stage.plan.id());
+      worker.send(
+          new WorkerCommand.DefineStage(
+              jobId,
+              epoch,
+              stage.plan.id(),
+              stage.plan.encodedStage(),
+              stage.getPartitionCount(),
+              encodeLayoutId(stage)));
+    }
+    for (StageExecution producer : stage.producers) {
+      Integer sentVersion =
+          link.locationVersions.put(producer.plan.id(), producer.getOutputVersion());
+      if (sentVersion == null || sentVersion != producer.getOutputVersion()) {
+        worker.send(
+            new WorkerCommand.SetMapLocations(
+                jobId, epoch, producer.plan.id(), producer.getLocations()));
+      }
+    }
+    worker.send(new WorkerCommand.StartTasks(jobId, epoch, List.of(assignment)));
+  }
+
+  void cancelAttempt(WorkerSession worker, TaskAttemptId id) {
+    worker.send(new WorkerCommand.CancelTasks(jobId, epoch, List.of(id)));
+  }
+
+  void releaseStage(int stageId) {
+    links.forEach(
+        (worker, link) -> {
+          if (link.locationVersions.remove(stageId) != null || link.definedStages.get(stageId)) {
+            link.definedStages.clear(stageId);
+            worker.send(new WorkerCommand.ReleaseStage(jobId, epoch, stageId));
+          }
+        });
+  }
+
+  void endJob() {
+    // A worker that is only paused receives the message when it resumes.
+    Stream.concat(links.keySet().stream(), lostWorkers.values().stream())
+        .forEach(worker -> worker.send(new WorkerCommand.EndJob(jobId, epoch)));
+  }
+}

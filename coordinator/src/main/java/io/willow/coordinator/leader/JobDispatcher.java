@@ -1,0 +1,168 @@
+package io.willow.coordinator.leader;
+
+import io.willow.coordinator.runtime.CoalescedAction;
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.runtime.ReplicatedLog;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobTable;
+import io.willow.coordinator.state.Members;
+import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.scheduler.AdmissionQueue;
+import io.willow.scheduler.JobRank;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's job admission and driver assignment. Each decision is a conditional command, so a
+ * deposed leader that still believes it leads cannot do harm.
+ */
+public final class JobDispatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(JobDispatcher.class);
+
+  /** The error of a query whose coordinator failed. Its client retries on another one. */
+  public static final String ORPHANED_QUERY_ERROR =
+      "The coordinator that ran this query became unreachable";
+
+  private final ControlContext context;
+  private final ReplicatedLog log;
+  private final int unshardedJobCount;
+  private final JobTable jobs;
+  private final AdmissionQueue queue = new AdmissionQueue();
+  private final CoalescedAction admissionRound;
+
+  /** The latest applied or proposed assignment of each running job. */
+  private final Map<Long, Command.AssignDriver> assignments = new LinkedHashMap<>();
+
+  private final Map<Long, Integer> jobCountsBySession = new HashMap<>();
+
+  /** Unfinished queries, by job id, with the session that streams their result. */
+  private final Map<Long, Long> queryOwners = new LinkedHashMap<>();
+
+  /**
+   * The leader drives {@code unshardedJobCount} jobs itself before it shards: one coordinator
+   * orders all tasks exactly, and only one JVM pays for compiling the planner and for reading
+   * footers.
+   */
+  public JobDispatcher(ControlContext context, ReplicatedLog log, int unshardedJobCount) {
+    this.context = context;
+    this.log = log;
+    this.unshardedJobCount = unshardedJobCount;
+    jobs = context.state().jobs();
+    admissionRound = new CoalescedAction(context.loop(), this::admitJobs);
+    jobs.getJobs().forEach(this::onJobChanged);
+  }
+
+  /** Call when a job becomes ready, gets a driver or ends. */
+  public void onJobChanged(Job job) {
+    Run run = jobs.getRun(job);
+    Job.Execution execution = job.execution();
+    if (job.outcome() != null) {
+      queue.removeJob(job.id(), job.runId());
+      queryOwners.remove(job.id());
+      removeAssignment(job.id());
+    } else if (run.spec().hasOwner()) {
+      queryOwners.put(job.id(), run.spec().ownerSessionId());
+    } else if (execution != null) {
+      queue.markRunning(job.id(), job.runId());
+      putAssignment(new Command.AssignDriver(job.id(), execution.epoch(), execution.sessionId()));
+    } else if (jobs.isReady(job)) {
+      long inputBytes =
+          job.spec().inputs().stream()
+              .map(context.state().catalog()::findTable)
+              .filter(Objects::nonNull)
+              .mapToLong(TableVersion::getSizeBytes)
+              .sum();
+      long rank =
+          JobRank.computeRank(
+              run.submittedAtMillis(),
+              run.spec().priority(),
+              inputBytes + job.spec().downstreamBytes());
+      queue.addCandidate(
+          new AdmissionQueue.Candidate(
+              job.id(), rank, run.spec().priority(), job.runId(), run.spec().maxJobs()));
+    }
+    admissionRound.request();
+  }
+
+  private void admitJobs() {
+    List<Long> liveSessions = listLiveSessions();
+    for (AdmissionQueue.Candidate next;
+        (next = queue.admitNext(context.workers().getCapacity())) != null; ) {
+      assignDriver(next.jobId(), 1, liveSessions);
+    }
+  }
+
+  /** Moves the jobs of coordinators that have failed or restarted. */
+  public void onTick() {
+    List<Long> liveSessions = listLiveSessions();
+    if (!liveSessions.containsAll(jobCountsBySession.keySet())) {
+      for (Command.AssignDriver assignment : List.copyOf(assignments.values())) {
+        if (!liveSessions.contains(assignment.sessionId())) {
+          LOG.info("Replacing the driver of job {}", assignment.jobId());
+          assignDriver(assignment.jobId(), assignment.epoch() + 1, liveSessions);
+        }
+      }
+    }
+    queryOwners
+        .entrySet()
+        .removeIf(
+            query -> {
+              boolean isOrphaned = !liveSessions.contains(query.getValue());
+              if (isOrphaned) {
+                context
+                    .proposer()
+                    .propose(new Command.CancelJob(query.getKey(), ORPHANED_QUERY_ERROR));
+              }
+              return isOrphaned;
+            });
+    admissionRound.request();
+  }
+
+  private List<Long> listLiveSessions() {
+    List<Long> sessions = new ArrayList<>(List.of(context.sessionId()));
+    for (Members.Coordinator coordinator : context.state().members().getCoordinators()) {
+      if (log.isResponsive(coordinator.id())) {
+        sessions.add(coordinator.sessionId());
+      }
+    }
+    return sessions;
+  }
+
+  private void assignDriver(long jobId, long epoch, List<Long> liveSessions) {
+    long sessionId =
+        getJobCount(context.sessionId()) < unshardedJobCount
+            ? context.sessionId()
+            : Collections.min(liveSessions, Comparator.comparingInt(this::getJobCount));
+    Command.AssignDriver assignment = new Command.AssignDriver(jobId, epoch, sessionId);
+    putAssignment(assignment);
+    context.proposer().propose(assignment);
+  }
+
+  private int getJobCount(long sessionId) {
+    return jobCountsBySession.getOrDefault(sessionId, 0);
+  }
+
+  private void putAssignment(Command.AssignDriver assignment) {
+    removeAssignment(assignment.jobId());
+    assignments.put(assignment.jobId(), assignment);
+    jobCountsBySession.merge(assignment.sessionId(), 1, Integer::sum);
+  }
+
+  private void removeAssignment(long jobId) {
+    Command.AssignDriver assignment = assignments.remove(jobId);
+    if (assignment != null
+        && jobCountsBySession.merge(assignment.sessionId(), -1, Integer::sum) == 0) {
+      jobCountsBySession.remove(assignment.sessionId());
+    }
+  }
+}

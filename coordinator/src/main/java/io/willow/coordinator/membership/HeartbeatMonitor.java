@@ -1,0 +1,41 @@
+package io.willow.coordinator.membership;
+
+/**
+ * An adaptive timeout for one worker. An overloaded worker answers late before it answers very
+ * late, so the timeout follows the longest recent gap between its messages.
+ */
+final class HeartbeatMonitor {
+  static final long MAX_TIMEOUT_MILLIS = 15_000;
+  private static final long MIN_TIMEOUT_MILLIS = 2_500;
+  private static final double GAP_MULTIPLIER = 2.5;
+  private static final double GAP_DECAY_MILLIS = 30_000;
+
+  private long lastMessageMillis;
+  private double longestGapMillis;
+
+  HeartbeatMonitor(long nowMillis) {
+    lastMessageMillis = nowMillis;
+  }
+
+  void recordMessage(long nowMillis) {
+    double gapMillis = (double) getSilenceMillis(nowMillis);
+    longestGapMillis =
+        Math.max(
+            Math.min(gapMillis, MAX_TIMEOUT_MILLIS / GAP_MULTIPLIER),
+            longestGapMillis * Math.exp(-gapMillis / GAP_DECAY_MILLIS));
+    lastMessageMillis = nowMillis;
+  }
+
+  void restartTimeout(long nowMillis) {
+    lastMessageMillis = nowMillis;
+  }
+
+  long getSilenceMillis(long nowMillis) {
+    return nowMillis - lastMessageMillis;
+  }
+
+  boolean isOverdue(long nowMillis) {
+    return getSilenceMillis(nowMillis)
+        > Math.max(MIN_TIMEOUT_MILLIS, (long) (GAP_MULTIPLIER * longestGapMillis));
+  }
+}

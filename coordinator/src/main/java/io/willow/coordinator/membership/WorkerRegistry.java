@@ -1,0 +1,236 @@
+package io.willow.coordinator.membership;
+
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.state.Members;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.control.WorkerInfo;
+import io.willow.scheduler.ClusterCapacity;
+import io.willow.scheduler.TaskPlacement;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The workers connected to this coordinator, and its failure detector. Each coordinator has its own
+ * view. A wrong suspicion costs repeated work and never affects a result.
+ */
+public final class WorkerRegistry {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerRegistry.class);
+
+  /** A longer gap between two checks means that this process was paused, not the workers. */
+  private static final long LOCAL_PAUSE_MILLIS = 1_500;
+
+  private static final long ABORT_INTERVAL_MILLIS = 1_000;
+  private static final long MIN_FREE_DISK_BYTES = 64L << 20;
+
+  /** Observes availability changes. The two calls alternate for each session. */
+  public interface Listener {
+    void onWorkerAvailable(WorkerSession worker);
+
+    void onWorkerUnavailable(WorkerSession worker);
+  }
+
+  private final EventLoop loop;
+  private final RandomGenerator random;
+  private final Members members;
+  private final Listener listener;
+  private final TaskPlacement placement;
+  private final Map<String, WorkerSession> sessions = new LinkedHashMap<>();
+  private long lastCheckMillis;
+  private long lastAbortMillis;
+
+  /** The available workers that are not draining; computed on demand after each change. */
+  private @Nullable ActiveWorkers activeWorkers;
+
+  private record ActiveWorkers(List<WorkerSession> sessions, ClusterCapacity capacity) {}
+
+  public WorkerRegistry(
+      EventLoop loop, RandomGenerator random, Members members, Listener listener) {
+    this.loop = loop;
+    this.random = random;
+    this.members = members;
+    this.listener = listener;
+    placement = new TaskPlacement(random);
+    lastCheckMillis = loop.getElapsedMillis();
+    lastAbortMillis = lastCheckMillis;
+  }
+
+  public TaskPlacement getPlacement() {
+    return placement;
+  }
+
+  public @Nullable WorkerSession findAvailable(String workerId) {
+    WorkerSession worker = sessions.get(workerId);
+    return worker != null && worker.isAvailable ? worker : null;
+  }
+
+  public boolean isAvailable(String workerId) {
+    return findAvailable(workerId) != null;
+  }
+
+  public List<WorkerSession> listAvailable() {
+    return sessions.values().stream().filter(WorkerSession::isAvailable).toList();
+  }
+
+  public ClusterCapacity getCapacity() {
+    return getActiveWorkers().capacity();
+  }
+
+  private ActiveWorkers getActiveWorkers() {
+    if (activeWorkers == null) {
+      List<WorkerSession> active = new ArrayList<>(listAvailable());
+      active.removeIf(worker -> members.isDraining(worker.getId()));
+      // Workers join host by host. Shuffling makes neighbors independent in failure domain.
+      Collections.shuffle(active, random);
+      int coreCount = active.stream().mapToInt(worker -> worker.getInfo().cores()).sum();
+      long poolBytes = active.stream().mapToLong(worker -> worker.getInfo().poolBytes()).sum();
+      activeWorkers =
+          new ActiveWorkers(active, new ClusterCapacity(active.size(), coreCount, poolBytes));
+    }
+    return activeWorkers;
+  }
+
+  /** Returns up to {@code count} random workers with disk space outside {@code excludedDomains}. */
+  public List<WorkerSession> chooseReplicaTargets(Set<String> excludedDomains, int count) {
+    List<WorkerSession> active = getActiveWorkers().sessions();
+    List<WorkerSession> targets = new ArrayList<>(count);
+    int start = active.isEmpty() ? 0 : random.nextInt(active.size());
+    for (int offset = 0; offset < active.size() && targets.size() < count; offset++) {
+      WorkerSession worker = active.get((start + offset) % active.size());
+      boolean hasSpace =
+          worker.heartbeat == null || worker.heartbeat.freeDiskBytes() >= MIN_FREE_DISK_BYTES;
+      if (hasSpace && !excludedDomains.contains(worker.getInfo().failureDomain())) {
+        targets.add(worker);
+      }
+    }
+    return targets;
+  }
+
+  /** Starts a session, which replaces any earlier one of the same worker. */
+  public WorkerSession openSession(WorkerInfo info, WorkerChannel channel) {
+    WorkerSession previous = sessions.get(info.id());
+    if (previous != null) {
+      closeSession(previous);
+    }
+    WorkerSession worker = new WorkerSession(info, channel, loop.getElapsedMillis());
+    sessions.put(info.id(), worker);
+    setAvailable(worker, true);
+    return worker;
+  }
+
+  public void closeSession(WorkerSession worker) {
+    if (!worker.isClosed) {
+      LOG.info("{} disconnected", worker.getId());
+      worker.isClosed = true;
+      worker.channel.close();
+      setAvailable(worker, false);
+    }
+  }
+
+  /** Records a sign of life, and returns false if the event is from a closed session. */
+  public boolean recordEvent(WorkerSession worker, WorkerEvent event) {
+    if (worker.isClosed) {
+      return false;
+    }
+    worker.monitor.recordMessage(loop.getElapsedMillis());
+    setAvailable(worker, true);
+    if (event instanceof WorkerEvent.Heartbeat heartbeat) {
+      worker.heartbeat = heartbeat;
+      var tasks = heartbeat.memory().tasks();
+      placement.setReportedTaskCount(
+          worker.getSlots(), tasks.queuedCount() + tasks.admittedCount());
+    }
+    return true;
+  }
+
+  /** Places no task on {@code worker} for a while, so that one that fails fast attracts no work. */
+  public void suspendPlacement(WorkerSession worker, long durationMillis) {
+    worker.backoffCount++;
+    updateAccepting(worker);
+    loop.schedule(
+        durationMillis,
+        () -> {
+          worker.backoffCount--;
+          updateAccepting(worker);
+        });
+  }
+
+  /** Applies a change of the worker's replicated draining flag. */
+  public void refreshWorker(String workerId) {
+    activeWorkers = null;
+    WorkerSession worker = sessions.get(workerId);
+    if (worker != null) {
+      updateAccepting(worker);
+    }
+  }
+
+  public void detectFailures() {
+    long nowMillis = loop.getElapsedMillis();
+    List<WorkerSession> available = listAvailable();
+    if (nowMillis - lastCheckMillis > LOCAL_PAUSE_MILLIS) {
+      available.forEach(worker -> worker.monitor.restartTimeout(nowMillis));
+    }
+    lastCheckMillis = nowMillis;
+    List<WorkerSession> overdue =
+        available.stream().filter(worker -> worker.monitor.isOverdue(nowMillis)).toList();
+    // When most workers are late at once, shared overload is likelier than independent failures.
+    boolean isWidespread = overdue.size() * 2 > available.size();
+    for (WorkerSession worker : overdue) {
+      long silenceMillis = worker.monitor.getSilenceMillis(nowMillis);
+      if (!isWidespread || silenceMillis > HeartbeatMonitor.MAX_TIMEOUT_MILLIS) {
+        LOG.warn(
+            "{} has sent nothing for {} ms; its work moves elsewhere",
+            worker.getId(),
+            silenceMillis);
+        setAvailable(worker, false);
+      }
+    }
+    if (nowMillis - lastAbortMillis >= ABORT_INTERVAL_MILLIS
+        || (!overdue.isEmpty() && !isWidespread)) {
+      lastAbortMillis = nowMillis;
+      abortTransfers();
+    }
+  }
+
+  /** Unblocks tasks that wait for a transfer with a connected but unresponsive worker. */
+  private void abortTransfers() {
+    List<WorkerCommand.AbortTransfers> aborts =
+        sessions.values().stream()
+            .filter(worker -> !worker.isAvailable && !worker.isClosed)
+            .map(worker -> new WorkerCommand.AbortTransfers(worker.getId()))
+            .toList();
+    for (WorkerSession worker : sessions.values()) {
+      if (worker.isAvailable && worker.getSlots().getTaskCount() > 0) {
+        aborts.forEach(worker::send);
+      }
+    }
+  }
+
+  private void setAvailable(WorkerSession worker, boolean isAvailable) {
+    if (worker.isAvailable == isAvailable) {
+      return;
+    }
+    worker.isAvailable = isAvailable;
+    activeWorkers = null;
+    updateAccepting(worker);
+    if (isAvailable) {
+      listener.onWorkerAvailable(worker);
+    } else {
+      listener.onWorkerUnavailable(worker);
+    }
+  }
+
+  private void updateAccepting(WorkerSession worker) {
+    placement.setAccepting(
+        worker.getSlots(),
+        worker.isAvailable && worker.backoffCount == 0 && !members.isDraining(worker.getId()));
+  }
+}

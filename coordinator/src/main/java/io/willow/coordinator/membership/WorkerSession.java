@@ -1,0 +1,51 @@
+package io.willow.coordinator.membership;
+
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.control.WorkerInfo;
+import io.willow.scheduler.WorkerSlots;
+import org.jspecify.annotations.Nullable;
+
+/** One connection of one worker process to this coordinator. Compared by identity. */
+public final class WorkerSession {
+  private final WorkerInfo info;
+  private final WorkerSlots slots;
+  final WorkerChannel channel;
+  final HeartbeatMonitor monitor;
+  WorkerEvent.@Nullable Heartbeat heartbeat;
+  boolean isClosed;
+  boolean isAvailable;
+  int backoffCount;
+
+  WorkerSession(WorkerInfo info, WorkerChannel channel, long nowMillis) {
+    this.info = info;
+    this.channel = channel;
+    slots = new WorkerSlots(info.id(), info.cores(), info.taskSlots());
+    monitor = new HeartbeatMonitor(nowMillis);
+  }
+
+  public String getId() {
+    return info.id();
+  }
+
+  public WorkerInfo getInfo() {
+    return info;
+  }
+
+  public WorkerSlots getSlots() {
+    return slots;
+  }
+
+  public WorkerEvent.@Nullable Heartbeat getHeartbeat() {
+    return heartbeat;
+  }
+
+  /** Returns whether the connection is open and the worker is not suspected of having failed. */
+  public boolean isAvailable() {
+    return isAvailable;
+  }
+
+  public void send(WorkerCommand command) {
+    channel.send(command);
+  }
+}

@@ -1,0 +1,21 @@
+package io.willow.coordinator.planning;
+
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.stream.Stream;
+
+/** 64-bit content hashes that are equal in every process. */
+public final class Fingerprints {
+  private Fingerprints() {}
+
+  public static long computeFingerprint(Stream<byte[]> parts) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      parts.forEachOrdered(digest::update);
+      return ByteBuffer.wrap(digest.digest()).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every Java platform provides SHA-256", e);
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package io.willow.coordinator.planning;
+
+import io.willow.api.RunRequest;
+import io.willow.columnar.WillowException;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.sql.StatementSummary;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Puts the statements of a run in a serial order that follows their table names.
+ *
+ * <p>The writers of a table keep their listed order, and a reader keeps its position among them. A
+ * reader listed before all of them runs after them instead, because files are listed by name and
+ * not by dependency. That does not apply to a final DROP or to a writer from the reader's own file.
+ */
+public final class JobOrdering {
+  /** The assumed ratio of a table's decoded size to its stored size. */
+  private static final int DECODED_SIZE_FACTOR = 3;
+
+  private static final class Node {
+    final int index;
+    final String sourceName;
+    final StatementSummary summary;
+    final Set<Node> predecessors = new LinkedHashSet<>();
+    final List<Node> successors = new ArrayList<>();
+    JobSpec.Statement statement;
+    long inputBytes;
+    long downstreamBytes;
+
+    Node(int index, String sourceName, JobSpec.Statement statement, StatementSummary summary) {
+      this.index = index;
+      this.sourceName = sourceName;
+      this.statement = statement;
+      this.summary = summary;
+    }
+
+    String getName() {
+      return Objects.requireNonNullElse(summary.target(), sourceName);
+    }
+
+    void addSuccessor(Node successor) {
+      if (successor.predecessors.add(this)) {
+        successors.add(successor);
+      }
+    }
+  }
+
+  private final List<Node> orderedNodes;
+
+  public JobOrdering(RunRequest request) {
+    List<Node> nodes =
+        IntStream.range(0, request.jobs().size())
+            .parallel()
+            .mapToObj(index -> parseNode(index, request))
+            .toList();
+    addEdges(nodes);
+    orderedNodes = sortTopologically(nodes);
+  }
+
+  private static Node parseNode(int index, RunRequest request) {
+    RunRequest.JobSource source = request.jobs().get(index);
+    try {
+      return new Node(
+          index,
+          source.name(),
+          new JobSpec.Sql(source.sql()),
+          SqlPlanner.summarizeStatement(source.sql(), request.parameters()));
+    } catch (WillowException e) {
+      return new Node(
+          index,
+          source.name(),
+          new JobSpec.Invalid(source.sql(), String.valueOf(e.getMessage())),
+          new StatementSummary(guessTarget(source), List.of(), false));
+    }
+  }
+
+  private static final Pattern TARGET =
+      Pattern.compile(
+          "(?i)\\b(?:table|view|into)\\s+(?:table\\s+)?(?:if\\s+(?:not\\s+)?exists\\s+)?[`\"]?(\\w+)");
+
+  /** Finds the target of a statement that does not parse, so that its dependents are skipped. */
+  private static String guessTarget(RunRequest.JobSource source) {
+    Matcher matcher = TARGET.matcher(source.sql().replaceAll("--.*", ""));
+    return (matcher.find() ? matcher.group(1) : source.name()).toLowerCase(Locale.ROOT);
+  }
+
+  private static void addEdges(List<Node> nodes) {
+    Map<String, NavigableMap<Integer, Node>> writersByTable = new HashMap<>();
+    for (Node node : nodes) {
+      if (node.summary.target() != null) {
+        NavigableMap<Integer, Node> writers =
+            writersByTable.computeIfAbsent(node.summary.target(), _ -> new TreeMap<>());
+        if (!writers.isEmpty()) {
+          writers.lastEntry().getValue().addSuccessor(node);
+        }
+        writers.put(node.index, node);
+      }
+    }
+    for (Node reader : nodes) {
+      for (String input : reader.summary.inputs()) {
+        NavigableMap<Integer, Node> writers = writersByTable.get(input);
+        if (writers != null && !input.equals(reader.summary.target())) {
+          addReader(reader, writers);
+        }
+      }
+    }
+  }
+
+  private static void addReader(Node reader, NavigableMap<Integer, Node> writers) {
+    int position = reader.index;
+    Node firstWriter = writers.firstEntry().getValue();
+    if (position < firstWriter.index && !firstWriter.sourceName.equals(reader.sourceName)) {
+      position =
+          writers.descendingMap().values().stream()
+              .filter(writer -> !writer.summary.isDrop())
+              .mapToInt(writer -> writer.index)
+              .findFirst()
+              .orElse(position);
+    }
+    Map.Entry<Integer, Node> previous = writers.floorEntry(position);
+    if (previous != null) {
+      previous.getValue().addSuccessor(reader);
+    }
+    Map.Entry<Integer, Node> next = writers.higherEntry(position);
+    if (next != null) {
+      reader.addSuccessor(next.getValue());
+    }
+  }
+
+  private static List<Node> sortTopologically(List<Node> nodes) {
+    SequencedSet<Node> unsorted = new LinkedHashSet<>(nodes);
+    Queue<Node> ready = new PriorityQueue<>(Comparator.comparingInt(node -> node.index));
+    nodes.stream().filter(node -> node.predecessors.isEmpty()).forEach(ready::add);
+    List<Node> sorted = new ArrayList<>();
+    while (!unsorted.isEmpty()) {
+      if (ready.isEmpty()) {
+        ready.addAll(failCycle(unsorted.getFirst()));
+      }
+      Node node = ready.remove();
+      unsorted.remove(node);
+      sorted.add(node);
+      for (Node successor : node.successors) {
+        if (successor.predecessors.remove(node) && successor.predecessors.isEmpty()) {
+          ready.add(successor);
+        }
+      }
+    }
+    return sorted;
+  }
+
+  /** Follows unsorted predecessors from {@code start} to a cycle, and marks its jobs invalid. */
+  private static List<Node> failCycle(Node start) {
+    Set<Node> visited = new LinkedHashSet<>();
+    Node node = start;
+    while (visited.add(node)) {
+      node = node.predecessors.iterator().next();
+    }
+    List<Node> path = List.copyOf(visited);
+    List<Node> cycle = path.subList(path.indexOf(node), path.size());
+    String error =
+        "Dependency cycle: "
+            + cycle.stream()
+                .limit(20)
+                .map(member -> member.getName() + " needs ")
+                .collect(Collectors.joining())
+            + (cycle.size() > 20 ? "..." : node.getName());
+    for (Node member : cycle) {
+      member.predecessors.clear();
+      if (member.statement instanceof JobSpec.Sql sql) {
+        member.statement = new JobSpec.Invalid(sql.text(), error);
+      }
+    }
+    return cycle;
+  }
+
+  /** Returns the ordered jobs. A table that the run creates is assumed as large as its inputs. */
+  public List<JobSpec> createSpecs(ToLongFunction<String> storedTableBytes) {
+    Map<String, Long> createdTableBytes = new HashMap<>();
+    for (Node node : orderedNodes) {
+      node.inputBytes =
+          node.summary.inputs().stream()
+              .mapToLong(
+                  input ->
+                      createdTableBytes.getOrDefault(
+                          input, DECODED_SIZE_FACTOR * storedTableBytes.applyAsLong(input)))
+              .max()
+              .orElse(0);
+      createdTableBytes.put(node.getName(), node.inputBytes);
+    }
+    for (Node node : orderedNodes.reversed()) {
+      node.downstreamBytes =
+          node.successors.stream()
+              .mapToLong(successor -> 1 + successor.inputBytes + successor.downstreamBytes)
+              .max()
+              .orElse(0);
+    }
+    return orderedNodes.stream()
+        .map(
+            node ->
+                new JobSpec(
+                    node.getName(),
+                    node.statement,
+                    node.summary.target(),
+                    node.statement instanceof JobSpec.Invalid ? List.of() : node.summary.inputs(),
+                    node.downstreamBytes))
+        .toList();
+  }
+}

@@ -1,0 +1,131 @@
+package io.willow.coordinator.planning;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.Schema;
+import io.willow.coordinator.driver.JobPreparer;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.format.StatisticsPruner;
+import io.willow.format.io.ExternalStorage;
+import io.willow.format.table.FileCatalog;
+import io.willow.format.table.TableFile;
+import io.willow.format.table.TableListing;
+import io.willow.plan.DataFile;
+import io.willow.plan.FileFormat;
+import io.willow.plan.PlanNode;
+import io.willow.plan.ScanSplit;
+import io.willow.sql.CatalogEntry;
+import io.willow.sql.PlanningContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** One job's view of its tables. Each attached table is listed once, on first use. */
+final class SnapshotContext implements PlanningContext {
+  private static final long MIN_SPLIT_BYTES = 2L << 20;
+
+  /** Splits grow with the table so that their number stays near this. */
+  private static final int MAX_SPLIT_COUNT = 16_384;
+
+  private final JobPreparer.Request request;
+  private final ExternalStorage storage;
+  private final FileCatalog files;
+  private final Map<String, TableListing> listings = new HashMap<>();
+
+  SnapshotContext(JobPreparer.Request request, ExternalStorage storage, FileCatalog files) {
+    this.request = request;
+    this.storage = storage;
+    this.files = files;
+  }
+
+  /** Makes the files at {@code path} available to this job as the table {@code name}. */
+  TableListing attachFiles(String name, String path, Map<String, String> options) {
+    try {
+      TableListing listing = files.describe(storage, path, options);
+      listings.put(name, listing);
+      return listing;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  public Optional<CatalogEntry> findEntry(String name) {
+    TableVersion table = request.tables().get(name);
+    if (table != null && !listings.containsKey(name)) {
+      switch (table.definition()) {
+        case TableDefinition.View view -> {
+          return Optional.of(new CatalogEntry.View(view.sql()));
+        }
+        case TableDefinition.Attached attached ->
+            attachFiles(name, attached.path(), attached.options());
+        case TableDefinition.Stored stored ->
+            listings.put(
+                name,
+                new TableListing(
+                    stored.schema(),
+                    stored.partitionColumns(),
+                    table.blocks().stream().map(SnapshotContext::toTableFile).toList()));
+      }
+    }
+    return Optional.ofNullable(listings.get(name))
+        .map(
+            listing ->
+                new CatalogEntry.Table(
+                    listing.schema(),
+                    listing.partitionColumns(),
+                    countRows(listing),
+                    sumFileBytes(listing)));
+  }
+
+  private static TableFile toTableFile(TableVersion.Block block) {
+    return new TableFile(
+        new DataFile(block.id().toLocation(), block.sizeBytes(), ""),
+        FileFormat.PARQUET,
+        block.partitionValues(),
+        block.rowCount());
+  }
+
+  private static long countRows(TableListing listing) {
+    return listing.files().stream().mapToLong(TableFile::rowCount).sum();
+  }
+
+  private static long sumFileBytes(TableListing listing) {
+    return listing.files().stream().mapToLong(file -> file.file().length()).sum();
+  }
+
+  @Override
+  public Map<String, String> getParameters() {
+    return request.run().parameters();
+  }
+
+  @Override
+  public Instant getStartTime() {
+    return Instant.ofEpochMilli(request.job().startedAtMillis());
+  }
+
+  @Override
+  public double estimateScannedFraction(PlanNode.Scan scan) {
+    long scannedRows = planSplits(scan).stream().mapToLong(ScanSplit::estimatedRowCount).sum();
+    return (double) scannedRows / Math.max(1, countRows(getListing(scan)));
+  }
+
+  /** The splits do not depend on the cluster's size, so every driver of the job gets the same. */
+  List<ScanSplit> planSplits(PlanNode.Scan scan) {
+    TableListing listing = getListing(scan);
+    return files.planSplits(
+        listing.files(),
+        new Schema(scan.columns()),
+        statistics -> StatisticsPruner.mayMatch(scan.filters(), statistics),
+        Math.max(MIN_SPLIT_BYTES, sumFileBytes(listing) / MAX_SPLIT_COUNT));
+  }
+
+  private TableListing getListing(PlanNode.Scan scan) {
+    return requireNonNull(listings.get(scan.table()));
+  }
+}

@@ -1,0 +1,86 @@
+package io.willow.coordinator.planning;
+
+import io.willow.coordinator.driver.PreparedJob;
+import io.willow.coordinator.driver.PreparedStage;
+import io.willow.coordinator.state.CatalogChange;
+import io.willow.plan.JobPlan;
+import io.willow.plan.PlanNode;
+import io.willow.plan.PlanPrinter;
+import io.willow.plan.ScanSplit;
+import io.willow.plan.Stage;
+import io.willow.plan.StageOutput;
+import io.willow.rpc.codec.RecordCodec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Resolves the scans of a plan to splits, and reduces its stages to what a driver needs. */
+final class StagePreparation {
+  private static final RecordCodec<Stage> STAGE_CODEC = RecordCodec.of(Stage.class);
+  private static final RecordCodec<PreparedStage.Scan> SCAN_CODEC =
+      RecordCodec.of(PreparedStage.Scan.class);
+  private static final int SAMPLE_STRIDE = 8;
+  private static final int MIN_SAMPLE_SPLITS = 16;
+  private static final int MAX_SAMPLE_SPLITS = 512;
+
+  private StagePreparation() {}
+
+  static PreparedJob prepareJob(
+      JobPlan plan, SnapshotContext context, CatalogChange change, PreparedJob.Result result) {
+    List<PreparedStage> stages =
+        plan.stages().stream().map(stage -> prepareStage(stage, context)).toList();
+    long fingerprint =
+        Fingerprints.computeFingerprint(
+            stages.stream()
+                .flatMap(
+                    stage ->
+                        Stream.concat(
+                            Stream.of(stage.encodedStage()),
+                            stage.scans().stream().map(SCAN_CODEC::encode))));
+    return new PreparedJob(fingerprint, stages, change, result);
+  }
+
+  private static PreparedStage prepareStage(Stage stage, SnapshotContext context) {
+    List<PreparedStage.Scan> scans = new ArrayList<>();
+    for (PlanNode.Scan scan : stage.findNodes(PlanNode.Scan.class)) {
+      List<ScanSplit> splits = context.planSplits(scan);
+      scans.add(new PreparedStage.Scan(scan.id(), scan.sampled() ? sampleSplits(splits) : splits));
+    }
+    List<PlanNode.Exchange> exchanges = new ArrayList<>(stage.findNodes(PlanNode.Exchange.class));
+    if (stage.output() instanceof StageOutput.Range range) {
+      exchanges.add(range.bounds());
+    }
+    PreparedStage.Output output =
+        switch (stage.output()) {
+          case StageOutput.Hash _, StageOutput.Range _ -> PreparedStage.Output.PARTITIONED;
+          case StageOutput.Single _, StageOutput.Result _ -> PreparedStage.Output.SINGLE;
+          case StageOutput.Table _ -> PreparedStage.Output.TABLE;
+        };
+    long scanMinimumBytes =
+        scans.stream().mapToLong(scan -> ScanSplit.getMinimumBytes(scan.splits())).sum();
+    return new PreparedStage(
+        stage.id(),
+        STAGE_CODEC.encode(stage),
+        PlanPrinter.formatStage(stage),
+        output,
+        scans,
+        exchanges.stream()
+            .map(
+                exchange ->
+                    new PreparedStage.Exchange(
+                        exchange.id(), exchange.stageId(), exchange.broadcast()))
+            .toList(),
+        pageBytes -> scanMinimumBytes);
+  }
+
+  private static List<ScanSplit> sampleSplits(List<ScanSplit> splits) {
+    int count =
+        Math.min(
+            splits.size(),
+            Math.clamp(splits.size() / SAMPLE_STRIDE, MIN_SAMPLE_SPLITS, MAX_SAMPLE_SPLITS));
+    return IntStream.range(0, count)
+        .mapToObj(index -> splits.get((int) ((index + 0.5) * splits.size() / count)))
+        .toList();
+  }
+}

@@ -1,0 +1,9 @@
+package io.willow.coordinator.raft;
+
+import java.io.IOException;
+
+/** Blocking, thread-safe calls to the {@link RaftNode#handleRequest} of other coordinators. */
+public interface PeerTransport {
+  /** Returns the peer's reply, or throws after a bounded timeout. */
+  byte[] call(String peerId, RaftRequest request) throws IOException;
+}

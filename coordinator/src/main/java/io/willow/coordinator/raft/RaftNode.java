@@ -1,0 +1,279 @@
+package io.willow.coordinator.raft;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One member of the coordinators' Raft group: an embedded Ratis server over opaque entries. */
+public final class RaftNode implements AutoCloseable {
+  /** The largest entry that {@link #append} accepts. */
+  public static final int MAX_ENTRY_BYTES = 7 << 20;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+  private static final RaftGroupId GROUP_ID =
+      RaftGroupId.valueOf(UUID.nameUUIDFromBytes("willow".getBytes(StandardCharsets.UTF_8)));
+  private static final int MIN_ELECTION_TIMEOUT_MILLIS = 600;
+  private static final int MAX_ELECTION_TIMEOUT_MILLIS = 1_100;
+  private static final int PEER_TIMEOUT_MILLIS = 2_000;
+  private static final int RECOVERY_RETRY_MILLIS = 50;
+
+  /**
+   * The settings of one member.
+   *
+   * @param memberIds the ids of all coordinators, including {@code nodeId}
+   * @param snapshotInterval the number of log entries between snapshots
+   */
+  public record Options(
+      String nodeId, List<String> memberIds, Path directory, int snapshotInterval) {}
+
+  private final Options options;
+  private final PeerTransport transport;
+  private final RejoinGuard guard;
+  private final RatisRpc rpc;
+  private final RaftServer server;
+  private final ClientId clientId = ClientId.randomId();
+  private final AtomicLong nextCallId = new AtomicLong();
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private volatile RaftServer.@Nullable Division division;
+
+  public RaftNode(Options options, PeerTransport transport, LogConsumer consumer)
+      throws IOException {
+    this.options = options;
+    this.transport = transport;
+    guard = new RejoinGuard(options.memberIds().size());
+    rpc = new RatisRpc(transport, guard);
+    Parameters parameters = new Parameters();
+    parameters.put(RatisRpcType.FACTORY_PARAMETER, rpc, RatisRpc.class);
+    List<RaftPeer> peers =
+        options.memberIds().stream().map(id -> RaftPeer.newBuilder().setId(id).build()).toList();
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RaftPeerId.valueOf(options.nodeId()))
+            .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
+            .setStateMachine(new RatisStateMachine(consumer, rpc::publishCommitIndex))
+            .setProperties(createProperties(options))
+            .setParameters(parameters)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .build();
+  }
+
+  private static RaftProperties createProperties(Options options) {
+    RaftProperties properties = new RaftProperties();
+    RaftConfigKeys.Rpc.setType(properties, new RatisRpcType());
+    RaftServerConfigKeys.setStorageDir(properties, List.of(options.directory().toFile()));
+    // By default Ratis shuts down after the process was paused for a minute.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(MIN_ELECTION_TIMEOUT_MILLIS));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(150));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(400));
+    RaftServerConfigKeys.Rpc.setSleepTime(properties, toDuration(100));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(1_000));
+    // The application removes duplicate entries, so the retry cache is unused.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toDuration(1_000));
+    // Metadata entries would double the number of synced writes just to store the commit index.
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
+        properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 1024));
+    RaftServerConfigKeys.Log.setWriteBufferSize(
+        properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 2048));
+    RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
+        properties, SizeInBytes.valueOf("2MB"));
+    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
+    RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
+    RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+    RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+    RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, options.snapshotInterval() / 8);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, options.snapshotInterval());
+    RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
+    return properties;
+  }
+
+  private static TimeDuration toDuration(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+
+  /** Loads the local snapshot and log, and starts recovery in the background. */
+  public void start() throws IOException {
+    server.start();
+    division = server.getDivision(GROUP_ID);
+    executor.execute(this::recover);
+  }
+
+  private void recover() {
+    RaftRequest request = new RaftRequest(RaftRequest.Kind.GET_STATUS, new byte[0]);
+    List<Callable<PeerStatus>> calls = new ArrayList<>();
+    for (String peerId : options.memberIds()) {
+      if (!peerId.equals(options.nodeId())) {
+        calls.add(() -> PeerStatus.decode(transport.call(peerId, request)));
+      }
+    }
+    try {
+      for (int round = 1; ; round++) {
+        List<PeerStatus> reports =
+            executor.invokeAll(calls).stream()
+                .filter(call -> call.state() == Future.State.SUCCESS)
+                .map(Future::resultNow)
+                .toList();
+        if (guard.tryRecover(reports)) {
+          LOG.info("Joined the Raft group after comparing with {}", reports);
+          return;
+        }
+        if (round % 200 == 0) {
+          LOG.warn(
+              "Waiting for a majority of other coordinators: {} of {} reported",
+              reports.size(),
+              calls.size());
+        }
+        Thread.sleep(RECOVERY_RETRY_MILLIS);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Serves a request that a peer sent through its {@link PeerTransport}. */
+  public byte[] handleRequest(RaftRequest request) throws IOException {
+    byte[] payload = request.payload();
+    return switch (request.kind()) {
+      case REQUEST_VOTE -> {
+        RequestVoteRequestProto vote = RequestVoteRequestProto.parseFrom(payload);
+        guard.checkVote(
+            vote.getCandidateTerm(),
+            TermIndex.valueOf(vote.getCandidateLastEntry()),
+            vote.getPreVote());
+        yield server.requestVote(vote).toByteArray();
+      }
+      case APPEND_ENTRIES -> {
+        AppendEntriesRequestProto append = AppendEntriesRequestProto.parseFrom(payload);
+        guard.checkLeader(append.getLeaderTerm());
+        yield server.appendEntries(append).toByteArray();
+      }
+      case INSTALL_SNAPSHOT -> {
+        InstallSnapshotRequestProto install = InstallSnapshotRequestProto.parseFrom(payload);
+        guard.checkLeader(install.getLeaderTerm());
+        yield server.installSnapshot(install).toByteArray();
+      }
+      case START_ELECTION ->
+          server
+              .startLeaderElection(StartLeaderElectionRequestProto.parseFrom(payload))
+              .toByteArray();
+      case GET_STATUS -> getStatus().encode();
+      case FORWARD_ENTRY -> {
+        submitEntry(payload);
+        yield new byte[0];
+      }
+    };
+  }
+
+  private PeerStatus getStatus() throws IOException {
+    RaftServer.Division current = division;
+    if (current == null) {
+      throw new IOException("The Raft log of " + options.nodeId() + " is not loaded yet");
+    }
+    TermIndex lastEntry = current.getRaftLog().getLastEntryTermIndex();
+    if (lastEntry == null) {
+      SnapshotInfo snapshot = current.getStateMachine().getLatestSnapshot();
+      lastEntry = snapshot == null ? PeerStatus.EMPTY_LOG : snapshot.getTermIndex();
+    }
+    DivisionInfo info = current.getInfo();
+    return new PeerStatus(
+        info.getCurrentTerm(), lastEntry, info.isLeader(), info.getLeaderId() != null);
+  }
+
+  /**
+   * Tries once, without blocking, to append {@code entry} through the current leader. The caller
+   * learns of success from {@link LogConsumer#applyEntry} and retries otherwise.
+   */
+  public void append(byte[] entry) {
+    String leaderId = getLeaderId();
+    if (leaderId == null) {
+      return;
+    }
+    executor.execute(
+        () -> {
+          try {
+            if (leaderId.equals(options.nodeId())) {
+              submitEntry(entry);
+            } else {
+              transport.call(leaderId, new RaftRequest(RaftRequest.Kind.FORWARD_ENTRY, entry));
+            }
+          } catch (IOException e) {
+            LOG.debug("Cannot append through leader {}", leaderId, e);
+          }
+        });
+  }
+
+  private void submitEntry(byte[] entry) throws IOException {
+    var _ =
+        server.submitClientRequestAsync(
+            RaftClientRequest.newBuilder()
+                .setClientId(clientId)
+                .setServerId(server.getId())
+                .setGroupId(GROUP_ID)
+                .setCallId(nextCallId.incrementAndGet())
+                .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
+                .setType(RaftClientRequest.writeRequestType())
+                .build());
+  }
+
+  public @Nullable String getLeaderId() {
+    RaftServer.Division current = division;
+    RaftPeerId leaderId = current == null ? null : current.getInfo().getLeaderId();
+    return leaderId == null ? null : leaderId.toString();
+  }
+
+  /** On the leader, returns whether {@code memberId} is this node or a responsive follower. */
+  public boolean isResponsive(String memberId) {
+    return memberId.equals(options.nodeId()) || rpc.hasReplied(memberId, PEER_TIMEOUT_MILLIS);
+  }
+
+  /** Returns true once Ratis has stopped itself, for example after a log write error. */
+  public boolean hasStopped() {
+    RaftServer.Division current = division;
+    return current != null && !current.getInfo().isAlive();
+  }
+
+  @Override
+  public void close() throws IOException {
+    executor.shutdownNow();
+    server.close();
+  }
+}

@@ -1,0 +1,16 @@
+package io.willow.coordinator.raft;
+
+/** A request from one coordinator to another. The {@code payload} encoding depends on the kind. */
+public record RaftRequest(Kind kind, byte[] payload) {
+  /** The first four kinds carry Ratis protocol buffers. */
+  public enum Kind {
+    REQUEST_VOTE,
+    APPEND_ENTRIES,
+    INSTALL_SNAPSHOT,
+    START_ELECTION,
+    /** Asks for the peer's {@link PeerStatus}. A peer answers even while it is recovering. */
+    GET_STATUS,
+    /** Forwards a log entry to the leader. */
+    FORWARD_ENTRY
+  }
+}

@@ -1,0 +1,134 @@
+package io.willow.coordinator.raft;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketTimeoutException;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * Sends Ratis messages over the cluster's own transport, which gives the Raft port the same token
+ * check and TLS as every other port and lets the {@link RejoinGuard} see every vote.
+ */
+final class RatisRpc implements RaftServerRpc, ServerFactory {
+  private final PeerTransport transport;
+  private final RejoinGuard guard;
+  private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
+
+  RatisRpc(PeerTransport transport, RejoinGuard guard) {
+    this.transport = transport;
+    this.guard = guard;
+  }
+
+  /** Sends the commit index to the followers now instead of with the next periodic heartbeat. */
+  void publishCommitIndex() {
+    appenders.values().forEach(LogAppender::triggerHeartbeat);
+  }
+
+  /** On the leader, returns whether the follower has replied within {@code timeoutMillis}. */
+  boolean hasReplied(String peerId, long timeoutMillis) {
+    LogAppender appender = appenders.get(peerId);
+    return appender != null
+        && appender.getFollower().getLastRpcResponseTime().elapsedTimeMs() < timeoutMillis;
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+    LogAppender appender = ServerFactory.super.newLogAppender(server, state, follower);
+    appenders.put(follower.getId().toString(), appender);
+    return appender;
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new RatisRpcType();
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    guard.checkVote(
+        request.getCandidateTerm(),
+        TermIndex.valueOf(request.getCandidateLastEntry()),
+        request.getPreVote());
+    return RequestVoteReplyProto.parseFrom(
+        call(request.getServerRequest(), RaftRequest.Kind.REQUEST_VOTE, request.toByteArray()));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        call(request.getServerRequest(), RaftRequest.Kind.APPEND_ENTRIES, request.toByteArray()));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        call(request.getServerRequest(), RaftRequest.Kind.INSTALL_SNAPSHOT, request.toByteArray()));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        call(request.getServerRequest(), RaftRequest.Kind.START_ELECTION, request.toByteArray()));
+  }
+
+  private byte[] call(RaftRpcRequestProto header, RaftRequest.Kind kind, byte[] payload)
+      throws IOException {
+    String peerId = header.getReplyId().toStringUtf8();
+    try {
+      return transport.call(peerId, new RaftRequest(kind, payload));
+    } catch (SocketTimeoutException e) {
+      // Ratis stops a log appender on any InterruptedIOException, which includes socket timeouts.
+      throw new IOException(kind + " to " + peerId + " timed out", e);
+    }
+  }
+
+  // The transport owns addresses, listening and reconnection.
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peerId, Exception exception, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,81 @@
+package io.willow.coordinator.raft;
+
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps Raft safe when a coordinator restarts with an old or empty disk.
+ *
+ * <p>Raft assumes that a node remembers its votes and acknowledged entries, and a node cannot
+ * detect that it has forgotten them. So after every start the node takes no part in the protocol
+ * until a cluster majority that excludes it has reported its term and log. Every quorum that the
+ * node once belonged to intersects that majority, so the reports bound what it may have forgotten.
+ */
+final class RejoinGuard {
+  private record Bounds(long minimumLeaderTerm, long minimumVoteTerm, TermIndex lastEntry) {}
+
+  private final int clusterSize;
+  private volatile @Nullable Bounds bounds;
+
+  RejoinGuard(int clusterSize) {
+    this.clusterSize = clusterSize;
+  }
+
+  /** Ends recovery and returns true if {@code reports}, one per other peer, are sufficient. */
+  boolean tryRecover(List<PeerStatus> reports) {
+    long term = reports.stream().mapToLong(PeerStatus::term).max().orElse(0);
+    boolean allReported = reports.size() == clusterSize - 1;
+    if (!allReported) {
+      // A leader may still count this node's forgotten acknowledgement of an entry that only the
+      // leader holds, so a live leader must be among the reports.
+      boolean leaderMissing =
+          reports.stream().anyMatch(PeerStatus::knowsLeader)
+              && reports.stream().noneMatch(report -> report.isLeader() && report.term() == term);
+      if (reports.size() <= clusterSize / 2 || leaderMissing) {
+        return false;
+      }
+    }
+    TermIndex lastEntry =
+        reports.stream()
+            .map(PeerStatus::lastEntry)
+            .max(Comparator.naturalOrder())
+            .orElse(PeerStatus.EMPTY_LOG);
+    // A peer that did not report may be a candidate for term + 1 and hold this node's vote.
+    bounds = new Bounds(term, term + (allReported ? 1 : 2), lastEntry);
+    return true;
+  }
+
+  /** Throws unless this node may vote as requested. It applies to its own candidacy too. */
+  void checkVote(long term, TermIndex candidateLastEntry, boolean isPreVote) throws IOException {
+    Bounds current = getBounds();
+    if (!isPreVote && term < current.minimumVoteTerm()) {
+      throw new IOException(
+          "This coordinator may have voted in term " + term + " before it restarted");
+    }
+    if (candidateLastEntry.compareTo(current.lastEntry()) < 0) {
+      throw new IOException(
+          "The candidate's last entry %s is behind the reported entry %s"
+              .formatted(candidateLastEntry, current.lastEntry()));
+    }
+  }
+
+  /** Throws unless this node may accept entries from the leader of {@code term}. */
+  void checkLeader(long term) throws IOException {
+    long minimumTerm = getBounds().minimumLeaderTerm();
+    if (term < minimumTerm) {
+      throw new IOException(
+          "Leader term %d is behind the reported term %d".formatted(term, minimumTerm));
+    }
+  }
+
+  private Bounds getBounds() throws IOException {
+    Bounds current = bounds;
+    if (current == null) {
+      throw new IOException("This coordinator has not yet compared its log with a majority");
+    }
+    return current;
+  }
+}

@@ -1,0 +1,109 @@
+package io.willow.coordinator.runtime;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.LogEntry;
+import io.willow.rpc.codec.RecordCodec;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets this process's commands applied exactly once and in proposal order. One entry is in flight
+ * and is retried until it is applied locally; commands proposed meanwhile share the next entry.
+ */
+public final class Proposer {
+  private static final long RETRY_MILLIS = 1_000;
+
+  /** The size at which a batch is closed. A single larger command gets an entry of its own. */
+  private static final int TARGET_ENTRY_BYTES = 1 << 20;
+
+  private static final RecordCodec<Command> CODEC = RecordCodec.of(Command.class);
+
+  private record Proposal(Command command, int encodedBytes, Runnable onApplied) {}
+
+  private final long sessionId;
+  private final EventLoop loop;
+  private final ReplicatedLog log;
+  private final Deque<Proposal> queued = new ArrayDeque<>();
+  private List<Proposal> batch = List.of();
+  private @Nullable LogEntry entryInFlight;
+  private long lastSequence;
+  private long sentAtMillis;
+
+  public Proposer(long sessionId, EventLoop loop, ReplicatedLog log) {
+    this.sessionId = sessionId;
+    this.loop = loop;
+    this.log = log;
+  }
+
+  public void propose(Command command) {
+    propose(command, () -> {});
+  }
+
+  /**
+   * Queues a command, and runs {@code onApplied} once the local state includes it.
+   *
+   * @throws WillowException if the command is too large for one log entry
+   */
+  public void propose(Command command, Runnable onApplied) {
+    int encodedBytes = CODEC.encode(command).length;
+    if (encodedBytes > LogEntry.MAX_COMMAND_BYTES) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "%s needs %,d bytes in the log, but the limit is %,d. Divide the work into smaller runs or jobs"
+              .formatted(
+                  command.getClass().getSimpleName(), encodedBytes, LogEntry.MAX_COMMAND_BYTES));
+    }
+    if (queued.isEmpty()) {
+      loop.execute(this::sendNextEntry);
+    }
+    queued.add(new Proposal(command, encodedBytes, onApplied));
+  }
+
+  private void sendNextEntry() {
+    if (entryInFlight != null || queued.isEmpty()) {
+      return;
+    }
+    batch = new ArrayList<>();
+    int entryBytes = 0;
+    do {
+      batch.add(queued.remove());
+      entryBytes += batch.getLast().encodedBytes();
+    } while (!queued.isEmpty()
+        && entryBytes + queued.element().encodedBytes() <= TARGET_ENTRY_BYTES);
+    entryInFlight =
+        new LogEntry(
+            sessionId,
+            ++lastSequence,
+            loop.getWallClockMillis(),
+            batch.stream().map(Proposal::command).toList());
+    resendEntry();
+  }
+
+  /** Completes the entry in flight if the state has reached its sequence number. */
+  public void onSequenceApplied(long appliedSequence) {
+    if (entryInFlight != null && appliedSequence >= entryInFlight.sequence()) {
+      entryInFlight = null;
+      batch.forEach(proposal -> proposal.onApplied().run());
+      batch = List.of();
+      loop.execute(this::sendNextEntry);
+    }
+  }
+
+  public void resendEntry() {
+    if (entryInFlight != null) {
+      sentAtMillis = loop.getElapsedMillis();
+      log.append(entryInFlight);
+    }
+  }
+
+  public void resendIfOverdue() {
+    if (loop.getElapsedMillis() - sentAtMillis >= RETRY_MILLIS) {
+      resendEntry();
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.willow.coordinator.service;
+
+import io.willow.api.ClusterStatus;
+import io.willow.api.NodeStatus;
+import io.willow.api.WorkerLoad;
+import io.willow.coordinator.ControlPlane;
+import io.willow.coordinator.leader.BlockRepairer;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.peer.PeerNetwork;
+import io.willow.coordinator.peer.PeerReply;
+import io.willow.coordinator.peer.PeerRequest;
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.state.Members;
+import io.willow.rpc.CoordinatorAddress;
+import io.willow.rpc.NodeConfig;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.control.WorkerInfo;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Reports the state of every node as this coordinator sees it. */
+final class ClusterReporter {
+  private final ControlAccess access;
+  private final PeerNetwork peers;
+  private final NodeConfig config;
+
+  ClusterReporter(ControlAccess access, PeerNetwork peers, NodeConfig config) {
+    this.access = access;
+    this.peers = peers;
+    this.config = config;
+  }
+
+  /** Answers even without a quorum, because that is when an operator needs it most. */
+  ClusterStatus getClusterStatus() {
+    Set<String> readyPeerIds =
+        peers.broadcastRequest(new PeerRequest.CheckReady(), PeerReply.Ready.class).stream()
+            .map(PeerReply.Ready::coordinatorId)
+            .collect(Collectors.toSet());
+    return access.call(
+        control -> {
+          ControlContext context = control.getContext();
+          List<NodeStatus> nodes = new ArrayList<>();
+          config
+              .coordinators()
+              .forEach(address -> nodes.add(describeCoordinator(control, address, readyPeerIds)));
+          context.state().members().getWorkers().stream()
+              .sorted(
+                  Comparator.<WorkerInfo>comparingInt(worker -> worker.id().length())
+                      .thenComparing(WorkerInfo::id))
+              .forEach(worker -> nodes.add(describeWorker(context, worker)));
+          return new ClusterStatus(
+              nodes,
+              context.state().catalog().getBlockIds().stream()
+                  .filter(blockId -> BlockRepairer.isUnderReplicated(context, blockId))
+                  .count());
+        });
+  }
+
+  private NodeStatus describeCoordinator(
+      ControlPlane control, CoordinatorAddress address, Set<String> readyPeerIds) {
+    String leaderId = control.findLeaderId();
+    Members.Coordinator process = control.getState().members().findCoordinator(address.id());
+    boolean isUp =
+        address.id().equals(config.nodeId())
+            ? leaderId != null
+            : readyPeerIds.contains(address.id());
+    return new NodeStatus(
+        address.id(),
+        NodeStatus.Role.COORDINATOR,
+        toState(isUp),
+        isUp && address.id().equals(leaderId),
+        address.host(),
+        process == null ? 0 : process.pid(),
+        process == null ? "" : process.dataDirectory(),
+        (config.tlsKeystore() == null ? "http://" : "https://")
+            + address.host()
+            + ":"
+            + address.httpPort(),
+        null);
+  }
+
+  private static NodeStatus describeWorker(ControlContext context, WorkerInfo registered) {
+    WorkerSession session = context.workers().findAvailable(registered.id());
+    WorkerInfo info = session == null ? registered : session.getInfo();
+    WorkerEvent.Heartbeat heartbeat = session == null ? null : session.getHeartbeat();
+    return new NodeStatus(
+        info.id(),
+        NodeStatus.Role.WORKER,
+        toState(session != null),
+        false,
+        info.address().host(),
+        info.pid(),
+        info.dataDirectory(),
+        "tcp://" + info.address().host() + ":" + info.address().port(),
+        heartbeat == null ? null : describeLoad(context, info, heartbeat));
+  }
+
+  private static WorkerLoad describeLoad(
+      ControlContext context, WorkerInfo info, WorkerEvent.Heartbeat heartbeat) {
+    var memory = heartbeat.memory();
+    var tasks = memory.tasks();
+    boolean isDraining = context.state().members().isDraining(info.id());
+    // Shuffle output is not waited for: it is recomputed if the worker stops before it was read.
+    boolean isDrained =
+        isDraining
+            && tasks.admittedCount() + tasks.queuedCount() == 0
+            && context.state().catalog().getBlocksOnWorker(info.id()).stream()
+                .noneMatch(blockId -> BlockRepairer.isUnderReplicated(context, blockId));
+    return new WorkerLoad(
+        info.cores(),
+        info.poolBytes(),
+        memory.grants().grantedBytes(),
+        tasks.admittedCount() - tasks.pausedCount(),
+        tasks.queuedCount(),
+        tasks.pausedCount(),
+        memory.spill().spilledBytes(),
+        tasks.pauseCount(),
+        tasks.watchdogReportCount(),
+        isDraining,
+        isDrained);
+  }
+
+  private static NodeStatus.State toState(boolean isUp) {
+    return isUp ? NodeStatus.State.UP : NodeStatus.State.DOWN;
+  }
+}

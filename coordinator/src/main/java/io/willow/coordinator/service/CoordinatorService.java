@@ -1,0 +1,194 @@
+package io.willow.coordinator.service;
+
+import io.willow.api.ApiException;
+import io.willow.api.ClusterStatus;
+import io.willow.api.ColumnInfo;
+import io.willow.api.CoordinatorApi;
+import io.willow.api.ExportRequest;
+import io.willow.api.JobDetail;
+import io.willow.api.JobStatus;
+import io.willow.api.MemorySample;
+import io.willow.api.QueryRequest;
+import io.willow.api.QueryResult;
+import io.willow.api.RunReport;
+import io.willow.api.RunRequest;
+import io.willow.api.TableInfo;
+import io.willow.api.TableSource;
+import io.willow.coordinator.peer.PeerNetwork;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.format.io.ExternalStorage;
+import io.willow.rpc.NodeConfig;
+import io.willow.rpc.data.DataClient;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** The {@link CoordinatorApi} of one coordinator. Followers serve it just as the leader does. */
+public final class CoordinatorService implements CoordinatorApi {
+  private static final Pattern TABLE_NAME =
+      Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]{0,127}");
+
+  private final ControlAccess access;
+  private final WorkerTelemetry telemetry;
+  private final JobSubmitter submitter;
+  private final JobReporter jobReporter;
+  private final ClusterReporter clusterReporter;
+  private final QueryRunner queryRunner;
+
+  public CoordinatorService(
+      NodeConfig config,
+      ControlAccess access,
+      WorkerTelemetry telemetry,
+      PeerNetwork peers,
+      DataClient dataClient,
+      ExternalStorage storage) {
+    this.access = access;
+    this.telemetry = telemetry;
+    submitter = new JobSubmitter(access);
+    jobReporter = new JobReporter(access, peers, telemetry);
+    clusterReporter = new ClusterReporter(access, peers, config);
+    queryRunner = new QueryRunner(access, submitter, dataClient, storage);
+  }
+
+  @Override
+  public ClusterStatus getClusterStatus() {
+    return clusterReporter.getClusterStatus();
+  }
+
+  @Override
+  public List<MemorySample> getMemoryTimeline(String workerId) {
+    checkWorkerExists(workerId);
+    return access.call(_ -> telemetry.getTimeline(workerId));
+  }
+
+  @Override
+  public void setDraining(String workerId, boolean draining) {
+    access.commit(new Command.Barrier());
+    checkWorkerExists(workerId);
+    access.commit(new Command.SetDraining(workerId, draining));
+  }
+
+  private void checkWorkerExists(String workerId) {
+    if (access.call(control -> control.getState().members().findWorker(workerId) == null)) {
+      throw new ApiException(ApiException.Kind.NOT_FOUND, "No worker has the id " + workerId);
+    }
+  }
+
+  @Override
+  public void submitRun(RunRequest request) {
+    submitter.submitRun(request);
+  }
+
+  @Override
+  public RunReport getRun(String runId, long waitMillis) {
+    return jobReporter.getRun(runId, waitMillis);
+  }
+
+  @Override
+  public List<JobStatus> listJobs(int limit) {
+    return jobReporter.listJobs(limit);
+  }
+
+  @Override
+  public JobDetail getJob(String idOrName) {
+    return jobReporter.getJob(idOrName);
+  }
+
+  @Override
+  public JobStatus cancelJob(String idOrName) {
+    long jobId =
+        access.readLatest(control -> JobReporter.findJob(control.getState().jobs(), idOrName)).id();
+    access.commit(new Command.CancelJob(jobId, "Cancelled by request"));
+    return access.call(
+        control ->
+            JobReporter.createStatus(control, control.getState().jobs().getJob(jobId), null));
+  }
+
+  @Override
+  public QueryResult executeQuery(QueryRequest request) {
+    return queryRunner.executeQuery(request);
+  }
+
+  @Override
+  public List<TableInfo> listTables() {
+    return access.readLatest(control -> control.getState().catalog().listTables()).stream()
+        .map(CoordinatorService::describeTable)
+        .toList();
+  }
+
+  @Override
+  public TableInfo getTable(String name) {
+    return access
+        .readLatest(
+            control ->
+                Optional.ofNullable(
+                    control.getState().catalog().findTable(name.toLowerCase(Locale.ROOT))))
+        .map(CoordinatorService::describeTable)
+        .orElseThrow(
+            () ->
+                new ApiException(ApiException.Kind.NOT_FOUND, "Table " + name + " does not exist"));
+  }
+
+  private static TableInfo describeTable(TableVersion table) {
+    List<ColumnInfo> columns = QueryRunner.describeColumns(table.definition().schema());
+    return switch (table.definition()) {
+      case TableDefinition.Stored stored ->
+          new TableInfo(
+              table.name(),
+              TableInfo.Kind.STORED,
+              columns,
+              stored.partitionColumns(),
+              table.getRowCount(),
+              table.getSizeBytes(),
+              table.blocks().size(),
+              null);
+      case TableDefinition.Attached attached ->
+          new TableInfo(
+              table.name(),
+              TableInfo.Kind.ATTACHED,
+              columns,
+              attached.partitionColumns(),
+              attached.rowCount(),
+              attached.sizeBytes(),
+              attached.fileCount(),
+              attached.path());
+      case TableDefinition.View view ->
+          new TableInfo(table.name(), TableInfo.Kind.VIEW, columns, List.of(), 0, 0, 0, view.sql());
+    };
+  }
+
+  @Override
+  public TableInfo attachTable(TableSource source) {
+    return addFiles(source, false);
+  }
+
+  @Override
+  public TableInfo importTable(TableSource source) {
+    return addFiles(source, true);
+  }
+
+  private TableInfo addFiles(TableSource source, boolean isImport) {
+    String name = source.name().toLowerCase(Locale.ROOT);
+    if (!TABLE_NAME.matcher(name).matches()) {
+      throw new ApiException(
+          ApiException.Kind.INVALID_REQUEST,
+          "Table name '"
+              + source.name()
+              + "' must have 1 to 128 letters, digits, underscores, dots or hyphens");
+    }
+    JobSpec.Statement statement =
+        new JobSpec.AddFiles(source.path(), source.options(), isImport, source.replace());
+    submitter.executeJob(source.id(), new JobSpec(name, statement, name, List.of(), 0), Map.of());
+    return getTable(name);
+  }
+
+  @Override
+  public void exportTable(ExportRequest request) {
+    queryRunner.exportTable(request);
+  }
+}

@@ -1,0 +1,213 @@
+package io.willow.coordinator.service;
+
+import io.willow.api.ApiException;
+import io.willow.api.JobState;
+import io.willow.api.RunRequest;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.coordinator.ControlPlane;
+import io.willow.coordinator.leader.JobDispatcher;
+import io.willow.coordinator.planning.Fingerprints;
+import io.willow.coordinator.planning.JobOrdering;
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.JobOutcome;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.JobTable;
+import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.RunSpec;
+import io.willow.coordinator.state.TableVersion;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Validates submissions, makes them durable exactly once, and waits for single jobs. */
+final class JobSubmitter {
+  /** Someone is waiting at a terminal for single statements, so they precede default runs. */
+  private static final int INTERACTIVE_PRIORITY = 10;
+
+  private static final int MAX_ID_LENGTH = 200;
+
+  private final ControlAccess access;
+
+  JobSubmitter(ControlAccess access) {
+    this.access = access;
+  }
+
+  void submitRun(RunRequest request) {
+    if (request.jobs().isEmpty() || request.maxJobs() < 0) {
+      throw new ApiException(
+          ApiException.Kind.INVALID_REQUEST,
+          "A run needs at least one job and a non-negative max_jobs, but has %d jobs and max_jobs %d"
+              .formatted(request.jobs().size(), request.maxJobs()));
+    }
+    if (request.jobs().size() > JobTable.MAX_UNFINISHED_JOBS) {
+      throw new ApiException(
+          ApiException.Kind.TOO_LARGE,
+          "The run has %,d jobs, but the limit is %,d"
+              .formatted(request.jobs().size(), JobTable.MAX_UNFINISHED_JOBS));
+    }
+    RunSpec spec =
+        new RunSpec(
+            request.id(),
+            computeFingerprint(
+                request.jobs().stream().map(RunRequest.JobSource::sql), request.parameters()),
+            request.maxJobs(),
+            request.priority(),
+            request.parameters(),
+            RunSpec.NO_OWNER);
+    submitJobs(
+        spec,
+        request.jobs().size(),
+        () -> {
+          JobOrdering ordering = new JobOrdering(request);
+          return access.call(
+              control ->
+                  ordering.createSpecs(
+                      name -> {
+                        TableVersion table = control.getState().catalog().findTable(name);
+                        return table == null ? 0 : table.getSizeBytes();
+                      }));
+        });
+  }
+
+  /** Runs one job that writes a table, and throws unless it commits. */
+  void executeJob(String id, JobSpec job, Map<String, String> parameters) {
+    RunSpec spec =
+        new RunSpec(
+            id,
+            computeFingerprint(Stream.of(job.name(), job.describeStatement()), parameters),
+            0,
+            INTERACTIVE_PRIORITY,
+            parameters,
+            RunSpec.NO_OWNER);
+    long jobId = submitJobs(spec, 1, () -> List.of(job));
+    JobOutcome outcome =
+        access.waitForValue(
+            control -> Optional.ofNullable(control.getState().jobs().getJob(jobId).outcome()));
+    if (outcome.state() != JobState.COMMITTED) {
+      throw toException(outcome);
+    }
+  }
+
+  /** Starts a job that this coordinator drives and whose result it streams; returns its id. */
+  long submitQuery(JobSpec job, Map<String, String> parameters) {
+    // A query has no effect, so each delivery attempt is a run of its own.
+    long sessionId = access.call(control -> control.getContext().sessionId());
+    RunSpec spec =
+        new RunSpec(
+            "query-" + UUID.randomUUID(), 0, 0, INTERACTIVE_PRIORITY, parameters, sessionId);
+    try {
+      return submitJobs(spec, 1, () -> List.of(job));
+    } catch (ApiException e) {
+      access.execute(control -> cancelIfSubmitted(control.getContext(), spec.id()));
+      throw e;
+    }
+  }
+
+  /** A submission that timed out can still be applied, and then nobody would read its result. */
+  private static void cancelIfSubmitted(ControlContext context, String runId) {
+    context
+        .proposer()
+        .propose(
+            new Command.Barrier(),
+            () -> {
+              Run run = context.state().jobs().findRun(runId);
+              if (run != null) {
+                context
+                    .proposer()
+                    .propose(
+                        new Command.CancelJob(
+                            run.firstJobId(), JobDispatcher.ORPHANED_QUERY_ERROR));
+              }
+            });
+  }
+
+  private long submitJobs(RunSpec spec, int jobCount, Supplier<List<JobSpec>> jobs) {
+    if (spec.id().isEmpty() || spec.id().length() > MAX_ID_LENGTH) {
+      throw new ApiException(
+          ApiException.Kind.INVALID_REQUEST,
+          "id must have 1 to %d characters, but has %d"
+              .formatted(MAX_ID_LENGTH, spec.id().length()));
+    }
+    Function<ControlPlane, Optional<Run>> lookup =
+        control -> findRun(control.getState().jobs(), spec, jobCount);
+    return access
+        .call(lookup)
+        .or(
+            () -> {
+              access.commit(new Command.SubmitRun(spec, jobs.get()));
+              return access.call(lookup);
+            })
+        .orElseThrow(() -> createQueueFullError(jobCount))
+        .firstJobId();
+  }
+
+  private static Optional<Run> findRun(JobTable jobs, RunSpec spec, int jobCount) {
+    Run run = jobs.findRun(spec.id());
+    if (jobs.isExpired(spec.id())) {
+      throw new ApiException(
+          ApiException.Kind.CONFLICT,
+          "Run " + spec.id() + " has already finished, and its report has expired");
+    }
+    if (run != null && run.spec().fingerprint() != spec.fingerprint()) {
+      throw new ApiException(
+          ApiException.Kind.CONFLICT,
+          "Run id " + spec.id() + " was already used for different statements or parameters");
+    }
+    if (run == null && jobs.getUnfinishedJobCount() + jobCount > JobTable.MAX_UNFINISHED_JOBS) {
+      throw createQueueFullError(jobCount);
+    }
+    return Optional.ofNullable(run);
+  }
+
+  private static ApiException createQueueFullError(int jobCount) {
+    return new ApiException(
+        ApiException.Kind.QUEUE_FULL,
+        "%,d more jobs would exceed the limit of %,d unfinished jobs. Submit them again when others have ended"
+            .formatted(jobCount, JobTable.MAX_UNFINISHED_JOBS));
+  }
+
+  private static long computeFingerprint(
+      Stream<String> statements, Map<String, String> parameters) {
+    return Fingerprints.computeFingerprint(
+        Stream.concat(statements, Stream.of(new TreeMap<>(parameters).toString()))
+            .map(text -> (text + '\0').getBytes(StandardCharsets.UTF_8)));
+  }
+
+  static ApiException toException(JobOutcome outcome) {
+    String message = Objects.requireNonNullElse(outcome.error(), "The job has ended");
+    ApiException.Kind kind;
+    if (outcome.errorCode() != null) {
+      kind = toKind(outcome.errorCode());
+    } else if (message.equals(JobDispatcher.ORPHANED_QUERY_ERROR)) {
+      kind = ApiException.Kind.UNAVAILABLE;
+    } else {
+      kind =
+          outcome.state() == JobState.FAILED
+              ? ApiException.Kind.INTERNAL
+              : ApiException.Kind.CONFLICT;
+    }
+    return new ApiException(kind, message);
+  }
+
+  static ApiException toException(WillowException error) {
+    return new ApiException(toKind(error.code()), String.valueOf(error.getMessage()), error);
+  }
+
+  private static ApiException.Kind toKind(ErrorCode code) {
+    return switch (code) {
+      case TABLE_NOT_FOUND -> ApiException.Kind.NOT_FOUND;
+      case TABLE_ALREADY_EXISTS -> ApiException.Kind.CONFLICT;
+      case PERMISSION_DENIED -> ApiException.Kind.FORBIDDEN;
+      default -> ApiException.Kind.INVALID_REQUEST;
+    };
+  }
+}

@@ -1,0 +1,122 @@
+package io.willow.coordinator.state;
+
+import io.willow.api.JobState;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * The replicated state machine: everything that cannot be recomputed. It is a deterministic
+ * function of the log, and is confined to the coordinator's event loop.
+ */
+public final class ClusterState {
+  /** Far more coordinator processes than can have an entry in flight at the same time. */
+  private static final int MAX_SESSIONS = 256;
+
+  /** An immutable copy of the whole state. */
+  public record Snapshot(
+      Map<Long, Long> appliedSequences,
+      Members.Snapshot members,
+      Catalog.Snapshot catalog,
+      JobTable.Snapshot jobs) {}
+
+  private final SequencedMap<Long, Long> appliedSequences = new LinkedHashMap<>();
+  private final Members members = new Members();
+  private final Catalog catalog;
+  private final JobTable jobs;
+  private final StateListener listener;
+
+  public ClusterState(StateListener listener) {
+    this.listener = listener;
+    catalog = new Catalog(listener);
+    jobs = new JobTable(catalog, listener);
+  }
+
+  public Members members() {
+    return members;
+  }
+
+  public Catalog catalog() {
+    return catalog;
+  }
+
+  public JobTable jobs() {
+    return jobs;
+  }
+
+  /** Returns the sequence number of the session's last applied entry, or 0. */
+  public long getAppliedSequence(long sessionId) {
+    return appliedSequences.getOrDefault(sessionId, 0L);
+  }
+
+  public void applyEntry(LogEntry entry) {
+    if (entry.sequence() <= getAppliedSequence(entry.sessionId())) {
+      return;
+    }
+    appliedSequences.putLast(entry.sessionId(), entry.sequence());
+    if (appliedSequences.size() > MAX_SESSIONS) {
+      appliedSequences.pollFirstEntry();
+    }
+    for (Command command : entry.commands()) {
+      applyCommand(command, entry.timeMillis());
+    }
+  }
+
+  public Snapshot createSnapshot() {
+    return new Snapshot(
+        new LinkedHashMap<>(appliedSequences),
+        members.createSnapshot(),
+        catalog.createSnapshot(),
+        jobs.createSnapshot());
+  }
+
+  /** Replaces the whole state without notifying the listener. */
+  public void restoreSnapshot(Snapshot snapshot) {
+    appliedSequences.clear();
+    appliedSequences.putAll(snapshot.appliedSequences());
+    members.restoreSnapshot(snapshot.members());
+    catalog.restoreSnapshot(snapshot.catalog());
+    jobs.restoreSnapshot(snapshot.jobs());
+  }
+
+  private void applyCommand(Command command, long timeMillis) {
+    switch (command) {
+      case Command.Barrier _ -> {}
+      case Command.RegisterCoordinator register ->
+          members.registerCoordinator(register.coordinator());
+      case Command.RegisterWorker register -> {
+        members.registerWorker(register.worker());
+        listener.onWorkerChanged(register.worker().id());
+      }
+      case Command.SetDraining drain -> {
+        members.setDraining(drain.workerId(), drain.draining());
+        listener.onWorkerChanged(drain.workerId());
+      }
+      case Command.SubmitRun submit -> jobs.submitRun(submit.run(), submit.jobs(), timeMillis);
+      case Command.AssignDriver assign -> jobs.assignDriver(assign, timeMillis);
+      case Command.FixLayout fix -> jobs.fixLayout(fix);
+      case Command.EndJob end -> endJob(end, timeMillis);
+      case Command.CancelJob cancel ->
+          jobs.endJob(
+              cancel.jobId(), JobOutcome.ofError(JobState.CANCELLED, cancel.reason()), timeMillis);
+      case Command.UpdateReplicas update -> {
+        update.added().forEach(blockId -> catalog.updateReplica(blockId, update.workerId(), true));
+        update
+            .removed()
+            .forEach(blockId -> catalog.updateReplica(blockId, update.workerId(), false));
+      }
+    }
+  }
+
+  private void endJob(Command.EndJob command, long timeMillis) {
+    // This check fences replaced drivers, and makes a commit lose against an earlier cancellation.
+    if (!jobs.isCurrentDriver(command.jobId(), command.epoch())) {
+      return;
+    }
+    String target = jobs.getJob(command.jobId()).spec().target();
+    if (target != null) {
+      catalog.applyChange(command.jobId(), target, command.change(), command.blocks());
+    }
+    jobs.endJob(command.jobId(), command.outcome(), timeMillis);
+  }
+}

@@ -1,0 +1,40 @@
+package io.willow.coordinator.state;
+
+import io.willow.rpc.BlockId;
+import io.willow.rpc.control.WorkerInfo;
+import io.willow.rpc.control.WrittenBlock;
+import java.util.List;
+
+/** A change of the {@link ClusterState}. A command whose precondition fails has no effect. */
+public sealed interface Command {
+  /** Has no effect. Once it is applied locally, every earlier commit is visible. */
+  record Barrier() implements Command {}
+
+  /** Makes {@code coordinator} the current process of its coordinator id. */
+  record RegisterCoordinator(Members.Coordinator coordinator) implements Command {}
+
+  record RegisterWorker(WorkerInfo worker) implements Command {}
+
+  record SetDraining(String workerId, boolean draining) implements Command {}
+
+  /** Queues {@code jobs}, which take effect as if they ran one at a time in list order. */
+  record SubmitRun(RunSpec run, List<JobSpec> jobs) implements Command {}
+
+  /** Admits a ready job ({@code epoch} 1) or replaces the driver of {@code epoch - 1}. */
+  record AssignDriver(long jobId, long epoch, long sessionId) implements Command {}
+
+  /** Fixes a stage's layout. A new {@code planFingerprint} discards all earlier layouts. */
+  record FixLayout(long jobId, long planFingerprint, int stageId, StageLayout layout)
+      implements Command {}
+
+  /** Atomically ends a job and applies {@code change}, if {@code epoch} is the job's epoch. */
+  record EndJob(
+      long jobId, long epoch, JobOutcome outcome, CatalogChange change, List<WrittenBlock> blocks)
+      implements Command {}
+
+  record CancelJob(long jobId, String reason) implements Command {}
+
+  /** Records that a worker has gained and lost copies of blocks. */
+  record UpdateReplicas(String workerId, List<BlockId> added, List<BlockId> removed)
+      implements Command {}
+}

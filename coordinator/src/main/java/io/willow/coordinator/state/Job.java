@@ -1,0 +1,46 @@
+package io.willow.coordinator.state;
+
+import io.willow.api.JobState;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated record of a job: queued, then running under a sequence of drivers, then ended.
+ *
+ * @param execution non-null exactly while the job is running
+ * @param startedAtMillis the admission time, or 0; it is also the value of {@code now()}
+ */
+public record Job(
+    long id,
+    String runId,
+    JobSpec spec,
+    @Nullable Execution execution,
+    @Nullable JobOutcome outcome,
+    long startedAtMillis,
+    long endedAtMillis) {
+  /**
+   * The state of a running job that outlives its driver.
+   *
+   * @param epoch starts at 1 and grows with each new driver
+   * @param sessionId the coordinator process that runs the driver
+   * @param snapshot the version of each input and of the target when the job was admitted
+   * @param planFingerprint identifies the plan and the input files that {@code layouts} refer to
+   */
+  public record Execution(
+      long epoch,
+      long sessionId,
+      Map<String, Long> snapshot,
+      long planFingerprint,
+      Map<Integer, StageLayout> layouts) {}
+
+  public JobState getState() {
+    if (outcome != null) {
+      return outcome.state();
+    }
+    return execution == null ? JobState.QUEUED : JobState.RUNNING;
+  }
+
+  Job withExecution(Execution newExecution) {
+    return new Job(id, runId, spec, newExecution, null, startedAtMillis, 0);
+  }
+}

@@ -1,0 +1,324 @@
+package io.willow.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.api.JobState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The life cycle of runs and jobs, with a bounded history of finished ones. */
+public final class JobTable {
+  /** A run that would take the number of unfinished jobs above this limit is not accepted. */
+  public static final int MAX_UNFINISHED_JOBS = 25_000;
+
+  private static final int MAX_FINISHED_JOBS = 25_000;
+  private static final int MAX_EXPIRED_RUN_IDS = 100_000;
+  private static final int MAX_FINISHED_SQL_LENGTH = 4_096;
+
+  record Snapshot(
+      long nextJobId,
+      List<Run> runs,
+      List<Job> jobs,
+      List<String> finishedRunIds,
+      List<String> expiredRunIds) {}
+
+  private final Catalog catalog;
+  private final StateListener listener;
+  private final NavigableMap<Long, Job> jobs = new TreeMap<>();
+  private final Map<String, Run> runs = new LinkedHashMap<>();
+  private final Deque<String> finishedRunIds = new ArrayDeque<>();
+
+  /** Keeps submission idempotent for runs that have left the history. */
+  private final SequencedSet<String> expiredRunIds = new LinkedHashSet<>();
+
+  private TableLocks locks = new TableLocks();
+  private long nextJobId = 1;
+  private int unfinishedJobCount;
+  private int finishedRunJobCount;
+
+  JobTable(Catalog catalog, StateListener listener) {
+    this.catalog = catalog;
+    this.listener = listener;
+  }
+
+  public @Nullable Job findJob(long jobId) {
+    return jobs.get(jobId);
+  }
+
+  public Job getJob(long jobId) {
+    return requireNonNull(jobs.get(jobId));
+  }
+
+  /** Returns the retained jobs, newest first. */
+  public Collection<Job> getJobs() {
+    return Collections.unmodifiableCollection(jobs.descendingMap().values());
+  }
+
+  public @Nullable Run findRun(String runId) {
+    return runs.get(runId);
+  }
+
+  public Run getRun(Job job) {
+    return requireNonNull(runs.get(job.runId()));
+  }
+
+  public boolean isExpired(String runId) {
+    return expiredRunIds.contains(runId);
+  }
+
+  public long getNextJobId() {
+    return nextJobId;
+  }
+
+  public int getUnfinishedJobCount() {
+    return unfinishedJobCount;
+  }
+
+  /** Returns whether the job is known to have ended. A lagging replica errs towards false. */
+  public boolean hasEnded(long jobId) {
+    Job job = jobs.get(jobId);
+    return job == null ? jobId < nextJobId : job.outcome() != null;
+  }
+
+  /** Returns an earlier job for which the queued {@code job} waits, or null. */
+  public @Nullable Job findBlocker(Job job) {
+    // A query reads the current snapshot instead of waiting for queued writers.
+    Long blockerId = getRun(job).spec().hasOwner() ? null : locks.findBlocker(job);
+    return blockerId == null ? null : getJob(blockerId);
+  }
+
+  public boolean isReady(Job job) {
+    return job.getState() == JobState.QUEUED && findBlocker(job) == null;
+  }
+
+  void submitRun(RunSpec spec, List<JobSpec> jobSpecs, long timeMillis) {
+    if (runs.containsKey(spec.id())
+        || isExpired(spec.id())
+        || unfinishedJobCount + jobSpecs.size() > MAX_UNFINISHED_JOBS) {
+      return;
+    }
+    Run run = new Run(spec, nextJobId, jobSpecs.size(), jobSpecs.size(), timeMillis, timeMillis);
+    runs.put(spec.id(), run);
+    for (JobSpec job : jobSpecs) {
+      List<String> inputs = List.copyOf(catalog.expandViews(job.inputs()));
+      JobSpec expanded =
+          new JobSpec(job.name(), job.statement(), job.target(), inputs, job.downstreamBytes());
+      addJob(new Job(nextJobId++, spec.id(), expanded, null, null, 0, 0));
+    }
+    listener.onRunSubmitted(run);
+    List<Long> jobIds = run.getJobIds().boxed().toList();
+    for (long jobId : jobIds) {
+      if (getJob(jobId).spec().statement() instanceof JobSpec.Invalid invalid) {
+        endJob(jobId, JobOutcome.ofError(JobState.FAILED, invalid.error()), timeMillis);
+      } else if (spec.hasOwner()) {
+        assignDriver(new Command.AssignDriver(jobId, 1, spec.ownerSessionId()), timeMillis);
+      }
+    }
+    notifyReadyJobs(jobIds);
+  }
+
+  private void addJob(Job job) {
+    jobs.put(job.id(), job);
+    if (job.outcome() == null) {
+      unfinishedJobCount++;
+      locks.enqueueJob(job);
+      if (job.execution() != null) {
+        locks.releaseReadLocks(job);
+      }
+    }
+  }
+
+  void assignDriver(Command.AssignDriver command, long timeMillis) {
+    Job job = jobs.get(command.jobId());
+    if (job == null) {
+      return;
+    }
+    Job.Execution previous = job.execution();
+    if (command.epoch() == 1 && isReady(job)) {
+      List<String> tables = new ArrayList<>(job.spec().inputs());
+      if (job.spec().target() != null) {
+        tables.add(job.spec().target());
+      }
+      Job.Execution execution =
+          new Job.Execution(1, command.sessionId(), catalog.retainVersions(tables), 0, Map.of());
+      job = new Job(job.id(), job.runId(), job.spec(), execution, null, timeMillis, 0);
+    } else if (previous != null && command.epoch() == previous.epoch() + 1) {
+      job =
+          job.withExecution(
+              new Job.Execution(
+                  command.epoch(),
+                  command.sessionId(),
+                  previous.snapshot(),
+                  previous.planFingerprint(),
+                  previous.layouts()));
+    } else {
+      return;
+    }
+    jobs.put(job.id(), job);
+    listener.onJobChanged(job);
+    notifyReadyJobs(locks.releaseReadLocks(job));
+  }
+
+  /** Returns whether the job is running under the driver of {@code epoch}. */
+  boolean isCurrentDriver(long jobId, long epoch) {
+    Job job = jobs.get(jobId);
+    return job != null && job.execution() != null && job.execution().epoch() == epoch;
+  }
+
+  void fixLayout(Command.FixLayout command) {
+    if (!isCurrentDriver(command.jobId(), command.layout().epoch())) {
+      return;
+    }
+    Job job = getJob(command.jobId());
+    Job.Execution execution = requireNonNull(job.execution());
+    Map<Integer, StageLayout> layouts = new TreeMap<>();
+    if (execution.planFingerprint() == command.planFingerprint()) {
+      layouts.putAll(execution.layouts());
+    }
+    layouts.put(command.stageId(), command.layout());
+    jobs.put(
+        job.id(),
+        job.withExecution(
+            new Job.Execution(
+                execution.epoch(),
+                execution.sessionId(),
+                execution.snapshot(),
+                command.planFingerprint(),
+                layouts)));
+  }
+
+  /** Ends a job unless it has ended, and skips the transitive dependents of an unsuccessful one. */
+  void endJob(long jobId, JobOutcome outcome, long timeMillis) {
+    SequencedMap<Long, JobOutcome> ending = new TreeMap<>(Map.of(jobId, outcome));
+    List<Long> candidates = new ArrayList<>();
+    while (!ending.isEmpty()) {
+      Map.Entry<Long, JobOutcome> next = ending.pollFirstEntry();
+      if (hasEnded(next.getKey())) {
+        continue;
+      }
+      Job job = getJob(next.getKey());
+      JobState state = next.getValue().state();
+      if (state != JobState.COMMITTED) {
+        String reason =
+            "It depends on %s, whose job %d ended as %s"
+                .formatted(job.spec().target(), job.id(), state.name().toLowerCase(Locale.ROOT));
+        for (long successorId : locks.findSuccessors(job)) {
+          if (isDependent(getJob(successorId), job)) {
+            ending.putIfAbsent(successorId, JobOutcome.ofError(JobState.SKIPPED, reason));
+          }
+        }
+      }
+      candidates.addAll(locks.releaseAllLocks(job));
+      recordOutcome(job, next.getValue(), timeMillis);
+    }
+    notifyReadyJobs(candidates);
+    expireRuns();
+  }
+
+  /** A later writer depends on an earlier one only within a run, so that a rerun is not skipped. */
+  private boolean isDependent(Job successor, Job writer) {
+    return !getRun(successor).spec().hasOwner()
+        && (successor.runId().equals(writer.runId())
+            || successor.spec().inputs().contains(writer.spec().target()));
+  }
+
+  private void recordOutcome(Job job, JobOutcome outcome, long timeMillis) {
+    Job ended =
+        new Job(
+            job.id(),
+            job.runId(),
+            truncateSql(job.spec()),
+            null,
+            outcome,
+            job.startedAtMillis(),
+            timeMillis);
+    jobs.put(job.id(), ended);
+    unfinishedJobCount--;
+    if (job.execution() != null) {
+      job.execution().snapshot().values().forEach(catalog::releaseVersion);
+    }
+    Run run = getRun(job).withJobEnded(timeMillis);
+    runs.put(job.runId(), run);
+    listener.onJobChanged(ended);
+    if (run.isFinished()) {
+      addFinishedRun(job.runId());
+      listener.onRunFinished(run);
+    }
+  }
+
+  private static JobSpec truncateSql(JobSpec spec) {
+    if (spec.statement() instanceof JobSpec.Sql(String text)
+        && text.length() > MAX_FINISHED_SQL_LENGTH) {
+      return new JobSpec(
+          spec.name(),
+          new JobSpec.Sql(text.substring(0, MAX_FINISHED_SQL_LENGTH) + " ..."),
+          spec.target(),
+          spec.inputs(),
+          0);
+    }
+    return spec;
+  }
+
+  private void addFinishedRun(String runId) {
+    finishedRunIds.add(runId);
+    finishedRunJobCount += requireNonNull(runs.get(runId)).jobCount();
+  }
+
+  private void expireRuns() {
+    while (finishedRunJobCount > MAX_FINISHED_JOBS) {
+      Run run = requireNonNull(runs.remove(finishedRunIds.remove()));
+      run.getJobIds().forEach(jobs::remove);
+      finishedRunJobCount -= run.jobCount();
+      if (!run.spec().hasOwner()
+          && expiredRunIds.add(run.spec().id())
+          && expiredRunIds.size() > MAX_EXPIRED_RUN_IDS) {
+        expiredRunIds.removeFirst();
+      }
+    }
+  }
+
+  private void notifyReadyJobs(List<Long> candidateIds) {
+    for (long jobId : candidateIds) {
+      if (!hasEnded(jobId) && isReady(getJob(jobId))) {
+        listener.onJobChanged(getJob(jobId));
+      }
+    }
+  }
+
+  Snapshot createSnapshot() {
+    return new Snapshot(
+        nextJobId,
+        List.copyOf(runs.values()),
+        List.copyOf(jobs.values()),
+        List.copyOf(finishedRunIds),
+        List.copyOf(expiredRunIds));
+  }
+
+  void restoreSnapshot(Snapshot snapshot) {
+    jobs.clear();
+    runs.clear();
+    finishedRunIds.clear();
+    expiredRunIds.clear();
+    locks = new TableLocks();
+    unfinishedJobCount = 0;
+    finishedRunJobCount = 0;
+    nextJobId = snapshot.nextJobId();
+    snapshot.runs().forEach(run -> runs.put(run.spec().id(), run));
+    snapshot.jobs().forEach(this::addJob);
+    snapshot.finishedRunIds().forEach(this::addFinishedRun);
+    expiredRunIds.addAll(snapshot.expiredRunIds());
+  }
+}

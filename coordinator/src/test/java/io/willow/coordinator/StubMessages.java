@@ -1,0 +1,56 @@
+package io.willow.coordinator;
+
+import io.willow.memory.MemoryStatistics;
+import io.willow.memory.TaskStatistics;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.Forecast;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.control.WorkerInfo;
+import io.willow.rpc.control.WrittenBlock;
+import java.util.List;
+
+/** Worker messages with constant statistics, for workers that run no real tasks. */
+public final class StubMessages {
+  private static final long POOL_BYTES = 128 << 20;
+
+  private StubMessages() {}
+
+  public static WorkerInfo createWorkerInfo(
+      String id, String host, long incarnation, int coreCount, int slotCount) {
+    return new WorkerInfo(
+        new WorkerAddress(id, host, 0),
+        incarnation,
+        host,
+        0,
+        "",
+        coreCount,
+        slotCount,
+        2 * POOL_BYTES,
+        POOL_BYTES,
+        32 << 10,
+        POOL_BYTES / 2);
+  }
+
+  public static WorkerEvent.Heartbeat createHeartbeat() {
+    MemoryStatistics memory =
+        new MemoryStatistics(
+            new MemoryStatistics.Grants(POOL_BYTES, 0, 0, 0, 0, 0, 0),
+            new MemoryStatistics.Tasks(0, 0, 0, 0, 0, 0, 0, 0, 0),
+            null,
+            new MemoryStatistics.Spill(0, 0, 0, 0, 1L << 40),
+            null);
+    return new WorkerEvent.Heartbeat(memory, 1L << 40, 0, Forecast.IDLE);
+  }
+
+  public static WorkerEvent.TaskSucceeded createSuccess(
+      TaskAttemptId attempt, long[] partitionBytes, List<WrittenBlock> blocks) {
+    return new WorkerEvent.TaskSucceeded(
+        attempt,
+        1,
+        partitionBytes,
+        8,
+        blocks,
+        new TaskStatistics("", null, 0, 0, 1 << 20, 100_000_000, 0, 0, 0, 0, 0, 0));
+  }
+}

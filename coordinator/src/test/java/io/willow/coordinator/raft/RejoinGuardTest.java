@@ -1,0 +1,47 @@
+package io.willow.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.List;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.junit.jupiter.api.Test;
+
+class RejoinGuardTest {
+  private static final TermIndex LAST_ENTRY = TermIndex.valueOf(4, 100);
+  private static final PeerStatus LEADER = new PeerStatus(4, LAST_ENTRY, true, true);
+  private static final PeerStatus FOLLOWER =
+      new PeerStatus(4, TermIndex.valueOf(4, 90), false, true);
+
+  @Test
+  void takesNoPartBeforeMajorityOfOthersHasReported() {
+    RejoinGuard guard = new RejoinGuard(3);
+    assertThat(guard.tryRecover(List.of(LEADER))).isFalse();
+    assertThatThrownBy(() -> guard.checkLeader(4)).hasMessageContaining("not yet compared");
+    assertThatThrownBy(() -> guard.checkVote(9, LAST_ENTRY, false))
+        .hasMessageContaining("not yet compared");
+  }
+
+  @Test
+  void refusesReportedTermsAndShorterLogs() throws IOException {
+    RejoinGuard guard = new RejoinGuard(3);
+    assertThat(guard.tryRecover(List.of(LEADER, FOLLOWER))).isTrue();
+    guard.checkVote(5, LAST_ENTRY, false);
+    guard.checkLeader(4);
+    assertThatThrownBy(() -> guard.checkVote(4, LAST_ENTRY, false))
+        .hasMessageContaining("may have voted");
+    assertThatThrownBy(() -> guard.checkVote(5, FOLLOWER.lastEntry(), false))
+        .hasMessageContaining("is behind");
+    assertThatThrownBy(() -> guard.checkLeader(3)).hasMessageContaining("is behind");
+  }
+
+  @Test
+  void partialReportsMustIncludeLiveLeaderAndSkipOneMoreTerm() {
+    RejoinGuard guard = new RejoinGuard(5);
+    assertThat(guard.tryRecover(List.of(FOLLOWER, FOLLOWER, FOLLOWER))).isFalse();
+    assertThat(guard.tryRecover(List.of(FOLLOWER, FOLLOWER, LEADER))).isTrue();
+    assertThatThrownBy(() -> guard.checkVote(5, LAST_ENTRY, false))
+        .hasMessageContaining("may have voted");
+  }
+}

@@ -1,0 +1,182 @@
+package io.willow.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.api.JobState;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.TableVersion;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Runs the production control plane in virtual time. {@code -Dwillow.simulation.seeds=N} sets the
+ * number of seeds, and {@code -Dwillow.simulation.first-seed=S} replays a failure.
+ */
+class ClusterSimulationTest {
+  private static final Logger CONTROL_PLANE_LOG = Logger.getLogger("io.willow.coordinator");
+  private static final List<JobSpec> REPLACE_TABLE =
+      List.of(ModelJobs.createSpec(ModelJobs.Operation.REPLACE, "a", List.of("a")));
+
+  @BeforeAll
+  static void reduceLogging() {
+    CONTROL_PLANE_LOG.setLevel(Level.SEVERE);
+  }
+
+  @Test
+  void commitsEveryJobExactlyOnceUnderRandomFaults() {
+    long firstSeed = Long.getLong("willow.simulation.first-seed", 0);
+    LongStream seeds =
+        LongStream.range(firstSeed, firstSeed + Long.getLong("willow.simulation.seeds", 300));
+    assertThat(
+            seeds
+                .parallel()
+                .mapToObj(seed -> findViolation(seed, ProtocolBug.NONE))
+                .flatMap(Optional::stream)
+                .limit(5)
+                .toList())
+        .isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void detectsProtocolBug(ProtocolBug bug) {
+    assertThat(LongStream.range(0, 300).anyMatch(seed -> findViolation(seed, bug).isPresent()))
+        .isTrue();
+  }
+
+  private static Optional<String> findViolation(long seed, ProtocolBug bug) {
+    try {
+      new RandomFaultScenario(seed, bug).run();
+      return Optional.empty();
+    } catch (AssertionError e) {
+      return Optional.of("seed " + seed + ": " + e.getMessage());
+    } catch (RuntimeException e) {
+      throw new IllegalStateException("seed " + seed + " crashed", e);
+    }
+  }
+
+  /**
+   * Crashes the driver, a worker, or every node after each event between the submission of a
+   * replacement and its commit. That includes a success report lost with its driver.
+   */
+  @Test
+  void crashAtEveryStepLeavesOldOrNewTable() {
+    List<Function<SimulatedCluster, List<SimulatedNode>>> victimSelectors =
+        List.of(
+            cluster -> List.of(cluster.consensus.leader),
+            cluster -> List.of(cluster.drawElement(cluster.workers)),
+            cluster -> cluster.nodes);
+    int stepsAfterCommit = 0;
+    for (int step = 0; stepsAfterCommit < 20 * victimSelectors.size(); step++) {
+      for (var selector : victimSelectors) {
+        SimulatedCluster cluster = startReplacement();
+        for (int event = 0; event < step; event++) {
+          cluster.time.runNextEvent();
+        }
+        stepsAfterCommit += cluster.checker.state.jobs().hasEnded(2) ? 1 : 0;
+        selector.apply(cluster).forEach(node -> node.crash(3_000));
+
+        assertThat(cluster.checker.state.catalog().findTable("a").id()).isIn(1L, 2L);
+        cluster.checker.checkDurability();
+        cluster.waitForJobs();
+        assertThat(cluster.checker.state.catalog().findTable("a").id()).isEqualTo(2);
+      }
+    }
+  }
+
+  @Test
+  void newDriverRerunsNoTask() {
+    SimulatedCluster cluster = startReplacement();
+    waitForWriteStage(cluster);
+    cluster.consensus.leader.crash(60_000);
+    cluster.waitForJobs();
+
+    assertThat(cluster.checker.attempts).allMatch(attempt -> attempt.attempt() == 0);
+  }
+
+  @Test
+  void lostWorkerAfterSomeConsumersFinishedLosesNoRow() {
+    for (int victim = 0; victim < 5; victim++) {
+      SimulatedCluster cluster = startReplacement();
+      while (cluster.workers.stream()
+          .flatMap(worker -> worker.disk.keySet().stream())
+          .noneMatch(block -> block.jobId() == 2)) {
+        cluster.time.runNextEvent();
+      }
+      cluster.workers.get(victim).crash(60_000);
+      cluster.waitForJobs();
+
+      assertThat(cluster.checker.state.jobs().getJob(2).getState()).isEqualTo(JobState.COMMITTED);
+    }
+  }
+
+  @Test
+  void frozenAttemptThatWakesAfterItsReplacementChangesNothing() {
+    SimulatedCluster cluster = startReplacement();
+    waitForWriteStage(cluster);
+    cluster.workers.getFirst().process.freeze(30_000);
+    cluster.workers.getLast().process.freeze(30_000);
+    cluster.waitForJobs();
+    TableVersion committed = cluster.checker.state.catalog().findTable("a");
+    assertThat(cluster.workers.getFirst().process.isRunning()).isFalse();
+    assertThat(cluster.checker.state.jobs().getJob(2).outcome().counters().taskRetryCount())
+        .isPositive();
+
+    cluster.time.runFor(31_000);
+    cluster.checkConvergence();
+    assertThat(cluster.checker.state.catalog().findTable("a")).isEqualTo(committed);
+  }
+
+  @Test
+  void speculativeAttemptsOvertakeSlowWorker() {
+    SimulatedCluster cluster = startReplacement();
+    cluster.workers.getFirst().slowdownFactor = 100_000;
+    cluster.waitForJobs();
+
+    assertThat(cluster.checker.state.jobs().getJob(2).outcome().counters().taskRetryCount())
+        .isPositive();
+  }
+
+  @Test
+  void drainedWorkerHoldsNoNeededCopy() {
+    SimulatedCluster cluster = startReplacement();
+    cluster.waitForJobs();
+    SimulatedWorker worker = cluster.workers.getFirst();
+    cluster.propose(new Command.SetDraining(worker.id, true), () -> {});
+    cluster.time.runFor(5_000);
+    assertThat(worker.disk).isNotEmpty();
+    worker.disk.clear();
+    assertThat(cluster.checker.isFullyReplicated()).isTrue();
+
+    cluster.submitRun(REPLACE_TABLE);
+    cluster.waitForJobs();
+    assertThat(worker.disk).isEmpty();
+  }
+
+  /** Commits a table with job 1 and submits job 2, which replaces it. */
+  private static SimulatedCluster startReplacement() {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    cluster.submitRun(REPLACE_TABLE);
+    cluster.waitForJobs();
+    cluster.submitRun(REPLACE_TABLE);
+    return cluster;
+  }
+
+  /** Runs until the write stage has started and its layout is in the log. */
+  private static void waitForWriteStage(SimulatedCluster cluster) {
+    while (cluster.checker.attempts.stream()
+        .noneMatch(attempt -> attempt.jobId() == 2 && attempt.stageId() == ModelJobs.WRITE_STAGE)) {
+      cluster.time.runNextEvent();
+    }
+    cluster.time.runFor(15);
+  }
+}

@@ -1,0 +1,169 @@
+package io.willow.coordinator.simulation;
+
+import static io.willow.coordinator.simulation.InvariantChecker.check;
+
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.RunSpec;
+import io.willow.rpc.WorkerAddress;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** Three production control planes and five model workers, as a function of one seed. */
+final class SimulatedCluster {
+  private static final long SETTLE_TIMEOUT_MILLIS = 180_000;
+
+  private record Route(SimulatedNode source, SimulatedNode target) {}
+
+  final VirtualTime time = new VirtualTime();
+  final SplittableRandom random;
+  final ProtocolBug bug;
+  final List<SimulatedCoordinator> coordinators;
+  final List<SimulatedWorker> workers;
+  final List<SimulatedNode> nodes = new ArrayList<>();
+  final InvariantChecker checker = new InvariantChecker(this);
+  final SimulatedConsensus consensus = new SimulatedConsensus(this);
+  private final List<Route> blockedRoutes = new ArrayList<>();
+  private final Set<String> unacknowledgedRunIds = new HashSet<>();
+  private int submittedJobCount;
+
+  /** Whether messages suffer random losses, duplicates and long delays. */
+  boolean isNetworkFaulty;
+
+  SimulatedCluster(long seed, ProtocolBug bug) {
+    this.bug = bug;
+    random = new SplittableRandom(seed);
+    int hostCount = random.nextInt(2, 6);
+    coordinators =
+        IntStream.range(0, 3)
+            .mapToObj(index -> new SimulatedCoordinator(this, "coordinator-" + index))
+            .toList();
+    workers =
+        IntStream.range(0, 5)
+            .mapToObj(
+                index -> new SimulatedWorker(this, "worker-" + index, "host-" + index % hostCount))
+            .toList();
+    nodes.addAll(coordinators);
+    nodes.addAll(workers);
+    nodes.forEach(SimulatedNode::startIfDown);
+    waitUntil(
+        () -> checker.state.members().getWorkers().size() == workers.size(),
+        "workers did not join");
+  }
+
+  SimulatedWorker getWorker(WorkerAddress address) {
+    return workers.stream()
+        .filter(worker -> worker.id.equals(address.id()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  <T> T drawElement(List<T> elements) {
+    return elements.get(random.nextInt(elements.size()));
+  }
+
+  boolean drawFault(double probability) {
+    return isNetworkFaulty && random.nextDouble() < probability;
+  }
+
+  long drawDelayMillis() {
+    return random.nextLong(1, drawFault(0.04) ? 3_000 : 10);
+  }
+
+  long drawTaskMillis() {
+    return random.nextLong(20, drawFault(0.02) ? 10_000 : 400);
+  }
+
+  boolean canSend(SimulatedNode source, SimulatedNode target) {
+    return source.equals(target) || !blockedRoutes.contains(new Route(source, target));
+  }
+
+  void blockRoute(SimulatedNode source, SimulatedNode target, long durationMillis) {
+    Route route = new Route(source, target);
+    blockedRoutes.add(route);
+    time.schedule(durationMillis, () -> blockedRoutes.remove(route));
+  }
+
+  /** Submits like a client: to any coordinator, again and again until one acknowledges. */
+  void submitRun(List<JobSpec> jobs) {
+    String runId = "run-" + submittedJobCount;
+    submittedJobCount += jobs.size();
+    unacknowledgedRunIds.add(runId);
+    sendRun(runId, jobs);
+  }
+
+  private void sendRun(String runId, List<JobSpec> jobs) {
+    if (unacknowledgedRunIds.contains(runId)) {
+      String key =
+          bug == ProtocolBug.IGNORE_IDEMPOTENCY_KEY ? runId + "@" + time.getMillis() : runId;
+      propose(
+          new Command.SubmitRun(new RunSpec(key, 0, 0, 0, Map.of(), RunSpec.NO_OWNER), jobs),
+          () -> unacknowledgedRunIds.remove(runId));
+      time.schedule(2_000, () -> sendRun(runId, jobs));
+    }
+  }
+
+  void propose(Command command, Runnable onApplied) {
+    SimulatedCoordinator coordinator = drawElement(coordinators);
+    coordinator.process.execute(
+        () -> coordinator.controlPlane.getContext().proposer().propose(command, onApplied));
+  }
+
+  void waitForJobs() {
+    waitUntil(
+        () -> unacknowledgedRunIds.isEmpty() && checker.state.jobs().getUnfinishedJobCount() == 0,
+        "jobs did not end");
+    check(
+        checker.state.jobs().getJobs().size() == submittedJobCount,
+        "the job count differs from the submitted count",
+        submittedJobCount);
+    checker.checkSerialEquivalence();
+    checker.checkDurability();
+  }
+
+  /** Checks that, once faults stop, jobs end, repair completes and nothing leaks. */
+  void checkConvergence() {
+    waitForJobs();
+    waitUntil(checker::isFullyReplicated, "repair did not finish");
+    waitUntil(
+        () -> workers.stream().noneMatch(SimulatedWorker::holdsJobState),
+        "a worker kept the state of an ended job");
+    waitUntil(
+        () ->
+            workers.stream()
+                .allMatch(
+                    worker ->
+                        checker.state.catalog().getBlockIds().containsAll(worker.disk.keySet())),
+        "garbage was not collected");
+    waitUntil(
+        () ->
+            coordinators.stream()
+                .allMatch(
+                    coordinator ->
+                        coordinator
+                            .controlPlane
+                            .getState()
+                            .createSnapshot()
+                            .equals(checker.state.createSnapshot())),
+        "replicas diverged");
+    for (SimulatedCoordinator coordinator : coordinators) {
+      for (WorkerSession worker : coordinator.controlPlane.getContext().workers().listAvailable()) {
+        check(worker.getSlots().getTaskCount() == 0, "a task slot leaked", worker.getId());
+      }
+    }
+  }
+
+  void waitUntil(BooleanSupplier condition, String violation) {
+    check(
+        time.runUntil(condition, SETTLE_TIMEOUT_MILLIS),
+        violation,
+        checker.state.jobs().getJobs().stream().filter(job -> job.outcome() == null).toList());
+  }
+}

@@ -1,0 +1,83 @@
+package io.willow.coordinator.simulation;
+
+import io.willow.coordinator.ControlPlane;
+import io.willow.coordinator.driver.JobPreparer;
+import io.willow.coordinator.driver.PreparedJob;
+import io.willow.coordinator.runtime.ReplicatedLog;
+import io.willow.coordinator.state.LogEntry;
+import io.willow.coordinator.state.Members;
+import io.willow.coordinator.state.StateCodec;
+import java.util.concurrent.CompletableFuture;
+
+/** Runs the production {@link ControlPlane} as a replica of the {@link SimulatedConsensus}. */
+final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog {
+  ControlPlane controlPlane;
+  private String believedLeaderId;
+  private int appliedCount;
+
+  SimulatedCoordinator(SimulatedCluster cluster, String id) {
+    super(cluster, id);
+  }
+
+  @Override
+  void onStart() {
+    believedLeaderId = null;
+    appliedCount = 0;
+    var environment =
+        new ControlPlane.Environment(
+            process,
+            cluster.random.split(),
+            this,
+            this::prepareJob,
+            new ControlPlane.Observer() {});
+    controlPlane =
+        new ControlPlane(
+            new Members.Coordinator(id, cluster.random.nextLong(1, Long.MAX_VALUE), 0, ""),
+            environment,
+            1);
+    controlPlane.start();
+    process.repeat(200, this::catchUp);
+  }
+
+  private CompletableFuture<PreparedJob> prepareJob(JobPreparer.Request request) {
+    return CompletableFuture.supplyAsync(
+        () -> ModelJobs.prepareJob(request),
+        action -> process.schedule(cluster.drawDelayMillis(), action));
+  }
+
+  /** Without contact with the leader, both the state and the belief about the leader go stale. */
+  void catchUp() {
+    SimulatedConsensus consensus = cluster.consensus;
+    SimulatedCoordinator leader = consensus.leader;
+    if (leader == null || !canCall(leader)) {
+      return;
+    }
+    if (appliedCount < consensus.snapshotEntryCount && cluster.random.nextBoolean()) {
+      appliedCount = consensus.snapshotEntryCount;
+      controlPlane.restoreSnapshot(StateCodec.SNAPSHOT.decode(consensus.snapshot));
+    }
+    while (appliedCount < consensus.entries.size()) {
+      controlPlane.applyEntry(consensus.entries.get(appliedCount++));
+    }
+    if (!leader.id.equals(believedLeaderId)) {
+      believedLeaderId = leader.id;
+      controlPlane.onLeaderChanged();
+    }
+  }
+
+  @Override
+  public void append(LogEntry entry) {
+    cluster.consensus.append(this, entry);
+  }
+
+  @Override
+  public String getLeaderId() {
+    return believedLeaderId;
+  }
+
+  @Override
+  public boolean isResponsive(String coordinatorId) {
+    return cluster.coordinators.stream()
+        .anyMatch(other -> other.id.equals(coordinatorId) && canCall(other));
+  }
+}

@@ -1,0 +1,37 @@
+package io.willow.coordinator.simulation;
+
+/** A machine, which outlives its processes. */
+abstract class SimulatedNode {
+  final SimulatedCluster cluster;
+  final String id;
+  SimulatedProcess process;
+
+  SimulatedNode(SimulatedCluster cluster, String id) {
+    this.cluster = cluster;
+    this.id = id;
+    process = new SimulatedProcess(cluster.time);
+    process.kill();
+  }
+
+  abstract void onStart();
+
+  void startIfDown() {
+    if (process.isKilled()) {
+      process = new SimulatedProcess(cluster.time);
+      onStart();
+    }
+  }
+
+  /** Cuts the power, and restarts the node after {@code downtimeMillis}. */
+  void crash(long downtimeMillis) {
+    process.kill();
+    cluster.time.schedule(downtimeMillis, this::startIfDown);
+  }
+
+  boolean canCall(SimulatedNode other) {
+    return process.isRunning()
+        && other.process.isRunning()
+        && cluster.canSend(this, other)
+        && cluster.canSend(other, this);
+  }
+}

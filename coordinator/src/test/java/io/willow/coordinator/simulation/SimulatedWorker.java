@@ -1,0 +1,299 @@
+package io.willow.coordinator.simulation;
+
+import io.willow.coordinator.StubMessages;
+import io.willow.plan.ScanSplit;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.MapLocations;
+import io.willow.rpc.control.TaskAssignment;
+import io.willow.rpc.control.TaskFailure;
+import io.willow.rpc.control.TaskInput;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.control.WorkerInfo;
+import io.willow.rpc.control.WrittenBlock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/** A model of the worker's side of the control protocol, which computes {@link ModelJobs}. */
+final class SimulatedWorker extends SimulatedNode {
+  private static final long ROW_BYTES = 2 << 20;
+  private static final WorkerEvent.Heartbeat HEARTBEAT = StubMessages.createHeartbeat();
+
+  private static final class HeldJob {
+    final Map<Integer, WorkerCommand.DefineStage> stages = new TreeMap<>();
+    final Map<Integer, MapLocations> locations = new HashMap<>();
+    final Set<TaskAttemptId> running = new LinkedHashSet<>();
+    final Map<TaskAttemptId, Output> outputs = new LinkedHashMap<>();
+    long epoch;
+    SimulatedChannel channel;
+  }
+
+  private record Output(List<Long> rows, int partitionCount, WorkerEvent.TaskSucceeded event) {}
+
+  private static final class TaskFailureException extends RuntimeException {
+    final transient TaskFailure failure;
+
+    TaskFailureException(TaskFailure failure) {
+      super(null, null, false, false);
+      this.failure = failure;
+    }
+  }
+
+  final String failureDomain;
+  final Map<BlockId, List<Long>> disk = new LinkedHashMap<>();
+  private final Set<BlockId> unsyncedBlocks = new HashSet<>();
+  private final Map<Long, HeldJob> jobs = new TreeMap<>();
+  private final Map<String, SimulatedChannel> channels = new TreeMap<>();
+  int slowdownFactor = 1;
+
+  SimulatedWorker(SimulatedCluster cluster, String id, String failureDomain) {
+    super(cluster, id);
+    this.failureDomain = failureDomain;
+  }
+
+  @Override
+  void onStart() {
+    WorkerInfo info =
+        StubMessages.createWorkerInfo(id, failureDomain, cluster.random.nextLong(), 1, 4);
+    process.repeat(700, () -> maintainChannels(info));
+  }
+
+  @Override
+  void crash(long downtimeMillis) {
+    super.crash(downtimeMillis);
+    disk.keySet().removeAll(unsyncedBlocks);
+    jobs.clear();
+    // After a power loss, unlike after a kill, the peers are not told.
+    if (cluster.random.nextBoolean()) {
+      channels.values().forEach(SimulatedChannel::close);
+    }
+    channels.clear();
+  }
+
+  boolean holdsJobState() {
+    return !jobs.isEmpty();
+  }
+
+  private void maintainChannels(WorkerInfo info) {
+    Map<Long, Long> orphans = getJobEpochs(job -> job.channel.isClosed());
+    for (SimulatedCoordinator coordinator : cluster.coordinators) {
+      SimulatedChannel channel = channels.get(coordinator.id);
+      if (channel != null && !channel.isClosed()) {
+        channel.send(orphans.isEmpty() ? HEARTBEAT : new WorkerEvent.OrphanedJobs(orphans));
+      } else if (canCall(coordinator)) {
+        channel = new SimulatedChannel(this, coordinator);
+        channels.put(coordinator.id, channel);
+        channel.send(new WorkerEvent.Register(info, getJobEpochs(_ -> true)));
+      }
+    }
+  }
+
+  private Map<Long, Long> getJobEpochs(Predicate<HeldJob> filter) {
+    Map<Long, Long> epochs = new TreeMap<>();
+    jobs.forEach(
+        (jobId, job) -> {
+          if (filter.test(job)) {
+            epochs.put(jobId, job.epoch);
+          }
+        });
+    return epochs;
+  }
+
+  void handleCommand(SimulatedChannel channel, WorkerCommand command) {
+    switch (command) {
+      case WorkerCommand.JobCommand jobCommand -> {
+        HeldJob job = jobs.computeIfAbsent(jobCommand.jobId(), _ -> new HeldJob());
+        if (jobCommand.epoch() >= job.epoch) {
+          job.epoch = jobCommand.epoch();
+          job.channel = channel;
+          handleJobCommand(job, jobCommand);
+        }
+      }
+      case WorkerCommand.ListBlocks list -> {
+        if (cluster.bug == ProtocolBug.COLLECT_FILES_OF_RUNNING_JOBS) {
+          disk.keySet().retainAll(cluster.checker.state.catalog().getBlockIds());
+        }
+        channel.send(new WorkerEvent.BlockList(list.requestId(), List.copyOf(disk.keySet()), true));
+      }
+      case WorkerCommand.DeleteBlocks delete -> {
+        delete.blockIds().forEach(cluster.checker::checkDeletable);
+        delete.blockIds().forEach(disk::remove);
+      }
+      case WorkerCommand.ReplicateBlock replicate -> {
+        SimulatedWorker target = cluster.getWorker(replicate.target());
+        boolean isPossible = disk.containsKey(replicate.blockId()) && canCall(target);
+        if (isPossible) {
+          target.writeBlock(replicate.blockId(), disk.get(replicate.blockId()));
+        }
+        channel.send(
+            new WorkerEvent.BlockReplicated(
+                replicate.blockId(), target.id, isPossible ? null : "copy failed"));
+      }
+      default -> {}
+    }
+  }
+
+  private void handleJobCommand(HeldJob job, WorkerCommand.JobCommand command) {
+    switch (command) {
+      case WorkerCommand.DefineStage define -> job.stages.putIfAbsent(define.stageId(), define);
+      case WorkerCommand.SetMapLocations set -> job.locations.put(set.stageId(), set.locations());
+      case WorkerCommand.StartTasks start -> start.tasks().forEach(task -> startTask(job, task));
+      case WorkerCommand.CancelTasks cancel -> dropAttempts(job, cancel.attempts()::contains);
+      case WorkerCommand.ReleaseStage release -> {
+        dropAttempts(job, attempt -> attempt.stageId() == release.stageId());
+        job.stages.remove(release.stageId());
+        job.locations.remove(release.stageId());
+      }
+      case WorkerCommand.EndJob end -> dropAttempts(jobs.remove(end.jobId()), _ -> true);
+      case WorkerCommand.AdoptJob adopt -> {
+        for (WorkerCommand.DefineStage stage : job.stages.values()) {
+          job.channel.send(
+              new WorkerEvent.StageHeld(
+                  adopt.jobId(),
+                  job.epoch,
+                  stage.stageId(),
+                  stage.partitionCount(),
+                  stage.driverState()));
+          job.outputs.values().stream()
+              .map(Output::event)
+              .filter(event -> event.attemptId().stageId() == stage.stageId())
+              .forEach(job.channel::send);
+        }
+        job.channel.send(
+            new WorkerEvent.JobAdopted(adopt.jobId(), job.epoch, List.copyOf(job.running)));
+      }
+    }
+  }
+
+  private static void dropAttempts(HeldJob job, Predicate<TaskAttemptId> filter) {
+    job.running.removeIf(filter);
+    job.outputs.keySet().removeIf(filter);
+  }
+
+  private void startTask(HeldJob job, TaskAssignment task) {
+    TaskAttemptId attempt = task.attemptId();
+    cluster.checker.recordAttempt(attempt);
+    int partitionCount = job.stages.get(attempt.stageId()).partitionCount();
+    Map<Integer, MapLocations> locations = Map.copyOf(job.locations);
+    job.running.add(attempt);
+    process.schedule(
+        cluster.drawTaskMillis() * slowdownFactor,
+        () -> {
+          if (job.running.remove(attempt)) {
+            try {
+              Output output = runTask(task, partitionCount, locations);
+              job.outputs.put(attempt, output);
+              job.channel.send(output.event());
+            } catch (TaskFailureException e) {
+              job.channel.send(new WorkerEvent.TaskFailed(attempt, e.failure));
+            }
+          }
+        });
+  }
+
+  private Output runTask(
+      TaskAssignment task, int partitionCount, Map<Integer, MapLocations> locations) {
+    TaskAttemptId attempt = task.attemptId();
+    List<Long> inputRows = new ArrayList<>();
+    List<Long> broadcastRows = new ArrayList<>();
+    for (TaskInput input : task.inputs().values()) {
+      if (input instanceof TaskInput.Scan scan) {
+        scan.splits().forEach(split -> inputRows.addAll(readSplit(scan, split)));
+      } else if (input instanceof TaskInput.Shuffle shuffle) {
+        (shuffle.isBroadcast() ? broadcastRows : inputRows)
+            .addAll(fetchRows(attempt.jobId(), shuffle, locations.get(shuffle.stageId())));
+      }
+    }
+    List<Long> rows = ModelJobs.transformRows(attempt.jobId(), inputRows, broadcastRows);
+    long[] partitionBytes = new long[partitionCount];
+    rows.forEach(row -> partitionBytes[Math.floorMod(row, partitionCount)] += ROW_BYTES);
+    List<WrittenBlock> blocks =
+        attempt.stageId() == ModelJobs.WRITE_STAGE ? List.of(writeReplicas(task, rows)) : List.of();
+    return new Output(
+        rows, partitionCount, StubMessages.createSuccess(attempt, partitionBytes, blocks));
+  }
+
+  private List<Long> readSplit(TaskInput.Scan scan, ScanSplit split) {
+    BlockId blockId = BlockId.parseLocation(split.file().location());
+    if (blockId == null) {
+      return ModelJobs.generateSourceRows(Integer.parseInt(split.file().location()));
+    }
+    return scan.replicas().get(blockId).stream()
+        .map(cluster::getWorker)
+        .filter(this::canCall)
+        .map(worker -> worker.disk.get(blockId))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new TaskFailureException(
+                    new TaskFailure.ReplicaUnavailable("no readable replica")));
+  }
+
+  private List<Long> fetchRows(long jobId, TaskInput.Shuffle shuffle, MapLocations locations) {
+    List<Long> rows = new ArrayList<>();
+    for (int map = shuffle.firstMap(); map < shuffle.endMap(); map++) {
+      SimulatedWorker source =
+          cluster.getWorker(locations.workers().get(locations.workerIndexes()[map]));
+      TaskAttemptId attempt =
+          new TaskAttemptId(jobId, shuffle.stageId(), map, locations.attempts()[map]);
+      HeldJob job = source.jobs.get(jobId);
+      Output output = job == null ? null : job.outputs.get(attempt);
+      if (output == null || !canCall(source)) {
+        throw new TaskFailureException(
+            new TaskFailure.InputLost(
+                source.id, List.of(attempt), !canCall(source), "fetch failed"));
+      }
+      for (long row : output.rows()) {
+        int partition = Math.floorMod(row, output.partitionCount());
+        if (partition >= shuffle.firstPartition() && partition < shuffle.endPartition()) {
+          rows.add(row);
+        }
+      }
+    }
+    return rows;
+  }
+
+  private WrittenBlock writeReplicas(TaskAssignment task, List<Long> rows) {
+    BlockId blockId = new BlockId(task.attemptId(), 0);
+    List<SimulatedWorker> replicas = new ArrayList<>(List.of(this));
+    writeBlock(blockId, rows);
+    if (!task.replicaCandidates().isEmpty()) {
+      replicas.add(
+          task.replicaCandidates().stream()
+              .map(cluster::getWorker)
+              .filter(this::canCall)
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new TaskFailureException(
+                          new TaskFailure.ReplicaUnavailable("no reachable candidate"))));
+      replicas.getLast().writeBlock(blockId, rows);
+    }
+    cluster.checker.recordBlock(blockId, rows, replicas);
+    return new WrittenBlock(
+        blockId,
+        ROW_BYTES,
+        rows.size(),
+        Map.of(),
+        replicas.stream().map(worker -> worker.id).toList());
+  }
+
+  private void writeBlock(BlockId blockId, List<Long> rows) {
+    disk.put(blockId, rows);
+    if (cluster.bug == ProtocolBug.REPORT_BEFORE_SYNC) {
+      unsyncedBlocks.add(blockId);
+      process.schedule(5_000, () -> unsyncedBlocks.remove(blockId));
+    }
+  }
+}

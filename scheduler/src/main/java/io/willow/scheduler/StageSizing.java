@@ -1,0 +1,80 @@
+package io.willow.scheduler;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Chooses task and partition counts. A stage gets one task per core unless that makes tasks so
+ * small that their fixed cost dominates, or so large that they spill or become stragglers.
+ */
+public final class StageSizing {
+  private static final int MAX_PARTITION_COUNT = 4_096;
+  private static final int MAX_SCAN_TASK_COUNT = 20_000;
+  private static final long MIN_TASK_BYTES = 4L << 20;
+  private static final long MAX_SCAN_TASK_BYTES = 128L << 20;
+  private static final long MAX_SHUFFLE_TASK_BYTES = 64L << 20;
+
+  private interface SliceFactory {
+    TaskSlice create(int first, int end, long inputBytes);
+  }
+
+  private final int coreCount;
+  private final long maxShuffleTaskBytes;
+
+  public StageSizing(ClusterCapacity capacity) {
+    coreCount = Math.max(1, capacity.coreCount());
+    // Operator state is about twice its input, and one task per core holds state at a time.
+    maxShuffleTaskBytes =
+        Math.clamp(capacity.poolBytes() / coreCount / 2, MIN_TASK_BYTES, MAX_SHUFFLE_TASK_BYTES);
+  }
+
+  /**
+   * Returns the partition count for the exchanges of a job that scans {@code scanBytes}. It errs on
+   * the high side, because partitions are merged once their exact sizes are known.
+   */
+  public int choosePartitionCount(long scanBytes) {
+    return Math.clamp(
+        scanBytes * 2 / chooseTaskBytes(scanBytes, maxShuffleTaskBytes),
+        Math.min(coreCount, 16),
+        MAX_PARTITION_COUNT);
+  }
+
+  /** Groups adjacent splits into tasks of similar size. */
+  public List<TaskSlice> groupSplits(long[] splitBytes) {
+    long totalBytes = Arrays.stream(splitBytes).sum();
+    long taskBytes =
+        Math.max(
+            chooseTaskBytes(totalBytes, MAX_SCAN_TASK_BYTES), totalBytes / MAX_SCAN_TASK_COUNT);
+    return groupAdjacent(splitBytes, taskBytes, TaskSlice.Splits::new);
+  }
+
+  /** Merges adjacent partitions into tasks, which preserves the order of range partitions. */
+  public List<TaskSlice> mergePartitions(long[] partitionBytes) {
+    long taskBytes = chooseTaskBytes(Arrays.stream(partitionBytes).sum(), maxShuffleTaskBytes);
+    return groupAdjacent(partitionBytes, taskBytes, TaskSlice.Partitions::new);
+  }
+
+  private long chooseTaskBytes(long totalBytes, long maxTaskBytes) {
+    return Math.clamp(totalBytes / coreCount, MIN_TASK_BYTES, maxTaskBytes);
+  }
+
+  private static List<TaskSlice> groupAdjacent(
+      long[] sizes, long targetBytes, SliceFactory factory) {
+    List<TaskSlice> slices = new ArrayList<>();
+    int first = 0;
+    long groupBytes = 0;
+    for (int index = 0; index < sizes.length; index++) {
+      if (groupBytes > 0 && sizes[index] > 0 && groupBytes + sizes[index] / 2 > targetBytes) {
+        slices.add(factory.create(first, index, groupBytes));
+        first = index;
+        groupBytes = 0;
+      }
+      groupBytes += sizes[index];
+    }
+    if (first < sizes.length) {
+      slices.add(factory.create(first, sizes.length, groupBytes));
+    }
+    return slices;
+  }
+}

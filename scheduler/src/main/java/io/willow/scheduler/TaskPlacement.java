@@ -1,0 +1,95 @@
+package io.willow.scheduler;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Places a task on the worker where it is predicted to finish first, among its preferred workers
+ * and a random sample of those with a free slot. Every operation takes constant time.
+ */
+public final class TaskPlacement {
+  private static final int SAMPLE_SIZE = 4;
+
+  /** The assumed slowdown of a task that reads its input from another worker. */
+  private static final double REMOTE_READ_FACTOR = 1.2;
+
+  private final RandomGenerator random;
+  private final List<WorkerSlots> freeWorkers = new ArrayList<>();
+
+  public TaskPlacement(RandomGenerator random) {
+    this.random = random;
+  }
+
+  public boolean hasFreeSlot() {
+    return !freeWorkers.isEmpty();
+  }
+
+  /** Returns the best sampled worker that is {@code eligible}, or null. */
+  public @Nullable WorkerSlots chooseWorker(
+      long cpuNanos, List<WorkerSlots> preferred, Predicate<WorkerSlots> eligible) {
+    List<WorkerSlots> candidates = new ArrayList<>(preferred);
+    // A partial Fisher-Yates shuffle samples without replacement.
+    for (int index = 0; index < Math.min(SAMPLE_SIZE, freeWorkers.size()); index++) {
+      swapFreeWorkers(index, random.nextInt(index, freeWorkers.size()));
+      candidates.add(freeWorkers.get(index));
+    }
+    WorkerSlots best = null;
+    double bestNanos = Double.POSITIVE_INFINITY;
+    for (int index = 0; index < candidates.size(); index++) {
+      WorkerSlots worker = candidates.get(index);
+      double queueNanos =
+          (worker.cpuNanos + (double) worker.foreignTaskCount * cpuNanos) / worker.coreCount;
+      double finishNanos =
+          queueNanos + cpuNanos * (index < preferred.size() ? 1 : REMOTE_READ_FACTOR);
+      if (worker.freeIndex >= 0 && finishNanos < bestNanos && eligible.test(worker)) {
+        best = worker;
+        bestNanos = finishNanos;
+      }
+    }
+    return best;
+  }
+
+  public void setAccepting(WorkerSlots worker, boolean isAccepting) {
+    worker.isAccepting = isAccepting;
+    updateFreeWorkers(worker);
+  }
+
+  public void addTask(WorkerSlots worker, long cpuNanos) {
+    worker.taskCount++;
+    worker.cpuNanos += cpuNanos;
+    updateFreeWorkers(worker);
+  }
+
+  public void removeTask(WorkerSlots worker, long cpuNanos) {
+    worker.taskCount--;
+    worker.cpuNanos -= cpuNanos;
+    updateFreeWorkers(worker);
+  }
+
+  /** Records the number of unfinished tasks of all coordinators that a heartbeat reported. */
+  public void setReportedTaskCount(WorkerSlots worker, int taskCount) {
+    worker.foreignTaskCount = Math.max(0, taskCount - worker.taskCount);
+  }
+
+  private void updateFreeWorkers(WorkerSlots worker) {
+    boolean isFree = worker.isAccepting && worker.taskCount < worker.slotCount;
+    if (isFree && worker.freeIndex < 0) {
+      worker.freeIndex = freeWorkers.size();
+      freeWorkers.add(worker);
+    } else if (!isFree && worker.freeIndex >= 0) {
+      swapFreeWorkers(worker.freeIndex, freeWorkers.size() - 1);
+      freeWorkers.removeLast();
+      worker.freeIndex = -1;
+    }
+  }
+
+  private void swapFreeWorkers(int left, int right) {
+    Collections.swap(freeWorkers, left, right);
+    freeWorkers.get(left).freeIndex = left;
+    freeWorkers.get(right).freeIndex = right;
+  }
+}

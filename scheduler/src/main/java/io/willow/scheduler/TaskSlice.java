@@ -1,0 +1,13 @@
+package io.willow.scheduler;
+
+/** The part of a stage's input that one task reads. Broadcast inputs are always read whole. */
+public sealed interface TaskSlice {
+  /** Returns the decoded size of the slice: estimated for splits, exact for partitions. */
+  long inputBytes();
+
+  /** The range {@code [first, end)} of the concatenated splits of the stage's scans. */
+  record Splits(int first, int end, long inputBytes) implements TaskSlice {}
+
+  /** The partitions {@code [first, end)} of each of the stage's partitioned exchanges. */
+  record Partitions(int first, int end, long inputBytes) implements TaskSlice {}
+}

@@ -2,6 +2,7 @@ package io.willow.exec;
 
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
+import io.willow.plan.MemoryMinimums;
 
 /**
  * What every operator of one task shares.
@@ -10,7 +11,7 @@ import io.willow.memory.TaskContext;
  *     a wider row and cannot continue throws {@link io.willow.memory.MinimumTooSmallException}
  */
 public record OperatorContext(TaskContext task, long maxRowBytes) {
-  public static final long DEFAULT_MAX_ROW_BYTES = 16 << 10;
+  public static final long DEFAULT_MAX_ROW_BYTES = MemoryMinimums.DEFAULT_MAX_ROW_BYTES;
 
   public OperatorContext(TaskContext task) {
     this(task, DEFAULT_MAX_ROW_BYTES);

@@ -52,6 +52,9 @@ final class CompositeCodecs {
     if (scalar != null) {
       return scalar;
     }
+    if (type == Object.class) {
+      return new ObjectCodec();
+    }
     if (type.isEnum()) {
       return new EnumCodec(type);
     }
@@ -218,7 +221,7 @@ final class CompositeCodecs {
     }
   }
 
-  private record CollectionCodec(ValueCodec elementCodec, boolean isSet) implements ValueCodec {
+  record CollectionCodec(ValueCodec elementCodec, boolean isSet) implements ValueCodec {
     @Override
     public void write(ByteWriter output, Object value) {
       Collection<?> elements = (Collection<?>) value;
@@ -240,7 +243,7 @@ final class CompositeCodecs {
     }
   }
 
-  private record MapCodec(ValueCodec keyCodec, ValueCodec valueCodec) implements ValueCodec {
+  record MapCodec(ValueCodec keyCodec, ValueCodec valueCodec) implements ValueCodec {
     @Override
     public void write(ByteWriter output, Object value) {
       Map<?, ?> map = (Map<?, ?>) value;

@@ -1,5 +1,7 @@
 package io.willow.rpc.codec;
 
+import java.time.DateTimeException;
+
 /**
  * A compact binary encoding of records, derived from their declarations. Thread-safe.
  *
@@ -39,7 +41,12 @@ public final class RecordCodec<T> {
    */
   public T decode(byte[] bytes) {
     ByteReader input = new ByteReader(bytes);
-    T value = type.cast(codec.read(input));
+    T value;
+    try {
+      value = type.cast(codec.read(input));
+    } catch (DateTimeException e) {
+      throw new MalformedMessageException("The message has an invalid date: " + e.getMessage(), e);
+    }
     if (input.remainingBytes() != 0) {
       throw new MalformedMessageException(
           "%d bytes follow the encoded %s".formatted(input.remainingBytes(), type.getSimpleName()));

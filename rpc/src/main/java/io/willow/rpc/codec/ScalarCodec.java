@@ -3,6 +3,8 @@ package io.willow.rpc.codec;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +22,9 @@ enum ScalarCodec implements ValueCodec {
   BYTE_ARRAY(byte[].class),
   INT_ARRAY(int[].class),
   LONG_ARRAY(long[].class),
-  DOUBLE_ARRAY(double[].class);
+  DOUBLE_ARRAY(double[].class),
+  DATE(LocalDate.class),
+  DATE_TIME(LocalDateTime.class);
 
   private final List<Class<?>> types;
 
@@ -44,7 +48,8 @@ enum ScalarCodec implements ValueCodec {
       case INT, LONG -> output.writeLong(((Number) value).longValue());
       case FLOAT -> output.writeLong(Float.floatToRawIntBits((Float) value));
       case DOUBLE -> output.writeLong(Double.doubleToRawLongBits((Double) value));
-      case STRING -> output.writeBytes(((String) value).getBytes(StandardCharsets.UTF_8));
+      case STRING, DATE, DATE_TIME ->
+          output.writeBytes(value.toString().getBytes(StandardCharsets.UTF_8));
       case BIG_INTEGER -> output.writeBytes(((BigInteger) value).toByteArray());
       case BIG_DECIMAL -> {
         output.writeBytes(((BigDecimal) value).unscaledValue().toByteArray());
@@ -69,6 +74,8 @@ enum ScalarCodec implements ValueCodec {
       case FLOAT -> Float.intBitsToFloat(input.readInt());
       case DOUBLE -> Double.longBitsToDouble(input.readLong());
       case STRING -> new String(input.readBytes(), StandardCharsets.UTF_8);
+      case DATE -> LocalDate.parse((String) STRING.read(input));
+      case DATE_TIME -> LocalDateTime.parse((String) STRING.read(input));
       case BIG_INTEGER -> readBigInteger(input);
       case BIG_DECIMAL -> new BigDecimal(readBigInteger(input), input.readInt());
       case BYTE_ARRAY -> input.readBytes();

@@ -1,6 +1,6 @@
 package io.willow.worker.store;
 
-import com.sun.nio.file.ExtendedOpenOption;
+import io.willow.memory.DirectIo;
 import io.willow.memory.NativeMemory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -25,10 +25,7 @@ final class BlockFileWriter implements AutoCloseable {
     this.file = file;
     this.channel =
         FileChannel.open(
-            file,
-            StandardOpenOption.CREATE_NEW,
-            StandardOpenOption.WRITE,
-            ExtendedOpenOption.DIRECT);
+            file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, DirectIo.OPEN_OPTION);
   }
 
   Path file() {

@@ -1,0 +1,77 @@
+package io.willow.exec;
+
+import io.willow.exec.scan.ScanOperator;
+import io.willow.exec.sort.KeySampleOperator;
+import io.willow.exec.sort.PartitionTopNOperator;
+import io.willow.exec.sort.RankLimit;
+import io.willow.exec.sort.SortOperator;
+import io.willow.exec.sort.TopNOperator;
+import io.willow.exec.stream.ExpandOperator;
+import io.willow.exec.stream.ExplodeOperator;
+import io.willow.exec.stream.FilterOperator;
+import io.willow.exec.stream.LimitOperator;
+import io.willow.exec.stream.ProjectOperator;
+import io.willow.exec.stream.UnionOperator;
+import io.willow.exec.stream.ValuesOperator;
+import io.willow.plan.PlanNode;
+
+/** Creates the operator tree of one task. Operators take memory only when they start to produce. */
+public final class OperatorFactory {
+  private final OperatorContext context;
+  private final TaskSources sources;
+
+  public OperatorFactory(OperatorContext context, TaskSources sources) {
+    this.context = context;
+    this.sources = sources;
+  }
+
+  public Operator createOperator(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Scan scan -> new ScanOperator(context, scan, sources.getSplits(scan), sources);
+      case PlanNode.Exchange exchange -> sources.createExchangeReader(context, exchange);
+      case PlanNode.Values values -> new ValuesOperator(context, values.types(), values.rows());
+      case PlanNode.Filter filter ->
+          new FilterOperator(context, createInput(filter), filter.predicate());
+      case PlanNode.Project project ->
+          new ProjectOperator(context, createInput(project), project.expressions());
+      case PlanNode.Expand expand ->
+          new ExpandOperator(context, createInput(expand), expand.projections());
+      case PlanNode.Explode explode ->
+          new ExplodeOperator(context, createInput(explode), explode.column(), explode.outer());
+      case PlanNode.Limit limit ->
+          new LimitOperator(context, createInput(limit), limit.offset(), limit.limit());
+      case PlanNode.Union union ->
+          new UnionOperator(union.inputs().stream().map(this::createOperator).toList());
+      case PlanNode.Aggregate _ -> throw new UnsupportedOperationException("Aggregate");
+      case PlanNode.Join _ -> throw new UnsupportedOperationException("Join");
+      case PlanNode.Sort sort ->
+          new SortOperator(context, createInput(sort), sort.types(), sort.keys());
+      case PlanNode.TopN top ->
+          new TopNOperator(
+              context, createInput(top), top.types(), top.keys(), top.limit(), top.offset());
+      case PlanNode.PartitionTopN top ->
+          new PartitionTopNOperator(
+              context,
+              createInput(top),
+              top.types(),
+              top.keys(),
+              new RankLimit(
+                  RankLimit.Kind.valueOf(top.ranking().name()),
+                  top.partitionKeyCount(),
+                  top.limit()),
+              top.partial());
+      case PlanNode.KeySample sample ->
+          new KeySampleOperator(
+              context,
+              createInput(sample),
+              sample.input().types(),
+              sample.keys(),
+              sample.partial());
+      case PlanNode.Window _ -> throw new UnsupportedOperationException("Window");
+    };
+  }
+
+  private Operator createInput(PlanNode.Unary node) {
+    return createOperator(node.input());
+  }
+}

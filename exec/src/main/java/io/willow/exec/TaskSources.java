@@ -1,0 +1,24 @@
+package io.willow.exec;
+
+import io.willow.format.io.FileOpener;
+import io.willow.plan.PlanNode;
+import io.willow.plan.ScanSplit;
+import java.util.List;
+
+/** What a worker provides to the leaves of one task's operator tree. */
+public interface TaskSources extends FileOpener {
+  List<ScanSplit> getSplits(PlanNode.Scan scan);
+
+  /**
+   * Returns the reader of the task's part of an exchange. Each call of it fetches the rows anew.
+   */
+  Operator createExchangeReader(OperatorContext context, PlanNode.Exchange exchange);
+
+  /**
+   * Returns whether all tasks of the stage read the same rows from {@code exchange}, by plan or by
+   * the driver's decision.
+   */
+  boolean isBroadcast(PlanNode.Exchange exchange);
+
+  StageResources stageResources();
+}

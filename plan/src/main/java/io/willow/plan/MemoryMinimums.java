@@ -1,0 +1,64 @@
+package io.willow.plan;
+
+import io.willow.columnar.DataType;
+import java.util.List;
+import java.util.function.Function;
+
+/** A task's minimum reservation: the sum of the minimums of the operators that run together. */
+public record MemoryMinimums(int pageBytes, long maxRowBytes) {
+  /** The row size that a task is admitted for unless its input is known to have wider rows. */
+  public static final long DEFAULT_MAX_ROW_BYTES = 16 << 10;
+
+  /** Returns the minimum of a task of {@code stage}, whose scans read {@code splits}. */
+  public long getTaskBytes(Stage stage, Function<PlanNode.Scan, List<ScanSplit>> splits) {
+    return getTreeBytes(stage.root(), splits)
+        + getOutputBytes(stage.output(), stage.root().types());
+  }
+
+  private long getTreeBytes(PlanNode node, Function<PlanNode.Scan, List<ScanSplit>> splits) {
+    // A node reads its inputs one after another, and a finished input holds no memory.
+    long inputBytes = 0;
+    for (PlanNode input : node.inputs()) {
+      inputBytes = Math.max(inputBytes, getTreeBytes(input, splits));
+    }
+    return inputBytes + getNodeBytes(node, splits);
+  }
+
+  private long getNodeBytes(PlanNode node, Function<PlanNode.Scan, List<ScanSplit>> splits) {
+    SortMinimums sort = new SortMinimums(pageBytes, maxRowBytes);
+    return switch (node) {
+      case PlanNode.Scan scan ->
+          FileMinimums.getScanBytes(pageBytes) + ScanSplit.getMinimumBytes(splits.apply(scan));
+      case PlanNode.Exchange exchange -> getExchangeBytes(exchange);
+      case PlanNode.Sort _ -> sort.getSortBytes();
+      case PlanNode.TopN _, PlanNode.PartitionTopN _ -> sort.getTopNBytes();
+      case PlanNode.KeySample sample -> sort.getKeySampleBytes(sample.partial());
+      case PlanNode.Window _ -> throw new UnsupportedOperationException("Window");
+      case PlanNode.Values _,
+          PlanNode.Filter _,
+          PlanNode.Project _,
+          PlanNode.Expand _,
+          PlanNode.Explode _,
+          PlanNode.Limit _,
+          PlanNode.Union _ ->
+          0;
+      case PlanNode.Aggregate _ -> throw new UnsupportedOperationException("Aggregate");
+      case PlanNode.Join _ -> throw new UnsupportedOperationException("Join");
+    };
+  }
+
+  private long getExchangeBytes(PlanNode.Exchange exchange) {
+    return ShuffleMinimums.getReaderBytes(exchange.types().size(), pageBytes, maxRowBytes);
+  }
+
+  private long getOutputBytes(StageOutput output, List<DataType> types) {
+    long shuffleBytes = ShuffleMinimums.getWriterBytes(types.size(), pageBytes, maxRowBytes);
+    return switch (output) {
+      case StageOutput.Hash _, StageOutput.Single _ -> shuffleBytes;
+      case StageOutput.Range range ->
+          shuffleBytes + SortMinimums.RANGE_PARTITIONER_BYTES + getExchangeBytes(range.bounds());
+      case StageOutput.Table _ -> FileMinimums.getWriteBytes(types, pageBytes);
+      case StageOutput.Result _ -> ShuffleMinimums.getRunWriterBytes(pageBytes);
+    };
+  }
+}

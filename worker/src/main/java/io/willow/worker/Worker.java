@@ -1,0 +1,176 @@
+package io.willow.worker;
+
+import io.willow.format.io.ExternalStorage;
+import io.willow.memory.MemoryConfig;
+import io.willow.memory.MemoryManager;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.CoordinatorAddress;
+import io.willow.rpc.NodeConfig;
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.control.WorkerInfo;
+import io.willow.rpc.transport.RpcServer;
+import io.willow.rpc.transport.Transport;
+import io.willow.worker.network.ConnectionPool;
+import io.willow.worker.shuffle.ShuffleStore;
+import io.willow.worker.store.BlockMaintenance;
+import io.willow.worker.store.BlockStore;
+import io.willow.worker.task.EventSink;
+import io.willow.worker.task.TaskEnvironment;
+import io.willow.worker.task.TaskService;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+
+/** One worker: wires its services to its data port and to the coordinators. */
+public final class Worker implements AutoCloseable {
+  private static final Duration IDLE_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration BUSY_HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+  private static final Duration ORPHAN_REPORT_INTERVAL = Duration.ofSeconds(5);
+
+  /** Below this limit the kernel's self-tuned socket buffers could exceed the worker's slack. */
+  private static final long SMALL_WORKER_BYTES = 2L << 30;
+
+  private static final int SMALL_SOCKET_BUFFER_BYTES = 128 << 10;
+
+  private final Transport transport;
+  private final TaskEnvironment environment;
+  private final TaskService tasks;
+  private final BlockMaintenance maintenance;
+  private final RpcServer dataServer;
+  private final WorkerInfo info;
+  private final List<CoordinatorSession> sessions = new CopyOnWriteArrayList<>();
+  private final Thread heartbeatThread =
+      Thread.ofPlatform().name("heartbeat").unstarted(this::sendHeartbeats);
+  private volatile boolean isIdle;
+
+  /** Starts a worker, whose heartbeat thread keeps the process alive until it is closed. */
+  public Worker(NodeConfig config, MemoryConfig memoryConfig) throws IOException {
+    long memoryBytes = config.getLong("worker.memory.bytes");
+    int cores = memoryConfig.cores();
+    MemoryManager memory = MemoryManager.create(memoryConfig);
+    transport = Transport.create(config);
+    ConnectionPool connections =
+        new ConnectionPool(
+            transport, memoryBytes < SMALL_WORKER_BYTES ? SMALL_SOCKET_BUFFER_BYTES : 0);
+    environment =
+        new TaskEnvironment(
+            memory,
+            new ShuffleStore(
+                config.nodeId(),
+                memory,
+                4 * cores + 4,
+                (int) Math.min(Runtime.getRuntime().maxMemory() / 12, Integer.MAX_VALUE)),
+            new BlockStore(
+                config.nodeId(),
+                config.dataDirectory(),
+                memory,
+                cores,
+                connections,
+                blockId -> broadcastEvent(new WorkerEvent.BlockCorrupt(blockId))),
+            connections,
+            new ExternalStorage(config.toProperties()));
+    tasks = new TaskService(environment);
+    maintenance = new BlockMaintenance(environment.blocks());
+    dataServer =
+        transport.listen(
+            config.host(),
+            config.rpcPort(),
+            new DataService(environment.shuffle(), environment.blocks(), connections));
+    info =
+        new WorkerInfo(
+            new WorkerAddress(config.nodeId(), config.host(), dataServer.port()),
+            new SecureRandom().nextLong(),
+            config.failureDomain(),
+            ProcessHandle.current().pid(),
+            config.dataDirectory().toString(),
+            cores,
+            memoryConfig.taskSlots(),
+            memoryBytes,
+            memoryConfig.poolBytes(),
+            memory.pageBytes(),
+            memory.getMaxMinimumBytes());
+    for (CoordinatorAddress coordinator : config.coordinators()) {
+      sessions.add(
+          new CoordinatorSession(
+              coordinator,
+              transport,
+              () ->
+                  List.of(new WorkerEvent.Register(info, tasks.getJobEpochs()), createHeartbeat()),
+              this::handleCommand));
+    }
+    heartbeatThread.start();
+  }
+
+  private void handleCommand(WorkerCommand command, EventSink sender) {
+    switch (command) {
+      case WorkerCommand.JobCommand jobCommand -> tasks.handleCommand(jobCommand, sender);
+      case WorkerCommand.ListTasks(long requestId) ->
+          sender.send(new WorkerEvent.TaskList(requestId, tasks.listAttempts()));
+      case WorkerCommand.ListBlocks(long requestId) ->
+          maintenance.startListing(requestId, sender::sendWithBackPressure);
+      case WorkerCommand.ReplicateBlock(BlockId blockId, WorkerAddress target) ->
+          maintenance.startCopy(blockId, target, sender::send);
+      case WorkerCommand.DeleteBlocks(List<BlockId> blockIds) ->
+          maintenance.startDeletion(blockIds);
+      case WorkerCommand.ScrubBlocks() -> maintenance.startScrub();
+      case WorkerCommand.AbortTransfers(String workerId) ->
+          environment.connections().abortTransfers(workerId);
+    }
+    if (isIdle && command instanceof WorkerCommand.StartTasks) {
+      isIdle = false;
+      LockSupport.unpark(heartbeatThread);
+    }
+  }
+
+  private void sendHeartbeats() {
+    long lastOrphanReportNanos = System.nanoTime();
+    while (!Thread.currentThread().isInterrupted()) {
+      isIdle = !tasks.hasRunningAttempts();
+      LockSupport.parkNanos((isIdle ? IDLE_HEARTBEAT_INTERVAL : BUSY_HEARTBEAT_INTERVAL).toNanos());
+      tasks.releaseIdleStages();
+      broadcastEvent(createHeartbeat());
+      if (System.nanoTime() - lastOrphanReportNanos > ORPHAN_REPORT_INTERVAL.toNanos()) {
+        lastOrphanReportNanos = System.nanoTime();
+        reportOrphanedJobs();
+      }
+    }
+  }
+
+  private void reportOrphanedJobs() {
+    Map<Long, Long> jobEpochs = tasks.getOrphanedJobEpochs();
+    if (!jobEpochs.isEmpty()) {
+      broadcastEvent(new WorkerEvent.OrphanedJobs(jobEpochs));
+    }
+  }
+
+  private WorkerEvent createHeartbeat() {
+    return new WorkerEvent.Heartbeat(
+        environment.memory().getStatistics(),
+        Path.of(info.dataDirectory()).toFile().getUsableSpace(),
+        environment.blocks().getStoredBytes(),
+        tasks.computeForecast(info.cores()));
+  }
+
+  private void broadcastEvent(WorkerEvent event) {
+    sessions.forEach(session -> session.sendIfConnected(event));
+  }
+
+  @Override
+  public void close() throws IOException {
+    heartbeatThread.interrupt();
+    sessions.forEach(CoordinatorSession::close);
+    dataServer.close();
+    transport.close();
+    maintenance.close();
+    environment.blocks().close();
+    environment.shuffle().close();
+    environment.memory().close();
+  }
+}

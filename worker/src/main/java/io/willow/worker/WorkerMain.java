@@ -1,0 +1,41 @@
+package io.willow.worker;
+
+import io.willow.memory.MemoryConfig;
+import io.willow.memory.MemoryPolicy;
+import io.willow.rpc.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Locale;
+
+/** The worker process. It has no shutdown procedure: being killed at any instant is safe. */
+public final class WorkerMain {
+  /** Enough tasks to keep the cores busy while some wait for the disk or the network. */
+  private static final long DEFAULT_SLOTS_PER_CORE = 4;
+
+  private WorkerMain() {}
+
+  public static void main(String[] arguments) throws IOException {
+    if (arguments.length != 1) {
+      System.err.println("Usage: WorkerMain CONFIGURATION_FILE");
+      System.exit(2);
+    }
+    NodeConfig config = NodeConfig.load(Path.of(arguments[0]));
+    var _ = new Worker(config, createMemoryConfig(config));
+  }
+
+  private static MemoryConfig createMemoryConfig(NodeConfig config) {
+    int cores = Math.toIntExact(config.getLong("worker.cores"));
+    return MemoryConfig.builder(
+            config.getLong("worker.pool.bytes"), config.dataDirectory().resolve("spill"))
+        .cores(cores)
+        .taskSlots(
+            Math.toIntExact(config.getLong("worker.task-slots", DEFAULT_SLOTS_PER_CORE * cores)))
+        .policy(
+            MemoryPolicy.valueOf(config.memoryPolicy().toUpperCase(Locale.ROOT).replace('-', '_')))
+        .spillBudgetBytes(config.getLong("worker.spill.budget-bytes", Long.MAX_VALUE))
+        .spillBytesPerSecond(config.getLong("worker.spill.bytes-per-second", 0))
+        .stress(config.getBoolean("memory.stress"))
+        .spillCodec(new Lz4SpillCodec())
+        .build();
+  }
+}

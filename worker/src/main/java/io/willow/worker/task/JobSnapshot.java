@@ -1,0 +1,60 @@
+package io.willow.worker.task;
+
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.worker.shuffle.InputLostException;
+import io.willow.worker.shuffle.ShuffleStore;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+
+/** What a worker holds of a job at one instant: the answer to {@link WorkerCommand.AdoptJob}. */
+record JobSnapshot(List<StageSnapshot> stages, List<TaskAttemptId> unfinishedAttempts) {
+  record StageSnapshot(
+      WorkerCommand.DefineStage definition,
+      Map<TaskAttemptId, HeldStage.Success> succeededAttempts) {}
+
+  static JobSnapshot of(HeldJob job) {
+    Collection<HeldStage> stages = job.stages.values();
+    return new JobSnapshot(
+        stages.stream()
+            .map(stage -> new StageSnapshot(stage.definition, Map.copyOf(stage.succeededAttempts)))
+            .toList(),
+        stages.stream().flatMap(stage -> stage.unfinishedAttempts.keySet().stream()).toList());
+  }
+
+  /** Blocks: partition sizes may be on disk, and together they may exceed the heap. */
+  void sendTo(EventSink driver, WorkerCommand.AdoptJob command, ShuffleStore shuffle) {
+    for (StageSnapshot stage : stages) {
+      WorkerCommand.DefineStage definition = stage.definition;
+      driver.send(
+          new WorkerEvent.StageHeld(
+              command.jobId(),
+              command.epoch(),
+              definition.stageId(),
+              definition.partitionCount(),
+              definition.driverState()));
+      stage.succeededAttempts.forEach((id, success) -> sendSuccess(driver, id, success, shuffle));
+    }
+    driver.send(new WorkerEvent.JobAdopted(command.jobId(), command.epoch(), unfinishedAttempts));
+  }
+
+  private static void sendSuccess(
+      EventSink driver, TaskAttemptId id, HeldStage.Success success, ShuffleStore shuffle) {
+    long[] partitionBytes;
+    try {
+      partitionBytes = success.hasOutput() ? shuffle.readPartitionBytes(id) : new long[0];
+    } catch (InputLostException _) {
+      return; // The driver reruns every attempt that is not reported.
+    }
+    driver.sendWithBackPressure(
+        new WorkerEvent.TaskSucceeded(
+            id,
+            success.rowCount(),
+            partitionBytes,
+            success.maxRowBytes(),
+            success.blocks(),
+            success.statistics()));
+  }
+}

@@ -1,0 +1,141 @@
+package io.willow.worker.task;
+
+import io.willow.exec.OperatorContext;
+import io.willow.memory.TaskHandle;
+import io.willow.memory.TaskSpec;
+import io.willow.memory.TaskStatistics;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.TaskAssignment;
+import io.willow.rpc.control.TaskResources;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.worker.shuffle.TaskOutput;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt on this worker. If a row is too wide for its minimum, the attempt releases all memory
+ * and runs again with its age and a larger minimum, which its driver does not notice. Thread-safe.
+ */
+final class TaskAttempt {
+  private final TaskAssignment assignment;
+  private final TaskEnvironment environment;
+  private final CompletableFuture<WorkerEvent.TaskSucceeded> outcome = new CompletableFuture<>();
+
+  // Guarded by this.
+  private @Nullable TaskHandle<TaskResult> handle;
+  private boolean isCancelled;
+
+  TaskAttempt(TaskAssignment assignment, TaskEnvironment environment) {
+    this.assignment = assignment;
+    this.environment = environment;
+  }
+
+  TaskAttemptId id() {
+    return assignment.attemptId();
+  }
+
+  TaskResources resources() {
+    return assignment.resources();
+  }
+
+  /** Completes after the attempt has stopped running and its output, if any, is in the store. */
+  CompletableFuture<WorkerEvent.TaskSucceeded> outcome() {
+    return outcome;
+  }
+
+  void start(Supplier<TaskRunner> runner) {
+    submit(
+        runner,
+        TaskSizing.forRowBytes(resources().maxRowBytes(), environment.memory().scratchBytes()));
+  }
+
+  private void submit(Supplier<TaskRunner> runnerFactory, TaskSizing sizing) {
+    try {
+      TaskRunner runner = runnerFactory.get();
+      TaskSpec spec =
+          new TaskSpec(
+              id().toString(),
+              resources().age(),
+              runner.computeMinimumBytes(sizing.maxRowBytes()),
+              sizing.privateScratchBytes(),
+              resources().predictedPeakBytes());
+      TaskHandle<TaskResult> submitted =
+          environment
+              .memory()
+              .submit(spec, task -> runner.run(new OperatorContext(task, sizing.maxRowBytes())));
+      if (!trySetHandle(submitted)) {
+        submitted.cancel();
+      }
+      var _ =
+          submitted
+              .result()
+              .whenComplete(
+                  (result, failure) -> {
+                    if (failure == null) {
+                      // Publishing may wait for the disk, which the finished task's thread may do.
+                      publishResult(result, submitted.getStatistics());
+                    } else if (sizing.growAfter(failure) instanceof TaskSizing larger) {
+                      submit(() -> runner, larger);
+                    } else {
+                      outcome.completeExceptionally(failure);
+                    }
+                  });
+    } catch (RuntimeException e) {
+      outcome.completeExceptionally(e);
+    }
+  }
+
+  private synchronized boolean trySetHandle(TaskHandle<TaskResult> submitted) {
+    handle = submitted;
+    return !isCancelled;
+  }
+
+  private void publishResult(TaskResult result, TaskStatistics statistics) {
+    var _ =
+        result
+            .blocks()
+            .thenApply(
+                blocks ->
+                    new WorkerEvent.TaskSucceeded(
+                        id(),
+                        result.rowCount(),
+                        storeOutput(result.output()),
+                        result.maxRowBytes(),
+                        blocks,
+                        statistics))
+            .whenComplete(
+                (event, failure) -> {
+                  if (failure == null) {
+                    outcome.complete(event);
+                  } else {
+                    outcome.completeExceptionally(failure);
+                  }
+                });
+  }
+
+  /** Returns the size of each partition of {@code output}. */
+  private long[] storeOutput(@Nullable TaskOutput output) {
+    if (output == null) {
+      return new long[0];
+    }
+    environment.shuffle().addOutput(id(), output);
+    return environment.shuffle().readPartitionBytes(id());
+  }
+
+  void cancel() {
+    TaskHandle<TaskResult> current;
+    synchronized (this) {
+      isCancelled = true;
+      current = handle;
+    }
+    if (current != null) {
+      current.cancel();
+    }
+  }
+
+  /** Returns the statistics of the current run, or null before the first one is submitted. */
+  synchronized @Nullable TaskStatistics getStatistics() {
+    return handle == null ? null : handle.getStatistics();
+  }
+}

@@ -1,0 +1,241 @@
+package io.willow.worker.task;
+
+import io.willow.memory.TaskStatistics;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.Forecast;
+import io.willow.rpc.control.TaskAssignment;
+import io.willow.rpc.control.TaskFailure;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies drivers' commands, fenced by epoch, and reports the outcomes of attempts. Thread-safe.
+ */
+public final class TaskService {
+  /** A stale driver of an older job can start tasks, but the catalog refuses its commit. */
+  private static final int MAX_REMEMBERED_ENDED_JOBS = 1024;
+
+  /** Bridges the gap between a stage's tasks, so that its broadcast tables are built once. */
+  private static final long STAGE_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final TaskEnvironment environment;
+
+  // Guarded by this.
+  private final Map<Long, HeldJob> jobs = new HashMap<>();
+  private final LinkedHashMap<Long, Long> endedJobEpochs = new LinkedHashMap<>();
+  private final Set<TaskAttempt> runningAttempts = new LinkedHashSet<>();
+  private final Map<HeldStage, Long> idleSinceNanos = new HashMap<>();
+
+  public TaskService(TaskEnvironment environment) {
+    this.environment = environment;
+  }
+
+  /** Applies a command from the coordinator behind {@code sender}. Only an adoption blocks. */
+  public void handleCommand(WorkerCommand.JobCommand command, EventSink sender) {
+    Runnable answer = () -> {};
+    synchronized (this) {
+      HeldJob job = claimJob(command, sender);
+      if (job == null) {
+        return;
+      }
+      switch (command) {
+        case WorkerCommand.DefineStage define ->
+            job.stages.computeIfAbsent(
+                define.stageId(), _ -> new HeldStage(define, environment.memory()));
+        case WorkerCommand.SetMapLocations set ->
+            job.mapLocations.put(set.stageId(), set.locations());
+        case WorkerCommand.StartTasks start ->
+            start.tasks().forEach(task -> startAttempt(job, task));
+        case WorkerCommand.CancelTasks cancel ->
+            cancel.attempts().forEach(id -> cancelAttempt(job.stages.get(id.stageId()), id));
+        case WorkerCommand.ReleaseStage release -> releaseStage(job, release.stageId());
+        case WorkerCommand.EndJob end -> endJob(job, end);
+        case WorkerCommand.AdoptJob adopt -> answer = prepareAdoption(job, adopt, sender);
+      }
+    }
+    answer.run();
+  }
+
+  /** Makes {@code sender} the job's driver, or returns null if its epoch is fenced. */
+  private @Nullable HeldJob claimJob(WorkerCommand.JobCommand command, EventSink sender) {
+    if (command.epoch() < endedJobEpochs.getOrDefault(command.jobId(), Long.MIN_VALUE)) {
+      return null;
+    }
+    HeldJob job = jobs.computeIfAbsent(command.jobId(), _ -> new HeldJob(command.epoch(), sender));
+    if (command.epoch() < job.epoch()) {
+      return null;
+    }
+    job.setDriver(command.epoch(), sender);
+    return job;
+  }
+
+  private void startAttempt(HeldJob job, TaskAssignment assignment) {
+    TaskAttemptId id = assignment.attemptId();
+    HeldStage stage = job.stages.get(id.stageId());
+    if (stage == null) {
+      job.sendToDriver(
+          new WorkerEvent.TaskFailed(
+              id,
+              new TaskFailure.Internal("Stage " + id.stageId() + " is not defined on the worker")));
+      return;
+    }
+    if (stage.unfinishedAttempts.containsKey(id) || stage.succeededAttempts.containsKey(id)) {
+      return;
+    }
+    TaskAttempt attempt = new TaskAttempt(assignment, environment);
+    stage.unfinishedAttempts.put(id, attempt);
+    stage.runningCount++;
+    idleSinceNanos.remove(stage);
+    runningAttempts.add(attempt);
+    var _ =
+        attempt
+            .outcome()
+            .whenComplete((event, failure) -> finishAttempt(job, stage, attempt, event, failure));
+    AssignedSources sources =
+        new AssignedSources(assignment, Map.copyOf(job.mapLocations), stage.resources, environment);
+    attempt.start(
+        () -> new TaskRunner(stage.getPlan(), stage.definition.partitionCount(), sources));
+  }
+
+  private synchronized void finishAttempt(
+      HeldJob job,
+      HeldStage stage,
+      TaskAttempt attempt,
+      WorkerEvent.TaskSucceeded event,
+      @Nullable Throwable failure) {
+    runningAttempts.remove(attempt);
+    if (--stage.runningCount == 0) {
+      idleSinceNanos.put(stage, System.nanoTime());
+    }
+    if (!stage.unfinishedAttempts.remove(attempt.id(), attempt)) {
+      environment.shuffle().removeOutput(attempt.id()); // It finished despite its cancellation.
+    } else if (failure != null) {
+      job.sendToDriver(
+          new WorkerEvent.TaskFailed(
+              attempt.id(), TaskFailures.classifyFailure(attempt.id(), failure)));
+    } else {
+      stage.succeededAttempts.put(
+          attempt.id(),
+          new HeldStage.Success(
+              event.rowCount(),
+              event.maxRowBytes(),
+              event.partitionBytes().length > 0,
+              event.blocks(),
+              event.statistics()));
+      job.sendToDriver(event);
+    }
+  }
+
+  private void cancelAttempt(@Nullable HeldStage stage, TaskAttemptId id) {
+    if (stage == null) {
+      return;
+    }
+    TaskAttempt attempt = stage.unfinishedAttempts.remove(id);
+    if (attempt != null) {
+      attempt.cancel();
+    } else if (stage.succeededAttempts.remove(id) != null) {
+      environment.shuffle().removeOutput(id);
+    }
+  }
+
+  private void releaseStage(HeldJob job, int stageId) {
+    job.mapLocations.remove(stageId);
+    HeldStage stage = job.stages.remove(stageId);
+    if (stage != null) {
+      List.copyOf(stage.unfinishedAttempts.keySet()).forEach(id -> cancelAttempt(stage, id));
+      List.copyOf(stage.succeededAttempts.keySet()).forEach(id -> cancelAttempt(stage, id));
+    }
+  }
+
+  private void endJob(HeldJob job, WorkerCommand.EndJob command) {
+    List.copyOf(job.stages.keySet()).forEach(stageId -> releaseStage(job, stageId));
+    jobs.remove(command.jobId());
+    endedJobEpochs.put(command.jobId(), command.epoch());
+    if (endedJobEpochs.size() > MAX_REMEMBERED_ENDED_JOBS) {
+      endedJobEpochs.pollFirstEntry();
+    }
+  }
+
+  /** Takes a snapshot of the job, and returns the code that sends it without holding the lock. */
+  private Runnable prepareAdoption(HeldJob job, WorkerCommand.AdoptJob command, EventSink driver) {
+    JobSnapshot snapshot = JobSnapshot.of(job);
+    job.beginAdoption();
+    return () -> {
+      try {
+        snapshot.sendTo(driver, command, environment.shuffle());
+      } finally {
+        synchronized (this) {
+          job.endAdoption();
+        }
+      }
+    };
+  }
+
+  /** Frees the shared resources of stages that have had no running attempt for a while. */
+  public synchronized void releaseIdleStages() {
+    long nowNanos = System.nanoTime();
+    for (var iterator = idleSinceNanos.entrySet().iterator(); iterator.hasNext(); ) {
+      Map.Entry<HeldStage, Long> idle = iterator.next();
+      if (nowNanos - idle.getValue() > STAGE_IDLE_NANOS) {
+        idle.getKey().releaseResources();
+        iterator.remove();
+      }
+    }
+  }
+
+  public synchronized Map<Long, Long> getJobEpochs() {
+    Map<Long, Long> epochs = new HashMap<>();
+    jobs.forEach((jobId, job) -> epochs.put(jobId, job.epoch()));
+    return epochs;
+  }
+
+  /** Returns the epochs of the jobs whose driver's channel is closed. */
+  public synchronized Map<Long, Long> getOrphanedJobEpochs() {
+    Map<Long, Long> epochs = getJobEpochs();
+    jobs.forEach(
+        (jobId, job) -> {
+          if (job.hasConnectedDriver()) {
+            epochs.remove(jobId);
+          }
+        });
+    return epochs;
+  }
+
+  public synchronized boolean hasRunningAttempts() {
+    return !runningAttempts.isEmpty();
+  }
+
+  private synchronized Map<TaskAttempt, TaskStatistics> collectStatistics() {
+    Map<TaskAttempt, TaskStatistics> result = new LinkedHashMap<>();
+    for (TaskAttempt attempt : runningAttempts) {
+      if (attempt.getStatistics() instanceof TaskStatistics statistics) {
+        result.put(attempt, statistics);
+      }
+    }
+    return result;
+  }
+
+  public Map<TaskAttemptId, TaskStatistics> listAttempts() {
+    Map<TaskAttemptId, TaskStatistics> result = new LinkedHashMap<>();
+    collectStatistics().forEach((attempt, statistics) -> result.put(attempt.id(), statistics));
+    return result;
+  }
+
+  public Forecast computeForecast(int cores) {
+    List<Forecaster.Demand> demands = new ArrayList<>();
+    collectStatistics()
+        .forEach(
+            (attempt, statistics) ->
+                demands.add(Forecaster.Demand.of(attempt.resources(), statistics)));
+    return Forecaster.computeForecast(demands, cores);
+  }
+}

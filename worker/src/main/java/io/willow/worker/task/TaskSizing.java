@@ -1,0 +1,51 @@
+package io.willow.worker.task;
+
+import io.willow.exec.OperatorContext;
+import io.willow.memory.MinimumTooSmallException;
+import io.willow.memory.Page;
+import io.willow.memory.ScratchExhaustedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sizes that a task's minimum reservation is computed from.
+ *
+ * @param privateScratchBytes 0 if the executor's scratch regions are large enough
+ */
+record TaskSizing(long maxRowBytes, long privateScratchBytes, long sharedScratchBytes) {
+  /** Room for a row in a source's batch, in an expression's result and in the output block. */
+  private static final int SCRATCH_BYTES_PER_ROW_BYTE = 3;
+
+  static TaskSizing forRowBytes(long rowBytes, long sharedScratchBytes) {
+    return new TaskSizing(OperatorContext.DEFAULT_MAX_ROW_BYTES, 0, sharedScratchBytes)
+        .growTo(rowBytes, SCRATCH_BYTES_PER_ROW_BYTE * rowBytes);
+  }
+
+  /**
+   * Returns the sizing for another run, or null if size did not cause {@code failure}. Sizes grow
+   * geometrically, which bounds the number of runs.
+   */
+  @Nullable TaskSizing growAfter(Throwable failure) {
+    return switch (failure) {
+      case MinimumTooSmallException e ->
+          growTo(
+              Math.max(e.requiredRowBytes(), maxRowBytes + maxRowBytes / 2),
+              SCRATCH_BYTES_PER_ROW_BYTE * e.requiredRowBytes());
+      case ScratchExhaustedException e ->
+          growTo(
+              maxRowBytes,
+              Math.max(
+                  e.requiredCapacityBytes(),
+                  Math.max(privateScratchBytes, sharedScratchBytes) + 1));
+      default -> null;
+    };
+  }
+
+  private TaskSizing growTo(long rowBytes, long scratchBytes) {
+    return new TaskSizing(
+        Math.max(maxRowBytes, rowBytes),
+        Math.max(
+            privateScratchBytes,
+            scratchBytes > sharedScratchBytes ? Page.roundUpSize(scratchBytes) : 0),
+        sharedScratchBytes);
+  }
+}

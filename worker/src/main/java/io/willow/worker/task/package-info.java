@@ -1,0 +1,2 @@
+/** Runs the task attempts that drivers assign, and holds their state until it is released. */
+package io.willow.worker.task;

@@ -11,6 +11,8 @@ import java.time.DateTimeException;
  * {@code List}, {@code Set} and {@code Map}, which keep their iteration order. Any reference may be
  * null.
  *
+ * <p>A component declared as {@code Object} holds a scalar, a date, or a list or map of those.
+ *
  * <p>The bytes never name a class: decoding constructs only types that the root type declares.
  * Adding an enum constant or a variant is compatible. Changing a record's components is not, so
  * whoever stores these bytes also stores a version.

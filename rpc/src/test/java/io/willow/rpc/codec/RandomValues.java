@@ -6,6 +6,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +35,13 @@ final class RandomValues {
       return map;
     }
     Class<?> rawType = (Class<?>) type;
+    if (rawType == Object.class) {
+      return switch (random.nextInt(5)) {
+        case 0 -> List.of(generateValue(type));
+        case 1 -> Map.of("key", generateValue(type));
+        default -> generateScalar(pickElement(ScalarCodec.values()));
+      };
+    }
     if (rawType.isEnum()) {
       return pickElement(rawType.getEnumConstants());
     }
@@ -76,6 +84,8 @@ final class RandomValues {
       case BIG_INTEGER -> BigInteger.valueOf(number).pow(length);
       case BIG_DECIMAL -> BigDecimal.valueOf(number, length);
       case BYTE_ARRAY -> BigInteger.valueOf(number).toByteArray();
+      case DATE -> LocalDate.ofEpochDay(random.nextInt());
+      case DATE_TIME -> LocalDate.EPOCH.atStartOfDay().plusNanos(number);
       case INT_ARRAY -> random.ints(length).toArray();
       case LONG_ARRAY -> random.longs(length).toArray();
       case DOUBLE_ARRAY -> random.doubles(length).toArray();

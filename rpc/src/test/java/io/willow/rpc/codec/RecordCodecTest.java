@@ -21,7 +21,12 @@ class RecordCodecTest {
   private static final int MUTATIONS_PER_SEED = 20;
 
   public record Scalars(
-      float single, double wide, BigDecimal decimal, BigInteger integer, double[] doubles) {}
+      float single,
+      double wide,
+      BigDecimal decimal,
+      BigInteger integer,
+      double[] doubles,
+      Object any) {}
 
   record Chain(Chain next, List<String> names) {}
 

@@ -1,6 +1,7 @@
 package io.willow.plan;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,44 @@ public record WindowCall(
     boolean ignoreNulls,
     Frame frame,
     DataType type) {
+  /** The history of a streaming LAG keeps its validity bits in one word. */
+  private static final int MAX_STREAMING_LAG_OFFSET = Long.SIZE - 1;
+
+  /** Returns whether this call is computed as its rows arrive, with a small constant state. */
+  public boolean isStreaming() {
+    return switch (function) {
+      case ROW_NUMBER, RANK, DENSE_RANK -> true;
+      case LAG ->
+          offset >= 1
+              && offset <= MAX_STREAMING_LAG_OFFSET
+              && !ignoreNulls
+              && arguments.size() == 1
+              && type.physicalType() != PhysicalType.VIEW;
+      case AGGREGATE ->
+          isIntegerSum()
+              && frame.rows()
+              && frame.start().kind() == BoundKind.UNBOUNDED_PRECEDING
+              && frame.end().kind() == BoundKind.CURRENT_ROW;
+      case PERCENT_RANK, CUME_DIST, NTILE, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> false;
+    };
+  }
+
+  /** Returns whether the result may depend on which rows have equal order keys. */
+  public boolean usesPeers() {
+    return switch (function) {
+      case RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST -> true;
+      case ROW_NUMBER, NTILE, LAG, LEAD -> false;
+      case FIRST_VALUE, LAST_VALUE, NTH_VALUE, AGGREGATE -> !frame.rows();
+    };
+  }
+
+  private boolean isIntegerSum() {
+    return aggregate != null
+        && aggregate.function() == AggregateFunction.SUM
+        && aggregate.filterColumn() == AggregateCall.NO_FILTER
+        && type.isInteger();
+  }
+
   public enum Function {
     ROW_NUMBER,
     RANK,
@@ -44,7 +83,11 @@ public record WindowCall(
    * @param column for PRECEDING and FOLLOWING under RANGE, the input column that holds each row's
    *     boundary value (its order key plus or minus the offset), in the type of the order key
    */
-  public record Bound(BoundKind kind, long offset, int column) {}
+  public record Bound(BoundKind kind, long offset, int column) {
+    public boolean hasOffset() {
+      return kind == BoundKind.PRECEDING || kind == BoundKind.FOLLOWING;
+    }
+  }
 
   public enum BoundKind {
     UNBOUNDED_PRECEDING,

@@ -1,0 +1,77 @@
+package io.willow.exec.window;
+
+import io.willow.memory.Scratch;
+import io.willow.plan.AggregateCall;
+import io.willow.plan.PlanNode;
+import io.willow.plan.WindowCall;
+import io.willow.plan.WindowCall.Bound;
+import io.willow.plan.WindowCall.BoundKind;
+import io.willow.plan.WindowCall.Frame;
+import io.willow.plan.WindowMinimums;
+import java.util.Objects;
+
+/** Creates the evaluators of one window node. {@link WindowMinimums} covers the pages they pin. */
+record EvaluatorFactory(WindowStorage storage, PlanNode.Window node) {
+  private static final Frame EARLIER_ROWS =
+      createRowsFrame(BoundKind.UNBOUNDED_PRECEDING, BoundKind.PRECEDING);
+  private static final Frame CURRENT_ROW =
+      createRowsFrame(BoundKind.CURRENT_ROW, BoundKind.CURRENT_ROW);
+  private static final Frame LATER_ROWS =
+      createRowsFrame(BoundKind.FOLLOWING, BoundKind.UNBOUNDED_FOLLOWING);
+
+  WindowEvaluator createEvaluator(WindowCall call) {
+    Scratch scratch = storage.getScratch();
+    return switch (call.function()) {
+      case ROW_NUMBER -> batch -> RankingEvaluators.computeRowNumbers(batch, scratch);
+      case RANK -> batch -> RankingEvaluators.computeRanks(batch, scratch);
+      case DENSE_RANK -> new RankingEvaluators.DenseRank(scratch);
+      case PERCENT_RANK -> batch -> RankingEvaluators.computePercentRanks(batch, scratch);
+      case CUME_DIST -> batch -> RankingEvaluators.computeCumulativeDistributions(batch, scratch);
+      case NTILE -> batch -> RankingEvaluators.computeTiles(batch, call.offset(), scratch);
+      case LAG ->
+          call.isStreaming()
+              ? new StreamingLagEvaluator(
+                  storage, call.arguments().getFirst(), call.type(), (int) call.offset())
+              : createOffsetEvaluator(call, -call.offset());
+      case LEAD -> createOffsetEvaluator(call, call.offset());
+      case FIRST_VALUE -> createNthValueEvaluator(call, call.frame(), 1, call.ignoreNulls());
+      case LAST_VALUE -> createNthValueEvaluator(call, call.frame(), -1, call.ignoreNulls());
+      case NTH_VALUE ->
+          createNthValueEvaluator(call, call.frame(), call.offset(), call.ignoreNulls());
+      case AGGREGATE -> createAggregateEvaluator(call, Objects.requireNonNull(call.aggregate()));
+    };
+  }
+
+  private WindowEvaluator createOffsetEvaluator(WindowCall call, long offset) {
+    return offset == 0
+        ? createNthValueEvaluator(call, CURRENT_ROW, 1, false)
+        : createNthValueEvaluator(
+            call, offset < 0 ? EARLIER_ROWS : LATER_ROWS, offset, call.ignoreNulls());
+  }
+
+  private WindowEvaluator createNthValueEvaluator(
+      WindowCall call, Frame frame, long position, boolean ignoreNulls) {
+    return new NthValueEvaluator(
+        storage,
+        call.arguments(),
+        call.type(),
+        new FrameLocator(storage, node, frame),
+        position,
+        ignoreNulls);
+  }
+
+  private WindowEvaluator createAggregateEvaluator(WindowCall call, AggregateCall aggregate) {
+    if (call.isStreaming()) {
+      return new RunningSumEvaluator(
+          aggregate.arguments().getFirst().index(), storage.getScratch());
+    }
+    FrameLocator frames = new FrameLocator(storage, node, call.frame());
+    return CollectingEvaluator.supports(aggregate.function())
+        ? new CollectingEvaluator(storage, aggregate, node.input().types().size(), frames)
+        : new FrameAggregateEvaluator(storage, aggregate, frames);
+  }
+
+  private static Frame createRowsFrame(BoundKind start, BoundKind end) {
+    return new Frame(true, new Bound(start, 1, -1), new Bound(end, 1, -1));
+  }
+}

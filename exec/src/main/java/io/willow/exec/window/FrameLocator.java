@@ -1,0 +1,107 @@
+package io.willow.exec.window;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowLayout;
+import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.sort.SortColumn;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+import io.willow.plan.PlanNode;
+import io.willow.plan.WindowCall.Bound;
+import io.willow.plan.WindowCall.BoundKind;
+import io.willow.plan.WindowCall.Frame;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Computes each row's frame as a range of row indexes within its partition. */
+final class FrameLocator {
+  /** Larger ROWS offsets are equivalent, and could overflow a row index. */
+  private static final long MAX_ROW_OFFSET = 1L << 62;
+
+  private final Frame frame;
+  private final List<SortColumn> orderKeys;
+  private final Scratch scratch;
+  private final BoundFinder startFinder;
+  private final BoundFinder endFinder;
+  private @Nullable RowSpool keySpool;
+
+  private interface BoundFinder {
+    void findBounds(WindowBatch batch, long bounds);
+  }
+
+  FrameLocator(WindowStorage storage, PlanNode.Window node, Frame frame) {
+    this.frame = frame;
+    this.orderKeys = node.orderKeys();
+    this.scratch = storage.getScratch();
+    this.startFinder = createFinder(storage, node, frame.start(), false);
+    this.endFinder = createFinder(storage, node, frame.end(), true);
+  }
+
+  boolean hasMovingStart() {
+    return frame.start().kind() != BoundKind.UNBOUNDED_PRECEDING;
+  }
+
+  /** See {@link WindowEvaluator#collect}. */
+  void collect(Batch rows) {
+    if (keySpool != null) {
+      keySpool.append(rows.project(orderKeys.getFirst().column()), scratch);
+    }
+  }
+
+  /** Returns a new array of the frames' starts. */
+  long computeStarts(WindowBatch batch) {
+    return computeBounds(startFinder, batch, batch.partitionStarts());
+  }
+
+  /** Returns a new array of the frames' exclusive ends. An empty frame ends at its start. */
+  long computeEnds(WindowBatch batch, long starts) {
+    return computeBounds(endFinder, batch, starts);
+  }
+
+  private long computeBounds(BoundFinder finder, WindowBatch batch, long minimums) {
+    long bounds = LongArrays.allocate(batch.rowCount(), scratch);
+    finder.findBounds(batch, bounds);
+    for (int row = 0; row < batch.rowCount(); row++) {
+      long bound = Math.max(LongArrays.get(bounds, row), LongArrays.get(minimums, row));
+      LongArrays.set(bounds, row, Math.min(bound, LongArrays.get(batch.partitionEnds(), row)));
+    }
+    return bounds;
+  }
+
+  private BoundFinder createFinder(
+      WindowStorage storage, PlanNode.Window node, Bound bound, boolean isEnd) {
+    if (!frame.rows() && bound.kind() == BoundKind.CURRENT_ROW) {
+      return (batch, bounds) ->
+          NativeMemory.copy(
+              isEnd ? batch.peerEnds() : batch.peerStarts(),
+              bounds,
+              (long) Long.BYTES * batch.rowCount());
+    }
+    if (!frame.rows() && bound.hasOffset()) {
+      SortColumn orderKey = orderKeys.getFirst();
+      if (keySpool == null) {
+        keySpool =
+            storage.createSpool(
+                new RowLayout(List.of(node.input().types().get(orderKey.column()))));
+      }
+      return new RangeBoundFinder(storage, keySpool, orderKey, bound.column(), isEnd)::findBounds;
+    }
+    long offset =
+        switch (bound.kind()) {
+          case UNBOUNDED_PRECEDING -> -MAX_ROW_OFFSET;
+          case PRECEDING -> -Math.min(bound.offset(), MAX_ROW_OFFSET);
+          case CURRENT_ROW -> 0;
+          case FOLLOWING -> Math.min(bound.offset(), MAX_ROW_OFFSET);
+          case UNBOUNDED_FOLLOWING -> MAX_ROW_OFFSET;
+        };
+    return (batch, bounds) ->
+        fillSequence(bounds, batch.rowCount(), batch.firstRowIndex() + offset + (isEnd ? 1 : 0));
+  }
+
+  private static void fillSequence(long array, int count, long first) {
+    for (int index = 0; index < count; index++) {
+      LongArrays.set(array, index, first + index);
+    }
+  }
+}

@@ -1,0 +1,137 @@
+package io.willow.exec.window;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowBuffer;
+import io.willow.columnar.row.RowGather;
+import io.willow.columnar.row.RowLayout;
+import io.willow.exec.accumulator.Accumulator;
+import io.willow.exec.accumulator.States;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+import java.util.List;
+
+/**
+ * One aggregate state in the form of a relocatable row, so that snapshots of it can be copied and
+ * spooled. Methods may leave scratch allocated.
+ */
+sealed interface FrameState {
+  RowLayout getLayout();
+
+  /** Returns the current row, valid until the state changes. */
+  long getRow();
+
+  /** Makes the state empty. Required before the first use. */
+  void clear();
+
+  void add(Batch arguments);
+
+  /** Returns accumulator states that equal the snapshots at {@code rows}, and may alias them. */
+  States loadStates(long rows, int count);
+
+  /** Adds all rows of {@code arguments}, which may have none, to one accumulator state. */
+  static void updateState(Accumulator accumulator, long state, Batch arguments, Scratch scratch) {
+    long bases = LongArrays.allocate(arguments.rowLimit(), scratch);
+    for (int index = 0; index < arguments.rowCount(); index++) {
+      LongArrays.set(bases, arguments.rowAt(index), state);
+    }
+    accumulator.update(arguments, new States(bases, 0));
+  }
+
+  /** The row is the accumulator's own state, which must contain no address. */
+  final class Direct implements FrameState {
+    private final Accumulator accumulator;
+    private final RowLayout layout;
+    private final Scratch scratch;
+    private final long row;
+
+    Direct(WindowStorage storage, Accumulator accumulator) {
+      this.accumulator = accumulator;
+      this.layout = new RowLayout(List.of(), accumulator.stateBytes());
+      this.scratch = storage.getScratch();
+      this.row = storage.createBuffer().allocate(layout.getFixedBytes());
+    }
+
+    @Override
+    public RowLayout getLayout() {
+      return layout;
+    }
+
+    @Override
+    public long getRow() {
+      return row;
+    }
+
+    @Override
+    public void clear() {
+      NativeMemory.fill(row, layout.getFixedBytes(), (byte) 0);
+    }
+
+    @Override
+    public void add(Batch arguments) {
+      updateState(accumulator, row, arguments, scratch);
+    }
+
+    @Override
+    public States loadStates(long rows, int count) {
+      return new States(rows, 0);
+    }
+  }
+
+  /** The row holds the intermediate columns of an accumulator whose state refers to strings. */
+  final class Serialized implements FrameState {
+    private final Accumulator accumulator;
+    private final RowLayout layout;
+    private final Scratch scratch;
+    private final RowBuffer buffer;
+    private long row;
+
+    Serialized(WindowStorage storage, Accumulator accumulator) {
+      this.accumulator = accumulator;
+      this.scratch = storage.getScratch();
+      this.buffer = storage.createBuffer();
+      long mark = scratch.mark();
+      States empty = States.allocate(1, accumulator.stateBytes(), scratch);
+      this.layout = new RowLayout(new Batch(accumulator.emitIntermediate(empty, 1), 1).types());
+      scratch.release(mark);
+    }
+
+    @Override
+    public RowLayout getLayout() {
+      return layout;
+    }
+
+    @Override
+    public long getRow() {
+      return row;
+    }
+
+    @Override
+    public void clear() {
+      storeState(States.allocate(1, accumulator.stateBytes(), scratch));
+    }
+
+    @Override
+    public void add(Batch arguments) {
+      long rows = LongArrays.allocate(1, scratch);
+      // The loaded state refers to a copy, because storing it overwrites the buffer.
+      LongArrays.set(rows, 0, layout.copyToScratch(row, scratch));
+      States state = loadStates(rows, 1);
+      updateState(accumulator, state.getAddress(0), arguments, scratch);
+      storeState(state);
+    }
+
+    @Override
+    public States loadStates(long rows, int count) {
+      States states = States.allocate(count, accumulator.stateBytes(), scratch);
+      accumulator.merge(RowGather.gatherBatch(layout, rows, count, scratch), states);
+      return states;
+    }
+
+    private void storeState(States state) {
+      row =
+          buffer.storeFirstRow(
+              layout, new Batch(accumulator.emitIntermediate(state, 1), 1), scratch);
+    }
+  }
+}

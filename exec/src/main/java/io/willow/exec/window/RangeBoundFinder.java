@@ -1,0 +1,69 @@
+package io.willow.exec.window;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.sort.RowOrder;
+import io.willow.columnar.sort.SortColumn;
+import java.util.List;
+
+/**
+ * Finds one bound of a RANGE frame with an offset, by scanning on from the previous row's bound.
+ */
+final class RangeBoundFinder {
+  private final RowSpoolReader keys;
+  private final RowOrder order;
+  private final int boundaryColumn;
+
+  /** A key precedes the bound if the boundary value compares with it at least this high. */
+  private final int minPrecedingComparison;
+
+  private long position;
+
+  /**
+   * Creates a finder.
+   *
+   * @param keySpool the order key of each row
+   * @param boundaryColumn holds each row's order key plus or minus the offset
+   */
+  RangeBoundFinder(
+      WindowStorage storage,
+      RowSpool keySpool,
+      SortColumn orderKey,
+      int boundaryColumn,
+      boolean isEnd) {
+    this.keys = storage.openReader(keySpool);
+    this.order = RowOrder.createKeyOrder(keySpool.getLayout(), List.of(orderKey.withColumn(0)));
+    this.boundaryColumn = boundaryColumn;
+    this.minPrecedingComparison = isEnd ? 0 : 1;
+  }
+
+  /** Writes each row's bound to {@code bounds}. */
+  void findBounds(WindowBatch batch, long bounds) {
+    Batch boundaries = batch.rows().project(boundaryColumn);
+    for (int row = 0; row < batch.rowCount(); row++) {
+      long partitionStart = LongArrays.get(batch.partitionStarts(), row);
+      long partitionEnd = LongArrays.get(batch.partitionEnds(), row);
+      if (batch.firstRowIndex() + row == partitionStart) {
+        position = partitionStart;
+      }
+      long previousPosition = position;
+      while (position < partitionEnd && precedesBound(position, boundaries, row)) {
+        position++;
+      }
+      // Adding months to timestamps is not monotonic at the end of a month.
+      while (position <= previousPosition
+          && position > partitionStart
+          && !precedesBound(position - 1, boundaries, row)) {
+        position--;
+      }
+      LongArrays.set(bounds, row, position);
+    }
+  }
+
+  private boolean precedesBound(long rowIndex, Batch boundaries, int row) {
+    return order.compareKeys(boundaries, row, keys.getRow(rowIndex), 0, 1)
+        >= minPrecedingComparison;
+  }
+}

@@ -1,0 +1,23 @@
+package io.willow.exec.window;
+
+import io.willow.columnar.Batch;
+
+/**
+ * Consecutive rows, with the extent of each row's partition and peer group. Extents are int64
+ * arrays of row indexes; an end is exclusive. Ends are known only when the operator buffers its
+ * input, and peer groups only if an evaluator uses them; otherwise their arrays are 0.
+ *
+ * @param rows a batch without a selection
+ * @param firstRowIndex the index of the first row, among the rows since the buffer was last empty
+ */
+record WindowBatch(
+    Batch rows,
+    long firstRowIndex,
+    long partitionStarts,
+    long partitionEnds,
+    long peerStarts,
+    long peerEnds) {
+  int rowCount() {
+    return rows.rowCount();
+  }
+}

@@ -1,0 +1,22 @@
+package io.willow.exec.window;
+
+import io.willow.exec.BatchSink;
+import io.willow.exec.Operator;
+import io.willow.exec.OperatorContext;
+import io.willow.plan.PlanNode;
+import io.willow.plan.WindowMinimums;
+
+/** Appends window function results to sorted input, preserving its order. */
+public record WindowOperator(OperatorContext context, Operator input, PlanNode.Window node)
+    implements Operator {
+  @Override
+  public void produce(BatchSink sink) {
+    long minimumBytes =
+        new WindowMinimums(context.pageBytes(), context.maxRowBytes()).getWindowBytes(node);
+    try (WindowStorage storage = new WindowStorage(context.task(), minimumBytes)) {
+      WindowProcessor processor = new WindowProcessor(storage, node, sink);
+      input.produce(processor::add);
+      processor.flush();
+    }
+  }
+}

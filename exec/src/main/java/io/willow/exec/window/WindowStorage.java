@@ -1,0 +1,72 @@
+package io.willow.exec.window;
+
+import io.willow.columnar.row.RowBuffer;
+import io.willow.columnar.row.RowLayout;
+import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.row.RowSpoolReader;
+import io.willow.memory.Reservation;
+import io.willow.memory.Scratch;
+import io.willow.memory.TaskContext;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Owns the pages of a window operator. Spools are unpinned, and every reader and writer pins one
+ * page within the minimum reservation, so there is never anything to revoke.
+ */
+final class WindowStorage implements AutoCloseable {
+  private final TaskContext task;
+  private final Reservation reservation;
+  private final List<RowSpool> spools = new ArrayList<>();
+  private final List<RowSpoolReader> readers = new ArrayList<>();
+  private final List<RowBuffer> buffers = new ArrayList<>();
+
+  WindowStorage(TaskContext task, long minimumBytes) {
+    this.task = task;
+    this.reservation = task.newReservation("window", minimumBytes);
+  }
+
+  TaskContext getTask() {
+    return task;
+  }
+
+  Scratch getScratch() {
+    return task.scratch();
+  }
+
+  RowSpool createSpool(RowLayout layout) {
+    spools.add(RowSpool.createUnpinned(layout, reservation, task.pageBytes()));
+    return spools.getLast();
+  }
+
+  RowSpoolReader openReader(RowSpool spool) {
+    readers.add(spool.openReader());
+    return readers.getLast();
+  }
+
+  RowBuffer createBuffer() {
+    buffers.add(new RowBuffer(reservation));
+    return buffers.getLast();
+  }
+
+  /** Unpins the pages being written, so that readers can use their reservation. */
+  void finishWriting() {
+    spools.forEach(RowSpool::unpinAll);
+  }
+
+  /** Empties every spool and rewinds every reader. */
+  void clearSpools() {
+    for (RowSpoolReader reader : readers) {
+      reader.close();
+      reader.setPosition(0);
+    }
+    spools.forEach(RowSpool::close);
+  }
+
+  @Override
+  public void close() {
+    clearSpools();
+    buffers.forEach(RowBuffer::close);
+    reservation.close();
+  }
+}

@@ -1,0 +1,66 @@
+package io.willow.plan;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.row.RowLayout;
+import io.willow.memory.Page;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The minimum reservation of a window operator, which is all that it ever pins: one page for each
+ * spool cursor and for each retained row.
+ */
+public record WindowMinimums(int pageBytes, long maxRowBytes) {
+  /** Bounds the fixed-size state of any aggregate. */
+  private static final int MAX_STATE_BYTES = 16 << 10;
+
+  public long getWindowBytes(PlanNode.Window node) {
+    List<DataType> types = node.input().types();
+    long bytes = getPageBytes(node.partitionKeys().stream().map(types::get).toList());
+    if (node.calls().stream().anyMatch(WindowCall::usesPeers)) {
+      bytes += getPageBytes(node.orderKeys().stream().map(key -> types.get(key.column())).toList());
+    }
+    if (!node.calls().stream().allMatch(WindowCall::isStreaming)) {
+      // The rows, the partition ends and the peer group ends.
+      bytes += getPageBytes(types) + 2L * pageBytes;
+    }
+    return bytes + node.calls().stream().mapToLong(this::getCallBytes).sum();
+  }
+
+  private long getCallBytes(WindowCall call) {
+    if (call.isStreaming()) {
+      return Page.MIN_BYTES;
+    }
+    long valueBytes =
+        getPageBytes(List.of(call.type())) + (call.ignoreNulls() ? 2L * pageBytes : 0);
+    return switch (call.function()) {
+      case ROW_NUMBER, RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST, NTILE -> 0;
+      case LAG, LEAD -> valueBytes;
+      case FIRST_VALUE, LAST_VALUE, NTH_VALUE -> valueBytes + getFrameBytes(call.frame());
+      case AGGREGATE ->
+          getAggregateBytes(Objects.requireNonNull(call.aggregate())) + getFrameBytes(call.frame());
+    };
+  }
+
+  /** Covers the arguments, the running state and a cursor over spooled states. */
+  private long getAggregateBytes(AggregateCall aggregate) {
+    long argumentBytes = getPageBytes(aggregate.getArgumentTypes());
+    return argumentBytes
+        + 2
+            * Math.max(
+                MAX_STATE_BYTES, Math.max(argumentBytes, getPageBytes(List.of(aggregate.type()))));
+  }
+
+  private long getFrameBytes(WindowCall.Frame frame) {
+    return !frame.rows() && (frame.start().hasOffset() || frame.end().hasOffset())
+        ? 2L * pageBytes
+        : 0;
+  }
+
+  /** Returns the size of a page that holds any row of {@code types}. */
+  private long getPageBytes(List<DataType> types) {
+    RowLayout layout = new RowLayout(types);
+    return Page.roundUpSize(
+        Math.max(pageBytes, layout.isFixedWidth() ? layout.getFixedBytes() : maxRowBytes));
+  }
+}

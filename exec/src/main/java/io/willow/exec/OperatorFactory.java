@@ -1,5 +1,8 @@
 package io.willow.exec;
 
+import io.willow.exec.aggregate.HashAggregateOperator;
+import io.willow.exec.join.HashJoinOperator;
+import io.willow.exec.join.SharedJoinTable;
 import io.willow.exec.scan.ScanOperator;
 import io.willow.exec.sort.KeySampleOperator;
 import io.willow.exec.sort.PartitionTopNOperator;
@@ -14,6 +17,7 @@ import io.willow.exec.stream.ProjectOperator;
 import io.willow.exec.stream.UnionOperator;
 import io.willow.exec.stream.ValuesOperator;
 import io.willow.plan.PlanNode;
+import org.jspecify.annotations.Nullable;
 
 /** Creates the operator tree of one task. Operators take memory only when they start to produce. */
 public final class OperatorFactory {
@@ -42,8 +46,15 @@ public final class OperatorFactory {
           new LimitOperator(context, createInput(limit), limit.offset(), limit.limit());
       case PlanNode.Union union ->
           new UnionOperator(union.inputs().stream().map(this::createOperator).toList());
-      case PlanNode.Aggregate _ -> throw new UnsupportedOperationException("Aggregate");
-      case PlanNode.Join _ -> throw new UnsupportedOperationException("Join");
+      case PlanNode.Aggregate aggregate ->
+          new HashAggregateOperator(context, createInput(aggregate), aggregate);
+      case PlanNode.Join join ->
+          new HashJoinOperator(
+              context,
+              createOperator(join.probe()),
+              createOperator(join.build()),
+              join,
+              findSharedTable(join));
       case PlanNode.Sort sort ->
           new SortOperator(context, createInput(sort), sort.types(), sort.keys());
       case PlanNode.TopN top ->
@@ -73,5 +84,14 @@ public final class OperatorFactory {
 
   private Operator createInput(PlanNode.Unary node) {
     return createOperator(node.input());
+  }
+
+  private @Nullable SharedJoinTable findSharedTable(PlanNode.Join join) {
+    if (join.build() instanceof PlanNode.Exchange exchange && sources.isBroadcast(exchange)) {
+      return sources
+          .stageResources()
+          .getOrCreate(exchange.id(), SharedJoinTable.class, SharedJoinTable::new);
+    }
+    return null;
   }
 }

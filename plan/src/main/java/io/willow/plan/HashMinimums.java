@@ -12,10 +12,14 @@ public record HashMinimums(int pageBytes, long maxRowBytes) {
     return Math.max(pageBytes / 4, Page.MIN_BYTES);
   }
 
-  /** Covers one page per partition, or one wide row, being written and one page being read. */
-  public long getSpillBytes() {
-    long rowPageBytes = Page.roundUpSize(Math.max(getPartitionPageBytes(), maxRowBytes));
-    return Math.max((long) PARTITION_COUNT * getPartitionPageBytes(), rowPageBytes) + rowPageBytes;
+  /** Covers one page of a partition that is being read. */
+  public long getReaderBytes() {
+    return Page.roundUpSize(Math.max(getPartitionPageBytes(), maxRowBytes));
+  }
+
+  /** Covers the last page of every partition that is being written, or one wide row. */
+  public long getWriterBytes() {
+    return Math.max((long) PARTITION_COUNT * getPartitionPageBytes(), getReaderBytes());
   }
 
   /** Covers a table's slots, one page of rows or one wide row, and a page of string states. */
@@ -29,10 +33,10 @@ public record HashMinimums(int pageBytes, long maxRowBytes) {
   public long getAggregationBytes(PlanNode.Aggregate.Step step) {
     return step == PlanNode.Aggregate.Step.PARTIAL
         ? 3L * pageBytes
-        : getTableBytes() + getSpillBytes();
+        : getTableBytes() + getWriterBytes() + getReaderBytes();
   }
 
   public long getJoinBytes() {
-    return getTableBytes() + getSpillBytes();
+    return getTableBytes() + getWriterBytes() + getReaderBytes();
   }
 }

@@ -26,6 +26,7 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes) {
 
   private long getNodeBytes(PlanNode node, Function<PlanNode.Scan, List<ScanSplit>> splits) {
     SortMinimums sort = new SortMinimums(pageBytes, maxRowBytes);
+    HashMinimums hash = new HashMinimums(pageBytes, maxRowBytes);
     return switch (node) {
       case PlanNode.Scan scan ->
           FileMinimums.getScanBytes(pageBytes) + ScanSplit.getMinimumBytes(splits.apply(scan));
@@ -42,8 +43,8 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes) {
           PlanNode.Limit _,
           PlanNode.Union _ ->
           0;
-      case PlanNode.Aggregate _ -> throw new UnsupportedOperationException("Aggregate");
-      case PlanNode.Join _ -> throw new UnsupportedOperationException("Join");
+      case PlanNode.Aggregate aggregate -> hash.getAggregationBytes(aggregate.step());
+      case PlanNode.Join _ -> hash.getJoinBytes();
     };
   }
 

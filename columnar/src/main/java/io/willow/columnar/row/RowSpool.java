@@ -173,7 +173,12 @@ public final class RowSpool implements AutoCloseable {
 
   /** Returns the spool's last reader, which frees each page once it has read past it. */
   public RowSpoolReader openConsumingReader() {
-    return new RowSpoolReader(this, reservation, true);
+    return openConsumingReader(reservation);
+  }
+
+  /** Like {@link #openConsumingReader()}, but pins pages with {@code readerReservation}. */
+  public RowSpoolReader openConsumingReader(Reservation readerReservation) {
+    return new RowSpoolReader(this, readerReservation, true);
   }
 
   public RowLayout getLayout() {

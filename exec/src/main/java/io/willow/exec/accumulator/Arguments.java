@@ -37,7 +37,7 @@ public final class Arguments {
   }
 
   /** Returns the selected rows of a BOOLEAN, INT32 or INT64 column as 64-bit integers. */
-  static long toLongs(Batch batch, int column, Scratch scratch) {
+  public static long toLongs(Batch batch, int column, Scratch scratch) {
     PhysicalType type = batch.column(column).physicalType();
     long values = toArray(batch, column, scratch);
     if (type == PhysicalType.INT64) {
@@ -87,20 +87,21 @@ public final class Arguments {
     }
   }
 
-  /** Narrows the selection to the rows in which {@code filter} is true. */
-  public static Batch selectTrue(Vector filter, Batch input, Scratch scratch) {
+  /** Narrows the selection to the rows in which {@code filter} equals {@code value}. */
+  public static Batch selectEqual(Vector filter, boolean value, Batch input, Scratch scratch) {
     Batch batch = Vectors.selectNonNull(filter, input, scratch);
     int count = batch.rowCount();
     if (filter.isConstant()) {
-      return filter.getBoolean(0) ? batch : batch.slice(0, 0);
+      return filter.getBoolean(0) == value ? batch : batch.slice(0, 0);
     }
     long flags = Vectors.flatten(filter.withoutNulls(), batch, scratch).values();
     long rows = Selection.toArray(batch.selection());
     long selection = scratch.allocate(4L * count);
+    int inversion = value ? 0 : 1;
     int selectedCount = 0;
     for (int i = 0; i < count; i++) {
       Selection.set(selection, selectedCount, Selection.get(rows, i));
-      selectedCount += getByte(flags + i);
+      selectedCount += getByte(flags + i) ^ inversion;
     }
     return batch.withSelection(selection, selectedCount);
   }

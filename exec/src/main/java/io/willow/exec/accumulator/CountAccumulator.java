@@ -24,7 +24,7 @@ class CountAccumulator implements Accumulator {
     return new CountAccumulator(scratch) {
       @Override
       Batch selectCountedRows(Batch arguments) {
-        return Arguments.selectTrue(arguments.column(0), arguments, scratch);
+        return Arguments.selectEqual(arguments.column(0), true, arguments, scratch);
       }
     };
   }

@@ -61,7 +61,7 @@ final class AccumulatorSet {
     Batch selected =
         member.filterColumn == AggregateCall.NO_FILTER
             ? input
-            : Arguments.selectTrue(input.column(member.filterColumn), input, scratch);
+            : Arguments.selectEqual(input.column(member.filterColumn), true, input, scratch);
     if (selected.rowCount() > 0) {
       member.accumulator.update(selected.project(member.argumentColumns), states);
     }

@@ -45,6 +45,7 @@ final class Combiner implements Revocable, AutoCloseable {
   private final BypassPolicy policy = new BypassPolicy();
   private final BatchSizer conversionSizer;
   private final BatchSizer outputSizer;
+  private int maxEmitCount;
   private boolean hasOverflowed;
   private boolean isBusy;
 
@@ -174,7 +175,7 @@ final class Combiner implements Revocable, AutoCloseable {
     boolean wasBusy = isBusy;
     isBusy = true;
     policy.recordFlush(table.getGroupCount());
-    ArenaCursor cursor = resultCursor == null ? table.openCursor() : resultCursor;
+    ArenaCursor cursor = resultCursor == null ? openCursor() : resultCursor;
     while (emitBatch(cursor, false, overflow)) {
       hasOverflowed = true;
       context.task().safePoint();
@@ -192,8 +193,7 @@ final class Combiner implements Revocable, AutoCloseable {
       }
       scratch.release(mark);
     }
-    cache.close();
-    ArenaCursor cursor = table.openCursor();
+    ArenaCursor cursor = openCursor();
     resultCursor = cursor;
     isBusy = true;
     while (emitBatch(cursor, true, sink)) {
@@ -203,12 +203,20 @@ final class Combiner implements Revocable, AutoCloseable {
     }
   }
 
+  private ArenaCursor openCursor() {
+    cache.close();
+    ArenaCursor cursor = table.openCursor();
+    // Batches refer to the groups' strings, and their consumers expect a bounded size.
+    long batchCount = 1 + reservation.pinnedBytes() / (scratch.capacityBytes() / 4);
+    maxEmitCount = Math.clamp(table.getGroupCount() / batchCount, 1, Batch.MAX_ROWS);
+    return cursor;
+  }
+
   private boolean emitBatch(ArenaCursor cursor, boolean emitsResults, BatchSink sink) {
     long mark = scratch.mark();
-    long groupBytes = 1 + reservation.pinnedBytes() / (table.getGroupCount() + Batch.MAX_ROWS / 8);
-    int maxCount = Math.clamp(scratch.capacityBytes() / 4 / groupBytes, 1, Batch.MAX_ROWS);
-    long groups = LongArrays.allocate(maxCount, scratch);
-    int groupCount = cursor.readAcrossPages(groups, maxCount);
+    long groups = LongArrays.allocate(maxEmitCount, scratch);
+    cursor.freePreviousPages();
+    int groupCount = cursor.readAcrossPages(groups, maxEmitCount);
     outputSizer.pushInSlices(
         groupCount,
         (offset, count) -> {

@@ -38,7 +38,7 @@ public final class ArenaCursor implements RowCursor {
       }
       Page next = arena.getPage(++pageNumber);
       if (pinningReservation != null) {
-        pinWithinMinimum(next, pinningReservation);
+        pinWithinMinimum(next, pinningReservation, false);
       }
       page = next;
       offset = 0;
@@ -64,12 +64,21 @@ public final class ArenaCursor implements RowCursor {
     return total;
   }
 
-  /** Pins a page of rows for reading, or asks for a larger minimum if its one row is too wide. */
-  public static void pinWithinMinimum(Page page, Reservation reservation) {
+  /** Pins a page of rows, or asks for a larger minimum if its one row is too wide. */
+  public static void pinWithinMinimum(Page page, Reservation reservation, boolean isWritable) {
     if (reservation.availableBytes() < page.sizeBytes()) {
       throw new MinimumTooSmallException(page.usedBytes());
     }
-    reservation.pinReadOnly(page);
+    if (isWritable) {
+      reservation.pin(page);
+    } else {
+      reservation.pinReadOnly(page);
+    }
+  }
+
+  /** Frees the pages before the one that was read last. */
+  public void freePreviousPages() {
+    arena.freePagesBefore(pageNumber);
   }
 
   /** Returns the id of the first row that the last call of {@link #read} returned. */

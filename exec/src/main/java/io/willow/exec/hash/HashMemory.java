@@ -16,9 +16,11 @@ import io.willow.plan.HashMinimums;
  * never take the memory that spilling it needs.
  *
  * @param table holds the hash table, grows, and is revocable
- * @param spill holds the pages being written to and read from partitions, and never grows
+ * @param writer holds the pages being written to spools
+ * @param reader holds the page being read from a spool
  */
-public record HashMemory(Reservation table, Reservation spill, OperatorContext context)
+public record HashMemory(
+    Reservation table, Reservation writer, Reservation reader, OperatorContext context)
     implements AutoCloseable {
   /** Receives rows that are valid during the call. */
   @FunctionalInterface
@@ -31,7 +33,8 @@ public record HashMemory(Reservation table, Reservation spill, OperatorContext c
     HashMinimums minimums = getMinimums(context);
     return new HashMemory(
         context.task().newReservation(operatorName + " table", minimums.getTableBytes()),
-        context.task().newReservation(operatorName + " spill", minimums.getSpillBytes()),
+        context.task().newReservation(operatorName + " writer", minimums.getWriterBytes()),
+        context.task().newReservation(operatorName + " reader", minimums.getReaderBytes()),
         context);
   }
 
@@ -39,16 +42,16 @@ public record HashMemory(Reservation table, Reservation spill, OperatorContext c
     return new HashMinimums(context.pageBytes(), context.maxRowBytes());
   }
 
-  /** Returns an empty, unpinned spool on the spill reservation. */
+  /** Returns an empty, unpinned spool on the writer reservation. */
   public RowSpool createSpool(RowLayout layout) {
-    return RowSpool.createUnpinned(layout, spill, getMinimums(context).getPartitionPageBytes());
+    return RowSpool.createUnpinned(layout, writer, getMinimums(context).getPartitionPageBytes());
   }
 
   /** Returns an operator that produces the rows of {@code spool}, freeing pages as it goes. */
   public Operator drain(RowSpool spool) {
     return sink ->
         scan(
-            spool.openConsumingReader(),
+            spool.openConsumingReader(reader),
             spool.getLayout(),
             (rows, count) ->
                 sink.push(
@@ -81,6 +84,7 @@ public record HashMemory(Reservation table, Reservation spill, OperatorContext c
   @Override
   public void close() {
     table.close();
-    spill.close();
+    writer.close();
+    reader.close();
   }
 }

@@ -14,12 +14,15 @@ import java.util.List;
  * Page numbers start at 1, so the id 0 means no row, and its address is 0.
  */
 public final class RowArena implements AutoCloseable {
+  private static final int RELEASE_STEP_BYTES = 1 << 20;
+
   private final Reservation reservation;
   private final int pageBytes;
   private final int pageShift;
   private final List<Page> pages = new ArrayList<>();
   private long[] pageAddresses = new long[4];
   private long allocatedBytes;
+  private int freedPageCount;
   private int usedBytes;
   private int capacityBytes;
 
@@ -99,17 +102,35 @@ public final class RowArena implements AutoCloseable {
     return allocatedBytes;
   }
 
+  /** Frees the pages before {@code pageNumber}, and returns their grant in steps. */
+  void freePagesBefore(int pageNumber) {
+    while (freedPageCount < Math.min(pageNumber - 1, pages.size())) {
+      reservation.free(pages.get(freedPageCount++));
+    }
+    if (reservation.availableBytes() >= RELEASE_STEP_BYTES) {
+      reservation.releaseUnused();
+    }
+  }
+
   /** Unpins the pages of a sealed arena. Ids stay valid, and addresses do not. */
   public void unpin() {
     pages.forEach(reservation::unpin);
   }
 
-  /** Pins the pages again, for reading. The reservation must cover them. */
-  public void pinReadOnly() {
+  /** Pins all pages again, or none if the reservation is refused. */
+  public boolean tryPin() {
     pages.forEach(Page::prefetch);
-    for (int number = 1; number <= pages.size(); number++) {
-      reservation.pinReadOnly(getPage(number));
-      pageAddresses[number] = getPage(number).address();
+    int pinnedCount = 0;
+    try {
+      while (pinnedCount < pages.size() && reservation.tryPin(pages.get(pinnedCount))) {
+        pinnedCount++;
+        pageAddresses[pinnedCount] = getPage(pinnedCount).address();
+      }
+      return pinnedCount == pages.size();
+    } finally {
+      if (pinnedCount < pages.size()) {
+        pages.subList(0, pinnedCount).forEach(reservation::unpin);
+      }
     }
   }
 
@@ -118,6 +139,7 @@ public final class RowArena implements AutoCloseable {
   public void close() {
     pages.forEach(reservation::free);
     pages.clear();
+    freedPageCount = 0;
     allocatedBytes = 0;
     usedBytes = 0;
     capacityBytes = 0;

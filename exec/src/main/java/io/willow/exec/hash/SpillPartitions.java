@@ -5,7 +5,6 @@ import io.willow.columnar.Selection;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.row.RowSpool;
-import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import io.willow.plan.HashMinimums;
 import java.util.Arrays;
@@ -19,6 +18,7 @@ public final class SpillPartitions implements AutoCloseable {
 
   private final RowLayout layout;
   private final int level;
+  private final HashMemory memory;
   private final Scratch scratch;
   private final RowSpool[] spools = new RowSpool[COUNT];
 
@@ -26,6 +26,7 @@ public final class SpillPartitions implements AutoCloseable {
   public SpillPartitions(RowLayout layout, int level, HashMemory memory) {
     this.layout = layout;
     this.level = level;
+    this.memory = memory;
     this.scratch = memory.context().scratch();
     Arrays.setAll(spools, _ -> memory.createSpool(layout));
   }
@@ -66,16 +67,6 @@ public final class SpillPartitions implements AutoCloseable {
     }
   }
 
-  /** Appends a copy of the row at address {@code row}, with its header. */
-  public void appendRow(long row, int hash) {
-    RowSpool spool = spools[KeyHashes.getPartition(hash, level)];
-    int rowBytes = layout.getRowBytes(row);
-    if (!spool.tryEnsureCapacity(rowBytes)) {
-      unpinAll();
-    }
-    NativeMemory.copy(row, spool.allocateRow(rowBytes), rowBytes);
-  }
-
   /** Unpins the pages being written, so that the reservation is free for others. */
   public void unpinAll() {
     for (RowSpool spool : spools) {
@@ -85,6 +76,27 @@ public final class SpillPartitions implements AutoCloseable {
 
   public RowSpool get(int partition) {
     return spools[partition];
+  }
+
+  /** Returns a partition, unpinned, for the caller to close, and replaces it by an empty one. */
+  public RowSpool remove(int partition) {
+    RowSpool removed = spools[partition];
+    removed.unpinAll();
+    spools[partition] = memory.createSpool(layout);
+    return removed;
+  }
+
+  /** Returns a mask whose bit {@code p} is set if partition {@code p} has rows. */
+  public int getNonEmptyMask() {
+    int mask = 0;
+    for (int partition = 0; partition < COUNT; partition++) {
+      mask |= Long.signum(spools[partition].getRowCount()) << partition;
+    }
+    return mask;
+  }
+
+  public long getRowCount() {
+    return Arrays.stream(spools).mapToLong(RowSpool::getRowCount).sum();
   }
 
   @Override

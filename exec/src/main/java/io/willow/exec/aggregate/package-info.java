@@ -1,0 +1,2 @@
+/** Hash aggregation. */
+package io.willow.exec.aggregate;

@@ -1,0 +1,118 @@
+package io.willow.exec.join;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Vectors;
+import io.willow.columnar.row.RowLayout;
+import io.willow.memory.Scratch;
+import io.willow.plan.JoinType;
+import io.willow.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The columns and row layouts of one join. If the join tracks the matches of build rows, those rows
+ * have an extra BOOLEAN column, so that the flag follows a row wherever it is spilled.
+ */
+final class JoinSchema {
+  private final JoinType type;
+  private final List<Boolean> nullSafeKeys;
+  private final int[] probeKeys;
+  private final int[] buildKeys;
+  private final RowLayout probeLayout;
+  private final RowLayout buildLayout;
+  private final RowLayout tableLayout;
+
+  JoinSchema(PlanNode.Join node) {
+    this.type = node.joinType();
+    this.nullSafeKeys = node.nullSafeKeys();
+    this.probeKeys = node.probeKeys().stream().mapToInt(Integer::intValue).toArray();
+    this.buildKeys = node.buildKeys().stream().mapToInt(Integer::intValue).toArray();
+    List<DataType> buildTypes = new ArrayList<>(node.build().types());
+    if (tracksBuildMatches()) {
+      buildTypes.add(DataType.BOOLEAN);
+    }
+    this.probeLayout = new RowLayout(node.probe().types());
+    this.buildLayout = new RowLayout(buildTypes);
+    this.tableLayout = new RowLayout(buildTypes, Integer.BYTES);
+  }
+
+  JoinType getType() {
+    return type;
+  }
+
+  /** Returns the layout of spilled probe rows. */
+  RowLayout getProbeLayout() {
+    return probeLayout;
+  }
+
+  /** Returns the layout of spilled build rows. */
+  RowLayout getBuildLayout() {
+    return buildLayout;
+  }
+
+  /** Returns the layout of build rows in a table, whose header is the id of the next row. */
+  RowLayout getTableLayout() {
+    return tableLayout;
+  }
+
+  int[] getBuildKeyColumns() {
+    return buildKeys.clone();
+  }
+
+  Batch getProbeKeys(Batch probe) {
+    return probe.project(probeKeys);
+  }
+
+  Batch getBuildKeys(Batch build) {
+    return build.project(buildKeys);
+  }
+
+  /** Returns whether the only key is an integer that is never NULL in a table. */
+  boolean hasIntegerKey() {
+    if (buildKeys.length != 1 || nullSafeKeys.getFirst()) {
+      return false;
+    }
+    PhysicalType keyType = buildLayout.getPhysicalType(buildKeys[0]);
+    return keyType == PhysicalType.INT32 || keyType == PhysicalType.INT64;
+  }
+
+  /** Narrows {@code batch}, whose key columns are {@code keys}, to the rows that can match. */
+  Batch selectMatchable(Batch batch, Batch keys, Scratch scratch) {
+    Batch selected = batch;
+    for (int key = 0; key < keys.columnCount(); key++) {
+      if (!nullSafeKeys.get(key)) {
+        selected = Vectors.selectNonNull(keys.column(key), selected, scratch);
+      }
+    }
+    return selected;
+  }
+
+  boolean emitsPairs() {
+    return switch (type) {
+      case INNER, PROBE_OUTER, BUILD_OUTER, FULL_OUTER -> true;
+      case PROBE_SEMI, PROBE_ANTI, BUILD_SEMI, BUILD_ANTI, MARK -> false;
+    };
+  }
+
+  boolean tracksProbeMatches() {
+    return type == JoinType.PROBE_SEMI || emitsUnmatchedProbeRows();
+  }
+
+  boolean emitsUnmatchedProbeRows() {
+    return switch (type) {
+      case PROBE_OUTER, FULL_OUTER, PROBE_ANTI, MARK -> true;
+      case INNER, BUILD_OUTER, PROBE_SEMI, BUILD_SEMI, BUILD_ANTI -> false;
+    };
+  }
+
+  boolean tracksBuildMatches() {
+    return !type.allowsBroadcast();
+  }
+
+  /** Returns the offset of a table row's match flag. Requires {@link #tracksBuildMatches}. */
+  int getMatchFlagOffset() {
+    return tableLayout.getValueOffset(tableLayout.getColumnCount() - 1);
+  }
+}

@@ -1,0 +1,364 @@
+package io.willow.exec.join;
+
+import static io.willow.memory.NativeMemory.getInt;
+import static io.willow.memory.NativeMemory.putInt;
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.Selection;
+import io.willow.columnar.Vector;
+import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowGather;
+import io.willow.columnar.row.RowLayout;
+import io.willow.columnar.row.RowScatter;
+import io.willow.exec.BatchSink;
+import io.willow.exec.accumulator.Arguments;
+import io.willow.exec.hash.ArenaCursor;
+import io.willow.exec.hash.HashMemory;
+import io.willow.exec.hash.KeyHashes;
+import io.willow.exec.hash.RowArena;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Page;
+import io.willow.memory.Reservation;
+import io.willow.memory.Scratch;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Build rows in pinned pages, indexed once they are all appended.
+ *
+ * <p>The index leads to the head of a chain of rows, linked by the id in each row's header. Ids
+ * descend along a chain. For an integer key in a narrow range, the index is an array of ids by key,
+ * and a chain has one key. Otherwise it is linear probing on 32-bit hashes, and a chain has one
+ * hash, so indexing compares no keys. Neither rows nor index hold addresses, so both can be evicted
+ * and pinned again.
+ *
+ * <p>An indexed table may be read by several threads.
+ */
+final class JoinTable implements AutoCloseable {
+  /** A direct index saves hashing and comparing, which is worth this much more memory. */
+  private static final int MAX_DIRECT_INDEX_RATIO = 2;
+
+  /** Up to this size an index stays in the L2 cache, however sparse it is. */
+  private static final int CACHED_INDEX_BYTES = 64 << 10;
+
+  private final JoinSchema schema;
+  private final RowLayout layout;
+  private final Reservation reservation;
+  private final RowArena arena;
+  private @Nullable Page index;
+  private long rowCount;
+  private long minKey = Long.MAX_VALUE;
+  private long maxKey = Long.MIN_VALUE;
+  private boolean isPinned = true;
+  private boolean isDirect;
+  private boolean hasChains;
+
+  JoinTable(JoinSchema schema, Reservation reservation, int pageBytes) {
+    this.schema = schema;
+    this.layout = schema.getTableLayout();
+    this.reservation = reservation;
+    this.arena = new RowArena(reservation, pageBytes);
+  }
+
+  /** Returns the size of the smallest index that is certain to serve {@code rowCount} rows. */
+  static long getIndexBytes(long rowCount) {
+    return Page.roundUpSize(Long.BYTES * (rowCount + rowCount / 2 + 1));
+  }
+
+  /** Appends leading rows of {@code batch} until a page is refused, and returns their count. */
+  int tryAppend(Batch batch, Scratch scratch) {
+    long mark = scratch.mark();
+    long sizes = scratch.allocate(4L * batch.rowCount());
+    long rows = LongArrays.allocate(batch.rowCount(), scratch);
+    RowScatter.computeRowSizes(layout, batch, sizes, scratch);
+    Batch appended = batch.slice(0, allocateRows(sizes, batch.rowCount(), rows));
+    RowScatter.scatter(layout, appended, rows, scratch);
+    if (schema.hasIntegerKey()) {
+      extendKeyRange(
+          Arguments.toLongs(schema.getBuildKeys(appended), 0, scratch), appended.rowCount());
+    }
+    rowCount += appended.rowCount();
+    scratch.release(mark);
+    return appended.rowCount();
+  }
+
+  private int allocateRows(long sizes, int count, long rows) {
+    for (int i = 0; i < count; i++) {
+      int id = arena.tryAllocate(Selection.get(sizes, i));
+      if (id == 0) {
+        return i;
+      }
+      LongArrays.set(rows, i, arena.getAddress(id));
+    }
+    return count;
+  }
+
+  private void extendKeyRange(long keys, int count) {
+    long low = minKey;
+    long high = maxKey;
+    for (int i = 0; i < count; i++) {
+      low = Math.min(low, LongArrays.get(keys, i));
+      high = Math.max(high, LongArrays.get(keys, i));
+    }
+    minKey = low;
+    maxKey = high;
+  }
+
+  /**
+   * Builds the index, with safe points. Returns false if its memory is refused, or as soon as
+   * {@code isRevoked} is true.
+   */
+  boolean tryBuildIndex(HashMemory memory, BooleanSupplier isRevoked) {
+    arena.seal();
+    Page page = tryAllocateIndex();
+    index = page;
+    if (page == null) {
+      return false;
+    }
+    NativeMemory.fill(page.address(), page.usedBytes(), (byte) 0);
+    Scratch scratch = memory.context().scratch();
+    ArenaCursor cursor = new ArenaCursor(arena, layout, null);
+    while (memory.scanBlock(
+        cursor, layout, (rows, count) -> indexRows(rows, count, cursor.getFirstId(), scratch))) {
+      memory.context().task().safePoint();
+      if (isRevoked.getAsBoolean()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private @Nullable Page tryAllocateIndex() {
+    long hashedBytes = getIndexBytes(rowCount);
+    long maxDirectBytes = Math.max(MAX_DIRECT_INDEX_RATIO * hashedBytes, CACHED_INDEX_BYTES);
+    isDirect = minKey <= maxKey && Long.compareUnsigned(maxKey - minKey, maxDirectBytes / 4) < 0;
+    if (isDirect) {
+      // The entry after the last key stays empty, and stands for all keys outside the range.
+      long bytes = Integer.BYTES * (maxKey - minKey + 2);
+      Page page = reservation.tryAllocate(bytes);
+      if (page != null) {
+        page.setUsedBytes((int) bytes);
+        return page;
+      }
+      isDirect = false;
+    }
+    Page sparse =
+        hashedBytes < CACHED_INDEX_BYTES ? reservation.tryAllocate(2 * hashedBytes) : null;
+    return sparse != null ? sparse : reservation.tryAllocate(hashedBytes);
+  }
+
+  /** Links rows of one page, the first of which has {@code firstId}, into their chains. */
+  private void indexRows(long rows, int count, int firstId, Scratch scratch) {
+    int[] keyColumns = schema.getBuildKeyColumns();
+    Vector[] keys = new Vector[keyColumns.length];
+    Arrays.setAll(
+        keys, key -> RowGather.gatherColumn(layout, keyColumns[key], rows, count, scratch));
+    long idOffset = firstId - LongArrays.get(rows, 0);
+    Batch batch = new Batch(keys, count);
+    if (isDirect) {
+      hasChains |= linkByKey(rows, Arguments.toLongs(batch, 0, scratch), count, idOffset);
+    } else {
+      long hashes = KeyHashes.compute(batch, scratch);
+      // Brings the slots into the cache; linking reads them again, because it also changes them.
+      loadHomeSlots(hashes, count, scratch);
+      hasChains |= linkByHash(rows, hashes, count, idOffset);
+    }
+  }
+
+  private boolean linkByKey(long rows, long keys, int count, long idOffset) {
+    long heads = requireNonNull(index).address();
+    int anyNext = 0;
+    for (int i = 0; i < count; i++) {
+      long row = LongArrays.get(rows, i);
+      long head = heads + Integer.BYTES * (LongArrays.get(keys, i) - minKey);
+      int next = getInt(head);
+      putInt(row, next);
+      putInt(head, (int) (row + idOffset));
+      anyNext |= next;
+    }
+    return anyNext != 0;
+  }
+
+  private boolean linkByHash(long rows, long hashes, int count, long idOffset) {
+    long slots = requireNonNull(index).address();
+    int slotMask = getSlotMask();
+    int anyNext = 0;
+    for (int i = 0; i < count; i++) {
+      long row = LongArrays.get(rows, i);
+      int hash = Selection.get(hashes, i);
+      int slot = KeyHashes.findSlot(slots, slotMask, hash, hash);
+      int next = (int) LongArrays.get(slots, slot);
+      putInt(row, next);
+      LongArrays.set(slots, slot, KeyHashes.createSlot(hash, (int) (row + idOffset)));
+      anyNext |= next;
+    }
+    return anyNext != 0;
+  }
+
+  /**
+   * Lists the selected rows of {@code keys} that lead to a chain, in order, and returns their
+   * count.
+   *
+   * @param keyRows receives the vector rows
+   * @param ids receives the id of each chain's head
+   */
+  int findChains(Batch keys, long keyRows, long ids, Scratch scratch) {
+    if (rowCount == 0) {
+      return 0;
+    }
+    long mark = scratch.mark();
+    int count = keys.rowCount();
+    if (isDirect) {
+      findHeadsByKey(Arguments.toLongs(keys, 0, scratch), count, ids);
+    } else {
+      findHeadsByHash(KeyHashes.compute(keys, scratch), count, ids, scratch);
+    }
+    scratch.release(mark);
+    return removeEndedChains(Selection.toArray(keys.selection()), ids, count, keyRows);
+  }
+
+  /**
+   * Keeps the elements whose id is not 0, in {@code ids} and {@code keptRows}; returns how many.
+   */
+  static int removeEndedChains(long rows, long ids, int count, long keptRows) {
+    int keptCount = 0;
+    for (int i = 0; i < count; i++) {
+      int id = Selection.get(ids, i);
+      Selection.set(keptRows, keptCount, Selection.get(rows, i));
+      Selection.set(ids, keptCount, id);
+      keptCount += (id | -id) >>> 31;
+    }
+    return keptCount;
+  }
+
+  private void findHeadsByKey(long keys, int count, long ids) {
+    long heads = requireNonNull(index).address();
+    long start = minKey + Long.MIN_VALUE;
+    long end = maxKey - minKey + 1 + Long.MIN_VALUE;
+    for (int i = 0; i < count; i++) {
+      // An unsigned minimum, by way of the sign bits added above.
+      long distance = Math.min(LongArrays.get(keys, i) - start, end) - Long.MIN_VALUE;
+      Selection.set(ids, i, getInt(heads + Integer.BYTES * distance));
+    }
+  }
+
+  private void findHeadsByHash(long hashes, int count, long ids, Scratch scratch) {
+    long collisions = scratch.allocate(4L * count);
+    int collisionCount =
+        readHomeSlots(loadHomeSlots(hashes, count, scratch), hashes, count, ids, collisions);
+    long slots = requireNonNull(index).address();
+    int slotMask = getSlotMask();
+    for (int collision = 0; collision < collisionCount; collision++) {
+      int i = Selection.get(collisions, collision);
+      int hash = Selection.get(hashes, i);
+      int slot = KeyHashes.findSlot(slots, slotMask, hash, hash + 1);
+      Selection.set(ids, i, (int) LongArrays.get(slots, slot));
+    }
+  }
+
+  /** Takes each id from its home slot, and lists the rows whose home slot has another hash. */
+  private static int readHomeSlots(long homes, long hashes, int count, long ids, long collisions) {
+    int collisionCount = 0;
+    for (int i = 0; i < count; i++) {
+      long slot = LongArrays.get(homes, i);
+      Selection.set(ids, i, (int) slot);
+      Selection.set(collisions, collisionCount, i);
+      collisionCount +=
+          (int) ((slot | -slot) >>> 63) - KeyHashes.isMatchingSlot(slot, Selection.get(hashes, i));
+    }
+    return collisionCount;
+  }
+
+  private long loadHomeSlots(long hashes, int count, Scratch scratch) {
+    long homes = LongArrays.allocate(count, scratch);
+    KeyHashes.loadHomeSlots(requireNonNull(index).address(), getSlotMask(), hashes, count, homes);
+    return homes;
+  }
+
+  private int getSlotMask() {
+    return requireNonNull(index).sizeBytes() / Long.BYTES - 1;
+  }
+
+  /** Returns whether every row of a chain has the key that led to it. */
+  boolean isDirect() {
+    return isDirect;
+  }
+
+  /** Returns whether any chain has more than one row. */
+  boolean hasChains() {
+    return hasChains;
+  }
+
+  long getRowCount() {
+    return rowCount;
+  }
+
+  RowArena getArena() {
+    return arena;
+  }
+
+  /** Unpins an indexed table, and returns its grant. */
+  void unpin() {
+    if (isPinned) {
+      isPinned = false;
+      arena.unpin();
+      reservation.unpin(requireNonNull(index));
+      reservation.releaseUnused();
+    }
+  }
+
+  /** Pins an unpinned table again, unless the memory is refused. */
+  boolean tryPin() {
+    Page page = requireNonNull(index);
+    if (!reservation.tryEnsureAvailable(arena.getAllocatedBytes() + page.sizeBytes())
+        || !reservation.tryPin(page)) {
+      return false;
+    }
+    try {
+      isPinned = arena.tryPin();
+      return isPinned;
+    } finally {
+      if (!isPinned) {
+        reservation.unpin(page);
+      }
+    }
+  }
+
+  /** Passes all rows to {@code sink}, with safe points, and frees each page once it is read. */
+  void drain(HashMemory memory, BatchSink sink) {
+    freeIndex();
+    arena.seal();
+    Scratch scratch = memory.context().scratch();
+    ArenaCursor cursor = new ArenaCursor(arena, layout, isPinned ? null : reservation);
+    memory.scan(
+        cursor,
+        layout,
+        (rows, count) -> {
+          cursor.freePreviousPages();
+          sink.push(RowGather.gatherBatch(layout, rows, count, scratch));
+        });
+    close();
+    reservation.releaseUnused();
+  }
+
+  private void freeIndex() {
+    if (index != null) {
+      reservation.free(index);
+      index = null;
+    }
+  }
+
+  /** Frees all memory. The table is then empty, and may be used again. */
+  @Override
+  public void close() {
+    freeIndex();
+    arena.close();
+    rowCount = 0;
+    minKey = Long.MAX_VALUE;
+    maxKey = Long.MIN_VALUE;
+    hasChains = false;
+    isPinned = true;
+  }
+}

@@ -1,0 +1,268 @@
+package io.willow.exec.join;
+
+import static io.willow.memory.NativeMemory.getByte;
+import static io.willow.memory.NativeMemory.getInt;
+import static io.willow.memory.NativeMemory.putByte;
+import static io.willow.memory.NativeMemory.putInt;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Selection;
+import io.willow.columnar.Vector;
+import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowGather;
+import io.willow.exec.accumulator.Arguments;
+import io.willow.exec.hash.ArenaCursor;
+import io.willow.exec.hash.HashMemory;
+import io.willow.exec.hash.KeyMatcher;
+import io.willow.exec.hash.RowArena;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Page;
+import io.willow.memory.Scratch;
+import io.willow.plan.PlanNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins probe batches with a {@link JoinTable}, in rounds. Each round takes the next rows of every
+ * unfinished chain as candidate pairs, and keeps those that pass the keys and the residual.
+ *
+ * <p>A hot key can make one batch last for minutes, so there is a safe point after each round. If
+ * the table is revoked there, it is unpinned and the batch continues with one page at a time. Ids
+ * descend along every chain, so one sweep from the last page to the first finishes all of them.
+ */
+final class Prober {
+  /** A batch that ends within this many rounds postpones a revocation instead of sweeping. */
+  private static final int MAX_POSTPONED_ROUNDS = 4;
+
+  private final JoinSchema schema;
+  private final JoinOutput output;
+  private final HashMemory memory;
+  private final Scratch scratch;
+  private final KeyMatcher matcher;
+  private final @Nullable Residual residual;
+  private final int maxPairCount;
+  private final boolean stopsAtFirstMatch;
+  private final boolean unlinksMatchedRows;
+
+  Prober(PlanNode.Join node, JoinSchema schema, JoinOutput output, HashMemory memory) {
+    this.schema = schema;
+    this.output = output;
+    this.memory = memory;
+    this.scratch = memory.context().scratch();
+    this.matcher = new KeyMatcher(schema.getTableLayout(), schema.getBuildKeyColumns(), scratch);
+    this.residual = node.residual() == null ? null : new Residual(node.residual(), output, scratch);
+    this.stopsAtFirstMatch = !schema.emitsPairs() && schema.tracksProbeMatches();
+    this.unlinksMatchedRows = !schema.emitsPairs() && schema.tracksBuildMatches();
+    this.maxPairCount =
+        Math.min(
+            RowGather.getMaxBatchRows(schema.getProbeLayout(), scratch),
+            RowGather.getMaxBatchRows(schema.getTableLayout(), scratch));
+  }
+
+  /** Joins {@code probe} with a table that holds every build row that it can match. */
+  void joinCompletely(Batch probe, TableLease lease) {
+    long mark = scratch.mark();
+    long matchFlags = scratch.allocateZeroed(probe.rowLimit());
+    join(probe, lease, matchFlags);
+    output.finishProbeRows(probe, matchFlags);
+    scratch.release(mark);
+  }
+
+  /** Emits the matching pairs, and sets {@code matchFlags[row]} of each matching probe row. */
+  void join(Batch probe, TableLease lease, long matchFlags) {
+    long mark = scratch.mark();
+    Batch matchable = schema.selectMatchable(probe, schema.getProbeKeys(probe), scratch);
+    new Traversal(matchable, lease.getTable(), matchFlags).run(lease);
+    scratch.release(mark);
+  }
+
+  /** The position of each row of one probe batch in its chain. */
+  private final class Traversal {
+    private final Batch probe;
+    private final Batch keys;
+    private final JoinTable table;
+    private final RowArena arena;
+    private final long matchFlags;
+    private final long chainRows;
+    private final long chainIds;
+    private final long pairProbeRows;
+    private final long pairBuildRows;
+    private int chainCount;
+    private int pairCount;
+
+    Traversal(Batch probe, JoinTable table, long matchFlags) {
+      this.probe = probe;
+      this.keys = schema.getProbeKeys(probe);
+      this.table = table;
+      this.arena = table.getArena();
+      this.matchFlags = matchFlags;
+      this.chainRows = scratch.allocate(4L * probe.rowCount());
+      this.chainIds = scratch.allocate(4L * probe.rowCount());
+      this.pairProbeRows = scratch.allocate(4L * maxPairCount);
+      this.pairBuildRows = LongArrays.allocate(maxPairCount, scratch);
+      this.chainCount = table.findChains(keys, chainRows, chainIds, scratch);
+    }
+
+    void run(TableLease lease) {
+      for (int round = 0; chainCount > 0; round++) {
+        if (round >= MAX_POSTPONED_ROUNDS && lease.isRevoked()) {
+          lease.unpinTable();
+          sweepPages();
+          return;
+        }
+        int stepCount = table.hasChains() ? maxPairCount / chainCount : 1;
+        if (stepCount > 1) {
+          takeSteps(stepCount);
+        } else {
+          takeOneStep();
+        }
+        finishRound(stepCount <= 1);
+      }
+    }
+
+    private void takeOneStep() {
+      int count = Math.min(chainCount, maxPairCount);
+      boolean hasChains = table.hasChains();
+      for (int i = 0; i < count; i++) {
+        long row = arena.getAddress(Selection.get(chainIds, i));
+        LongArrays.set(pairBuildRows, i, row);
+        Selection.set(chainIds, i, hasChains ? findNextId(row) : 0);
+      }
+      NativeMemory.copy(chainRows, pairProbeRows, 4L * count);
+      pairCount = count;
+    }
+
+    private void takeSteps(int stepCount) {
+      int count = 0;
+      for (int i = 0; i < chainCount; i++) {
+        int probeRow = Selection.get(chainRows, i);
+        int id = Selection.get(chainIds, i);
+        for (int step = 0; step < stepCount && id != 0; step++) {
+          long row = arena.getAddress(id);
+          Selection.set(pairProbeRows, count, probeRow);
+          LongArrays.set(pairBuildRows, count++, row);
+          id = findNextId(row);
+        }
+        Selection.set(chainIds, i, id);
+      }
+      pairCount = count;
+    }
+
+    private int findNextId(long row) {
+      return unlinksMatchedRows ? unlinkMatchedRows(row) : getInt(row);
+    }
+
+    /** Keeps a build-side semi or anti join linear when a key is hot on both sides. */
+    private int unlinkMatchedRows(long row) {
+      int flagOffset = schema.getMatchFlagOffset();
+      int id = getInt(row);
+      while (id != 0 && getByte(arena.getAddress(id) + flagOffset) != 0) {
+        id = getInt(arena.getAddress(id));
+      }
+      putInt(row, id);
+      return id;
+    }
+
+    private void sweepPages() {
+      while (chainCount > 0) {
+        int pageNumber = findLastPageNumber();
+        Page page = arena.getPage(pageNumber);
+        ArenaCursor.pinWithinMinimum(page, memory.table(), schema.tracksBuildMatches());
+        try {
+          while (takeStepsOnPage(pageNumber, page.address())) {
+            finishRound(false);
+          }
+        } finally {
+          memory.table().unpin(page);
+        }
+      }
+    }
+
+    private int findLastPageNumber() {
+      int pageNumber = 0;
+      for (int i = 0; i < chainCount; i++) {
+        pageNumber = Math.max(pageNumber, arena.getPageNumber(Selection.get(chainIds, i)));
+      }
+      return pageNumber;
+    }
+
+    private boolean takeStepsOnPage(int pageNumber, long pageAddress) {
+      pairCount = 0;
+      for (int i = 0; i < chainCount && pairCount < maxPairCount; i++) {
+        int id = Selection.get(chainIds, i);
+        while (arena.getPageNumber(id) == pageNumber && pairCount < maxPairCount) {
+          long row = pageAddress + arena.getOffset(id);
+          Selection.set(pairProbeRows, pairCount, Selection.get(chainRows, i));
+          LongArrays.set(pairBuildRows, pairCount++, row);
+          id = getInt(row);
+        }
+        Selection.set(chainIds, i, id);
+      }
+      return pairCount > 0;
+    }
+
+    private void finishRound(boolean isAscending) {
+      long mark = scratch.mark();
+      if (!table.isDirect()) {
+        removeMismatches(matcher.findMismatches(keys, pairProbeRows, pairBuildRows, pairCount));
+      }
+      if (residual != null && pairCount > 0) {
+        keepPairs(residual.filter(probe, pairProbeRows, pairBuildRows, pairCount));
+      }
+      if (schema.tracksProbeMatches()) {
+        flagProbeRows();
+      }
+      if (schema.tracksBuildMatches()) {
+        flagBuildRows();
+      }
+      if (schema.emitsPairs() && pairCount > 0) {
+        output.emitPairs(probe, pairProbeRows, pairBuildRows, pairCount, isAscending);
+      }
+      scratch.release(mark);
+      if (stopsAtFirstMatch && table.hasChains()) {
+        endMatchedChains();
+      }
+      boolean isLastRound = isAscending && !table.hasChains() && chainCount <= maxPairCount;
+      chainCount =
+          isLastRound ? 0 : JoinTable.removeEndedChains(chainRows, chainIds, chainCount, chainRows);
+      memory.context().task().safePoint();
+    }
+
+    private void removeMismatches(long mismatches) {
+      if (mismatches != 0) {
+        Vector flags = Vector.flat(DataType.BOOLEAN, mismatches, 0);
+        keepPairs(
+            Arguments.selectEqual(flags, false, new Batch(new Vector[0], pairCount), scratch));
+      }
+    }
+
+    private void keepPairs(Batch selected) {
+      pairCount = selected.rowCount();
+      for (int i = 0; selected.hasSelection() && i < selected.rowCount(); i++) {
+        int pair = selected.rowAt(i);
+        Selection.set(pairProbeRows, i, Selection.get(pairProbeRows, pair));
+        LongArrays.set(pairBuildRows, i, LongArrays.get(pairBuildRows, pair));
+      }
+    }
+
+    private void flagProbeRows() {
+      for (int i = 0; i < pairCount; i++) {
+        putByte(matchFlags + Selection.get(pairProbeRows, i), (byte) 1);
+      }
+    }
+
+    private void flagBuildRows() {
+      int flagOffset = schema.getMatchFlagOffset();
+      for (int i = 0; i < pairCount; i++) {
+        putByte(LongArrays.get(pairBuildRows, i) + flagOffset, (byte) 1);
+      }
+    }
+
+    private void endMatchedChains() {
+      for (int i = 0; i < chainCount; i++) {
+        int keepMask = getByte(matchFlags + Selection.get(chainRows, i)) - 1;
+        Selection.set(chainIds, i, Selection.get(chainIds, i) & keepMask);
+      }
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Hash join. */
+package io.willow.exec.join;

@@ -16,6 +16,7 @@ import io.willow.exec.stream.LimitOperator;
 import io.willow.exec.stream.ProjectOperator;
 import io.willow.exec.stream.UnionOperator;
 import io.willow.exec.stream.ValuesOperator;
+import io.willow.exec.window.WindowOperator;
 import io.willow.plan.PlanNode;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +79,7 @@ public final class OperatorFactory {
               sample.input().types(),
               sample.keys(),
               sample.partial());
-      case PlanNode.Window _ -> throw new UnsupportedOperationException("Window");
+      case PlanNode.Window window -> new WindowOperator(context, createInput(window), window);
     };
   }
 

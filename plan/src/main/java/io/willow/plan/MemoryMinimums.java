@@ -34,7 +34,8 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes) {
       case PlanNode.Sort _ -> sort.getSortBytes();
       case PlanNode.TopN _, PlanNode.PartitionTopN _ -> sort.getTopNBytes();
       case PlanNode.KeySample sample -> sort.getKeySampleBytes(sample.partial());
-      case PlanNode.Window _ -> throw new UnsupportedOperationException("Window");
+      case PlanNode.Window window ->
+          new WindowMinimums(pageBytes, maxRowBytes).getWindowBytes(window);
       case PlanNode.Values _,
           PlanNode.Filter _,
           PlanNode.Project _,

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The codecs of primitives, strings, numbers and primitive arrays. */
 enum ScalarCodec implements ValueCodec {
   BOOLEAN(boolean.class, Boolean.class),
+  CHAR(char.class, Character.class),
   INT(int.class, Integer.class),
   LONG(long.class, Long.class),
   FLOAT(float.class, Float.class),
@@ -45,6 +46,7 @@ enum ScalarCodec implements ValueCodec {
   public void write(ByteWriter output, Object value) {
     switch (this) {
       case BOOLEAN -> output.writeByte((Boolean) value ? 1 : 0);
+      case CHAR -> output.writeLong((Character) value);
       case INT, LONG -> output.writeLong(((Number) value).longValue());
       case FLOAT -> output.writeLong(Float.floatToRawIntBits((Float) value));
       case DOUBLE -> output.writeLong(Double.doubleToRawLongBits((Double) value));
@@ -69,6 +71,7 @@ enum ScalarCodec implements ValueCodec {
   public Object read(ByteReader input) {
     return switch (this) {
       case BOOLEAN -> input.readByte() != 0;
+      case CHAR -> (char) input.readInt();
       case INT -> input.readInt();
       case LONG -> input.readLong();
       case FLOAT -> Float.intBitsToFloat(input.readInt());

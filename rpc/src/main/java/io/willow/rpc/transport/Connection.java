@@ -117,7 +117,7 @@ public final class Connection implements AutoCloseable {
 
   /** Reads what has arrived, without blocking. With TLS it reads nothing. */
   public void tryRead(ByteBuffer target) throws IOException {
-    if (input == socket) {
+    if (input instanceof SocketChannel) {
       socket.configureBlocking(false);
       socket.read(target); // The next blocking read reports the end of the stream.
       socket.configureBlocking(true);
@@ -126,7 +126,7 @@ public final class Connection implements AutoCloseable {
 
   /** Writes what the socket buffer accepts, without blocking. With TLS it writes nothing. */
   public void tryWrite(ByteBuffer... sources) throws IOException {
-    if (output == socket) {
+    if (output instanceof SocketChannel) {
       socket.configureBlocking(false);
       socket.write(sources);
       socket.configureBlocking(true);

@@ -76,6 +76,7 @@ final class RandomValues {
     int length = random.nextInt(4);
     return switch (codec) {
       case BOOLEAN -> number < 0;
+      case CHAR -> (char) number;
       case INT -> (int) number;
       case LONG -> number;
       case FLOAT -> random.nextFloat();

@@ -9,7 +9,6 @@ import io.willow.plan.DataFile;
 import io.willow.plan.PlanNode;
 import io.willow.plan.ScanSplit;
 import io.willow.rpc.BlockId;
-import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.MapLocations;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskInput;
@@ -68,9 +67,8 @@ record AssignedSources(
       return environment.externalStorage().open(file);
     }
     for (TaskInput input : assignment.inputs().values()) {
-      if (input instanceof TaskInput.Scan scan
-          && scan.replicas().get(blockId) instanceof List<WorkerAddress> replicas) {
-        return environment.blocks().openBlock(blockId, replicas);
+      if (input instanceof TaskInput.Scan scan && scan.replicas().containsKey(blockId)) {
+        return environment.blocks().openBlock(blockId, scan.replicas().get(blockId));
       }
     }
     throw new IllegalArgumentException("The assignment lists no replicas of block " + blockId);

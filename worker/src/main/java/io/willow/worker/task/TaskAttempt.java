@@ -75,14 +75,21 @@ final class TaskAttempt {
                     if (failure == null) {
                       // Publishing may wait for the disk, which the finished task's thread may do.
                       publishResult(result, submitted.getStatistics());
-                    } else if (sizing.growAfter(failure) instanceof TaskSizing larger) {
-                      submit(() -> runner, larger);
                     } else {
-                      outcome.completeExceptionally(failure);
+                      resubmitOrFail(runner, sizing, failure);
                     }
                   });
     } catch (RuntimeException e) {
       outcome.completeExceptionally(e);
+    }
+  }
+
+  private void resubmitOrFail(TaskRunner runner, TaskSizing sizing, Throwable failure) {
+    TaskSizing larger = sizing.growAfter(failure);
+    if (larger == null) {
+      outcome.completeExceptionally(failure);
+    } else {
+      submit(() -> runner, larger);
     }
   }
 

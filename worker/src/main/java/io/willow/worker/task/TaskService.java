@@ -217,7 +217,8 @@ public final class TaskService {
   private synchronized Map<TaskAttempt, TaskStatistics> collectStatistics() {
     Map<TaskAttempt, TaskStatistics> result = new LinkedHashMap<>();
     for (TaskAttempt attempt : runningAttempts) {
-      if (attempt.getStatistics() instanceof TaskStatistics statistics) {
+      TaskStatistics statistics = attempt.getStatistics();
+      if (statistics != null) {
         result.put(attempt, statistics);
       }
     }

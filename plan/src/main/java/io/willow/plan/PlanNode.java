@@ -5,6 +5,7 @@ import io.willow.columnar.Field;
 import io.willow.columnar.sort.SortColumn;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,44 @@ public sealed interface PlanNode {
 
   default List<PlanNode> inputs() {
     return List.of();
+  }
+
+  /** Returns a copy with each input replaced by the result of {@code rewrite}. */
+  default PlanNode mapInputs(UnaryOperator<PlanNode> rewrite) {
+    return switch (this) {
+      case Scan _, Exchange _, Values _ -> this;
+      case Filter node -> new Filter(rewrite.apply(node.input), node.predicate);
+      case Project node -> new Project(rewrite.apply(node.input), node.expressions);
+      case Expand node -> new Expand(rewrite.apply(node.input), node.projections);
+      case Aggregate node ->
+          new Aggregate(rewrite.apply(node.input), node.keys, node.calls, node.step);
+      case Sort node -> new Sort(rewrite.apply(node.input), node.keys);
+      case TopN node -> new TopN(rewrite.apply(node.input), node.keys, node.limit, node.offset);
+      case PartitionTopN node ->
+          new PartitionTopN(
+              rewrite.apply(node.input),
+              node.keys,
+              node.partitionKeyCount,
+              node.ranking,
+              node.limit,
+              node.partial);
+      case KeySample node -> new KeySample(rewrite.apply(node.input), node.keys, node.partial);
+      case Window node ->
+          new Window(rewrite.apply(node.input), node.partitionKeys, node.orderKeys, node.calls);
+      case Explode node -> new Explode(rewrite.apply(node.input), node.column, node.outer);
+      case Limit node -> new Limit(rewrite.apply(node.input), node.limit, node.offset);
+      case Join node ->
+          new Join(
+              node.joinType,
+              rewrite.apply(node.probe),
+              rewrite.apply(node.build),
+              node.probeKeys,
+              node.buildKeys,
+              node.nullSafeKeys,
+              node.residual,
+              node.outputColumns);
+      case Union node -> new Union(node.inputs.stream().map(rewrite).toList());
+    };
   }
 
   /** A node with one input, whose columns it keeps unless it overrides {@link #types}. */

@@ -3,6 +3,8 @@ package io.willow.plan;
 import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,34 @@ public record WindowCall(
         && aggregate.function() == AggregateFunction.SUM
         && aggregate.filterColumn() == AggregateCall.NO_FILTER
         && type.isInteger();
+  }
+
+  /** Returns the call with every column index replaced by its image under {@code mapping}. */
+  public WindowCall mapColumns(IntUnaryOperator mapping) {
+    IntUnaryOperator optionalMapping = column -> column < 0 ? column : mapping.applyAsInt(column);
+    UnaryOperator<Bound> boundMapping =
+        bound -> new Bound(bound.kind, bound.offset, optionalMapping.applyAsInt(bound.column));
+    AggregateCall mappedAggregate =
+        aggregate == null
+            ? null
+            : new AggregateCall(
+                aggregate.function(),
+                aggregate.arguments().stream()
+                    .map(
+                        column ->
+                            new Expression.ColumnReference(
+                                mapping.applyAsInt(column.index()), column.type()))
+                    .toList(),
+                optionalMapping.applyAsInt(aggregate.filterColumn()),
+                aggregate.orderings());
+    return new WindowCall(
+        function,
+        arguments.stream().map(mapping::applyAsInt).toList(),
+        offset,
+        mappedAggregate,
+        ignoreNulls,
+        new Frame(frame.rows, boundMapping.apply(frame.start), boundMapping.apply(frame.end)),
+        type);
   }
 
   public enum Function {

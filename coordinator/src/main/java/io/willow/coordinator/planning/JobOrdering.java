@@ -3,6 +3,7 @@ package io.willow.coordinator.planning;
 import io.willow.api.RunRequest;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.sql.SqlPlanner;
 import io.willow.sql.StatementSummary;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -14,6 +14,7 @@ import io.willow.plan.JobPlan;
 import io.willow.plan.PlanPrinter;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlannedStatement;
+import io.willow.sql.SqlPlanner;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;

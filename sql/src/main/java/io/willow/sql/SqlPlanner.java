@@ -1,0 +1,302 @@
+package io.willow.sql;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createCast;
+import static io.willow.sql.logical.Expressions.findColumns;
+import static io.willow.sql.logical.Expressions.requireValue;
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.JobPlan;
+import io.willow.plan.ScalarFunction;
+import io.willow.plan.Stage;
+import io.willow.plan.StageOutput;
+import io.willow.plan.TypeCoercion;
+import io.willow.sql.binder.BoundQuery;
+import io.willow.sql.binder.NamedColumn;
+import io.willow.sql.binder.QueryBinder;
+import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.logical.SortKey;
+import io.willow.sql.optimizer.Estimator;
+import io.willow.sql.optimizer.Optimizer;
+import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.parser.Statement;
+import io.willow.sql.parser.StatementParser;
+import io.willow.sql.physical.PhysicalPlanner;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Plans SQL statements. A plan depends only on the text and the {@link PlanningContext}. */
+public final class SqlPlanner {
+  private final PlanningContext context;
+  private final ColumnAllocator allocator = new ColumnAllocator();
+
+  private SqlPlanner(PlanningContext context) {
+    this.context = context;
+  }
+
+  /** Parses a statement without the catalog. Throws {@link WillowException} if it is invalid. */
+  public static StatementSummary summarizeStatement(String sql, Map<String, String> parameters) {
+    return limitRecursion(
+        () -> {
+          Statement statement = StatementParser.parseStatement(sql, parameters);
+          ParsedQuery query = statement.query();
+          return new StatementSummary(
+              statement.target(),
+              query == null ? List.of() : query.listTableNames(),
+              statement instanceof Statement.Drop);
+        });
+  }
+
+  /** Throws {@link WillowException} if the statement is invalid. */
+  public static PlannedStatement planStatement(String sql, PlanningContext context) {
+    return limitRecursion(
+        () ->
+            new SqlPlanner(context)
+                .planParsedStatement(StatementParser.parseStatement(sql, context.getParameters())));
+  }
+
+  /** Calcite's parser recurses on prefix operators, and has no depth limit of its own. */
+  private static <T> T limitRecursion(Supplier<T> action) {
+    try {
+      return action.get();
+    } catch (StackOverflowError overflow) {
+      throw new WillowException(ErrorCode.LIMIT_EXCEEDED, "The statement is nested too deeply");
+    }
+  }
+
+  private PlannedStatement planParsedStatement(Statement statement) {
+    return switch (statement) {
+      case Statement.Select select ->
+          new PlannedStatement.Query(planResult(bindQuery(select.query())));
+      case Statement.Explain explain ->
+          new PlannedStatement.Explain(planResult(bindQuery(explain.query())), explain.analyze());
+      case Statement.CreateTable create -> planCreateTable(create);
+      case Statement.CreateView view ->
+          new PlannedStatement.CreateView(
+              view.text(),
+              requireDistinctNames(getSchema(bindQuery(view.query()))),
+              view.ifExists());
+      case Statement.Insert insert -> planInsert(insert);
+      case Statement.Drop drop -> new PlannedStatement.Drop(drop.view(), drop.ifExists());
+    };
+  }
+
+  private BoundQuery bindQuery(ParsedQuery query) {
+    return QueryBinder.bindQuery(query, context, allocator);
+  }
+
+  private JobPlan planResult(BoundQuery query) {
+    Expression row =
+        createCall(ScalarFunction.JSON_ROW, Lists.map(query.columns(), NamedColumn::value));
+    return new JobPlan(
+        planStages(query.relation(), List.of(row), query.order(), new StageOutput.Result()),
+        getSchema(query));
+  }
+
+  private PlannedStatement planCreateTable(Statement.CreateTable create) {
+    BoundQuery query =
+        create.query() != null
+            ? bindQuery(create.query())
+            : new BoundQuery(
+                new Relation.Values(List.of(), List.of()),
+                Lists.map(
+                    create.columns(),
+                    field ->
+                        new NamedColumn("", field.name(), new Literal(null, field.type()), false)),
+                List.of());
+    Schema querySchema = requireDistinctNames(getSchema(query));
+    List<Integer> partitionIndexes =
+        create.partitionColumns().stream()
+            .map(name -> getColumnIndex(querySchema, name))
+            .distinct()
+            .toList();
+    for (Field field : Lists.map(partitionIndexes, querySchema::field)) {
+      if (field.type().isNested()
+          || field.type().isFloatingPoint()
+          || field.type().equals(DataType.BINARY)) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED,
+            "Cannot partition by " + field.name() + " of type " + field.type());
+      }
+    }
+    List<Integer> indexes =
+        Lists.concat(
+            IntStream.range(0, querySchema.size())
+                .boxed()
+                .filter(index -> !partitionIndexes.contains(index))
+                .toList(),
+            partitionIndexes);
+    List<String> partitionColumns = Lists.map(partitionIndexes, querySchema.names()::get);
+    return new PlannedStatement.CreateTable(
+        planWrite(
+            query,
+            Lists.map(indexes, index -> query.columns().get(index).value()),
+            new Schema(Lists.map(indexes, querySchema::field)),
+            partitionColumns),
+        partitionColumns,
+        create.ifExists());
+  }
+
+  private PlannedStatement planInsert(Statement.Insert insert) {
+    if (!(context.findEntry(insert.target()).orElse(null) instanceof CatalogEntry.Table table)) {
+      throw new WillowException(
+          ErrorCode.TABLE_NOT_FOUND, "Table " + insert.target() + " does not exist");
+    }
+    Schema schema = table.schema();
+    BoundQuery query = bindQuery(insert.query());
+    Map<Integer, Expression> values = new HashMap<>();
+    insert
+        .partitionConstants()
+        .forEach(
+            (name, value) -> {
+              int index = getColumnIndex(schema, name);
+              if (!table.partitionColumns().contains(schema.field(index).name())) {
+                throw new WillowException(
+                    ErrorCode.INVALID_QUERY,
+                    name + " is not a partition column of " + insert.target());
+              }
+              values.put(index, value);
+            });
+    List<@Nullable String> staticPartition = new ArrayList<>();
+    if (values.size() == table.partitionColumns().size()) {
+      table
+          .partitionColumns()
+          .forEach(
+              name ->
+                  staticPartition.add(
+                      formatConstant(requireNonNull(values.get(schema.indexOf(name))))));
+    }
+    List<Integer> targets =
+        insert.columns().isEmpty()
+            ? IntStream.range(0, schema.size())
+                .boxed()
+                .filter(index -> !values.containsKey(index))
+                .toList()
+            : Lists.map(insert.columns(), name -> getColumnIndex(schema, name));
+    if (targets.size() != query.columns().size()) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "The query has "
+              + query.columns().size()
+              + " columns, but the INSERT needs "
+              + Lists.map(targets, schema.names()::get));
+    }
+    for (int index = 0; index < targets.size(); index++) {
+      Field field = schema.field(targets.get(index));
+      Expression value = query.columns().get(index).value();
+      boolean isAssignable =
+          value.type().equals(DataType.VARCHAR)
+              ? field.type().equals(DataType.VARCHAR)
+              : TypeCoercion.findCommonType(value.type(), field.type()).isPresent();
+      if (!isAssignable && !value.equals(Expressions.UNTYPED_NULL)) {
+        throw new WillowException(
+            ErrorCode.INVALID_QUERY,
+            "Cannot insert " + value.type() + " into the column " + field + " without a CAST");
+      }
+      if (values.put(targets.get(index), value) != null) {
+        throw new WillowException(
+            ErrorCode.INVALID_QUERY, "The column " + field.name() + " is assigned twice");
+      }
+    }
+    List<Expression> row =
+        IntStream.range(0, schema.size())
+            .mapToObj(index -> values.getOrDefault(index, Expressions.UNTYPED_NULL))
+            .toList();
+    return new PlannedStatement.Insert(
+        planWrite(query, row, schema, table.partitionColumns()),
+        insert.overwrite(),
+        staticPartition);
+  }
+
+  private static @Nullable String formatConstant(Expression constant) {
+    return constant instanceof Call cast
+        ? formatConstant(cast.arguments().getFirst())
+        : Objects.toString(((Literal) constant).value(), null);
+  }
+
+  private JobPlan planWrite(
+      BoundQuery query, List<Expression> values, Schema schema, List<String> partitionColumns) {
+    Map<ColumnReference, Expression> casts = new LinkedHashMap<>();
+    List<ColumnReference> columns =
+        IntStream.range(0, schema.size())
+            .mapToObj(
+                index ->
+                    allocator.assignColumn(
+                        createCast(values.get(index), schema.field(index).type()), casts))
+            .toList();
+    List<Integer> partitionIndexes = Lists.map(partitionColumns, schema::indexOf);
+    List<SortKey> order = query.order();
+    if (partitionIndexes.stream().anyMatch(index -> !findColumns(values.get(index)).isEmpty())) {
+      // A range sort gives each task few partitions, and the further key splits a large partition.
+      order =
+          Lists.concat(
+              Lists.map(partitionIndexes, index -> SortKey.createAscending(columns.get(index))),
+              order.isEmpty() ? List.of(SortKey.createAscending(columns.getFirst())) : order);
+    }
+    return new JobPlan(
+        planStages(
+            Project.appendColumns(query.relation(), casts),
+            List.copyOf(columns),
+            order,
+            new StageOutput.Table(schema, partitionIndexes)),
+        schema);
+  }
+
+  private List<Stage> planStages(
+      Relation relation, List<Expression> values, List<SortKey> order, StageOutput output) {
+    Estimator estimator = new Estimator(context);
+    return new PhysicalPlanner(
+            new Optimizer(allocator, estimator).optimize(relation), allocator, estimator)
+        .planStages(values, order, output);
+  }
+
+  private static Schema getSchema(BoundQuery query) {
+    return new Schema(
+        Lists.map(
+            query.columns(),
+            column -> new Field(column.name(), requireValue(column.value()).type())));
+  }
+
+  private static Schema requireDistinctNames(Schema schema) {
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (String name : schema.names()) {
+      if (!names.add(name)) {
+        throw new WillowException(
+            ErrorCode.INVALID_QUERY,
+            "The column name " + name + " occurs twice; give one of them an alias");
+      }
+    }
+    return schema;
+  }
+
+  private static int getColumnIndex(Schema schema, String name) {
+    int index = schema.indexOf(name);
+    if (index < 0) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY, "Column " + name + " is not among " + schema.names());
+    }
+    return index;
+  }
+}

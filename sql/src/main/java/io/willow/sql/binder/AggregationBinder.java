@@ -1,0 +1,166 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createInteger;
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.sql.logical.AggregateRewriter;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Measure;
+import io.willow.sql.logical.Relation.Aggregate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Binds GROUP BY and the aggregate calls of a SELECT. */
+record AggregationBinder(ExpressionBinder binder) {
+  private static final int MAX_GROUPING_SETS = 4_096;
+
+  void bindAggregation(SqlSelect select, List<SqlNode> order) {
+    List<SqlCall> calls =
+        Stream.concat(
+                Stream.of(
+                    select.getSelectList(),
+                    select.getHaving(),
+                    select.getQualify(),
+                    select.getWindowList()),
+                order.stream())
+            .flatMap(AggregationBinder::findAggregateCalls)
+            .toList();
+    if (calls.isEmpty() && select.getGroup() == null && select.getHaving() == null) {
+      return;
+    }
+    List<List<Expression>> sets = List.of(List.of());
+    for (SqlNode item : requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY)) {
+      sets =
+          multiplySets(sets, binder.environment.locateErrors(item, () -> bindSets(item, select)));
+    }
+    Map<Expression, ColumnReference> keys = new LinkedHashMap<>();
+    sets.forEach(set -> set.forEach(key -> keys.put(key, binder.assignColumn(key))));
+    Map<Measure, ColumnReference> measureColumns = new LinkedHashMap<>();
+    Map<SqlNode, Expression> results = new HashMap<>();
+    for (SqlCall call : calls) {
+      Measure measure =
+          binder.environment.locateErrors(
+              call, () -> AggregateSyntax.parse(call).bindMeasure(binder));
+      results.put(
+          call,
+          measureColumns.computeIfAbsent(
+              measure, _ -> binder.environment.allocator().createColumn(measure.getType())));
+    }
+    SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>();
+    measureColumns.forEach((measure, column) -> measures.put(column, measure));
+    Aggregate aggregate =
+        new Aggregate(binder.getRelation(), keys.values().stream().distinct().toList(), measures);
+    if (sets.size() == 1) {
+      binder.setAggregation(aggregate, new Grouping(keys, results, sets, createInteger(0)));
+      return;
+    }
+    Map<Expression, ColumnReference> outputKeys = new LinkedHashMap<>();
+    keys.forEach(
+        (key, column) ->
+            outputKeys.put(key, binder.environment.allocator().createColumn(column.type())));
+    ColumnReference setIndex = binder.environment.allocator().createColumn(DataType.INTEGER);
+    binder.setAggregation(
+        new AggregateRewriter(binder.environment.allocator())
+            .expandGroupingSets(
+                aggregate,
+                Lists.map(sets, set -> Lists.map(set, key -> requireNonNull(keys.get(key)))),
+                Lists.concat(outputKeys.values(), List.of(setIndex))),
+        new Grouping(outputKeys, results, sets, setIndex));
+  }
+
+  private List<List<Expression>> bindSets(SqlNode item, SqlSelect select) {
+    if (!item.isA(Set.of(SqlKind.GROUPING_SETS, SqlKind.ROLLUP, SqlKind.CUBE))) {
+      List<SqlNode> keys = item instanceof SqlNodeList list ? list : Operators.listRowFields(item);
+      return List.of(
+          Lists.map(
+              keys,
+              key ->
+                  key instanceof SqlNumericLiteral position
+                      ? bindPosition(position, select)
+                      : binder.bindExpression(key)));
+    }
+    List<List<Expression>> elements =
+        ((SqlCall) item)
+            .getOperandList().stream()
+                .flatMap(operand -> bindSets(operand, select).stream())
+                .toList();
+    if (item.getKind() == SqlKind.GROUPING_SETS) {
+      return elements;
+    }
+    List<List<Expression>> sets = List.of(List.of());
+    for (List<Expression> element : elements) {
+      sets =
+          item.getKind() == SqlKind.CUBE
+              ? multiplySets(sets, List.of(element, List.of()))
+              : Lists.concat(List.of(Lists.concat(sets.getFirst(), element)), sets);
+    }
+    return sets;
+  }
+
+  private Expression bindPosition(SqlNumericLiteral position, SqlSelect select) {
+    List<Supplier<Expression>> items = new ArrayList<>();
+    for (SqlNode item : select.getSelectList()) {
+      if (item instanceof SqlIdentifier name && name.isStar()) {
+        binder
+            .scope
+            .expandStar(name.names.subList(0, name.names.size() - 1))
+            .forEach(column -> items.add(column::value));
+      } else {
+        items.add(() -> binder.bindExpression(SqlUtil.stripAs(item)));
+      }
+    }
+    return ExpressionBinder.selectByPosition(items, position).get();
+  }
+
+  private static List<List<Expression>> multiplySets(
+      List<List<Expression>> left, List<List<Expression>> right) {
+    if ((long) left.size() * right.size() > MAX_GROUPING_SETS) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "GROUP BY has more than " + MAX_GROUPING_SETS + " grouping sets");
+    }
+    return left.stream()
+        .flatMap(first -> right.stream().map(second -> Lists.concat(first, second)))
+        .toList();
+  }
+
+  private static Stream<SqlCall> findAggregateCalls(@Nullable SqlNode node) {
+    return switch (node) {
+      case SqlNodeList list -> list.stream().flatMap(AggregationBinder::findAggregateCalls);
+      case SqlCall call when call.getKind() == SqlKind.OVER -> {
+        AggregateSyntax function = AggregateSyntax.parse(call.operand(0));
+        yield Stream.concat(
+                function.getArguments().stream(),
+                Stream.of(function.filter(), call.<SqlNode>operand(1)))
+            .flatMap(AggregationBinder::findAggregateCalls);
+      }
+      case SqlCall call when !call.isA(SqlKind.QUERY) ->
+          AggregateSyntax.parse(call).isAggregate()
+              ? Stream.of(call)
+              : call.getOperandList().stream().flatMap(AggregationBinder::findAggregateCalls);
+      case null, default -> Stream.empty();
+    };
+  }
+}

@@ -1,0 +1,177 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createCast;
+import static io.willow.sql.logical.Expressions.createInteger;
+import static io.willow.sql.logical.Expressions.createLong;
+import static io.willow.sql.logical.Expressions.createString;
+import static io.willow.sql.logical.Expressions.requireValue;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.ScalarFunction;
+import io.willow.plan.TypeCoercion;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Interval;
+import java.math.BigDecimal;
+import java.util.List;
+
+/** Types arithmetic by the rules of Spark SQL in ANSI mode. */
+final class Arithmetic {
+  /** A result wider than 38 digits gives up fractional digits, but keeps at least this many. */
+  private static final int MIN_ADJUSTED_SCALE = 6;
+
+  private Arithmetic() {}
+
+  static Expression createOperation(ScalarFunction function, Expression left, Expression right) {
+    if (function == ScalarFunction.ADD
+        && (left.type().equals(Interval.TYPE) || right.type().equals(DataType.DATE))) {
+      return createDateOperation(false, right, left);
+    }
+    if ((function == ScalarFunction.ADD || function == ScalarFunction.SUBTRACT)
+        && (right.type().equals(Interval.TYPE) || left.type().equals(DataType.DATE))) {
+      return createDateOperation(function == ScalarFunction.SUBTRACT, left, right);
+    }
+    DataType commonType = Expressions.findCommonType(List.of(left, right));
+    if (!commonType.isNumeric()) {
+      throw Errors.createInvalid(
+          "Cannot apply "
+              + function
+              + " to "
+              + commonType
+              + (commonType.equals(DataType.TIMESTAMP)
+                  ? "; use timestampdiff or an INTERVAL"
+                  : ""));
+    }
+    if (commonType.isDecimal()) {
+      List<Expression> operands = List.of(castToDecimal(left), castToDecimal(right));
+      return Expressions.createTypedCall(
+          function,
+          operands,
+          getDecimalResultType(function, operands.getFirst().type(), operands.getLast().type()));
+    }
+    DataType type = function == ScalarFunction.DIVIDE ? DataType.DOUBLE : commonType;
+    return Expressions.createTypedCall(
+        function, List.of(createCast(left, type), createCast(right, type)), type);
+  }
+
+  static Expression createIntegerDivision(Expression left, Expression right) {
+    DataType commonType = Expressions.findCommonType(List.of(left, right));
+    if (commonType.isDecimal()) {
+      return createCast(
+          createOperation(
+              ScalarFunction.DIVIDE,
+              createOperation(
+                  ScalarFunction.SUBTRACT,
+                  left,
+                  createOperation(ScalarFunction.MODULO, left, right)),
+              right),
+          DataType.BIGINT);
+    }
+    if (!commonType.isInteger()) {
+      throw Errors.createInvalid("DIV needs integers or decimals, got " + commonType);
+    }
+    return new Call(
+        ScalarFunction.DIVIDE,
+        List.of(createCast(left, DataType.BIGINT), createCast(right, DataType.BIGINT)),
+        DataType.BIGINT);
+  }
+
+  static Expression createRounding(ScalarFunction function, List<Expression> arguments) {
+    Errors.checkArgumentCount(function.name(), arguments, 1, 2);
+    Expression value =
+        arguments.getFirst().type().isNumeric()
+            ? arguments.getFirst()
+            : createCast(arguments.getFirst(), DataType.DOUBLE);
+    int digitCount =
+        arguments.size() == 1
+            ? 0
+            : Math.clamp(FunctionCalls.requireConstantLong(arguments.getLast()), -400, 400);
+    DataType type = value.type();
+    if (type.isDecimal()) {
+      int scale = Math.clamp(digitCount, 0, type.scale());
+      type =
+          DataType.decimal(
+              Math.min(
+                  DataType.MAX_DECIMAL_PRECISION,
+                  Math.max(type.precision() - type.scale(), -digitCount) + 1 + scale),
+              scale);
+    }
+    Expression rounded = new Call(function, List.of(value, createInteger(digitCount)), type);
+    boolean returnsInteger =
+        (function == ScalarFunction.FLOOR || function == ScalarFunction.CEIL)
+            && arguments.size() == 1
+            && !type.isDecimal();
+    return returnsInteger ? createCast(rounded, DataType.BIGINT) : rounded;
+  }
+
+  private static Expression createDateOperation(
+      boolean subtracts, Expression value, Expression amount) {
+    if (!(amount instanceof Literal literal && literal.value() instanceof Interval interval)) {
+      return createCall(
+          !subtracts
+              ? ScalarFunction.DATE_ADD
+              : amount.type().equals(DataType.DATE)
+                  ? ScalarFunction.DATE_DIFF
+                  : ScalarFunction.DATE_SUB,
+          value,
+          amount);
+    }
+    int sign = subtracts ? -1 : 1;
+    boolean staysDate = value.type().equals(DataType.DATE) && !interval.hasTimeUnit();
+    Expression result = value;
+    if (interval.months() != 0) {
+      Literal months = createLong(sign * interval.months());
+      result =
+          staysDate
+              ? createCall(ScalarFunction.ADD_MONTHS, result, months)
+              : createCall(ScalarFunction.TIMESTAMP_ADD, createString("MONTH"), months, result);
+    }
+    long microseconds = sign * interval.microseconds();
+    return staysDate
+        ? createCall(
+            ScalarFunction.DATE_ADD,
+            result,
+            createLong(microseconds / Interval.MICROSECONDS_PER_DAY))
+        : createCall(
+            ScalarFunction.TIMESTAMP_ADD,
+            createString("MICROSECOND"),
+            createLong(microseconds),
+            result);
+  }
+
+  private static Expression castToDecimal(Expression operand) {
+    if (operand instanceof Literal literal
+        && literal.type().isInteger()
+        && literal.value() instanceof Number number) {
+      return createCast(
+          operand, DataType.decimal(BigDecimal.valueOf(number.longValue()).precision(), 0));
+    }
+    return createCast(operand, TypeCoercion.toDecimalType(requireValue(operand).type()));
+  }
+
+  private static DataType getDecimalResultType(
+      ScalarFunction function, DataType left, DataType right) {
+    int leftDigits = left.precision() - left.scale();
+    int rightDigits = right.precision() - right.scale();
+    int integerDigits =
+        switch (function) {
+          case MULTIPLY -> leftDigits + rightDigits + 1;
+          case DIVIDE -> leftDigits + right.scale();
+          case MODULO -> Math.min(leftDigits, rightDigits);
+          default -> Math.max(leftDigits, rightDigits) + 1;
+        };
+    int scale =
+        switch (function) {
+          case MULTIPLY -> left.scale() + right.scale();
+          case DIVIDE -> Math.max(MIN_ADJUSTED_SCALE, left.scale() + right.precision() + 1);
+          default -> Math.max(left.scale(), right.scale());
+        };
+    return DataType.decimal(
+        Math.min(integerDigits + scale, DataType.MAX_DECIMAL_PRECISION),
+        Math.min(
+            scale, Math.max(DataType.MAX_DECIMAL_PRECISION - integerDigits, MIN_ADJUSTED_SCALE)));
+  }
+}

@@ -1,0 +1,286 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createInteger;
+import static io.willow.sql.logical.Expressions.createString;
+import static io.willow.sql.logical.Expressions.findColumns;
+import static io.willow.sql.logical.Expressions.readsOnly;
+import static io.willow.sql.logical.Expressions.requireValue;
+import static io.willow.sql.logical.Expressions.splitConjuncts;
+import static io.willow.sql.logical.Expressions.substitute;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Filter;
+import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.logical.SortKey;
+import io.willow.sql.parser.Token;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUnresolvedFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds expressions over one relation. Subqueries, windows and computed columns extend that
+ * relation as they are met.
+ */
+final class ExpressionBinder {
+  /** Workers decode and evaluate expressions recursively. */
+  private static final int MAX_EXPRESSION_DEPTH = 200;
+
+  final Environment environment;
+  final Scope scope;
+
+  /** Set once the relation is aggregated. */
+  @Nullable Grouping grouping;
+
+  private final Map<String, SqlNode> aliases = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<Expression, ColumnReference> assignedColumns = new HashMap<>();
+  private final Map<ColumnReference, Expression> pendingAssignments = new LinkedHashMap<>();
+  private @Nullable WindowBinder windowBinder;
+  private Relation relation;
+  private boolean prefersAliases;
+  private int depth;
+
+  ExpressionBinder(BoundQuery input, Environment environment) {
+    this.environment = environment;
+    this.scope = new Scope(input.columns());
+    this.relation = input.relation();
+  }
+
+  Relation getRelation() {
+    relation = Project.appendColumns(relation, pendingAssignments);
+    pendingAssignments.clear();
+    return relation;
+  }
+
+  /**
+   * Replaces the relation by one that is derived from {@link #getRelation} and keeps its columns.
+   */
+  void setRelation(Relation extended) {
+    relation = extended;
+  }
+
+  void setAggregation(Relation aggregate, Grouping newGrouping) {
+    relation = aggregate;
+    grouping = newGrouping;
+    assignedColumns.clear();
+  }
+
+  void addFilter(Expression predicate) {
+    relation = Filter.create(getRelation(), splitConjuncts(predicate));
+  }
+
+  /** Makes the aliases and windows of {@code select} available. */
+  void enterSelectList(SqlSelect select) {
+    windowBinder = new WindowBinder(this, select.getWindowList());
+    for (SqlNode item : select.getSelectList()) {
+      if (item instanceof SqlCall call && call.getKind() == SqlKind.AS) {
+        aliases.putIfAbsent(call.<SqlIdentifier>operand(1).getSimple(), call.operand(0));
+      }
+    }
+  }
+
+  void enterOrderBy() {
+    prefersAliases = true;
+  }
+
+  /** Returns a column of the relation that holds the value of {@code expression}. */
+  ColumnReference assignColumn(Expression expression) {
+    if (expression instanceof Call
+        && findColumns(expression).stream().anyMatch(pendingAssignments::containsKey)) {
+      relation = getRelation();
+    }
+    return assignedColumns.computeIfAbsent(
+        requireValue(expression),
+        value -> environment.allocator().assignColumn(value, pendingAssignments));
+  }
+
+  Expression bindExpression(SqlNode node) {
+    return environment.locateErrors(node, () -> applyGrouping(bindOperand(node)));
+  }
+
+  Expression bindPredicate(SqlNode node) {
+    return environment.locateErrors(node, () -> Operators.requireBoolean(bindExpression(node)));
+  }
+
+  /** Binds {@code (a, b)} as two values and anything else as one. */
+  List<Expression> bindRow(SqlNode node) {
+    return Lists.map(Operators.listRowFields(node), this::bindExpression);
+  }
+
+  /** Binds an ORDER BY item, which may give the name or position of one of {@code outputs}. */
+  SortKey bindSortKey(SqlNode item, List<NamedColumn> outputs) {
+    SqlKind kind = item.getKind();
+    if (kind == SqlKind.DESCENDING || kind == SqlKind.NULLS_FIRST || kind == SqlKind.NULLS_LAST) {
+      SortKey key = bindSortKey(((SqlCall) item).operand(0), outputs);
+      return new SortKey(
+          key.column(),
+          key.descending() || kind == SqlKind.DESCENDING,
+          kind == SqlKind.NULLS_FIRST);
+    }
+    return environment.locateErrors(
+        item,
+        () ->
+            SortKey.createAscending(
+                assignColumn(
+                    switch (item) {
+                      case SqlNumericLiteral position when !outputs.isEmpty() ->
+                          selectByPosition(outputs, position).value();
+                      case SqlIdentifier name when name.isSimple() ->
+                          new Scope(outputs)
+                              .findColumn(name.names)
+                              .orElseGet(() -> bindExpression(item));
+                      default -> bindExpression(item);
+                    })));
+  }
+
+  static <T> T selectByPosition(List<T> items, SqlNumericLiteral literal) {
+    int position = literal.intValue(true);
+    if (position < 1 || position > items.size()) {
+      throw Errors.createInvalid(
+          "Position " + position + " is not in the select list of " + items.size() + " columns");
+    }
+    return items.get(position - 1);
+  }
+
+  /** Rewrites an expression over the FROM clause into one over the aggregation, if there is one. */
+  Expression applyGrouping(Expression expression) {
+    if (grouping == null) {
+      return expression;
+    }
+    Expression grouped = substitute(expression, grouping.keys());
+    Set<ColumnReference> columns = findColumns(grouped);
+    for (NamedColumn column : scope.columns()) {
+      if (columns.contains(column.value()) && !grouping.keys().containsValue(column.value())) {
+        throw Errors.createInvalid(
+            "Column " + column.name() + " must be in GROUP BY or inside an aggregate function");
+      }
+    }
+    return grouped;
+  }
+
+  /** Binds a part of an expression, without {@link #applyGrouping}. */
+  Expression bindOperand(SqlNode node) {
+    if (++depth > MAX_EXPRESSION_DEPTH) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The expression is nested more than " + MAX_EXPRESSION_DEPTH + " levels deep");
+    }
+    Expression expression =
+        environment.locateErrors(
+            node,
+            () ->
+                switch (node) {
+                  case SqlIdentifier name -> bindIdentifier(name);
+                  case SqlNumericLiteral number -> createInteger(number.intValue(true));
+                  case SqlLiteral literal ->
+                      literal.getValue() == null
+                          ? Expressions.UNTYPED_NULL
+                          : new Literal(literal.booleanValue(), DataType.BOOLEAN);
+                  case SqlCall call -> bindCall(call);
+                  default -> throw Errors.createUnsupported(node);
+                });
+    depth--;
+    return expression;
+  }
+
+  private Expression bindCall(SqlCall call) {
+    Expression constant = environment.source().findConstant(call);
+    if (constant != null) {
+      return constant;
+    }
+    if (SubqueryBinder.hasSubqueryOperand(call)) {
+      return new SubqueryBinder(this).bindPredicate(call);
+    }
+    if (call.isA(SqlKind.QUERY)) {
+      return new SubqueryBinder(this).bindScalar(call);
+    }
+    if (call.getKind() == SqlKind.OVER) {
+      if (windowBinder == null) {
+        throw Errors.createInvalid(
+            "A window function is allowed only in the select list, QUALIFY and ORDER BY");
+      }
+      return windowBinder.bindWindow(call);
+    }
+    if (AggregateSyntax.parse(call).isAggregate()) {
+      Expression result = grouping == null ? null : grouping.results().get(call);
+      if (result == null) {
+        throw Errors.createInvalid("An aggregate function is not allowed here");
+      }
+      return result;
+    }
+    if (!(call.getOperator() instanceof SqlUnresolvedFunction)) {
+      return new Operators(this).bindOperator(call);
+    }
+    String name = FunctionCalls.getName(call);
+    if (call.getFunctionQuantifier() != null) {
+      throw Errors.createInvalid(name + " is not an aggregate function");
+    }
+    List<Expression> arguments = Lists.map(call.getOperandList(), this::bindOperand);
+    return grouping != null && (name.equals("grouping") || name.equals("grouping_id"))
+        ? grouping.createGroupingId(arguments)
+        : FunctionCalls.createFunctionCall(name, arguments, environment.context().getStartTime());
+  }
+
+  private Expression bindIdentifier(SqlIdentifier identifier) {
+    String name = String.join(".", identifier.names);
+    Optional<Expression> column = scope.findColumn(identifier.names);
+    boolean isUngrouped =
+        column.isPresent()
+            && grouping != null
+            && !readsOnly(column.get(), findColumns(grouping.keys().keySet().stream()));
+    SqlNode aliased =
+        column.isEmpty() || isUngrouped || prefersAliases ? aliases.remove(name) : null;
+    if (aliased != null) {
+      // Inside an aliased expression, names mean what they mean in the select list.
+      boolean previousPreference = prefersAliases;
+      prefersAliases = false;
+      Expression value = bindOperand(aliased);
+      prefersAliases = previousPreference;
+      aliases.put(name, aliased);
+      return value;
+    }
+    for (ExpressionBinder outer = environment.outer();
+        column.isEmpty() && outer != null;
+        outer = outer.environment.outer()) {
+      column = outer.scope.findColumn(identifier.names).map(outer::applyGrouping);
+    }
+    if (column.isPresent()) {
+      return column.get();
+    }
+    if (name.matches("(?i)current_date|current_timestamp")) {
+      return FunctionCalls.createFunctionCall(
+          name.toLowerCase(Locale.ROOT), List.of(), environment.context().getStartTime());
+    }
+    Token token = environment.source().getFirstToken(identifier);
+    if (identifier.isSimple() && token.kind() == Token.Kind.DOUBLE_QUOTED) {
+      return createString(token.text());
+    }
+    throw Errors.createInvalid(
+        "Column "
+            + name
+            + " does not exist; available columns include "
+            + scope.columns().stream().map(NamedColumn::name).limit(20).toList());
+  }
+}

@@ -1,0 +1,217 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.requireValue;
+import static io.willow.sql.logical.Expressions.splitConjuncts;
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.JoinType;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.CatalogEntry;
+import io.willow.sql.logical.Decorrelator;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Filter;
+import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.parser.StatementParser;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Binds a FROM clause. */
+final class FromBinder {
+  private FromBinder() {}
+
+  static BoundQuery bindFrom(@Nullable SqlNode node, Environment environment) {
+    if (node == null) {
+      return new BoundQuery(Relation.Values.SINGLE_ROW, List.of());
+    }
+    return environment.locateErrors(
+        node,
+        () ->
+            switch (node) {
+              case SqlIdentifier name -> bindTable(ParsedQuery.getTableName(name), environment);
+              case SqlJoin join -> bindJoin(join, environment);
+              case SqlCall call when call.getKind() == SqlKind.AS ->
+                  applyAlias(bindFrom(call.operand(0), environment), call);
+              case SqlCall call when call.getKind() == SqlKind.COLLECTION_TABLE ->
+                  Generators.bindGenerator(
+                      call.operand(0),
+                      new ExpressionBinder(bindFrom(null, environment), environment));
+              default -> QueryBinder.bindQuery(node, environment);
+            });
+  }
+
+  private static BoundQuery applyAlias(BoundQuery query, SqlNode node) {
+    if (node.getKind() != SqlKind.AS) {
+      return query;
+    }
+    List<SqlNode> operands = ((SqlCall) node).getOperandList();
+    return query.applyAlias(
+        ((SqlIdentifier) operands.get(1)).getSimple(),
+        SqlIdentifier.simpleNames(operands.subList(2, operands.size())));
+  }
+
+  private static BoundQuery bindTable(String name, Environment environment) {
+    Environment.CommonTable commonTable = environment.commonTables().get(name);
+    if (commonTable != null) {
+      SqlNodeList names = commonTable.item().columnList;
+      return QueryBinder.bindQuery(commonTable.item().query, commonTable.environment())
+          .applyAlias(name, names == null ? List.of() : SqlIdentifier.simpleNames(names));
+    }
+    return switch (environment
+        .context()
+        .findEntry(name)
+        .orElseThrow(
+            () ->
+                new WillowException(
+                    ErrorCode.TABLE_NOT_FOUND, "Table " + name + " does not exist"))) {
+      case CatalogEntry.Table table -> {
+        List<NamedColumn> columns =
+            Lists.map(
+                table.schema().fields(),
+                field ->
+                    new NamedColumn(
+                        name, field.name(), environment.allocator().createColumn(field.type())));
+        yield new BoundQuery(
+            new Relation.Scan(
+                name, table, Lists.map(columns, column -> (ColumnReference) column.value())),
+            columns);
+      }
+      case CatalogEntry.View view -> {
+        List<String> views = Lists.concat(environment.enclosingViews(), List.of(name));
+        if (environment.enclosingViews().contains(name)) {
+          throw new WillowException(
+              ErrorCode.DEPENDENCY_CYCLE, "The views form a cycle: " + String.join(" -> ", views));
+        }
+        ParsedQuery query =
+            requireNonNull(
+                StatementParser.parseStatement(view.query(), environment.context().getParameters())
+                    .query());
+        yield QueryBinder.bindQuery(
+                query.getRoot(),
+                new Environment(
+                    environment.context(), environment.allocator(), query, Map.of(), null, views))
+            .applyAlias(name, List.of());
+      }
+    };
+  }
+
+  private static BoundQuery bindJoin(SqlJoin join, Environment environment) {
+    BoundQuery left = bindFrom(join.getLeft(), environment);
+    SqlNode rightTable = SqlUtil.stripAs(join.getRight());
+    List<Expression> conjuncts = new ArrayList<>();
+    BoundQuery right;
+    if (rightTable.getKind() == SqlKind.LATERAL) {
+      ExpressionBinder leftBinder = new ExpressionBinder(left, environment);
+      SqlCall lateral = ((SqlCall) rightTable).operand(0);
+      if (join.getJoinType().generatesNullsOnLeft()) {
+        throw Errors.createUnsupported(join.getJoinType() + " JOIN LATERAL");
+      }
+      if (lateral.getKind() == SqlKind.COLLECTION_TABLE && join.getCondition() == null) {
+        BoundQuery generated =
+            applyAlias(Generators.bindGenerator(lateral.operand(0), leftBinder), join.getRight());
+        return new BoundQuery(
+            generated.relation(), Lists.concat(left.columns(), generated.columns()));
+      }
+      BoundQuery subquery =
+          applyAlias(
+              QueryBinder.bindQuery(lateral, environment.withOuter(leftBinder)), join.getRight());
+      Decorrelator.Result result =
+          new Decorrelator(environment.allocator(), left.relation())
+              .decorrelate(subquery.relation());
+      right = new BoundQuery(result.relation(), subquery.columns());
+      conjuncts.addAll(result.conjuncts());
+    } else {
+      right = bindFrom(join.getRight(), environment);
+    }
+    List<NamedColumn> columns = Lists.concat(left.columns(), right.columns());
+    List<String> sharedNames = listSharedNames(join, left, right);
+    Map<ColumnReference, Expression> mergedValues = new LinkedHashMap<>();
+    List<NamedColumn> outputs = new ArrayList<>();
+    for (String name : sharedNames) {
+      List<Expression> values =
+          Lists.map(
+              List.of(left, right),
+              side ->
+                  new Scope(side.columns())
+                      .findColumn(List.of(name))
+                      .orElseThrow(
+                          () ->
+                              Errors.createInvalid(
+                                  "The USING column " + name + " is not in both inputs")));
+      conjuncts.add(createCall(ScalarFunction.EQUAL, values));
+      Expression merged =
+          switch (join.getJoinType()) {
+            case FULL -> createCall(ScalarFunction.COALESCE, values);
+            case RIGHT -> values.getLast();
+            default -> values.getFirst();
+          };
+      outputs.add(
+          new NamedColumn(
+              "", name, environment.allocator().assignColumn(requireValue(merged), mergedValues)));
+    }
+    columns.forEach(
+        column ->
+            outputs.add(
+                sharedNames.stream().anyMatch(column.name()::equalsIgnoreCase)
+                    ? new NamedColumn(column.qualifier(), column.name(), column.value(), true)
+                    : column));
+    Relation pairs = new Join(JoinType.INNER, left.relation(), right.relation(), List.of());
+    ExpressionBinder binder = new ExpressionBinder(new BoundQuery(pairs, columns), environment);
+    if (sharedNames.isEmpty() && join.getCondition() != null) {
+      conjuncts.addAll(splitConjuncts(binder.bindPredicate(join.getCondition())));
+    }
+    Relation relation =
+        switch (join.getJoinType()) {
+          case INNER, CROSS, COMMA -> new Filter(binder.getRelation(), conjuncts);
+          case LEFT -> new Join(JoinType.PROBE_OUTER, left.relation(), right.relation(), conjuncts);
+          case RIGHT ->
+              new Join(JoinType.PROBE_OUTER, right.relation(), left.relation(), conjuncts);
+          case FULL -> new Join(JoinType.FULL_OUTER, left.relation(), right.relation(), conjuncts);
+          case LEFT_SEMI_JOIN ->
+              new Join(JoinType.PROBE_SEMI, left.relation(), right.relation(), conjuncts);
+          case LEFT_ANTI_JOIN ->
+              new Join(JoinType.PROBE_ANTI, left.relation(), right.relation(), conjuncts);
+          default -> throw Errors.createUnsupported(join.getJoinType() + " JOIN");
+        };
+    if (relation instanceof Join result) {
+      if (!binder.getRelation().equals(pairs)) {
+        throw Errors.createUnsupported(
+            "A subquery in the ON clause of an outer, semi or anti join");
+      }
+      if (result.type() == JoinType.PROBE_SEMI || result.type() == JoinType.PROBE_ANTI) {
+        return new BoundQuery(relation, left.columns());
+      }
+    }
+    return new BoundQuery(Project.appendColumns(relation, mergedValues), outputs);
+  }
+
+  private static List<String> listSharedNames(SqlJoin join, BoundQuery left, BoundQuery right) {
+    if (join.isNatural()) {
+      return left.columns().stream()
+          .map(NamedColumn::name)
+          .distinct()
+          .filter(name -> new Scope(right.columns()).findColumn(List.of(name)).isPresent())
+          .toList();
+    }
+    return join.getCondition() instanceof SqlNodeList names
+        ? SqlIdentifier.simpleNames(names)
+        : List.of();
+  }
+}

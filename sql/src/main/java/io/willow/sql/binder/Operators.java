@@ -1,0 +1,173 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createCast;
+import static io.willow.sql.logical.Expressions.requireValue;
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.fun.SqlBetweenOperator;
+import org.apache.calcite.sql.fun.SqlCase;
+import org.apache.calcite.sql.fun.SqlLikeOperator;
+
+/** Binds the operators of Calcite's grammar. */
+record Operators(ExpressionBinder binder) {
+  Expression bindOperator(SqlCall call) {
+    return switch (call.getKind()) {
+      case AND, OR ->
+          createCall(
+              ScalarFunction.valueOf(call.getKind().name()),
+              Lists.map(
+                  flattenOperands(call), operand -> requireBoolean(binder.bindOperand(operand))));
+      case NOT, IS_NULL, IS_NOT_NULL, IS_TRUE, IS_FALSE ->
+          createCall(ScalarFunction.valueOf(call.getKind().name()), bindOperands(call));
+      case IS_NOT_TRUE -> negateIf(true, createCall(ScalarFunction.IS_TRUE, bindOperands(call)));
+      case IS_NOT_FALSE -> negateIf(true, createCall(ScalarFunction.IS_FALSE, bindOperands(call)));
+      case EQUALS,
+          NOT_EQUALS,
+          LESS_THAN,
+          LESS_THAN_OR_EQUAL,
+          GREATER_THAN,
+          GREATER_THAN_OR_EQUAL,
+          IS_DISTINCT_FROM,
+          IS_NOT_DISTINCT_FROM ->
+          createCall(getComparison(call.getKind()), bindOperands(call));
+      case BETWEEN -> {
+        List<Expression> operands = bindOperands(call);
+        yield negateIf(
+            ((SqlBetweenOperator) call.getOperator()).isNegated(),
+            createCall(
+                ScalarFunction.AND,
+                createCall(ScalarFunction.GREATER_THAN_OR_EQUAL, operands.get(0), operands.get(1)),
+                createCall(ScalarFunction.LESS_THAN_OR_EQUAL, operands.get(0), operands.get(2))));
+      }
+      case IN, NOT_IN ->
+          negateIf(
+              call.getKind() == SqlKind.NOT_IN,
+              createCall(
+                  ScalarFunction.IN,
+                  Lists.map(
+                      Lists.concat(List.of(call.<SqlNode>operand(0)), call.<SqlNodeList>operand(1)),
+                      binder::bindOperand)));
+      case LIKE, RLIKE -> {
+        SqlLikeOperator like = (SqlLikeOperator) call.getOperator();
+        yield negateIf(
+            like.isNegated(),
+            createCall(
+                call.getKind() == SqlKind.RLIKE
+                    ? ScalarFunction.REGEXP_LIKE
+                    : like.isCaseSensitive() ? ScalarFunction.LIKE : ScalarFunction.ILIKE,
+                bindOperands(call)));
+      }
+      case PLUS -> bindArithmetic(ScalarFunction.ADD, call);
+      case MINUS -> bindArithmetic(ScalarFunction.SUBTRACT, call);
+      case TIMES -> bindArithmetic(ScalarFunction.MULTIPLY, call);
+      case MOD -> bindArithmetic(ScalarFunction.MODULO, call);
+      case DIVIDE ->
+          call.operand(0) instanceof SqlCall left
+                  && left.getKind() == SqlKind.DIVIDE
+                  && left.operand(1) instanceof SqlIdentifier marker
+                  && marker.names.contains("$div")
+              ? Arithmetic.createIntegerDivision(
+                  binder.bindOperand(left.operand(0)), binder.bindOperand(call.operand(1)))
+              : bindArithmetic(ScalarFunction.DIVIDE, call);
+      case MINUS_PREFIX -> createCall(ScalarFunction.NEGATE, bindOperands(call));
+      case PLUS_PREFIX -> binder.bindOperand(call.operand(0));
+      case CASE -> bindCase((SqlCase) call);
+      case DOT ->
+          FunctionCalls.createFieldAccess(
+              binder.bindOperand(call.operand(0)), call.operand(1).toString());
+      case ITEM ->
+          call.operand(1) instanceof SqlCall index && FunctionCalls.getName(index).equals("$cast")
+              ? createCast(
+                  binder.bindOperand(call.operand(0)), binder.bindOperand(index.operand(0)).type())
+              : createCall(ScalarFunction.SUBSCRIPT, bindOperands(call));
+      case ROW ->
+          FunctionCalls.createStruct(
+              IntStream.range(0, call.operandCount())
+                  .mapToObj(index -> FunctionCalls.deriveFieldName(call.operand(index), index))
+                  .toList(),
+              Lists.map(
+                  call.getOperandList(), field -> binder.bindOperand(SqlUtil.stripAs(field))));
+      default ->
+          createCall(
+              switch (call.getOperator().getName()) {
+                case "||" -> ScalarFunction.CONCAT;
+                case "&" -> ScalarFunction.BITWISE_AND;
+                case "^" -> ScalarFunction.BITWISE_XOR;
+                case "<<" -> ScalarFunction.SHIFT_LEFT;
+                default -> throw Errors.createUnsupported(call);
+              },
+              bindOperands(call));
+    };
+  }
+
+  static ScalarFunction getComparison(SqlKind kind) {
+    return ScalarFunction.valueOf(kind.name().replace("EQUALS", "EQUAL"));
+  }
+
+  static Expression negateIf(boolean negated, Expression predicate) {
+    return negated ? createCall(ScalarFunction.NOT, predicate) : predicate;
+  }
+
+  static Expression requireBoolean(Expression condition) {
+    if (!condition.type().equals(DataType.BOOLEAN) && !condition.equals(Expressions.UNTYPED_NULL)) {
+      throw Errors.createInvalid(
+          "A condition must be BOOLEAN, got " + requireValue(condition).type());
+    }
+    return createCast(condition, DataType.BOOLEAN);
+  }
+
+  static List<SqlNode> listRowFields(SqlNode node) {
+    return node.getKind() == SqlKind.ROW ? ((SqlCall) node).getOperandList() : List.of(node);
+  }
+
+  /** A chain of thousands of ANDs or ORs is a left-deep tree, so it is walked without recursion. */
+  private static Deque<SqlNode> flattenOperands(SqlCall call) {
+    Deque<SqlNode> operands = new ArrayDeque<>(call.getOperandList());
+    while (operands.getFirst().getKind() == call.getKind()) {
+      ((SqlCall) operands.removeFirst()).getOperandList().reversed().forEach(operands::addFirst);
+    }
+    return operands;
+  }
+
+  private List<Expression> bindOperands(SqlCall call) {
+    return Lists.map(call.getOperandList(), binder::bindOperand);
+  }
+
+  private Expression bindArithmetic(ScalarFunction function, SqlCall call) {
+    return Arithmetic.createOperation(
+        function, binder.bindOperand(call.operand(0)), binder.bindOperand(call.operand(1)));
+  }
+
+  private Expression bindCase(SqlCase call) {
+    List<Expression> results =
+        Lists.map(
+            Lists.concat(call.getThenOperands(), List.of(requireNonNull(call.getElseOperand()))),
+            binder::bindOperand);
+    DataType type = Expressions.findCommonType(results);
+    List<Expression> arguments = new ArrayList<>();
+    for (int index = 0; index < call.getWhenOperands().size(); index++) {
+      arguments.add(requireBoolean(binder.bindOperand(call.getWhenOperands().get(index))));
+      arguments.add(createCast(results.get(index), type));
+    }
+    arguments.add(createCast(results.getLast(), type));
+    return new Call(ScalarFunction.CASE, arguments, type);
+  }
+}

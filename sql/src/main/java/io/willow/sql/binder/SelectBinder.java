@@ -1,0 +1,109 @@
+package io.willow.sql.binder;
+
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Aggregate;
+import io.willow.sql.logical.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the clauses of one SELECT in their order of evaluation. */
+final class SelectBinder {
+  private final SqlSelect select;
+  private final List<SqlNode> order;
+  private final BoundQuery from;
+  private final ExpressionBinder binder;
+
+  SelectBinder(SqlSelect select, List<SqlNode> order, Environment environment) {
+    this.select = select;
+    this.order = order;
+    this.from = FromBinder.bindFrom(select.getFrom(), environment);
+    this.binder = new ExpressionBinder(from, environment);
+  }
+
+  BoundQuery bindSelect() {
+    applyFilter(select.getWhere());
+    binder.enterSelectList(select);
+    new AggregationBinder(binder).bindAggregation(select, order);
+    applyFilter(select.getHaving());
+    List<NamedColumn> outputs = new ArrayList<>();
+    for (SqlNode item : select.getSelectList()) {
+      for (NamedColumn output :
+          binder.environment.locateErrors(item, () -> bindItem(item, outputs.size()))) {
+        outputs.add(
+            new NamedColumn(
+                "",
+                output.name(),
+                output.value().equals(Expressions.UNTYPED_NULL)
+                    ? output.value()
+                    : binder.assignColumn(output.value())));
+      }
+    }
+    applyFilter(select.getQualify());
+    binder.enterOrderBy();
+    List<SortKey> keys = Lists.map(order, item -> binder.bindSortKey(item, outputs));
+    Relation relation = binder.getRelation();
+    if (select.isDistinct()) {
+      List<ColumnReference> columns =
+          Lists.map(outputs, output -> binder.assignColumn(output.value()));
+      if (!columns.containsAll(Lists.map(keys, SortKey::column))) {
+        throw Errors.createInvalid(
+            "With SELECT DISTINCT, ORDER BY expressions must be in the select list");
+      }
+      relation = Aggregate.createDistinct(binder.getRelation(), columns);
+    } else if (order.isEmpty() && binder.grouping == null) {
+      // As in Spark, a projection of a sorted subquery stays sorted.
+      keys = from.order();
+    }
+    return new BoundQuery(relation, outputs, keys);
+  }
+
+  private List<NamedColumn> bindItem(SqlNode item, int index) {
+    SqlNode value = SqlUtil.stripAs(item);
+    if (value instanceof SqlIdentifier identifier && identifier.isStar()) {
+      return Lists.map(
+          binder.scope.expandStar(identifier.names.subList(0, identifier.names.size() - 1)),
+          column -> new NamedColumn("", column.name(), binder.applyGrouping(column.value())));
+    }
+    if (Generators.isExplode(value)) {
+      return Generators.bindGenerator((SqlCall) value, binder)
+          .applyAlias(
+              "", item.getKind() == SqlKind.AS ? List.of(deriveName(item, index)) : List.of())
+          .columns();
+    }
+    return List.of(new NamedColumn("", deriveName(item, index), binder.bindExpression(value)));
+  }
+
+  private static String deriveName(SqlNode item, int index) {
+    return switch (item) {
+      case SqlIdentifier identifier -> identifier.names.getLast();
+      case SqlCall call when call.getKind() == SqlKind.AS || call.getKind() == SqlKind.DOT ->
+          deriveName(call.operand(1), index);
+      case SqlCall call
+          when FunctionCalls.getName(call).equals("cast") && call.operandCount() > 0 ->
+          deriveName(call.operand(0), index);
+      default -> "_c" + index;
+    };
+  }
+
+  private void applyFilter(@Nullable SqlNode condition) {
+    if (condition == null) {
+      return;
+    }
+    if (condition.getKind() == SqlKind.AND) {
+      ((SqlCall) condition).getOperandList().forEach(this::applyFilter);
+    } else if (!binder.environment.locateErrors(
+        condition, () -> new SubqueryBinder(binder).tryFilteringJoin(condition))) {
+      binder.addFilter(binder.bindPredicate(condition));
+    }
+  }
+}

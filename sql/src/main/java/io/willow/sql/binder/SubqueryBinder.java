@@ -1,0 +1,215 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createConjunction;
+import static io.willow.sql.logical.Expressions.createLong;
+import static io.willow.sql.logical.Expressions.createString;
+import static io.willow.sql.logical.Expressions.requireValue;
+import static io.willow.sql.logical.Expressions.substitute;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.AggregateFunction;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.JoinType;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.Decorrelator;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Measure;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Aggregate;
+import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Project;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.fun.SqlQuantifyOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Turns subqueries in expressions into joins with the enclosing query's relation. */
+record SubqueryBinder(ExpressionBinder binder) {
+  static boolean hasSubqueryOperand(SqlCall call) {
+    return call.isA(Set.of(SqlKind.EXISTS, SqlKind.IN, SqlKind.NOT_IN, SqlKind.SOME, SqlKind.ALL))
+        && call.getOperandList().getLast().isA(SqlKind.QUERY);
+  }
+
+  /** Applies a filter condition as a semi or anti join, if it is one. */
+  boolean tryFilteringJoin(SqlNode condition) {
+    boolean negated = condition.getKind() == SqlKind.NOT;
+    SqlNode operand = negated ? ((SqlCall) condition).operand(0) : condition;
+    if (!(operand instanceof SqlCall call)
+        || !hasSubqueryOperand(call)
+        || !(call.getKind() == SqlKind.EXISTS || (call.getKind() == SqlKind.IN && !negated))) {
+      return false;
+    }
+    BoundQuery subquery = bindSubquery(call.getOperandList().getLast());
+    addJoin(
+        negated ? JoinType.PROBE_ANTI : JoinType.PROBE_SEMI,
+        subquery.relation(),
+        bindComparisons(call, subquery),
+        null);
+    return true;
+  }
+
+  Expression bindPredicate(SqlCall call) {
+    BoundQuery subquery = bindSubquery(call.getOperandList().getLast());
+    List<Expression> comparisons = bindComparisons(call, subquery);
+    Expression anyTrue = addMarkJoin(subquery.relation(), comparisons);
+    if (call.getKind() == SqlKind.EXISTS) {
+      return anyTrue;
+    }
+    Expression result =
+        new Call(
+            ScalarFunction.CASE,
+            List.of(
+                anyTrue,
+                Expressions.TRUE,
+                addUnknownTest(subquery.relation(), comparisons),
+                new Literal(null, DataType.BOOLEAN),
+                Expressions.FALSE),
+            DataType.BOOLEAN);
+    return Operators.negateIf(
+        call.getKind() == SqlKind.NOT_IN || call.getKind() == SqlKind.ALL, result);
+  }
+
+  /** Returns whether any row of {@code subquery} compares as NULL. */
+  private Expression addUnknownTest(Relation subquery, List<Expression> comparisons) {
+    if (comparisons.size() > 1) {
+      return addMarkJoin(
+          subquery, List.of(createCall(ScalarFunction.IS_NULL, createConjunction(comparisons))));
+    }
+    // For one column, only the presence of NULL and of other values matters: at most two rows.
+    List<Expression> sides = ((Call) comparisons.getFirst()).arguments();
+    ColumnReference isNull = binder.environment.allocator().createColumn(DataType.BOOLEAN);
+    Relation summary =
+        Aggregate.createDistinct(
+            Project.appendColumns(
+                subquery, Map.of(isNull, createCall(ScalarFunction.IS_NULL, sides.getLast()))),
+            List.of(isNull));
+    return addMarkJoin(
+        summary,
+        List.of(
+            createCall(
+                ScalarFunction.OR, isNull, createCall(ScalarFunction.IS_NULL, sides.getFirst()))));
+  }
+
+  Expression bindScalar(SqlNode query) {
+    BoundQuery subquery = bindSubquery(query);
+    if (subquery.columns().size() != 1) {
+      throw Errors.createInvalid(
+          "A scalar subquery must have one column, got " + subquery.columns().size());
+    }
+    Expression value = requireValue(subquery.columns().getFirst().value());
+    Expression overAggregate = value;
+    Relation relation = subquery.relation();
+    while (relation instanceof Project project) {
+      overAggregate = substitute(overAggregate, project.assignments());
+      relation = project.input();
+    }
+    if (relation instanceof Aggregate aggregate && aggregate.keys().isEmpty()) {
+      return joinAggregate(aggregate, overAggregate);
+    }
+    // The row count is checked after the join, since groups that no outer row reads may be larger.
+    ColumnAllocator allocator = binder.environment.allocator();
+    ColumnReference input = allocator.createColumn(value.type());
+    ColumnReference result = allocator.createColumn(value.type());
+    ColumnReference rowCount = allocator.createColumn(DataType.BIGINT);
+    SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>();
+    measures.put(result, Measure.create(AggregateFunction.MIN, input));
+    measures.put(rowCount, Measure.create(AggregateFunction.COUNT));
+    Expression error =
+        createCall(
+            ScalarFunction.RAISE_ERROR,
+            createCall(
+                ScalarFunction.CONCAT,
+                createString("A scalar subquery returned more than one row: "),
+                rowCount));
+    Expression check =
+        new Call(
+            ScalarFunction.CASE,
+            List.of(createCall(ScalarFunction.GREATER_THAN, rowCount, createLong(1)), error),
+            DataType.VARCHAR);
+    return joinAggregate(
+        new Aggregate(
+            Project.appendColumns(subquery.relation(), Map.of(input, value)), List.of(), measures),
+        new Call(
+            ScalarFunction.CASE,
+            List.of(createCall(ScalarFunction.IS_NULL, check), result),
+            result.type()));
+  }
+
+  private Expression joinAggregate(Aggregate aggregate, Expression value) {
+    Relation outer = binder.getRelation();
+    Decorrelator.Result groups =
+        new Decorrelator(binder.environment.allocator(), outer).decorrelateGroups(aggregate);
+    // An uncorrelated aggregate has exactly one row, and an inner join can be reordered.
+    binder.setRelation(
+        new Join(
+            groups.conjuncts().isEmpty() ? JoinType.INNER : JoinType.PROBE_OUTER,
+            outer,
+            groups.relation(),
+            groups.conjuncts()));
+    Map<ColumnReference, Expression> results = new HashMap<>();
+    aggregate
+        .measures()
+        .forEach((column, measure) -> results.put(column, measure.restoreEmptyResult(column)));
+    return substitute(value, results);
+  }
+
+  private BoundQuery bindSubquery(SqlNode query) {
+    return QueryBinder.bindQuery(query, binder.environment.withOuter(binder));
+  }
+
+  /** {@code x op ALL} is bound as the negation of {@code x not-op SOME}. */
+  private List<Expression> bindComparisons(SqlCall call, BoundQuery subquery) {
+    if (call.getKind() == SqlKind.EXISTS) {
+      return List.of();
+    }
+    List<Expression> values = binder.bindRow(call.operand(0));
+    if (values.size() != subquery.columns().size()) {
+      throw Errors.createInvalid(
+          "The subquery has " + subquery.columns().size() + " columns, expected " + values.size());
+    }
+    SqlKind kind =
+        call.getOperator() instanceof SqlQuantifyOperator quantifier
+            ? quantifier.comparisonKind
+            : SqlKind.EQUALS;
+    ScalarFunction comparison =
+        Operators.getComparison(call.getKind() == SqlKind.ALL ? kind.negateNullSafe() : kind);
+    return IntStream.range(0, values.size())
+        .mapToObj(
+            index ->
+                createCall(comparison, values.get(index), subquery.columns().get(index).value()))
+        .toList();
+  }
+
+  private ColumnReference addMarkJoin(Relation subquery, List<Expression> conjuncts) {
+    ColumnReference mark = binder.environment.allocator().createColumn(DataType.BOOLEAN);
+    addJoin(JoinType.MARK, subquery, conjuncts, mark);
+    return mark;
+  }
+
+  private void addJoin(
+      JoinType type,
+      Relation subquery,
+      List<Expression> conjuncts,
+      @Nullable ColumnReference mark) {
+    Relation outer = binder.getRelation();
+    Decorrelator.Result result =
+        new Decorrelator(binder.environment.allocator(), outer).decorrelate(subquery);
+    binder.setRelation(
+        new Join(
+            type, outer, result.relation(), Lists.concat(result.conjuncts(), conjuncts), mark));
+  }
+}

@@ -1,0 +1,225 @@
+package io.willow.sql.logical;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
+import io.willow.plan.AggregateFunction;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Relation.Aggregate;
+import io.willow.sql.logical.Relation.Project;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Expresses grouping sets and DISTINCT aggregates through expansion and plain aggregation. */
+public record AggregateRewriter(ColumnAllocator allocator) {
+  /**
+   * Aggregates once per set, each a subset of the aggregate's keys.
+   *
+   * @param outputKeys a column for each key, NULL where a set lacks it, and then the set's index
+   */
+  public Relation expandGroupingSets(
+      Aggregate aggregate, List<List<ColumnReference>> sets, List<ColumnReference> outputKeys) {
+    Set<ColumnReference> arguments =
+        Expressions.findColumns(
+            aggregate.measures().values().stream().flatMap(Measure::streamColumns));
+    List<List<Expression>> projections = new ArrayList<>();
+    List<List<Literal>> emptySetIndexes = new ArrayList<>();
+    for (List<ColumnReference> set : sets) {
+      Literal index = Expressions.createInteger(projections.size());
+      projections.add(
+          Lists.concat(
+              Lists.concat(
+                  Lists.map(aggregate.keys(), key -> keepIf(set.contains(key), key)),
+                  List.of(index)),
+              arguments));
+      if (set.isEmpty()) {
+        emptySetIndexes.add(List.of(index));
+      }
+    }
+    Relation expanded =
+        new Relation.Expand(aggregate.input(), Lists.concat(outputKeys, arguments), projections);
+    if (emptySetIndexes.isEmpty()) {
+      return new Aggregate(expanded, outputKeys, aggregate.measures());
+    }
+    // An empty set has a row even if the input is empty. A padding row that every measure filters
+    // out creates its group.
+    ColumnReference isInputRow = allocator.createColumn(DataType.BOOLEAN);
+    Relation inputRows = Project.appendColumns(expanded, Map.of(isInputRow, Expressions.TRUE));
+    SequencedMap<ColumnReference, Expression> padding = new LinkedHashMap<>();
+    inputRows
+        .columns()
+        .forEach(
+            column -> padding.put(column, keepIf(column.equals(outputKeys.getLast()), column)));
+    SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>();
+    aggregate
+        .measures()
+        .forEach(
+            (output, measure) ->
+                measures.put(
+                    output,
+                    new Measure(
+                        measure.function(),
+                        measure.arguments(),
+                        requireNonNullElse(measure.filter(), isInputRow),
+                        measure.distinct(),
+                        measure.orderings())));
+    return new Aggregate(
+        new Relation.Union(
+            List.of(
+                inputRows,
+                new Project(
+                    new Relation.Values(List.of(outputKeys.getLast()), emptySetIndexes), padding)),
+            inputRows.columns()),
+        outputKeys,
+        measures);
+  }
+
+  /**
+   * Removes DISTINCT from the measures. Each distinct argument list gets its own copy of every row,
+   * and a lower aggregation removes the duplicates. Plain measures are computed there too: on the
+   * first copy if their results can be combined, and else on a further copy without arguments.
+   */
+  public Relation expandDistinct(Aggregate aggregate) {
+    Collection<Measure> measures = aggregate.measures().values();
+    List<List<ColumnReference>> copies =
+        new ArrayList<>(
+            measures.stream()
+                .filter(Measure::distinct)
+                .map(measure -> measure.streamColumns().toList())
+                .distinct()
+                .toList());
+    if (copies.isEmpty()) {
+      return aggregate;
+    }
+    if (measures.stream().anyMatch(measure -> !measure.distinct() && !isCombinable(measure))) {
+      copies.addFirst(List.of());
+    }
+    Map<ColumnReference, ColumnReference> distinctColumns = new LinkedHashMap<>();
+    copies.forEach(
+        copy ->
+            copy.forEach(
+                column ->
+                    distinctColumns.computeIfAbsent(
+                        column, _ -> allocator.createColumn(column.type()))));
+    ColumnReference copyIndex = allocator.createColumn(DataType.INTEGER);
+    Map<ColumnReference, Expression> lowerFilters = new LinkedHashMap<>();
+    Map<ColumnReference, Expression> upperFilters = new LinkedHashMap<>();
+    SequencedMap<ColumnReference, Measure> lowerMeasures = new LinkedHashMap<>();
+    SequencedMap<ColumnReference, Measure> upperMeasures = new LinkedHashMap<>();
+    Map<ColumnReference, Expression> results = new LinkedHashMap<>();
+    aggregate
+        .measures()
+        .forEach(
+            (output, measure) -> {
+              int index = measure.distinct() ? copies.indexOf(measure.streamColumns().toList()) : 0;
+              Expression isOwnCopy =
+                  copies.size() == 1
+                      ? null
+                      : Expressions.createCall(
+                          ScalarFunction.EQUAL, copyIndex, Expressions.createInteger(index));
+              Measure upper;
+              if (measure.distinct()) {
+                upper =
+                    new Measure(
+                        measure.function(),
+                        Lists.map(measure.arguments(), distinctColumns::get),
+                        createFilter(
+                            isOwnCopy, distinctColumns.get(measure.filter()), upperFilters),
+                        false,
+                        measure.orderings());
+              } else {
+                ColumnReference partial = allocator.createColumn(output.type());
+                lowerMeasures.put(
+                    partial,
+                    new Measure(
+                        measure.function(),
+                        measure.arguments(),
+                        createFilter(isOwnCopy, measure.filter(), lowerFilters),
+                        false,
+                        measure.orderings()));
+                AggregateFunction combiner =
+                    !isCombinable(measure)
+                        ? AggregateFunction.MIN
+                        : measure.function() == AggregateFunction.COUNT
+                            ? AggregateFunction.SUM
+                            : measure.function();
+                upper =
+                    new Measure(
+                        combiner,
+                        List.of(partial),
+                        createFilter(isOwnCopy, null, upperFilters),
+                        false,
+                        List.of());
+              }
+              ColumnReference result = allocator.createColumn(upper.getType());
+              upperMeasures.put(result, upper);
+              results.put(
+                  output,
+                  measure.restoreEmptyResult(Expressions.createCast(result, output.type())));
+            });
+    List<ColumnReference> inputColumns = aggregate.input().columns();
+    List<ColumnReference> addedColumns = Lists.concat(distinctColumns.values(), List.of(copyIndex));
+    List<List<Expression>> projections = new ArrayList<>();
+    for (List<ColumnReference> copy : copies) {
+      projections.add(
+          Lists.concat(
+              Lists.<Expression>concat(
+                  inputColumns,
+                  Lists.map(
+                      distinctColumns.keySet(), column -> keepIf(copy.contains(column), column))),
+              List.of(Expressions.createInteger(projections.size()))));
+    }
+    Relation expanded =
+        new Relation.Expand(
+            aggregate.input(), Lists.concat(inputColumns, addedColumns), projections);
+    Relation lower =
+        new Aggregate(
+            Project.appendColumns(expanded, lowerFilters),
+            Lists.concat(
+                aggregate.keys(), copies.size() == 1 ? distinctColumns.values() : addedColumns),
+            lowerMeasures);
+    return Project.create(
+        new Aggregate(Project.appendColumns(lower, upperFilters), aggregate.keys(), upperMeasures),
+        aggregate.keys(),
+        results);
+  }
+
+  /** A sum of partial sums could round twice or overflow early, unless the values are narrow. */
+  private static boolean isCombinable(Measure measure) {
+    return switch (measure.function()) {
+      case COUNT, MIN, MAX -> true;
+      case SUM -> {
+        DataType type = measure.arguments().getFirst().type();
+        yield type.physicalType() == PhysicalType.INT32
+            || (type.isDecimal() && type.physicalType() == PhysicalType.INT64);
+      }
+      default -> false;
+    };
+  }
+
+  private @Nullable ColumnReference createFilter(
+      @Nullable Expression first,
+      @Nullable Expression second,
+      Map<ColumnReference, Expression> assignments) {
+    List<Expression> conjuncts = Stream.of(first, second).filter(Objects::nonNull).toList();
+    return conjuncts.isEmpty()
+        ? null
+        : allocator.assignColumn(Expressions.createConjunction(conjuncts), assignments);
+  }
+
+  private static Expression keepIf(boolean keep, ColumnReference column) {
+    return keep ? column : new Literal(null, column.type());
+  }
+}

@@ -1,0 +1,136 @@
+package io.willow.sql.logical;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.ScalarFunction;
+import java.math.BigDecimal;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reduces the usual bounds of a filter, such as {@code :run_date - INTERVAL 1 DAY}, to comparisons
+ * of a column with a literal, which partition and row group pruning need. It folds only exact
+ * cases; workers evaluate the rest and report the errors.
+ */
+final class ConstantFolder {
+  private static final Pattern ISO_TIMESTAMP =
+      Pattern.compile("\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:\\d\\d:\\d\\d(\\.\\d{1,6})?)?");
+
+  private ConstantFolder() {}
+
+  static Expression foldCall(Call call) {
+    if (Expressions.COMPARISONS.contains(call.function()) || call.function() == ScalarFunction.IN) {
+      return removeWideningCast(call);
+    }
+    List<Object> values = new ArrayList<>();
+    for (Expression argument : call.arguments()) {
+      if (!(argument instanceof Literal literal)) {
+        return call;
+      }
+      if (literal.value() == null) {
+        return call.function() == ScalarFunction.CAST ? new Literal(null, call.type()) : call;
+      }
+      values.add(literal.value());
+    }
+    try {
+      Object value = convertExactly(evaluateCall(call.function(), values), call.type());
+      return value == null ? call : new Literal(value, call.type());
+    } catch (ArithmeticException | DateTimeException inexact) {
+      return call;
+    }
+  }
+
+  private static @Nullable Object evaluateCall(ScalarFunction function, List<Object> values) {
+    return switch (function) {
+      case CAST, TO_DATE -> values.size() == 1 ? values.getFirst() : null;
+      case NEGATE ->
+          normalizeValue(values.getFirst()) instanceof BigDecimal value ? value.negate() : null;
+      case ADD, SUBTRACT ->
+          normalizeValue(values.getFirst()) instanceof BigDecimal left
+                  && normalizeValue(values.getLast()) instanceof BigDecimal right
+              ? left.add(function == ScalarFunction.ADD ? right : right.negate())
+              : null;
+      case DATE_ADD -> ((LocalDate) values.getFirst()).plusDays((Integer) values.getLast());
+      case DATE_SUB -> ((LocalDate) values.getFirst()).minusDays((Integer) values.getLast());
+      case ADD_MONTHS -> ((LocalDate) values.getFirst()).plusMonths((Integer) values.getLast());
+      case TIMESTAMP_ADD ->
+          values.getFirst().equals("MICROSECOND")
+              ? ((LocalDateTime) values.getLast()).plus((Long) values.get(1), ChronoUnit.MICROS)
+              : null;
+      default -> null;
+    };
+  }
+
+  private static @Nullable Object normalizeValue(@Nullable Object value) {
+    return switch (value) {
+      case Integer number -> BigDecimal.valueOf(number);
+      case Long number -> BigDecimal.valueOf(number);
+      case LocalDate date -> date.atStartOfDay();
+      case String text when ISO_TIMESTAMP.matcher(text).matches() ->
+          LocalDateTime.parse(text.contains(":") ? text.replace(' ', 'T') : text + "T00:00");
+      case String text when text.matches("-?\\d{1,18}") -> new BigDecimal(text);
+      case null, default -> value;
+    };
+  }
+
+  private static @Nullable Object convertExactly(@Nullable Object value, DataType type) {
+    return switch (normalizeValue(value)) {
+      case BigDecimal number ->
+          switch (type.kind()) {
+            case TINYINT -> (int) number.byteValueExact();
+            case SMALLINT -> (int) number.shortValueExact();
+            case INTEGER -> number.intValueExact();
+            case BIGINT -> number.longValueExact();
+            case DOUBLE ->
+                number.precision() <= 15 && !(value instanceof String)
+                    ? number.doubleValue()
+                    : null;
+            case DECIMAL ->
+                number.setScale(type.scale()).precision() <= type.precision()
+                    ? number.setScale(type.scale())
+                    : null;
+            default -> null;
+          };
+      case LocalDateTime time when time.getYear() >= 1 && time.getYear() <= 9999 ->
+          switch (type.kind()) {
+            case TIMESTAMP -> time;
+            case DATE -> time.toLocalTime().equals(LocalTime.MIDNIGHT) ? time.toLocalDate() : null;
+            default -> null;
+          };
+      case null, default -> null;
+    };
+  }
+
+  /** Compares in the narrower type if each literal has an exact value in it. */
+  private static Expression removeWideningCast(Call comparison) {
+    if (!(comparison.arguments().getFirst() instanceof Call cast)
+        || cast.function() != ScalarFunction.CAST) {
+      return comparison;
+    }
+    Expression operand = cast.arguments().getFirst();
+    DataType type = operand.type();
+    if (!(type.isInteger()
+            && cast.type().isInteger()
+            && type.kind().compareTo(cast.type().kind()) < 0)
+        && !(type.equals(DataType.DATE) && cast.type().equals(DataType.TIMESTAMP))) {
+      return comparison;
+    }
+    List<Expression> bounds =
+        comparison.arguments().stream()
+            .skip(1)
+            .map(bound -> Expressions.createCast(bound, type))
+            .toList();
+    return bounds.stream().allMatch(Literal.class::isInstance)
+        ? new Call(comparison.function(), Lists.concat(List.of(operand), bounds), DataType.BOOLEAN)
+        : comparison;
+  }
+}

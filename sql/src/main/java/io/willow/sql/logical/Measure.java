@@ -1,0 +1,55 @@
+package io.willow.sql.logical;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.AggregateCall;
+import io.willow.plan.AggregateFunction;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.ScalarFunction;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A logical aggregate call. See {@link AggregateCall} for the meaning of {@code orderings}. */
+public record Measure(
+    AggregateFunction function,
+    List<ColumnReference> arguments,
+    @Nullable ColumnReference filter,
+    boolean distinct,
+    List<AggregateCall.Ordering> orderings) {
+  public static Measure create(AggregateFunction function, ColumnReference... arguments) {
+    return new Measure(function, List.of(arguments), null, false, List.of());
+  }
+
+  public DataType getType() {
+    return function.getResultType(Lists.map(arguments, Expression::type));
+  }
+
+  public Stream<ColumnReference> streamColumns() {
+    return Stream.concat(arguments.stream(), Stream.ofNullable(filter));
+  }
+
+  /** Returns the call over an input with the columns {@code layout}. */
+  public AggregateCall toCall(List<ColumnReference> layout) {
+    return new AggregateCall(
+        function,
+        Lists.map(arguments, column -> new ColumnReference(layout.indexOf(column), column.type())),
+        filter == null ? AggregateCall.NO_FILTER : layout.indexOf(filter),
+        orderings);
+  }
+
+  /** Replaces the NULL that an outer join gives for a missing group by the result over no rows. */
+  public Expression restoreEmptyResult(Expression result) {
+    return switch (function) {
+      case COUNT, COUNT_IF, APPROX_COUNT_DISTINCT ->
+          Expressions.createCall(ScalarFunction.COALESCE, result, Expressions.createLong(0));
+      case COLLECT_LIST, COLLECT_SET ->
+          Expressions.createCall(
+              ScalarFunction.COALESCE,
+              result,
+              new Call(ScalarFunction.MAKE_ARRAY, List.of(), result.type()));
+      default -> result;
+    };
+  }
+}

@@ -1,0 +1,279 @@
+package io.willow.sql.logical;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.JoinType;
+import io.willow.plan.PlanNode;
+import io.willow.plan.WindowCall;
+import io.willow.sql.CatalogEntry;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node of the logical plan. Here the index of a {@link ColumnReference} is an id that is unique
+ * in the statement, so rewrites move expressions without renumbering them.
+ */
+public sealed interface Relation {
+  List<ColumnReference> columns();
+
+  default List<Relation> inputs() {
+    return List.of();
+  }
+
+  /** Returns the expressions and columns that this node itself reads. */
+  default Stream<? extends Expression> streamExpressions() {
+    return Stream.empty();
+  }
+
+  /** Returns a copy with each input replaced by the result of {@code rewrite}. */
+  default Relation mapInputs(UnaryOperator<Relation> rewrite) {
+    return switch (this) {
+      case Scan _, Values _ -> this;
+      case Filter node -> new Filter(rewrite.apply(node.input), node.conjuncts);
+      case Project node -> new Project(rewrite.apply(node.input), node.assignments);
+      case Aggregate node -> new Aggregate(rewrite.apply(node.input), node.keys, node.measures);
+      case Expand node -> new Expand(rewrite.apply(node.input), node.columns, node.projections);
+      case Window node ->
+          new Window(
+              rewrite.apply(node.input),
+              node.partitionKeys,
+              node.orderKeys,
+              node.call,
+              node.operands,
+              node.output);
+      case Limit node -> new Limit(rewrite.apply(node.input), node.keys, node.limit, node.offset);
+      case Explode node ->
+          new Explode(rewrite.apply(node.input), node.collection, node.outer, node.outputs);
+      case Join node ->
+          new Join(
+              node.type,
+              rewrite.apply(node.left),
+              rewrite.apply(node.right),
+              node.conjuncts,
+              node.mark);
+      case Union node -> new Union(node.inputs.stream().map(rewrite).toList(), node.columns);
+    };
+  }
+
+  /** A node with one input, whose columns it keeps by default. */
+  sealed interface Unary extends Relation {
+    Relation input();
+
+    @Override
+    default List<Relation> inputs() {
+      return List.of(input());
+    }
+
+    @Override
+    default List<ColumnReference> columns() {
+      return input().columns();
+    }
+  }
+
+  /** {@code columns} correspond to the fields of the table's schema. */
+  record Scan(String name, CatalogEntry.Table table, List<ColumnReference> columns)
+      implements Relation {
+    public PlanNode.Scan toPlanNode(
+        List<ColumnReference> outputs, List<Expression> conjuncts, boolean sampled) {
+      List<ColumnReference> layout =
+          List.copyOf(Expressions.findColumns(Stream.concat(outputs.stream(), conjuncts.stream())));
+      return new PlanNode.Scan(
+          0,
+          name,
+          Lists.map(layout, column -> table.schema().field(columns.indexOf(column))),
+          outputs.size(),
+          Expressions.resolveIndexes(conjuncts, layout),
+          sampled);
+    }
+  }
+
+  record Values(List<ColumnReference> columns, List<List<Literal>> rows) implements Relation {
+    public static final Values SINGLE_ROW = new Values(List.of(), List.of(List.of()));
+  }
+
+  record Filter(Relation input, List<Expression> conjuncts) implements Unary {
+    public static Relation create(Relation input, List<Expression> conjuncts) {
+      return conjuncts.isEmpty()
+          ? input
+          : new Filter(input, conjuncts.stream().distinct().toList());
+    }
+
+    @Override
+    public Stream<Expression> streamExpressions() {
+      return conjuncts.stream();
+    }
+  }
+
+  record Project(Relation input, SequencedMap<ColumnReference, Expression> assignments)
+      implements Unary {
+    /** Keeps the columns {@code kept} and adds {@code additions}. */
+    public static Project create(
+        Relation input,
+        Collection<ColumnReference> kept,
+        Map<ColumnReference, ? extends Expression> additions) {
+      SequencedMap<ColumnReference, Expression> assignments = new LinkedHashMap<>();
+      kept.forEach(column -> assignments.put(column, column));
+      assignments.putAll(additions);
+      return new Project(input, assignments);
+    }
+
+    public static Relation appendColumns(
+        Relation input, Map<ColumnReference, ? extends Expression> additions) {
+      return additions.isEmpty() ? input : create(input, input.columns(), additions);
+    }
+
+    @Override
+    public List<ColumnReference> columns() {
+      return List.copyOf(assignments.keySet());
+    }
+
+    @Override
+    public Stream<Expression> streamExpressions() {
+      return assignments.values().stream();
+    }
+  }
+
+  record Aggregate(
+      Relation input, List<ColumnReference> keys, SequencedMap<ColumnReference, Measure> measures)
+      implements Unary {
+    public static Aggregate createDistinct(Relation input, List<ColumnReference> keys) {
+      return new Aggregate(input, keys.stream().distinct().toList(), new LinkedHashMap<>());
+    }
+
+    @Override
+    public List<ColumnReference> columns() {
+      return Lists.concat(keys, measures.keySet());
+    }
+
+    @Override
+    public Stream<ColumnReference> streamExpressions() {
+      return Stream.concat(
+          keys.stream(), measures.values().stream().flatMap(Measure::streamColumns));
+    }
+  }
+
+  record Expand(Relation input, List<ColumnReference> columns, List<List<Expression>> projections)
+      implements Unary {
+    @Override
+    public Stream<Expression> streamExpressions() {
+      return projections.stream().flatMap(List::stream);
+    }
+  }
+
+  /** The left input has the role that {@code type} calls the probe. */
+  record Join(
+      JoinType type,
+      Relation left,
+      Relation right,
+      List<Expression> conjuncts,
+      @Nullable ColumnReference mark)
+      implements Relation {
+    public Join(JoinType type, Relation left, Relation right, List<Expression> conjuncts) {
+      this(type, left, right, conjuncts, null);
+    }
+
+    @Override
+    public List<Relation> inputs() {
+      return List.of(left, right);
+    }
+
+    @Override
+    public List<ColumnReference> columns() {
+      return switch (type) {
+        case PROBE_SEMI, PROBE_ANTI -> left.columns();
+        case MARK -> Lists.concat(left.columns(), List.of(requireNonNull(mark)));
+        default -> Lists.concat(left.columns(), right.columns());
+      };
+    }
+
+    @Override
+    public Stream<Expression> streamExpressions() {
+      return conjuncts.stream();
+    }
+  }
+
+  /** The column indexes in {@code call} refer to {@code operands}. */
+  record Window(
+      Relation input,
+      List<ColumnReference> partitionKeys,
+      List<SortKey> orderKeys,
+      WindowCall call,
+      List<ColumnReference> operands,
+      ColumnReference output)
+      implements Unary {
+    public static final WindowCall.Frame WHOLE_PARTITION =
+        new WindowCall.Frame(
+            true,
+            new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, 0, -1),
+            new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING, 0, -1));
+
+    public static Window createRowNumber(
+        Relation input,
+        List<ColumnReference> partitionKeys,
+        List<SortKey> orderKeys,
+        ColumnReference output) {
+      return new Window(
+          input,
+          partitionKeys,
+          orderKeys,
+          new WindowCall(
+              WindowCall.Function.ROW_NUMBER,
+              List.of(),
+              0,
+              null,
+              false,
+              WHOLE_PARTITION,
+              DataType.BIGINT),
+          List.of(),
+          output);
+    }
+
+    @Override
+    public List<ColumnReference> columns() {
+      return Lists.concat(input.columns(), List.of(output));
+    }
+
+    @Override
+    public Stream<ColumnReference> streamExpressions() {
+      return Stream.of(partitionKeys, Lists.map(orderKeys, SortKey::column), operands)
+          .flatMap(List::stream);
+    }
+  }
+
+  record Limit(Relation input, List<SortKey> keys, long limit, long offset) implements Unary {
+    /** Leaves room to add an offset. */
+    public static final long UNLIMITED = Long.MAX_VALUE / 4;
+
+    @Override
+    public Stream<ColumnReference> streamExpressions() {
+      return keys.stream().map(SortKey::column);
+    }
+  }
+
+  record Explode(
+      Relation input, ColumnReference collection, boolean outer, List<ColumnReference> outputs)
+      implements Unary {
+    @Override
+    public List<ColumnReference> columns() {
+      return Lists.concat(input.columns(), outputs);
+    }
+
+    @Override
+    public Stream<ColumnReference> streamExpressions() {
+      return Stream.of(collection);
+    }
+  }
+
+  /** Every input produces {@code columns} under the same ids. */
+  record Union(List<Relation> inputs, List<ColumnReference> columns) implements Relation {}
+}

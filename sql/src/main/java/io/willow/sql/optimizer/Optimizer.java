@@ -1,0 +1,142 @@
+package io.willow.sql.optimizer;
+
+import static io.willow.sql.logical.Expressions.createConjunction;
+import static io.willow.sql.logical.Expressions.findColumns;
+import static io.willow.sql.logical.Expressions.readsOnly;
+import static io.willow.sql.logical.Expressions.splitConjuncts;
+import static io.willow.sql.logical.Expressions.substitute;
+
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.JoinType;
+import io.willow.sql.logical.AggregateRewriter;
+import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Measure;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Aggregate;
+import io.willow.sql.logical.Relation.Filter;
+import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Project;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Pushes predicates toward the scans, simplifies outer joins and orders inner joins. */
+public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
+  /** Inlining nested projections can grow a predicate exponentially. */
+  private static final int MAX_PREDICATE_GROWTH = 200;
+
+  public Relation optimize(Relation relation) {
+    return pushPredicates(relation, List.of());
+  }
+
+  /** Returns the optimized form of {@code relation} filtered by {@code predicates}. */
+  Relation pushPredicates(Relation relation, List<Expression> predicates) {
+    return switch (relation) {
+      case Filter filter ->
+          pushPredicates(
+              filter.input(),
+              Lists.concat(Predicates.factorConjuncts(filter.conjuncts()), predicates));
+      case Project project -> {
+        Predicate<Expression> canInline =
+            predicate ->
+                Expressions.countNodes(substitute(predicate, project.assignments()))
+                    <= Expressions.countNodes(predicate) + MAX_PREDICATE_GROWTH;
+        List<Expression> inlined =
+            predicates.stream()
+                .filter(canInline)
+                .flatMap(
+                    predicate ->
+                        splitConjuncts(substitute(predicate, project.assignments())).stream())
+                .toList();
+        yield Filter.create(
+            project.mapInputs(input -> pushPredicates(input, inlined)),
+            Lists.filter(predicates, canInline.negate()));
+      }
+      case Aggregate aggregate
+          when aggregate.measures().values().stream().anyMatch(Measure::distinct) ->
+          pushPredicates(new AggregateRewriter(allocator).expandDistinct(aggregate), predicates);
+      case Aggregate aggregate -> pushThrough(aggregate, aggregate.keys(), predicates);
+      case Relation.Window window -> pushThrough(window, window.partitionKeys(), predicates);
+      case Relation.Explode _, Relation.Expand _ ->
+          pushThrough(relation, relation.inputs().getFirst().columns(), predicates);
+      case Relation.Union union -> union.mapInputs(input -> pushPredicates(input, predicates));
+      case Relation.Scan _, Relation.Values _, Relation.Limit _ ->
+          pushThrough(relation, List.of(), predicates);
+      case Join join -> pushIntoJoin(join, predicates);
+    };
+  }
+
+  /** Pushes the predicates that read only {@code columns}; a constant one only if there are any. */
+  private Relation pushThrough(
+      Relation relation, List<ColumnReference> columns, List<Expression> predicates) {
+    Predicate<Expression> canPush =
+        predicate -> !columns.isEmpty() && readsOnly(predicate, columns);
+    return Filter.create(
+        relation.mapInputs(input -> pushPredicates(input, Lists.filter(predicates, canPush))),
+        Lists.filter(predicates, canPush.negate()));
+  }
+
+  private Relation pushIntoJoin(Join join, List<Expression> predicates) {
+    if (join.type() == JoinType.INNER) {
+      return new JoinOrderer(this).orderJoins(join, predicates);
+    }
+    List<ColumnReference> leftColumns = join.left().columns();
+    List<ColumnReference> rightColumns = join.right().columns();
+    Expression predicate = createConjunction(predicates);
+    if (join.type() == JoinType.FULL_OUTER) {
+      for (List<Relation> inputs : List.of(join.inputs(), join.inputs().reversed())) {
+        if (Predicates.rejectsNulls(predicate, inputs.getFirst().columns())) {
+          return pushIntoJoin(
+              new Join(JoinType.PROBE_OUTER, inputs.getFirst(), inputs.getLast(), join.conjuncts()),
+              predicates);
+        }
+      }
+      return pushThrough(join, List.of(), predicates);
+    }
+    if (join.type() == JoinType.PROBE_OUTER && Predicates.rejectsNulls(predicate, rightColumns)) {
+      return pushIntoJoin(
+          new Join(JoinType.INNER, join.left(), join.right(), join.conjuncts()), predicates);
+    }
+    Predicate<Expression> readsLeft = conjunct -> readsOnly(conjunct, leftColumns);
+    Predicate<Expression> readsRight = conjunct -> readsOnly(conjunct, rightColumns);
+    List<Expression> conditions = Predicates.factorConjuncts(join.conjuncts());
+    List<Expression> leftPredicates = Lists.filter(predicates, readsLeft);
+    Relation right =
+        pushPredicates(
+            join.right(),
+            Lists.filter(
+                Lists.concat(conditions, Predicates.inferComparisons(leftPredicates, conditions)),
+                readsRight));
+    Join result =
+        new Join(
+            join.type(),
+            pushPredicates(join.left(), leftPredicates),
+            right,
+            Lists.filter(conditions, readsRight.negate()),
+            join.mark());
+    return Filter.create(pushFilteringJoin(result), Lists.filter(predicates, readsLeft.negate()));
+  }
+
+  /** Moves a semi or anti join below the inner joins that do not reduce its input. */
+  private Relation pushFilteringJoin(Join join) {
+    if ((join.type() == JoinType.PROBE_SEMI || join.type() == JoinType.PROBE_ANTI)
+        && join.left() instanceof Join inner
+        && inner.type() == JoinType.INNER) {
+      for (List<Relation> inputs : List.of(inner.inputs(), inner.inputs().reversed())) {
+        if (Collections.disjoint(findColumns(join.streamExpressions()), inputs.getLast().columns())
+            && estimator.estimateRows(inputs.getFirst()) <= 2 * estimator.estimateRows(inner)) {
+          return new Join(
+              JoinType.INNER,
+              pushFilteringJoin(
+                  new Join(join.type(), inputs.getFirst(), join.right(), join.conjuncts())),
+              inputs.getLast(),
+              inner.conjuncts());
+        }
+      }
+    }
+    return join;
+  }
+}

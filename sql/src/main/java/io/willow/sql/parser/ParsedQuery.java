@@ -1,0 +1,109 @@
+package io.willow.sql.parser;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.plan.Expression;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.SqlWithItem;
+import org.jspecify.annotations.Nullable;
+
+/** Calcite's syntax tree of a query, with the constants and source tokens that it refers to. */
+public final class ParsedQuery {
+  static final String CONSTANT_FUNCTION = "$constant";
+
+  private final SqlNode root;
+  private final TokenStream source;
+  private final List<Token> lineTokens;
+  private final List<Expression> constants;
+
+  ParsedQuery(
+      SqlNode root, TokenStream source, List<Token> lineTokens, List<Expression> constants) {
+    this.root = root;
+    this.source = source;
+    this.lineTokens = lineTokens;
+    this.constants = constants;
+  }
+
+  public SqlNode getRoot() {
+    return root;
+  }
+
+  /** Returns the constant that {@code call} stands for, if any. */
+  public @Nullable Expression findConstant(SqlCall call) {
+    return call.getOperator().getName().equals(CONSTANT_FUNCTION)
+        ? constants.get(call.<SqlLiteral>operand(0).intValue(true))
+        : null;
+  }
+
+  public Token getFirstToken(SqlNode node) {
+    return lineTokens.get(Math.max(0, node.getParserPosition().getLineNum() - 1));
+  }
+
+  public WillowException createError(ErrorCode code, SqlNode node, String message) {
+    return source.createError(code, getFirstToken(node), message);
+  }
+
+  /** Returns the lower-case names of the tables and views that the query reads. */
+  public List<String> listTableNames() {
+    Set<String> names = new LinkedHashSet<>();
+    collectTableNames(root, false, Set.of(), names);
+    return List.copyOf(names);
+  }
+
+  private static void collectTableNames(
+      @Nullable SqlNode node, boolean isTable, Set<String> localNames, Set<String> names) {
+    switch (node) {
+      case SqlIdentifier identifier when isTable -> {
+        if (!localNames.contains(getTableName(identifier))) {
+          names.add(getTableName(identifier));
+        }
+      }
+      case SqlWith with -> {
+        Set<String> visibleNames = new HashSet<>(localNames);
+        for (SqlNode item : with.withList) {
+          collectTableNames(((SqlWithItem) item).query, false, visibleNames, names);
+          visibleNames.add(getTableName(((SqlWithItem) item).name));
+        }
+        collectTableNames(with.body, false, visibleNames, names);
+      }
+      case SqlNodeList list ->
+          list.forEach(item -> collectTableNames(item, false, localNames, names));
+      case SqlCall call -> {
+        List<SqlNode> tables =
+            switch (call) {
+              case SqlSelect select -> Stream.ofNullable(select.getFrom()).toList();
+              case SqlJoin join -> List.of(join.getLeft(), join.getRight());
+              default ->
+                  isTable && call.getKind() == SqlKind.AS
+                      ? List.of(call.<SqlNode>operand(0))
+                      : List.of();
+            };
+        call.getOperandList().stream()
+            .filter(Objects::nonNull)
+            .forEach(
+                operand -> collectTableNames(operand, tables.contains(operand), localNames, names));
+      }
+      case null, default -> {}
+    }
+  }
+
+  /** The catalog is flat: a qualified name such as {@code logs.events} is one name with a dot. */
+  public static String getTableName(SqlIdentifier identifier) {
+    return String.join(".", identifier.names).toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,81 @@
+package io.willow.sql.physical;
+
+import static io.willow.sql.logical.Expressions.createConjunction;
+
+import io.willow.columnar.sort.SortColumn;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.PlanNode;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.SortKey;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+
+/** The operator tree of an unfinished stage. {@code order} is the row order within each task. */
+record Fragment(
+    PlanNode node, List<ColumnReference> columns, Distribution distribution, List<SortKey> order) {
+  Fragment(PlanNode node, List<ColumnReference> columns, Distribution distribution) {
+    this(node, columns, distribution, List.of());
+  }
+
+  /** Adds a node that keeps the columns and the distribution. */
+  Fragment withNode(PlanNode parent, List<SortKey> newOrder) {
+    return new Fragment(parent, columns, distribution, newOrder);
+  }
+
+  List<Integer> getIndexes(List<ColumnReference> selected) {
+    return Lists.map(selected, columns::indexOf);
+  }
+
+  List<SortColumn> getSortColumns(List<SortKey> keys) {
+    return Lists.map(
+        keys,
+        key -> new SortColumn(columns.indexOf(key.column()), key.descending(), key.nullsFirst()));
+  }
+
+  Fragment addFilter(List<Expression> conjuncts) {
+    return conjuncts.isEmpty()
+        ? this
+        : withNode(
+            new PlanNode.Filter(
+                node, createConjunction(Expressions.resolveIndexes(conjuncts, columns))),
+            order);
+  }
+
+  Fragment addSort(List<SortKey> keys) {
+    return Collections.indexOfSubList(order, keys) == 0 && !order.isEmpty()
+        ? this
+        : withNode(new PlanNode.Sort(node, getSortColumns(keys)), keys);
+  }
+
+  Fragment retainColumns(Set<ColumnReference> required) {
+    return selectColumns(Lists.filter(columns, required::contains));
+  }
+
+  Fragment selectColumns(List<ColumnReference> selected) {
+    return addProjection(selected, selected);
+  }
+
+  Fragment addProjection(List<ColumnReference> outputs, List<? extends Expression> values) {
+    PlanNode projected = node;
+    if (!values.equals(columns)) {
+      List<Expression> expressions = Expressions.resolveIndexes(values, columns);
+      projected =
+          node instanceof PlanNode.Project below
+                  && expressions.stream().allMatch(ColumnReference.class::isInstance)
+              ? new PlanNode.Project(
+                  below.input(),
+                  Lists.map(
+                      expressions,
+                      column -> below.expressions().get(((ColumnReference) column).index())))
+              : new PlanNode.Project(node, expressions);
+    }
+    return new Fragment(
+        projected,
+        outputs,
+        distribution.renameColumns(outputs, values),
+        order.stream().takeWhile(key -> outputs.contains(key.column())).toList());
+  }
+}

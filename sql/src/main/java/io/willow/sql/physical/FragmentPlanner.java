@@ -1,0 +1,251 @@
+package io.willow.sql.physical;
+
+import static io.willow.sql.logical.Expressions.findColumns;
+
+import io.willow.columnar.sort.SortColumn;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.PlanNode;
+import io.willow.plan.ScalarFunction;
+import io.willow.plan.WindowCall;
+import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Aggregate;
+import io.willow.sql.logical.Relation.Filter;
+import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.logical.SortKey;
+import io.willow.sql.optimizer.Estimator;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Chooses operators and exchanges for a logical plan, and prunes the columns that are not read. */
+record FragmentPlanner(
+    ColumnAllocator allocator, Estimator estimator, StageBuilder stages, boolean samplesScans) {
+  /** Above this rank, a partial top-N below the shuffle removes too few rows to pay. */
+  private static final int MAX_PARTIAL_RANK = 1_000;
+
+  /** Returns a fragment with those columns of {@code relation} that are in {@code required}. */
+  Fragment planRelation(Relation relation, Set<ColumnReference> required) {
+    Fragment fragment =
+        switch (relation) {
+          case Relation.Scan scan -> planScan(scan, List.of(), required);
+          case Relation.Values values ->
+              new Fragment(
+                  new PlanNode.Values(Lists.map(values.columns(), Expression::type), values.rows()),
+                  values.columns(),
+                  Distribution.SINGLE);
+          case Filter(Relation.Scan scan, List<Expression> conjuncts) ->
+              planScan(scan, conjuncts, required);
+          case Filter(Relation.Window window, List<Expression> conjuncts) ->
+              planWindow(
+                      window,
+                      findRankLimit(window, conjuncts),
+                      addColumns(required, conjuncts.stream()))
+                  .addFilter(conjuncts);
+          case Filter filter -> planInput(filter, required).addFilter(filter.conjuncts());
+          case Project project -> {
+            List<ColumnReference> outputs = Lists.filter(project.columns(), required::contains);
+            List<Expression> values = Lists.map(outputs, project.assignments()::get);
+            yield planRelation(project.input(), findColumns(values.stream()))
+                .addProjection(outputs, values);
+          }
+          case Relation.Expand expand -> planExpand(expand, required);
+          case Aggregate aggregate ->
+              new AggregatePlanner(this, aggregate, required).planAggregate();
+          case Join join -> new JoinPlanner(this, join, required).planJoin();
+          case Relation.Window window -> planWindow(window, OptionalLong.empty(), required);
+          case Relation.Limit limit -> planLimit(limit, required, false);
+          case Relation.Explode explode -> {
+            Fragment input = planInput(explode, required);
+            yield new Fragment(
+                new PlanNode.Explode(
+                    input.node(), input.columns().indexOf(explode.collection()), explode.outer()),
+                Lists.concat(input.columns(), explode.outputs()),
+                input.distribution());
+          }
+          case Relation.Union union -> {
+            List<Fragment> inputs =
+                planBranches(union, Lists.filter(union.columns(), required::contains));
+            boolean shareStage =
+                Stream.of(Distribution.SPLITS, Distribution.SINGLE)
+                    .anyMatch(
+                        distribution ->
+                            inputs.stream()
+                                .allMatch(input -> input.distribution().equals(distribution)));
+            yield createUnion(
+                shareStage
+                    ? inputs
+                    : Lists.map(inputs, input -> stages.partitionRows(input, input.columns())));
+          }
+        };
+    return fragment.retainColumns(required);
+  }
+
+  static Set<ColumnReference> addColumns(
+      Set<ColumnReference> required, Stream<? extends Expression> expressions) {
+    return findColumns(Stream.concat(required.stream(), expressions));
+  }
+
+  /**
+   * Plans each branch of nested unions, or else the relation itself, with exactly {@code columns}.
+   */
+  List<Fragment> planBranches(Relation relation, List<ColumnReference> columns) {
+    if (relation
+        instanceof
+        Project(Relation.Union union, SequencedMap<ColumnReference, Expression> assignments)) {
+      return planBranches(union.mapInputs(input -> new Project(input, assignments)), columns);
+    }
+    return relation instanceof Relation.Union
+        ? relation.inputs().stream()
+            .flatMap(input -> planBranches(input, columns).stream())
+            .toList()
+        : List.of(planRelation(relation, Set.copyOf(columns)).selectColumns(columns));
+  }
+
+  /** Combines fragments that have the same columns and distribution. */
+  static Fragment createUnion(List<Fragment> inputs) {
+    return inputs.size() == 1
+        ? inputs.getFirst()
+        : inputs
+            .getFirst()
+            .withNode(new PlanNode.Union(Lists.map(inputs, Fragment::node)), List.of());
+  }
+
+  /** {@code stopsEarly} keeps rows by arrival, which only a query that commits nothing may do. */
+  Fragment planLimit(Relation.Limit limit, Set<ColumnReference> required, boolean stopsEarly) {
+    Fragment input = planInput(limit, required);
+    List<SortColumn> keys = input.getSortColumns(limit.keys());
+    boolean isUnordered = stopsEarly || input.columns().isEmpty();
+    if (!input.distribution().isSingle()) {
+      long rowCount = limit.limit() + limit.offset();
+      input =
+          stages.gatherRows(
+              input.withNode(
+                  isUnordered
+                      ? new PlanNode.Limit(input.node(), rowCount, 0)
+                      : new PlanNode.TopN(input.node(), keys, rowCount, 0),
+                  List.of()));
+    }
+    return input.withNode(
+        isUnordered
+            ? new PlanNode.Limit(input.node(), limit.limit(), limit.offset())
+            : new PlanNode.TopN(input.node(), keys, limit.limit(), limit.offset()),
+        limit.keys());
+  }
+
+  private Fragment planInput(Relation.Unary relation, Set<ColumnReference> required) {
+    return planRelation(relation.input(), addColumns(required, relation.streamExpressions()));
+  }
+
+  private Fragment planScan(
+      Relation.Scan scan, List<Expression> conjuncts, Set<ColumnReference> required) {
+    List<ColumnReference> outputs = Lists.filter(scan.columns(), required::contains);
+    return new Fragment(
+        scan.toPlanNode(outputs, conjuncts, samplesScans), outputs, Distribution.SPLITS);
+  }
+
+  private Fragment planExpand(Relation.Expand expand, Set<ColumnReference> required) {
+    List<ColumnReference> outputs = Lists.filter(expand.columns(), required::contains);
+    List<Integer> indexes = Lists.map(outputs, expand.columns()::indexOf);
+    List<List<Expression>> projections =
+        Lists.map(expand.projections(), projection -> Lists.map(indexes, projection::get));
+    Fragment input =
+        planRelation(expand.input(), findColumns(projections.stream().flatMap(List::stream)));
+    return projections.size() == 1
+        ? input.addProjection(outputs, projections.getFirst())
+        : new Fragment(
+            new PlanNode.Expand(
+                input.node(),
+                Lists.map(
+                    projections,
+                    projection -> Expressions.resolveIndexes(projection, input.columns()))),
+            outputs,
+            input.distribution());
+  }
+
+  private Fragment planWindow(
+      Relation.Window window, OptionalLong rankLimit, Set<ColumnReference> required) {
+    if (!required.contains(window.output())) {
+      return planRelation(window.input(), required);
+    }
+    Fragment input = planInput(window, required);
+    List<SortKey> keys =
+        Lists.concat(
+            Lists.map(window.partitionKeys(), SortKey::createAscending), window.orderKeys());
+    if (!input.distribution().colocates(window.partitionKeys())) {
+      input =
+          stages.partitionRows(
+              rankLimit.orElse(Long.MAX_VALUE) <= MAX_PARTIAL_RANK
+                  ? addRankLimit(input, window, keys, rankLimit.getAsLong(), true)
+                  : input,
+              window.partitionKeys());
+    }
+    if (!input.columns().isEmpty()) {
+      input =
+          rankLimit.isPresent()
+              ? addRankLimit(input, window, keys, rankLimit.getAsLong(), false)
+              : input.addSort(keys);
+    }
+    List<Integer> partitionKeys = input.getIndexes(window.partitionKeys());
+    List<SortColumn> orderKeys = input.getSortColumns(window.orderKeys());
+    List<Integer> operands = input.getIndexes(window.operands());
+    List<WindowCall> calls = List.of(window.call().mapColumns(operands::get));
+    PlanNode node =
+        input.node() instanceof PlanNode.Window below
+                && below.partitionKeys().equals(partitionKeys)
+                && below.orderKeys().equals(orderKeys)
+                && operands.stream().allMatch(index -> index < below.input().types().size())
+            ? new PlanNode.Window(
+                below.input(), partitionKeys, orderKeys, Lists.concat(below.calls(), calls))
+            : new PlanNode.Window(input.node(), partitionKeys, orderKeys, calls);
+    return new Fragment(
+        node,
+        Lists.concat(input.columns(), List.of(window.output())),
+        input.distribution(),
+        input.order());
+  }
+
+  private static Fragment addRankLimit(
+      Fragment input, Relation.Window window, List<SortKey> keys, long limit, boolean partial) {
+    return input.withNode(
+        new PlanNode.PartitionTopN(
+            input.node(),
+            input.getSortColumns(keys),
+            window.partitionKeys().size(),
+            window.call().function(),
+            limit,
+            partial),
+        partial ? List.of() : keys);
+  }
+
+  private static OptionalLong findRankLimit(Relation.Window window, List<Expression> conjuncts) {
+    if (Set.of(
+            WindowCall.Function.ROW_NUMBER,
+            WindowCall.Function.RANK,
+            WindowCall.Function.DENSE_RANK)
+        .contains(window.call().function())) {
+      for (Expression conjunct : conjuncts) {
+        if (conjunct instanceof Call call
+            && Set.of(
+                    ScalarFunction.EQUAL,
+                    ScalarFunction.LESS_THAN,
+                    ScalarFunction.LESS_THAN_OR_EQUAL)
+                .contains(call.function())
+            && call.arguments().getFirst().equals(window.output())
+            && call.arguments().getLast() instanceof Literal literal
+            && literal.value() instanceof Long limit) {
+          return OptionalLong.of(Math.max(1, limit));
+        }
+      }
+    }
+    return OptionalLong.empty();
+  }
+}

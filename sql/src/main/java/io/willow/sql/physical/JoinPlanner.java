@@ -1,0 +1,177 @@
+package io.willow.sql.physical;
+
+import static io.willow.sql.logical.Expressions.createConjunction;
+
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.JoinType;
+import io.willow.plan.PlanNode;
+import io.willow.sql.logical.Equality;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Project;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Chooses the build side of a join, and whether to broadcast it or to partition both inputs. */
+final class JoinPlanner {
+  /** Every worker builds a broadcast table, so it should fit the pool of the smallest worker. */
+  private static final long MAX_BROADCAST_BYTES = 24L << 20;
+
+  private static final long ALWAYS_BROADCAST_BYTES = 1L << 20;
+
+  /** A broadcast pays if it avoids shuffling an input that is this many times larger. */
+  private static final int MIN_BROADCAST_RATIO = 4;
+
+  private final StageBuilder stages;
+  private final Join join;
+  private final Set<ColumnReference> required;
+  private final List<Equality> equalities = new ArrayList<>();
+  private final List<Expression> residuals = new ArrayList<>();
+  private final Input left;
+  private final Input right;
+
+  private record Input(Fragment fragment, List<ColumnReference> keys, double estimatedBytes) {
+    List<Integer> findHashKeyIndexes() {
+      return fragment.distribution().findHashKeyIndexes(keys);
+    }
+
+    Input withFragment(Fragment replacement) {
+      return new Input(replacement, keys, estimatedBytes);
+    }
+  }
+
+  JoinPlanner(FragmentPlanner planner, Join join, Set<ColumnReference> required) {
+    this.stages = planner.stages();
+    this.join = join;
+    this.required = Set.copyOf(Lists.filter(join.columns(), required::contains));
+    for (Expression conjunct : join.conjuncts()) {
+      Equality.match(conjunct, join.left().columns())
+          .ifPresentOrElse(equalities::add, () -> residuals.add(conjunct));
+    }
+    this.left = planInput(planner, join.left(), Lists.map(equalities, Equality::left));
+    this.right = planInput(planner, join.right(), Lists.map(equalities, Equality::right));
+  }
+
+  private Input planInput(
+      FragmentPlanner planner, Relation relation, List<Expression> keyExpressions) {
+    Map<ColumnReference, Expression> computedKeys = new LinkedHashMap<>();
+    List<ColumnReference> keys =
+        Lists.map(keyExpressions, key -> planner.allocator().assignColumn(key, computedKeys));
+    Fragment fragment =
+        planner.planRelation(
+            Project.appendColumns(relation, computedKeys),
+            FragmentPlanner.addColumns(required, Stream.concat(keys.stream(), residuals.stream())));
+    return new Input(
+        fragment, keys, planner.estimator().estimateBytes(relation, fragment.columns()));
+  }
+
+  Fragment planJoin() {
+    boolean swaps =
+        join.type() != JoinType.MARK
+            && left.estimatedBytes < right.estimatedBytes
+            && (join.type() == JoinType.INNER || !equalities.isEmpty());
+    return swaps
+        ? distributeInputs(join.type().swapInputs(), reduceDuplicates(right), left)
+        : distributeInputs(join.type(), left, reduceDuplicates(right));
+  }
+
+  /**
+   * Duplicates on the right of a semi, anti or mark join have no effect, and hot keys have many.
+   */
+  private Input reduceDuplicates(Input input) {
+    Fragment fragment = input.fragment;
+    if (!Set.of(JoinType.PROBE_SEMI, JoinType.PROBE_ANTI, JoinType.MARK).contains(join.type())
+        || fragment.distribution().colocates(input.keys)) {
+      return input;
+    }
+    return input.withFragment(
+        fragment.withNode(
+            fragment.columns().isEmpty()
+                ? new PlanNode.Limit(fragment.node(), 1, 0)
+                : new PlanNode.Aggregate(
+                    fragment.node(),
+                    fragment.getIndexes(fragment.columns()),
+                    List.of(),
+                    PlanNode.Aggregate.Step.PARTIAL),
+            List.of()));
+  }
+
+  private Fragment distributeInputs(JoinType type, Input probe, Input build) {
+    List<Integer> probeHashKeys = probe.findHashKeyIndexes();
+    List<Integer> buildHashKeys = build.findHashKeyIndexes();
+    boolean bothSingle =
+        probe.fragment.distribution().isSingle() && build.fragment.distribution().isSingle();
+    if (bothSingle || (!probeHashKeys.isEmpty() && probeHashKeys.equals(buildHashKeys))) {
+      return createJoin(type, probe, build);
+    }
+    double broadcastLimit =
+        Math.clamp(
+            probe.estimatedBytes / MIN_BROADCAST_RATIO,
+            ALWAYS_BROADCAST_BYTES,
+            probeHashKeys.isEmpty() ? MAX_BROADCAST_BYTES : ALWAYS_BROADCAST_BYTES);
+    if (type.allowsBroadcast()
+        && (equalities.isEmpty() || build.estimatedBytes <= broadcastLimit)) {
+      return createJoin(
+          type,
+          probe,
+          build.withFragment(
+              build.fragment.withNode(stages.broadcastRows(build.fragment), List.of())));
+    }
+    List<Integer> keyIndexes =
+        !probeHashKeys.isEmpty()
+            ? probeHashKeys
+            : !buildHashKeys.isEmpty()
+                ? buildHashKeys
+                : IntStream.range(0, equalities.size()).boxed().toList();
+    return createJoin(type, partitionInput(probe, keyIndexes), partitionInput(build, keyIndexes));
+  }
+
+  private Input partitionInput(Input input, List<Integer> keyIndexes) {
+    return !keyIndexes.isEmpty() && input.findHashKeyIndexes().equals(keyIndexes)
+        ? input
+        : input.withFragment(
+            stages.partitionRows(input.fragment, Lists.map(keyIndexes, input.keys::get)));
+  }
+
+  private Fragment createJoin(JoinType type, Input probe, Input build) {
+    List<ColumnReference> layout =
+        Lists.concat(
+            Lists.concat(probe.fragment.columns(), build.fragment.columns()),
+            Stream.ofNullable(join.mark()).toList());
+    List<ColumnReference> outputs = Lists.filter(layout, required::contains);
+    PlanNode node =
+        new PlanNode.Join(
+            type,
+            probe.fragment.node(),
+            build.fragment.node(),
+            probe.fragment.getIndexes(probe.keys),
+            build.fragment.getIndexes(build.keys),
+            Lists.map(equalities, Equality::nullSafe),
+            residuals.isEmpty()
+                ? null
+                : createConjunction(Expressions.resolveIndexes(residuals, layout)),
+            Lists.map(outputs, layout::indexOf));
+    // A column that an outer join fills with NULLs no longer determines a row's partition.
+    Distribution probeDistribution = probe.fragment.distribution();
+    return new Fragment(
+        node,
+        outputs,
+        switch (type) {
+          case INNER ->
+              probeDistribution.renameColumns(
+                  Lists.concat(probe.fragment.columns(), build.keys),
+                  Lists.concat(probe.fragment.columns(), probe.keys));
+          case FULL_OUTER -> new Distribution(probeDistribution.kind(), List.of());
+          case BUILD_OUTER, BUILD_SEMI, BUILD_ANTI -> build.fragment.distribution();
+          default -> probeDistribution;
+        });
+  }
+}

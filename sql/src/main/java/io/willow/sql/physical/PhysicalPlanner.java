@@ -1,0 +1,104 @@
+package io.willow.sql.physical;
+
+import static io.willow.sql.logical.Expressions.findColumns;
+
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.sort.SortColumn;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.PlanNode;
+import io.willow.plan.Stage;
+import io.willow.plan.StageOutput;
+import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Filter;
+import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.logical.SortKey;
+import io.willow.sql.optimizer.Estimator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Turns an optimized query into stages, adding its final order and its output. */
+public final class PhysicalPlanner {
+  /** Below this size, sampling and range partitioning cost more than a sort in one task. */
+  private static final long MAX_SINGLE_SORT_BYTES = 8L << 20;
+
+  private static final int MAX_RANGE_KEYS = 8;
+  private static final int MIN_SAMPLE_COLUMNS = 3;
+
+  private final StageBuilder stages = new StageBuilder();
+  private final FragmentPlanner planner;
+  private final Relation relation;
+
+  public PhysicalPlanner(Relation relation, ColumnAllocator allocator, Estimator estimator) {
+    this.planner = new FragmentPlanner(allocator, estimator, stages, false);
+    this.relation = relation;
+  }
+
+  /** Sends {@code values}, which are expressions over the relation, to {@code output} in order. */
+  public List<Stage> planStages(List<Expression> values, List<SortKey> order, StageOutput output) {
+    Set<ColumnReference> required =
+        findColumns(Stream.concat(values.stream(), order.stream().map(SortKey::column)));
+    Fragment fragment =
+        relation instanceof Relation.Limit limit
+            ? planner.planLimit(
+                limit, required, limit.keys().isEmpty() && output instanceof StageOutput.Result)
+            : planner.planRelation(relation, required);
+    if (!order.isEmpty()) {
+      boolean isSmall =
+          fragment.distribution().isSingle()
+              || planner.estimator().estimateBytes(relation, fragment.columns())
+                  <= MAX_SINGLE_SORT_BYTES;
+      fragment =
+          (isSmall ? stages.gatherRows(fragment) : partitionByRange(fragment, order))
+              .addSort(order);
+    }
+    return stages.finishPlan(
+        fragment.addProjection(
+            Lists.map(values, value -> planner.allocator().createColumn(value.type())), values),
+        output);
+  }
+
+  private Fragment partitionByRange(Fragment fragment, List<SortKey> order) {
+    List<SortKey> keys = order.stream().limit(MAX_RANGE_KEYS).toList();
+    // The sample holds distinct rows, so further columns give frequent keys their weight.
+    Set<ColumnReference> sampleColumns = findColumns(keys.stream().map(SortKey::column));
+    for (ColumnReference column : fragment.columns()) {
+      if (sampleColumns.size() < MIN_SAMPLE_COLUMNS
+          && column.type().physicalType() != PhysicalType.VIEW) {
+        sampleColumns.add(column);
+      }
+    }
+    // A scan is cheap to sample separately; any other input is materialized and read twice.
+    boolean isScan = isScanPipeline(relation);
+    Fragment source =
+        isScan ? fragment : stages.partitionRows(fragment, List.copyOf(sampleColumns));
+    Fragment sample =
+        isScan
+            ? new FragmentPlanner(planner.allocator(), planner.estimator(), stages, true)
+                .planRelation(relation, sampleColumns)
+            : source.retainColumns(sampleColumns);
+    List<SortColumn> sampleKeys = sample.getSortColumns(keys);
+    Fragment gathered =
+        stages.gatherRows(
+            sample.withNode(new PlanNode.KeySample(sample.node(), sampleKeys, true), List.of()));
+    PlanNode.Exchange bounds =
+        stages.broadcastRows(
+            new Fragment(
+                new PlanNode.KeySample(gathered.node(), sampleKeys, false),
+                Lists.map(keys, SortKey::column),
+                Distribution.SINGLE));
+    return stages.exchangeRows(
+        source,
+        new StageOutput.Range(source.getSortColumns(keys), bounds),
+        Distribution.PARTITIONS);
+  }
+
+  private static boolean isScanPipeline(Relation relation) {
+    return relation instanceof Relation.Scan
+        || ((relation instanceof Filter || relation instanceof Project)
+            && isScanPipeline(relation.inputs().getFirst()));
+  }
+}

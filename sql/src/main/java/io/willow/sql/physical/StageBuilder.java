@@ -1,0 +1,80 @@
+package io.willow.sql.physical;
+
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.PlanNode;
+import io.willow.plan.Stage;
+import io.willow.plan.StageOutput;
+import io.willow.sql.logical.Lists;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Cuts fragments into stages at exchanges. Equal stages, as from a repeated CTE, run once. */
+final class StageBuilder {
+  private final List<Stage> stages = new ArrayList<>();
+  private final Map<Stage, Integer> stageIds = new HashMap<>();
+
+  List<Stage> finishPlan(Fragment fragment, StageOutput output) {
+    addStage(fragment, output);
+    return List.copyOf(stages);
+  }
+
+  Fragment gatherRows(Fragment fragment) {
+    return fragment.distribution().isSingle()
+        ? fragment
+        : exchangeRows(fragment, new StageOutput.Single(), Distribution.SINGLE);
+  }
+
+  /** Partitions by {@code keys}, or gathers the rows if there are none. */
+  Fragment partitionRows(Fragment fragment, List<ColumnReference> keys) {
+    return keys.isEmpty()
+        ? gatherRows(fragment)
+        : exchangeRows(
+            fragment,
+            new StageOutput.Hash(fragment.getIndexes(keys)),
+            new Distribution(Distribution.Kind.PARTITIONS, Lists.map(keys, Set::of)));
+  }
+
+  Fragment exchangeRows(Fragment fragment, StageOutput output, Distribution distribution) {
+    return new Fragment(
+        new PlanNode.Exchange(0, addStage(fragment, output), fragment.node().types(), false),
+        fragment.columns(),
+        distribution);
+  }
+
+  PlanNode.Exchange broadcastRows(Fragment fragment) {
+    return new PlanNode.Exchange(
+        0, addStage(fragment, new StageOutput.Single()), fragment.node().types(), true);
+  }
+
+  private int addStage(Fragment fragment, StageOutput output) {
+    return stageIds.computeIfAbsent(
+        new Stage(0, fragment.node(), output),
+        _ -> {
+          stages.add(
+              new Stage(stages.size(), numberLeaves(fragment.node(), new AtomicInteger()), output));
+          return stages.size() - 1;
+        });
+  }
+
+  /** Numbers from 1, which leaves 0 for the bounds of a range output. */
+  private static PlanNode numberLeaves(PlanNode node, AtomicInteger lastId) {
+    return switch (node) {
+      case PlanNode.Scan scan ->
+          new PlanNode.Scan(
+              lastId.incrementAndGet(),
+              scan.table(),
+              scan.columns(),
+              scan.outputColumnCount(),
+              scan.filters(),
+              scan.sampled());
+      case PlanNode.Exchange exchange ->
+          new PlanNode.Exchange(
+              lastId.incrementAndGet(), exchange.stageId(), exchange.types(), exchange.broadcast());
+      default -> node.mapInputs(input -> numberLeaves(input, lastId));
+    };
+  }
+}

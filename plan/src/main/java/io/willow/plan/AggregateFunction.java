@@ -150,7 +150,7 @@ public enum AggregateFunction {
   /** Returns the columns that carry an unrounded state from a partial to a final aggregation. */
   public List<DataType> getIntermediateTypes(List<DataType> argumentTypes) {
     return switch (this) {
-      case COUNT -> List.of(DataType.BIGINT);
+      case COUNT, COUNT_IF -> List.of(DataType.BIGINT);
       case SUM ->
           switch (argumentTypes.getFirst().physicalType()) {
             case FLOAT, DOUBLE -> List.of(DataType.BINARY);

@@ -77,7 +77,20 @@ final class GroupTable implements AutoCloseable {
    * @return whether every row has a group
    */
   boolean findGroups(Batch keys, long groups, boolean mayInsert) {
-    ensureSlots(mayInsert ? keys.rowCount() : 0);
+    if (slotPage == null) {
+      replaceSlots(reservation.allocate(initialSlotBytes));
+    } else if (groupCount > (slotMask + 1) / (slotPage.sizeBytes() < SPARSE_SLOT_BYTES ? 4 : 2)) {
+      tryGrowSlots();
+    }
+    while (!lookUp(keys, groups, mayInsert)) {
+      if (!mayInsert || groupCount < groupLimit || !tryGrowSlots()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean lookUp(Batch keys, long groups, boolean mayInsert) {
     long mark = scratch.mark();
     Lookup lookup = new Lookup(keys, groups, mayInsert);
     lookup.probeHomeSlots();
@@ -112,22 +125,12 @@ final class GroupTable implements AutoCloseable {
     }
   }
 
-  private void ensureSlots(int newGroupCount) {
-    if (slotPage == null) {
-      replaceSlots(reservation.allocate(initialSlotBytes));
-      return;
+  private boolean tryGrowSlots() {
+    Page larger = reservation.tryAllocate(2L * Long.BYTES * (slotMask + 1));
+    if (larger != null) {
+      replaceSlots(larger);
     }
-    int bytes = slotPage.sizeBytes();
-    int slotCount = slotMask + 1;
-    boolean isCrowded =
-        groupCount > (bytes < SPARSE_SLOT_BYTES ? slotCount / 4 : slotCount / 2)
-            || (groupCount > slotCount / 4 && groupCount + newGroupCount > groupLimit);
-    if (isCrowded && bytes < Page.MAX_BYTES) {
-      Page larger = reservation.tryAllocate(2L * bytes);
-      if (larger != null) {
-        replaceSlots(larger);
-      }
-    }
+    return larger != null;
   }
 
   private void replaceSlots(Page page) {

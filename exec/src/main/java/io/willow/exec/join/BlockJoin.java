@@ -88,12 +88,7 @@ final class BlockJoin implements TableLease, AutoCloseable {
               + JoinTable.getIndexBytes(table.getRowCount() + count);
       if (memory.table().pinnedBytes() + bytes <= maxBlockBytes
           && memory.table().tryEnsureAvailable(bytes)) {
-        // A spool page that exceeds a table page is loaded one row at a time.
-        long spanBytes =
-            LongArrays.get(rows, count - 1)
-                - LongArrays.get(rows, 0)
-                + layout.getRowBytes(LongArrays.get(rows, count - 1));
-        int fittingCount = spanBytes + (long) Integer.BYTES * count > pageBytes ? 1 : count;
+        int fittingCount = countRowsOnOnePage(rows, count);
         appendedCount =
             table.tryAppend(RowGather.gatherBatch(layout, rows, fittingCount, scratch), scratch);
       }
@@ -106,9 +101,21 @@ final class BlockJoin implements TableLease, AutoCloseable {
     return appendedCount > 0;
   }
 
+  /** Returns how many leading rows, at least one, fit in one page of the table. */
+  private int countRowsOnOnePage(long rows, int count) {
+    long freeBytes = memory.context().pageBytes();
+    for (int i = 0; i < count; i++) {
+      freeBytes -= Integer.BYTES + schema.getBuildLayout().getRowBytes(LongArrays.get(rows, i));
+      if (freeBytes < 0) {
+        return Math.max(i, 1);
+      }
+    }
+    return count;
+  }
+
   private void joinBlock(long probeStart) {
     long position = probeStart;
-    if (!isRevoked && table.tryBuildIndex(memory, this::isRevoked)) {
+    if (!isRevoked && table.tryBuildIndex(memory, /* isCompact= */ true, this::isRevoked)) {
       position =
           scanProbeRows(probeStart, (batch, flags) -> join.prober().join(batch, this, flags));
     }

@@ -124,7 +124,8 @@ final class HybridJoin implements TableLease, AutoCloseable {
   private void buildIndex() {
     isBusy = true;
     isTableOpen = false;
-    if (table.getRowCount() > 0 && !table.tryBuildIndex(memory, this::isRevoked)) {
+    if (table.getRowCount() > 0
+        && !table.tryBuildIndex(memory, /* isCompact= */ false, this::isRevoked)) {
       spillTable();
     }
     isBusy = false;

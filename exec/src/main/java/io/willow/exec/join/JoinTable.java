@@ -109,10 +109,13 @@ final class JoinTable implements AutoCloseable {
   /**
    * Builds the index, with safe points. Returns false if its memory is refused, or as soon as
    * {@code isRevoked} is true.
+   *
+   * @param isCompact whether the index must not exceed {@link #getIndexBytes}
    */
-  boolean tryBuildIndex(HashMemory memory, BooleanSupplier isRevoked) {
+  boolean tryBuildIndex(HashMemory memory, boolean isCompact, BooleanSupplier isRevoked) {
     arena.seal();
-    Page page = tryAllocateIndex();
+    Page page =
+        isCompact ? reservation.tryAllocate(getIndexBytes(rowCount)) : tryAllocateFastIndex();
     index = page;
     if (page == null) {
       return false;
@@ -130,7 +133,7 @@ final class JoinTable implements AutoCloseable {
     return true;
   }
 
-  private @Nullable Page tryAllocateIndex() {
+  private @Nullable Page tryAllocateFastIndex() {
     long hashedBytes = getIndexBytes(rowCount);
     long maxDirectBytes = Math.max(MAX_DIRECT_INDEX_RATIO * hashedBytes, CACHED_INDEX_BYTES);
     isDirect = minKey <= maxKey && Long.compareUnsigned(maxKey - minKey, maxDirectBytes / 4) < 0;
@@ -359,6 +362,7 @@ final class JoinTable implements AutoCloseable {
     minKey = Long.MAX_VALUE;
     maxKey = Long.MIN_VALUE;
     hasChains = false;
+    isDirect = false;
     isPinned = true;
   }
 }

@@ -16,6 +16,7 @@ import io.willow.exec.hash.ArenaCursor;
 import io.willow.exec.hash.HashMemory;
 import io.willow.exec.hash.KeyMatcher;
 import io.willow.exec.hash.RowArena;
+import io.willow.format.StatisticsPruner;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Scratch;
@@ -51,8 +52,12 @@ final class Prober {
     this.scratch = memory.context().scratch();
     this.matcher = new KeyMatcher(schema.getTableLayout(), schema.getBuildKeyColumns(), scratch);
     this.residual = node.residual() == null ? null : new Residual(node.residual(), output, scratch);
-    this.stopsAtFirstMatch = !schema.emitsPairs() && schema.tracksProbeMatches();
-    this.unlinksMatchedRows = !schema.emitsPairs() && schema.tracksBuildMatches();
+    // Which pairs are skipped depends on the order of the rows, so it must not decide on an error.
+    boolean maySkipPairs =
+        !schema.emitsPairs()
+            && (node.residual() == null || StatisticsPruner.isAnalyzable(node.residual()));
+    this.stopsAtFirstMatch = maySkipPairs && schema.tracksProbeMatches();
+    this.unlinksMatchedRows = maySkipPairs && schema.tracksBuildMatches();
     this.maxPairCount =
         Math.min(
             RowGather.getMaxBatchRows(schema.getProbeLayout(), scratch),

@@ -103,7 +103,7 @@ public final class SharedJoinTable implements StageResources.Resource {
               throw new BuildRefusedException();
             }
           });
-      if (built.tryBuildIndex(join.memory(), () -> isLoadRevoked)) {
+      if (built.tryBuildIndex(join.memory(), /* isCompact= */ false, () -> isLoadRevoked)) {
         table = built;
       }
     } catch (BuildRefusedException e) {

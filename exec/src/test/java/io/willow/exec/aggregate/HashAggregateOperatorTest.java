@@ -1,0 +1,210 @@
+package io.willow.exec.aggregate;
+
+import static io.willow.columnar.DataType.BIGINT;
+import static io.willow.columnar.DataType.BOOLEAN;
+import static io.willow.columnar.DataType.DOUBLE;
+import static io.willow.columnar.DataType.INTEGER;
+import static io.willow.columnar.DataType.VARCHAR;
+import static io.willow.exec.aggregate.AggregateCase.TWO_STEP_MINIMUM_BYTES;
+import static io.willow.exec.aggregate.AggregateCase.createCall;
+import static io.willow.exec.hash.HashTestRunner.MINIMUM_BYTES;
+import static io.willow.exec.hash.HashTestRunner.PAGE_BYTES;
+import static io.willow.exec.hash.HashTestRunner.collectSorted;
+import static io.willow.exec.hash.HashTestRunner.createLeaf;
+import static io.willow.exec.hash.HashTestRunner.createRandom;
+import static io.willow.exec.hash.HashTestRunner.findCollidingKeys;
+import static io.willow.exec.hash.HashTestRunner.getSeeds;
+import static io.willow.exec.hash.HashTestRunner.run;
+import static io.willow.exec.sort.SortTestData.ALL_TYPES;
+import static io.willow.exec.sort.SortTestData.assertSameRows;
+import static io.willow.exec.sort.SortTestData.generateRows;
+import static io.willow.plan.AggregateCall.NO_FILTER;
+import static io.willow.plan.AggregateFunction.AVG;
+import static io.willow.plan.AggregateFunction.COUNT;
+import static io.willow.plan.AggregateFunction.MAX;
+import static io.willow.plan.AggregateFunction.MIN;
+import static io.willow.plan.AggregateFunction.SUM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.columnar.DataType;
+import io.willow.exec.OperatorContext;
+import io.willow.exec.hash.HashTestRunner;
+import io.willow.exec.sort.SortTestData;
+import io.willow.memory.MinimumTooSmallException;
+import io.willow.memory.testing.TaskHarness;
+import io.willow.plan.AggregateCall;
+import io.willow.plan.AggregateFunction;
+import io.willow.plan.PlanNode.Aggregate.Step;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares hash aggregation with a model, under every kind of memory pressure. */
+class HashAggregateOperatorTest {
+  private static final List<DataType> TYPES = List.of(BIGINT, DOUBLE, VARCHAR);
+
+  static IntStream listSeeds() {
+    return getSeeds(30);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void matchesModelOnRandomInputs(int seed) {
+    Random random = createRandom(seed);
+    int keyCount = random.nextInt(4);
+    List<DataType> types = new ArrayList<>();
+    random.ints(keyCount + 4L, 0, ALL_TYPES.size()).forEach(type -> types.add(ALL_TYPES.get(type)));
+    types.add(BOOLEAN);
+    List<AggregateCall> calls = new ArrayList<>();
+    for (int remaining = random.nextInt(8) + (keyCount == 0 ? 1 : 0); remaining > 0; remaining--) {
+      calls.add(chooseCall(types, random));
+    }
+    List<List<?>> rows = generateRows(types, random.nextInt(10) == 0 ? 0 : 4000, random);
+    AggregateCase input = new AggregateCase(types, rows, keyCount, calls);
+    HashTestRunner.assertSameRowsUnderPressure(
+        TWO_STEP_MINIMUM_BYTES,
+        random,
+        random.nextBoolean() ? input::createSingleStep : input::createTwoSteps,
+        input.computeExpectedRows());
+  }
+
+  private static AggregateCall chooseCall(List<DataType> types, Random random) {
+    int column = random.nextInt(types.size());
+    int filterColumn = random.nextInt(4) == 0 ? types.size() - 1 : NO_FILTER;
+    List<AggregateFunction> functions = new ArrayList<>(List.of(COUNT, MIN, MAX));
+    if (types.get(column).isNumeric()) {
+      // The sum of random BIGINT values overflows, but their average does not.
+      Collections.addAll(functions, AVG, types.get(column).equals(BIGINT) ? AVG : SUM);
+    }
+    return random.nextInt(8) == 0
+        ? createCall(COUNT, types, filterColumn)
+        : createCall(functions.get(random.nextInt(functions.size())), types, filterColumn, column);
+  }
+
+  /** The doubles span 60 decimal orders of magnitude, so a plain sum would depend on the order. */
+  @Test
+  void everyFunctionGivesIdenticalBitsInAnyOrderAndAtAnyBudget() {
+    Random random = new Random(1);
+    List<DataType> types = List.of(BIGINT, DOUBLE, DOUBLE, VARCHAR, BOOLEAN, INTEGER);
+    List<List<?>> rows = new ArrayList<>();
+    for (int row = 0; row < 3000; row++) {
+      double real = random.nextGaussian() * Math.pow(10, random.nextInt(60) - 30);
+      String text = row % 9 == 0 ? null : "a long prefix " + random.nextInt(20);
+      rows.add(Arrays.asList(row % 400L, real, random.nextDouble(), text, real > 0, row));
+    }
+    List<AggregateFunction> functions = new ArrayList<>(List.of(AggregateFunction.values()));
+    functions.remove(AggregateFunction.SINGLE_VALUE);
+    List<AggregateCall> calls = new ArrayList<>();
+    for (AggregateFunction function : functions) {
+      int[] columns =
+          switch (function) {
+            case COUNT_IF, BOOL_AND, BOOL_OR -> new int[] {4};
+            case BIT_AND, BIT_OR, BIT_XOR -> new int[] {5};
+            case MAX, ANY_VALUE, COLLECT_SET, STRING_AGG -> new int[] {3};
+            case MIN_BY, MAX_BY -> new int[] {3, 4};
+            case COVAR_POP, COVAR_SAMP, CORR, PERCENTILE, PERCENTILE_APPROX -> new int[] {1, 2};
+            default -> new int[] {1};
+          };
+      calls.add(createCall(function, types, NO_FILTER, columns));
+    }
+    for (List<AggregateCall> half :
+        List.of(calls.subList(0, 20), calls.subList(20, calls.size()))) {
+      AggregateCase input = new AggregateCase(types, rows, 1, half);
+      List<List<?>> expected = run(TaskHarness.ample(), input::createSingleStep);
+      Collections.shuffle(rows, random);
+      HashTestRunner.assertSameRowsUnderPressure(
+          TWO_STEP_MINIMUM_BYTES, random, input::createTwoSteps, expected);
+    }
+  }
+
+  @Test
+  void givesSameRowsAtEveryBudget() {
+    AggregateCase input = createCase(2000, row -> row % 3 == 0 ? 0 : row % 800L);
+    List<List<?>> expected = input.computeExpectedRows();
+    for (long grant = 0; grant < 160 << 10; grant += PAGE_BYTES) {
+      TaskHarness harness = TaskHarness.withBudget(MINIMUM_BYTES, MINIMUM_BYTES + grant);
+      assertSameRows(run(harness, input::createSingleStep), expected);
+    }
+  }
+
+  @Test
+  void givesSameRowsAfterRevocationAtAnySafePoint() {
+    AggregateCase input = createCase(9000, row -> row % 5000L);
+    HashTestRunner.assertRevocableAtEverySafePoint(
+        TWO_STEP_MINIMUM_BYTES, input::createTwoSteps, input.computeExpectedRows());
+  }
+
+  @Test
+  void distinguishesKeysWithEqualHashes() {
+    List<Long> keys = findCollidingKeys();
+    AggregateCase input = createCase(2000, row -> keys.get(row % 2));
+    assertSameRows(run(TaskHarness.ample(), input::createSingleStep), input.computeExpectedRows());
+  }
+
+  @Test
+  void partialStepCombinesHotKeyAmongUniqueKeys() {
+    AggregateCase input = createCase(200_000, row -> row % 10 == 0 ? 0L : row);
+    List<List<?>> output =
+        TaskHarness.withBudget(1 << 20, 1 << 20)
+            .call(
+                task ->
+                    SortTestData.collectRows(input.createPartialStep(new OperatorContext(task))));
+    assertThat(output.size()).isBetween(180_001, 180_300);
+  }
+
+  /** The states are 10 times the budget, and each is spilled about once. */
+  @Test
+  void spillsWideStringStatesWithBoundedAmplification() {
+    int groupCount = 4000;
+    int valueBytes = 10_000;
+    IntFunction<String> value = row -> "%05d".formatted(row).repeat(valueBytes / 5);
+    AggregateCase input =
+        new AggregateCase(
+            TYPES,
+            generateRows(groupCount, row -> List.of(row, 0.0, value.apply(row))),
+            1,
+            List.of(createCall(MAX, TYPES, NO_FILTER, 2)));
+    TaskHarness harness = TaskHarness.withBudget(512 << 10, 4 << 20);
+    List<List<?>> output =
+        harness.call(
+            task ->
+                collectSorted(
+                    new HashAggregateOperator(
+                        new OperatorContext(task),
+                        SortTestData.createSource(task, TYPES, input.rows(), 20),
+                        input.createNode(createLeaf(TYPES), Step.SINGLE))));
+    assertSameRows(output, generateRows(groupCount, row -> List.of((long) row, value.apply(row))));
+    assertThat(harness.getStatistics().spill().spilledBytes())
+        .isBetween(1L, 3L * groupCount * valueBytes / 2);
+  }
+
+  @Test
+  void asksForLargerMinimumIfOneGroupDoesNotFit() {
+    AggregateCase input =
+        new AggregateCase(
+            TYPES,
+            List.of(List.of(1L, 0.0, "x".repeat(200_000))),
+            1,
+            List.of(createCall(MAX, TYPES, NO_FILTER, 2)));
+    assertThatThrownBy(() -> run(TaskHarness.withBudget(MINIMUM_BYTES, 0), input::createSingleStep))
+        .isInstanceOfSatisfying(
+            MinimumTooSmallException.class,
+            error -> assertThat(error.requiredRowBytes()).isGreaterThanOrEqualTo(200_000));
+  }
+
+  private static AggregateCase createCase(int rowCount, IntFunction<Long> key) {
+    return new AggregateCase(
+        TYPES,
+        generateRows(rowCount, row -> List.of(key.apply(row), row / 8.0, "a long prefix " + row)),
+        1,
+        List.of(createCall(AVG, TYPES, NO_FILTER, 1), createCall(MAX, TYPES, NO_FILTER, 2)));
+  }
+}

@@ -1,0 +1,104 @@
+package io.willow.exec.join;
+
+import static io.willow.exec.hash.HashTestRunner.MINIMUM_BYTES;
+import static io.willow.exec.hash.HashTestRunner.PAGE_BYTES;
+import static io.willow.exec.hash.HashTestRunner.collectSorted;
+import static io.willow.exec.hash.HashTestRunner.createSource;
+import static io.willow.exec.sort.SortTestData.assertSameRows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.exec.Operator;
+import io.willow.exec.OperatorContext;
+import io.willow.memory.MemoryConfig;
+import io.willow.memory.MemoryManager;
+import io.willow.memory.TaskContext;
+import io.willow.memory.TaskHandle;
+import io.willow.memory.TaskSpec;
+import io.willow.plan.JoinType;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.ObjIntConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs the tasks of one broadcast join concurrently, on a real memory manager. */
+class SharedJoinTableTest {
+  private static final int TASK_COUNT = 6;
+  private static final long POOL_BYTES = 64 << 20;
+  private static final JoinCase JOIN =
+      JoinCase.create(
+          JoinType.PROBE_OUTER,
+          false,
+          6000,
+          row -> row % 1500L,
+          8000,
+          row -> row < 5000 ? 7L : row % 2000);
+
+  private final AtomicInteger buildCount = new AtomicInteger();
+
+  @TempDir Path spillDirectory;
+
+  @Test
+  void buildsOneTableForAllTasks() {
+    runTasks(POOL_BYTES, (_, _) -> {});
+    assertThat(buildCount).hasValue(1);
+  }
+
+  @Test
+  void finishesWhenTableNeverFits() {
+    runTasks(2 * MINIMUM_BYTES, (_, _) -> {});
+    assertThat(buildCount).hasValueGreaterThanOrEqualTo(TASK_COUNT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 10, 40})
+  void finishesWhileBudgetAlternates(int batchInterval) {
+    runTasks(
+        POOL_BYTES,
+        (memory, batchCount) ->
+            memory.setBudgetBytes(
+                batchCount / batchInterval % 2 == 0 ? POOL_BYTES : MINIMUM_BYTES));
+  }
+
+  private void runTasks(long budgetBytes, ObjIntConsumer<MemoryManager> afterOutputBatch) {
+    MemoryConfig config =
+        MemoryConfig.builder(POOL_BYTES, spillDirectory).cores(3).pageBytes(PAGE_BYTES).build();
+    List<List<?>> expected = JOIN.computeExpectedRows();
+    AtomicInteger batchCount = new AtomicInteger();
+    try (MemoryManager memory = MemoryManager.create(config)) {
+      memory.setBudgetBytes(budgetBytes);
+      Runnable observer = () -> afterOutputBatch.accept(memory, batchCount.incrementAndGet());
+      try (SharedJoinTable shared = new SharedJoinTable(memory)) {
+        List<TaskHandle<List<List<?>>>> tasks = new ArrayList<>();
+        for (int index = 0; index < TASK_COUNT; index++) {
+          TaskSpec spec = TaskSpec.of("join-" + index, MINIMUM_BYTES);
+          tasks.add(memory.submit(spec, task -> runJoin(task, shared, observer)));
+        }
+        tasks.forEach(task -> assertSameRows(task.result().join(), expected));
+      }
+      assertThat(memory.getStatistics().pages().liveCount()).isZero();
+    }
+  }
+
+  private List<List<?>> runJoin(TaskContext task, SharedJoinTable shared, Runnable observer) {
+    OperatorContext context = new OperatorContext(task, PAGE_BYTES);
+    Operator build =
+        sink -> {
+          buildCount.incrementAndGet();
+          createSource(context, JOIN.types(), JOIN.buildRows()).produce(sink);
+        };
+    Operator probe = createSource(context, JOIN.types(), JOIN.probeRows());
+    Operator join = new HashJoinOperator(context, probe, build, JOIN.createNode(), shared);
+    return collectSorted(
+        sink ->
+            join.produce(
+                batch -> {
+                  sink.push(batch);
+                  observer.run();
+                }));
+  }
+}

@@ -25,9 +25,9 @@
       <version>2.22.3</version>
     </dependency>
     <dependency>
-      <groupId>com.google.re2j</groupId>
-      <artifactId>re2j</artifactId>
-      <version>1.8</version>
+      <groupId>org.safere</groupId>
+      <artifactId>safere</artifactId>
+      <version>1.1.0</version>
     </dependency>
     <dependency>
       <groupId>io.airlift</groupId>

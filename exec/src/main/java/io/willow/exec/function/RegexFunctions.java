@@ -1,16 +1,17 @@
 package io.willow.exec.function;
 
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
-import com.google.re2j.PatternSyntaxException;
 import io.willow.columnar.DataType;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.StringView;
 import io.willow.memory.NativeMemory;
 import java.util.function.BiConsumer;
+import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
+import org.safere.Pattern;
+import org.safere.Utf8Input;
+import org.safere.Utf8Matcher;
 
-/** Regular expressions, matched in linear time by RE2/J on UTF-8, so all offsets are in bytes. */
+/** Regular expressions, matched in linear time by SafeRE on UTF-8, so all offsets are in bytes. */
 final class RegexFunctions {
   private RegexFunctions() {}
 
@@ -24,50 +25,46 @@ final class RegexFunctions {
       case REGEXP_REPLACE -> withMatcher(RegexFunctions::replaceAll);
       case SPLIT -> withMatcher(RegexFunctions::split);
       case STR_TO_MAP -> {
-        ParsedArgument<Matcher> entryDelimiter =
+        ParsedArgument<Pattern> entryDelimiter =
             new ParsedArgument<>(1, ",", RegexFunctions::compile);
-        ParsedArgument<Matcher> keyDelimiter =
+        ParsedArgument<Pattern> keyDelimiter =
             new ParsedArgument<>(2, ":", RegexFunctions::compile);
         yield call ->
             splitToMap(
-                call, entryDelimiter.get(call).reset(call.getBytes(0)), keyDelimiter.get(call));
+                call,
+                createMatcher(entryDelimiter.get(call), call.getBytes(0)),
+                keyDelimiter.get(call));
       }
       default -> null;
     };
   }
 
-  private static RowFunction withMatcher(BiConsumer<Invocation, Matcher> body) {
-    ParsedArgument<Matcher> matcher = new ParsedArgument<>(1, RegexFunctions::compile);
-    return call -> body.accept(call, matcher.get(call).reset(call.getBytes(0)));
+  private static RowFunction withMatcher(BiConsumer<Invocation, Utf8Matcher> body) {
+    ParsedArgument<Pattern> pattern = new ParsedArgument<>(1, RegexFunctions::compile);
+    return call -> body.accept(call, createMatcher(pattern.get(call), call.getBytes(0)));
   }
 
-  private static Matcher compile(String pattern) {
+  private static Pattern compile(String pattern) {
     try {
-      return Pattern.compile(pattern).matcher(new byte[0]);
+      return Pattern.compile(pattern);
     } catch (PatternSyntaxException e) {
-      throw new IllegalArgumentException("Invalid regular expression (" + e.getMessage() + ")", e);
+      throw new IllegalArgumentException(
+          "Invalid regular expression (" + e.getDescription() + ")", e);
     }
   }
 
-  /** After an empty match the matcher advances by one byte, which may be inside a character. */
-  private static boolean findNext(Invocation call, Matcher matcher) {
-    while (matcher.find()) {
-      if (matcher.start() == call.length(0)
-          || !Utf8.isContinuation(call.data(0) + matcher.start())) {
-        return true;
-      }
-    }
-    return false;
+  private static Utf8Matcher createMatcher(Pattern pattern, byte[] text) {
+    return pattern.matcher(Utf8Input.trusted(text));
   }
 
-  private static int checkGroup(int group, Matcher matcher) {
+  private static int checkGroup(int group, Utf8Matcher matcher) {
     if (group < 0 || group > matcher.groupCount()) {
       throw new IllegalArgumentException("The pattern has no group " + group);
     }
     return group;
   }
 
-  private static void extractFirst(Invocation call, Matcher matcher) {
+  private static void extractFirst(Invocation call, Utf8Matcher matcher) {
     if (matcher.find()) {
       int group = checkGroup(call.getInt(2, 1), matcher);
       call.setSlice(0, matcher.start(group), matcher.end(group));
@@ -76,15 +73,15 @@ final class RegexFunctions {
     }
   }
 
-  private static void extractAll(Invocation call, Matcher matcher) {
-    while (findNext(call, matcher)) {
+  private static void extractAll(Invocation call, Utf8Matcher matcher) {
+    while (matcher.find()) {
       int group = checkGroup(call.getInt(2, 1), matcher);
       writeElement(call, matcher.start(group), matcher.end(group));
     }
     call.setWritten();
   }
 
-  private static void extractMatch(Invocation call, Matcher matcher) {
+  private static void extractMatch(Invocation call, Utf8Matcher matcher) {
     if (matcher.find() && matcher.end() > matcher.start()) {
       call.setSlice(0, matcher.start(), matcher.end());
     } else {
@@ -92,17 +89,17 @@ final class RegexFunctions {
     }
   }
 
-  private static void countMatches(Invocation call, Matcher matcher) {
+  private static void countMatches(Invocation call, Utf8Matcher matcher) {
     int count = 0;
-    while (findNext(call, matcher)) {
+    while (matcher.find()) {
       count++;
     }
     call.setInteger(count);
   }
 
-  private static void replaceAll(Invocation call, Matcher matcher) {
+  private static void replaceAll(Invocation call, Utf8Matcher matcher) {
     int offset = 0;
-    while (findNext(call, matcher)) {
+    while (matcher.find()) {
       writeSlice(call, offset, matcher.start());
       writeReplacement(call, matcher);
       offset = matcher.end();
@@ -112,7 +109,7 @@ final class RegexFunctions {
   }
 
   /** In the replacement, {@code $n} is a group and a backslash quotes the next character. */
-  private static void writeReplacement(Invocation call, Matcher matcher) {
+  private static void writeReplacement(Invocation call, Utf8Matcher matcher) {
     long position = call.data(2);
     long end = position + call.length(2);
     while (position < end) {
@@ -136,11 +133,11 @@ final class RegexFunctions {
     return position < end ? Character.digit(NativeMemory.getByte(position) & 0xFF, 10) : -1;
   }
 
-  private static void split(Invocation call, Matcher matcher) {
+  private static void split(Invocation call, Utf8Matcher matcher) {
     int limit = call.getInt(2, -1);
     int offset = 0;
     int partCount = 1;
-    while (partCount != limit && findNext(call, matcher)) {
+    while (partCount != limit && matcher.find()) {
       // The empty pattern splits into characters, without an empty part at either end.
       boolean isEmptyEnd = call.length(1) == 0 && matcher.start() == call.length(0);
       if (matcher.end() > 0 && !isEmptyEnd) {
@@ -153,9 +150,10 @@ final class RegexFunctions {
     call.setWritten();
   }
 
-  private static void splitToMap(Invocation call, Matcher entryDelimiter, Matcher keyDelimiter) {
+  private static void splitToMap(
+      Invocation call, Utf8Matcher entryDelimiter, Pattern keyDelimiter) {
     int offset = 0;
-    while (findNext(call, entryDelimiter)) {
+    while (entryDelimiter.find()) {
       writeEntry(call, offset, entryDelimiter.start(), keyDelimiter);
       offset = entryDelimiter.end();
     }
@@ -163,10 +161,12 @@ final class RegexFunctions {
     MapFunctions.setWrittenMap(call);
   }
 
-  private static void writeEntry(Invocation call, int start, int end, Matcher keyDelimiter) {
-    if (keyDelimiter.reset(NativeMemory.toByteArray(call.data(0) + start, end - start)).find()) {
-      writeElement(call, start, start + keyDelimiter.start());
-      writeElement(call, start + keyDelimiter.end(), end);
+  private static void writeEntry(Invocation call, int start, int end, Pattern keyDelimiter) {
+    Utf8Matcher matcher =
+        createMatcher(keyDelimiter, NativeMemory.toByteArray(call.data(0) + start, end - start));
+    if (matcher.find()) {
+      writeElement(call, start, start + matcher.start());
+      writeElement(call, start + matcher.end(), end);
     } else {
       writeElement(call, start, end);
       call.writer().writeByte(NestedEncoding.NULL);

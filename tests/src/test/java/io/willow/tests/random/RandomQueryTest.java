@@ -1,0 +1,111 @@
+package io.willow.tests.random;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.tests.DuckDbOracle;
+import io.willow.tests.TestCluster;
+import io.willow.tests.random.QueryGenerator.Comparison;
+import io.willow.tests.random.QueryGenerator.Query;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Compares random queries with DuckDB. Each round of consecutive seeds has its own tables and its
+ * own cluster, with a random pool size and, in two rounds of three, revocation at every safe point.
+ *
+ * <p>{@code -Dwillow.random.first-seed=S -Dwillow.random.queries=1} replays seed S.
+ */
+class RandomQueryTest {
+  private static final long FIRST_SEED = Long.getLong("willow.random.first-seed", 0);
+  private static final int QUERY_COUNT = Integer.getInteger("willow.random.queries", 300);
+  private static final int CLIENT_COUNT = Integer.getInteger("willow.random.clients", 4);
+  private static final int SEEDS_PER_ROUND = 5000;
+
+  private final Queue<Long> failedSeeds = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger matchCount = new AtomicInteger();
+  private final AtomicInteger nonEmptyCount = new AtomicInteger();
+  private final AtomicInteger oracleErrorCount = new AtomicInteger();
+
+  @Test
+  void resultsMatchDuckDb() throws IOException, SQLException {
+    long start = FIRST_SEED;
+    while (start < FIRST_SEED + QUERY_COUNT) {
+      long round = start / SEEDS_PER_ROUND;
+      long end = Math.min((round + 1) * SEEDS_PER_ROUND, FIRST_SEED + QUERY_COUNT);
+      runRound(round, start, end);
+      System.out.printf(
+          "Seeds %d to %d: %s match (%s with rows), %d differ, %s fail in DuckDB%n",
+          FIRST_SEED, end - 1, matchCount, nonEmptyCount, failedSeeds.size(), oracleErrorCount);
+      start = end;
+    }
+    assertThat(failedSeeds).isEmpty();
+    assertThat(matchCount.get() + oracleErrorCount.get()).isEqualTo(QUERY_COUNT);
+    assertThat(oracleErrorCount).hasValueLessThanOrEqualTo(QUERY_COUNT / 20);
+  }
+
+  private void runRound(long round, long startSeed, long endSeed) throws IOException, SQLException {
+    Choices choices = new Choices(~round);
+    try (TestCluster cluster = startCluster(choices, round % 3 != 2);
+        DuckDbOracle oracle = new DuckDbOracle(cluster);
+        ExecutorService clients = Executors.newFixedThreadPool(CLIENT_COUNT)) {
+      RandomTables.createAll(cluster, oracle, choices);
+      LongStream.range(startSeed, endSeed)
+          .forEach(seed -> clients.execute(() -> checkQuery(seed, cluster, oracle)));
+    }
+  }
+
+  private static TestCluster startCluster(Choices choices, boolean stress) {
+    return TestCluster.start(
+        "--coordinators=1",
+        "--workers=" + choices.nextInt(1, 3),
+        "--worker-cores=2",
+        "--worker-memory=256m",
+        "--set=worker.pool.bytes=" + (choices.nextInt(32, 128) << 20),
+        "--set=memory.stress=" + stress);
+  }
+
+  private void checkQuery(long seed, TestCluster cluster, DuckDbOracle oracle) {
+    Query query = new QueryGenerator(seed).generateQuery();
+    Optional<String> difference;
+    try {
+      List<List<String>> expected = oracle.queryRows(query.sql());
+      difference = ResultComparator.findDifference(query, expected, runQuery(seed, query, cluster));
+      nonEmptyCount.addAndGet(difference.isEmpty() && !expected.isEmpty() ? 1 : 0);
+    } catch (SQLException e) {
+      // Mostly an overflow. Whether one occurs depends on the plan, so there is nothing to compare.
+      oracleErrorCount.incrementAndGet();
+      return;
+    } catch (RuntimeException e) {
+      difference = Optional.of(e.toString());
+    }
+    if (difference.isEmpty()) {
+      matchCount.incrementAndGet();
+    } else {
+      failedSeeds.add(seed);
+      System.out.printf("Seed %d: %s%n  %s%n", seed, query.sql(), difference.get());
+    }
+  }
+
+  /**
+   * One query in ten goes through a committed table, to cover the writer and Willow's own files.
+   */
+  private static List<List<String>> runQuery(long seed, Query query, TestCluster cluster) {
+    if (seed % 10 != 0 || query.comparison() == Comparison.ORDERED) {
+      return cluster.queryRows(query.sql());
+    }
+    String table = "result_" + seed;
+    cluster.queryRows("CREATE TABLE " + table + " AS " + query.sql());
+    List<List<String>> rows = cluster.queryRows("SELECT * FROM " + table);
+    cluster.queryRows("DROP TABLE " + table);
+    return rows;
+  }
+}

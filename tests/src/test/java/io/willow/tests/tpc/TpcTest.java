@@ -1,0 +1,96 @@
+package io.willow.tests.tpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.DynamicTest.dynamicTest;
+
+import io.willow.tests.DuckDbOracle;
+import io.willow.tests.TestCluster;
+import io.willow.tests.tpc.TpcSuite.TableGenerator;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/**
+ * Compares every TPC-H and TPC-DS query with DuckDB, rows in order. The property {@code
+ * willow.tpc.scale} sets the scale factor.
+ */
+class TpcTest {
+  private static final double SCALE =
+      Double.parseDouble(System.getProperty("willow.tpc.scale", "0.02"));
+
+  /**
+   * A decimal quotient keeps at least 6 fractional digits, and queries multiply it by up to 100.
+   */
+  private static final double QUOTIENT_TOLERANCE = 1e-4;
+
+  private final TestCluster cluster = TestCluster.getShared();
+  @AutoClose private DuckDbOracle oracle;
+
+  @TestFactory
+  Stream<DynamicTest> tpchMatchesDuckDb() throws IOException, SQLException {
+    return createTests(TpcSuite.TPCH, 22);
+  }
+
+  @TestFactory
+  Stream<DynamicTest> tpcdsMatchesDuckDb() throws IOException, SQLException {
+    return createTests(TpcSuite.TPCDS, 103);
+  }
+
+  private Stream<DynamicTest> createTests(TpcSuite suite, int queryCount)
+      throws IOException, SQLException {
+    Path directory = cluster.getFilesDirectory().resolve(suite.name());
+    TpcWorkload.writeWorkload(suite, SCALE, directory);
+    oracle = new DuckDbOracle(cluster);
+    for (TableGenerator table : suite.listTables(SCALE)) {
+      Path tableDirectory = directory.resolve("tables", table.name());
+      cluster.attachTable(table.name(), tableDirectory);
+      oracle.executeSql(TpcWorkload.defineView(tableDirectory));
+    }
+    Map<String, String> queries = suite.readQueries();
+    assertThat(queries).hasSize(queryCount);
+    return queries.entrySet().stream()
+        .map(
+            query ->
+                dynamicTest(
+                    query.getKey(), () -> assertResultsMatch(query.getKey(), query.getValue())));
+  }
+
+  private void assertResultsMatch(String name, String query) throws SQLException {
+    String duckDbQuery = TpcWorkload.toPortableSql(query);
+    List<List<String>> columns = oracle.queryRows("DESCRIBE " + duckDbQuery);
+    List<List<String>> expected = oracle.queryRows(duckDbQuery);
+    List<List<String>> actual = assertDoesNotThrow(() -> cluster.queryRows(query), name);
+    assertThat(actual.size()).as("%s row count", name).isEqualTo(expected.size());
+    for (int row = 0; row < expected.size(); row++) {
+      for (int column = 0; column < columns.size(); column++) {
+        assertThat(
+                matches(
+                    columns.get(column).get(1),
+                    expected.get(row).get(column),
+                    actual.get(row).get(column)))
+            .as("%s row %d: expected %s, got %s", name, row, expected.get(row), actual.get(row))
+            .isTrue();
+      }
+    }
+  }
+
+  private static boolean matches(String duckDbType, String expected, String actual) {
+    if (expected == null || actual == null || expected.equals(actual)) {
+      return Objects.equals(expected, actual);
+    }
+    // DuckDB divides and averages decimals as doubles.
+    return duckDbType.equals("DOUBLE")
+        ? Math.abs(Double.parseDouble(expected) - Double.parseDouble(actual)) <= QUOTIENT_TOLERANCE
+        : duckDbType.startsWith("DECIMAL")
+            && new BigDecimal(expected).compareTo(new BigDecimal(actual)) == 0;
+  }
+}

@@ -15,7 +15,8 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes) {
         + getOutputBytes(stage.output(), stage.root().types());
   }
 
-  private long getTreeBytes(PlanNode node, Function<PlanNode.Scan, List<ScanSplit>> splits) {
+  /** Returns the minimum of the operators of {@code node} and its inputs. */
+  public long getTreeBytes(PlanNode node, Function<PlanNode.Scan, List<ScanSplit>> splits) {
     // A node reads its inputs one after another, and a finished input holds no memory.
     long inputBytes = 0;
     for (PlanNode input : node.inputs()) {

@@ -55,8 +55,9 @@ final class PoolPage implements Page {
       throw new IllegalArgumentException(
           "usedBytes=%d is outside a page of sizeBytes=%d".formatted(usedBytes, sizeBytes()));
     }
-    if (!isPinned()) {
-      throw new IllegalStateException("Cannot set usedBytes of a page that is not pinned");
+    if (!isPinned() || hasDiskCopy()) {
+      throw new IllegalStateException(
+          "Cannot set usedBytes of a page that is not pinned for writing");
     }
     this.usedBytes = usedBytes;
   }

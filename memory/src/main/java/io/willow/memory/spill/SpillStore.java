@@ -158,7 +158,7 @@ public final class SpillStore<T> implements AutoCloseable {
       Throwable failure = null;
       try {
         writer.writeBatch(batch, bufferAddress, source.hasWaitingCallers(), copies);
-      } catch (IOException | RuntimeException e) {
+      } catch (IOException | RuntimeException | LinkageError e) {
         failure = e;
       }
       failed = failure != null;

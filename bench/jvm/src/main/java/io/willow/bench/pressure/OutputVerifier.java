@@ -3,7 +3,7 @@ package io.willow.bench.pressure;
 import io.willow.columnar.Batch;
 import io.willow.exec.BatchSink;
 
-/** Checks that an output has each of a source's rows once, possibly repeated across columns. */
+/** Checks that an output has each of a source's rows once. */
 final class OutputVerifier implements BatchSink {
   private final RowSource source;
   private final boolean sorted;
@@ -23,7 +23,7 @@ final class OutputVerifier implements BatchSink {
       long key = batch.column(0).getLong(row);
       long expected = key;
       for (int column = 1; column < batch.columnCount(); column++) {
-        expected = column % RowSource.COLUMN_COUNT == 0 ? key : RowSource.mixBits(expected);
+        expected = RowSource.mixBits(expected);
         requireCorrect(batch.column(column).getLong(row) == expected, "a value");
       }
       requireCorrect(!sorted || key >= previousKey, "the order");

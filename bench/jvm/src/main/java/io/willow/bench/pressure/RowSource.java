@@ -14,7 +14,7 @@ import java.util.List;
  * Generates incompressible rows with distinct keys in column 0. Each later column is a function of
  * the previous one, so any output row can be verified by itself.
  *
- * @param inputWait runs once, after {@code waitRow} rows
+ * @param inputWait runs in each pass, after {@code waitRow} rows
  */
 record RowSource(TaskContext task, long seed, long rowCount, long waitRow, Runnable inputWait)
     implements Operator {
@@ -30,10 +30,6 @@ record RowSource(TaskContext task, long seed, long rowCount, long waitRow, Runna
 
   long computeKey(long row) {
     return mixBits(mixBits(seed) + row);
-  }
-
-  RowSource withoutWait() {
-    return new RowSource(task, seed, rowCount, 0, () -> {});
   }
 
   @Override

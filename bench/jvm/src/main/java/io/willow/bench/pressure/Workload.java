@@ -1,29 +1,29 @@
 package io.willow.bench.pressure;
 
-import static io.willow.exec.OperatorContext.DEFAULT_MAX_ROW_BYTES;
-
 import io.willow.columnar.sort.SortColumn;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
-import io.willow.exec.sort.SortOperator;
+import io.willow.exec.OperatorFactory;
+import io.willow.exec.StageResources;
+import io.willow.exec.TaskSources;
+import io.willow.format.io.InputFile;
 import io.willow.memory.MemoryManager;
 import io.willow.memory.TaskSpec;
-import io.willow.plan.SortMinimums;
+import io.willow.plan.DataFile;
+import io.willow.plan.JoinType;
+import io.willow.plan.MemoryMinimums;
+import io.willow.plan.PlanNode;
+import io.willow.plan.ScanSplit;
 import java.util.List;
 
-/** Pipelines of production operators whose state is proportional to their input. */
+/** Plans of production operators that hold their whole input and emit it unchanged. */
 enum Workload {
-  SORT(1) {
-    @Override
-    long getMinimumBytes(int pageBytes) {
-      return new SortMinimums(pageBytes, DEFAULT_MAX_ROW_BYTES).getSortBytes();
-    }
+  SORT(1),
+  AGGREGATE(1),
+  /** Three stacked self-joins. */
+  JOINS(6);
 
-    @Override
-    Operator createOperator(OperatorContext context, RowSource source) {
-      return new SortOperator(context, source, RowSource.TYPES, List.of(SortColumn.ascending(0)));
-    }
-  };
+  private static final PlanNode INPUT = new PlanNode.Exchange(0, 0, RowSource.TYPES, false);
 
   /** The sum of all operators' inputs, as a multiple of the source's size. */
   private final int inputFactor;
@@ -32,19 +32,65 @@ enum Workload {
     this.inputFactor = inputFactor;
   }
 
-  abstract long getMinimumBytes(int pageBytes);
-
-  abstract Operator createOperator(OperatorContext context, RowSource source);
-
   TaskSpec createSpec(MemoryManager manager, long age) {
-    return new TaskSpec(name(), age, getMinimumBytes(manager.pageBytes()), 0, 0);
+    MemoryMinimums minimums =
+        new MemoryMinimums(manager.pageBytes(), MemoryMinimums.DEFAULT_MAX_ROW_BYTES);
+    return new TaskSpec(name(), age, minimums.getTreeBytes(createPlan(), _ -> List.of()), 0, 0);
   }
 
-  /** Runs the pipeline, checks its output, and returns the operators' input bytes. */
+  /** Runs the plan, checks its output, and returns the operators' input bytes. */
   long runAndVerify(RowSource source) {
     OutputVerifier verifier = new OutputVerifier(source, this == SORT);
-    createOperator(new OperatorContext(source.task()), source).produce(verifier);
+    new OperatorFactory(new OperatorContext(source.task()), new GeneratedSources(source))
+        .createOperator(createPlan())
+        .produce(verifier);
     verifier.verifyComplete();
     return inputFactor * source.rowCount() * RowSource.ROW_BYTES;
+  }
+
+  private PlanNode createPlan() {
+    return switch (this) {
+      case SORT -> new PlanNode.Sort(INPUT, List.of(SortColumn.ascending(0)));
+      case AGGREGATE ->
+          new PlanNode.Aggregate(
+              INPUT, List.of(0, 1, 2, 3), List.of(), PlanNode.Aggregate.Step.SINGLE);
+      case JOINS ->
+          joinInput(
+              JoinType.FULL_OUTER,
+              joinInput(JoinType.PROBE_OUTER, joinInput(JoinType.INNER, INPUT)));
+    };
+  }
+
+  /** Takes two columns from each side, so a wrong match gives a row that fails verification. */
+  private static PlanNode joinInput(JoinType type, PlanNode probe) {
+    return new PlanNode.Join(
+        type, probe, INPUT, List.of(0), List.of(0), List.of(false), null, List.of(0, 1, 6, 7));
+  }
+
+  private record GeneratedSources(RowSource source) implements TaskSources {
+    @Override
+    public Operator createExchangeReader(OperatorContext context, PlanNode.Exchange exchange) {
+      return source;
+    }
+
+    @Override
+    public boolean isBroadcast(PlanNode.Exchange exchange) {
+      return false;
+    }
+
+    @Override
+    public List<ScanSplit> getSplits(PlanNode.Scan scan) {
+      return List.of();
+    }
+
+    @Override
+    public InputFile open(DataFile file) {
+      throw new UnsupportedOperationException("The workloads scan no files");
+    }
+
+    @Override
+    public StageResources stageResources() {
+      throw new UnsupportedOperationException("The workloads have no broadcast joins");
+    }
   }
 }

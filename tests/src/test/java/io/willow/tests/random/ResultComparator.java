@@ -67,6 +67,7 @@ final class ResultComparator {
     return switch (type) {
       case DECIMAL -> new BigDecimal(value).stripTrailingZeros().toPlainString();
       case DOUBLE -> Double.toString(Double.parseDouble(value) + 0.0);
+      case TIMESTAMP -> value.replaceFirst("\\.0$", "");
       case STRING -> "'" + value + "'";
       default -> value;
     };

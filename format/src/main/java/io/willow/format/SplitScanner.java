@@ -1,21 +1,49 @@
 package io.willow.format;
 
+import io.willow.columnar.Batch;
+import io.willow.columnar.Schema;
 import io.willow.format.io.FileOpener;
 import io.willow.format.io.InputFile;
 import io.willow.format.io.TaskInputFile;
 import io.willow.format.parquet.read.ParquetScanner;
 import io.willow.format.text.TextScanner;
+import io.willow.memory.Reservation;
+import io.willow.memory.TaskContext;
 import io.willow.plan.FileFormat;
+import io.willow.plan.FileMinimums;
 import io.willow.plan.ScanSplit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Consumer;
 
-/** The entry point for reading a split of any format. */
+/** The entry point for reading splits of any format. */
 public final class SplitScanner {
   private SplitScanner() {}
 
-  /** Pushes the matching rows of {@code split} to the context's sink, in file order. */
-  public static void scanSplit(ScanContext context, FileOpener opener, ScanSplit split) {
+  /**
+   * Pushes the matching rows to {@code sink}, in split order. Takes {@link
+   * FileMinimums#getScanBytes} plus {@link ScanSplit#getMinimumBytes} of the task's minimum.
+   */
+  public static void scanSplits(
+      TaskContext task,
+      FileOpener opener,
+      List<ScanSplit> splits,
+      Schema columns,
+      ScanFilter filter,
+      Consumer<Batch> sink) {
+    // The spool reserves its page separately.
+    long minimumBytes =
+        FileMinimums.getScanBytes(columns.size(), 0) + ScanSplit.getMinimumBytes(splits);
+    try (Reservation reservation = task.newReservation("scan", minimumBytes)) {
+      ScanContext context = new ScanContext(task, reservation, columns, filter, sink);
+      for (ScanSplit split : splits) {
+        scanSplit(context, opener, split);
+      }
+    }
+  }
+
+  private static void scanSplit(ScanContext context, FileOpener opener, ScanSplit split) {
     try (InputFile file = new TaskInputFile(context.task(), opener, split.file())) {
       switch (split.format()) {
         case FileFormat.Parquet _ -> ParquetScanner.scanSplit(context, split, file);

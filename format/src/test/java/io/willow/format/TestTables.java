@@ -9,7 +9,6 @@ import io.willow.format.parquet.write.ParquetWriter;
 import io.willow.format.table.FileCatalog;
 import io.willow.format.table.TableListing;
 import io.willow.format.testing.DirectoryOutput;
-import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
 import io.willow.memory.testing.TaskHarness;
 import io.willow.plan.FileMinimums;
@@ -49,15 +48,12 @@ public final class TestTables {
     }
 
     public long getMinimumBytes() {
-      return ScanSplit.getMinimumBytes(splits) + FileMinimums.getScanBytes(PAGE_BYTES);
+      return ScanSplit.getMinimumBytes(splits)
+          + FileMinimums.getScanBytes(schema().size(), PAGE_BYTES);
     }
 
     public void scan(TaskContext task, ScanFilter filter, Consumer<Batch> sink) {
-      try (Reservation reservation =
-          task.newReservation("scan", ScanSplit.getMinimumBytes(splits))) {
-        ScanContext context = new ScanContext(task, reservation, schema(), filter, sink);
-        splits.forEach(split -> SplitScanner.scanSplit(context, store, split));
-      }
+      SplitScanner.scanSplits(task, store, splits, schema(), filter, sink);
     }
 
     public List<List<Object>> readRows() {

@@ -6,6 +6,9 @@ import java.util.List;
 
 /** The minimum reservations for reading and writing files. Neither depends on the row size. */
 public final class FileMinimums {
+  /** Two windows onto the spool, for a scan that cannot decode all columns side by side. */
+  private static final long SCAN_BYTES_PER_COLUMN = 8 << 10;
+
   /** The compressor, the output buffer, and the buffers of one column for one batch. */
   private static final long WRITE_BASE_BYTES = 1408 << 10;
 
@@ -17,8 +20,8 @@ public final class FileMinimums {
   private FileMinimums() {}
 
   /** Returns the part of a scan's minimum to which {@link ScanSplit#getMinimumBytes} is added. */
-  public static long getScanBytes(int pageBytes) {
-    return pageBytes;
+  public static long getScanBytes(int columnCount, int pageBytes) {
+    return pageBytes + SCAN_BYTES_PER_COLUMN * columnCount;
   }
 
   public static long getWriteBytes(List<DataType> types, int pageBytes) {

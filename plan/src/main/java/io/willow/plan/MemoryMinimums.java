@@ -30,7 +30,8 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes) {
     HashMinimums hash = new HashMinimums(pageBytes, maxRowBytes);
     return switch (node) {
       case PlanNode.Scan scan ->
-          FileMinimums.getScanBytes(pageBytes) + ScanSplit.getMinimumBytes(splits.apply(scan));
+          FileMinimums.getScanBytes(scan.columns().size(), pageBytes)
+              + ScanSplit.getMinimumBytes(splits.apply(scan));
       case PlanNode.Exchange exchange -> getExchangeBytes(exchange);
       case PlanNode.Sort _ -> sort.getSortBytes();
       case PlanNode.TopN _, PlanNode.PartitionTopN _ -> sort.getTopNBytes();

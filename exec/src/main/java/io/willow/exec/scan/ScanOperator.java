@@ -4,10 +4,8 @@ import io.willow.columnar.Schema;
 import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
-import io.willow.format.ScanContext;
 import io.willow.format.SplitScanner;
 import io.willow.format.io.FileOpener;
-import io.willow.memory.Reservation;
 import io.willow.plan.PlanNode;
 import io.willow.plan.ScanSplit;
 import java.util.List;
@@ -31,18 +29,12 @@ public final class ScanOperator implements Operator {
   @Override
   public void produce(BatchSink sink) {
     int[] outputColumns = IntStream.range(0, node.outputColumnCount()).toArray();
-    try (Reservation reservation =
-        context.task().newReservation("scan", ScanSplit.getMinimumBytes(splits))) {
-      ScanContext scanContext =
-          new ScanContext(
-              context.task(),
-              reservation,
-              new Schema(node.columns()),
-              new ScanPredicate(node.filters(), context.scratch()),
-              batch -> sink.push(batch.project(outputColumns)));
-      for (ScanSplit split : splits) {
-        SplitScanner.scanSplit(scanContext, opener, split);
-      }
-    }
+    SplitScanner.scanSplits(
+        context.task(),
+        opener,
+        splits,
+        new Schema(node.columns()),
+        new ScanPredicate(node.filters(), context.scratch()),
+        batch -> sink.push(batch.project(outputColumns)));
   }
 }

@@ -87,14 +87,30 @@ public final class ByteWindow {
   /** Consumes the next {@code bytes} into {@code target} without growing the window. */
   public long copyTo(Buffer target, long bytes) {
     checkRemaining(bytes);
-    long address = target.ensureCapacity(bytes);
+    readFully(target.ensureCapacity(bytes), bytes);
+    return target.address();
+  }
+
+  /** Like {@link #copyTo}, for memory at {@code address}. */
+  public void readFully(long address, long bytes) {
+    checkRemaining(bytes);
     for (long done = 0; done < bytes; ) {
       fill(1);
       long count = Math.min(bytes - done, bufferedBytes());
       NativeMemory.copy(take(count), address + done, count);
       done += count;
     }
-    return address;
+  }
+
+  /** Discards the next {@code bytes} without growing the window. */
+  public void skip(long bytes) {
+    long rest = bytes;
+    while (rest > bufferedBytes()) {
+      rest -= bufferedBytes();
+      position = limit;
+      peek(1);
+    }
+    position += rest;
   }
 
   /** Consumes the next {@code bytes}, which must exist, and returns their address. */

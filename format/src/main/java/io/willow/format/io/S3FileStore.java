@@ -73,7 +73,7 @@ final class S3FileStore implements FileStore {
     if (value == null) {
       throw new WillowException(
           ErrorCode.INVALID_ARGUMENT,
-          "S3 needs the setting " + key + "; start the cluster with --s3-config FILE");
+          "S3 is not configured; start the cluster with --set " + key + "=VALUE");
     }
     return value;
   }

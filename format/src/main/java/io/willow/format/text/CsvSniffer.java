@@ -76,7 +76,14 @@ final class CsvSniffer {
         checkLooksLikeHeader(header);
       }
     }
-    return new Csv(encoding, best.delimiter, preambleLines, hasHeader, nullText, Notation.DEFAULT);
+    // Only the first split skips lines, so it must contain the start of the table.
+    return new Csv(
+        best.records.isEmpty() ? encoding.withoutSplitting() : encoding,
+        best.delimiter,
+        preambleLines,
+        hasHeader,
+        nullText,
+        Notation.DEFAULT);
   }
 
   private static Candidate parseSample(String sample, char delimiter, int skippedLines) {

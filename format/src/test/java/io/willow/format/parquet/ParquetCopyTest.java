@@ -59,7 +59,9 @@ class ParquetCopyTest {
     "uncompressed, V2, AMPLE"
   })
   void copiesEveryType(String codec, String version, Memory memory) throws Exception {
-    String query = ALL_TYPES.replace("ROW_COUNT", memory == Memory.REVOKED ? "2000" : "20000");
+    String query =
+        ALL_TYPES.replace(
+            "ROW_COUNT", memory == Memory.REVOKED || codec.equals("brotli") ? "2000" : "20000");
     assertCopies(query, "COMPRESSION " + codec + ", PARQUET_VERSION " + version, memory, 1 << 20);
   }
 

@@ -25,9 +25,6 @@ final class PageReader {
   /** The window over a large page. It stays in the L2 cache between decompression and use. */
   static final int WINDOW_BYTES = 256 << 10;
 
-  /** Up to this size, a page is no larger than the state for streaming it. */
-  private static final int MAX_WHOLE_PAGE_BYTES = 2 << 20;
-
   /** The read-ahead, the codec's context and small buffers. */
   private static final int FIXED_OVERHEAD_BYTES = 320 << 10;
 
@@ -38,6 +35,7 @@ final class PageReader {
 
   private final InputFile file;
   private final int readAheadBytes;
+  private final int maxWholePageBytes;
   private final Chunk chunk;
   private final Decompressor decompressor;
   private final Buffer inputBuffer;
@@ -54,6 +52,7 @@ final class PageReader {
   PageReader(ReadContext context, Chunk chunk) {
     this.chunk = chunk;
     file = context.file();
+    maxWholePageBytes = context.maxWholePageBytes();
     readAheadBytes = context.readAheadBytes();
     decompressor = context.decompressor();
     sharedInputBuffer = context.compressedPage();
@@ -118,7 +117,7 @@ final class PageReader {
     }
     CompressionCodec codec = chunk.codec();
     boolean isRaw = !isCompressed || pageBytes == 0 || codec == CompressionCodec.UNCOMPRESSED;
-    if (pageBytes > MAX_WHOLE_PAGE_BYTES && (isRaw || Decompressor.supportsStreaming(codec))) {
+    if (pageBytes > maxWholePageBytes && (isRaw || Decompressor.supportsStreaming(codec))) {
       return openLargeBody(prefixBytes, prefix, isRaw, pageBytes);
     }
     long body = readBody(isRaw ? pageBuffer : sharedInputBuffer);
@@ -144,7 +143,7 @@ final class PageReader {
     int bufferedBytes = (int) input.bufferedBytes();
     long body = target.ensureCapacity(bytes);
     NativeMemory.copy(input.take(bufferedBytes), body, bufferedBytes);
-    new FileSource(file, getInputOffset()).readFully(body + bufferedBytes, bytes - bufferedBytes);
+    readFile(getInputOffset(), body + bufferedBytes, bytes - bufferedBytes);
     return body;
   }
 
@@ -155,8 +154,7 @@ final class PageReader {
     isInputValid = false;
     verifyChecksum(openRange(bodyOffset, end, inputBuffer, STREAM_READ_BYTES));
     if (prefixBytes > 0) {
-      new FileSource(file, bodyOffset)
-          .readFully(prefix.ensureCapacity(prefixBytes), (int) prefixBytes);
+      readFile(bodyOffset, prefix.ensureCapacity(prefixBytes), prefixBytes);
     }
     if (isRaw) {
       return openRange(start, end, pageBuffer, WINDOW_BYTES);
@@ -201,28 +199,17 @@ final class PageReader {
   }
 
   private ByteWindow openRange(long start, long end, Buffer buffer, int windowBytes) {
-    return new ByteWindow(new FileSource(file, start), end - start, buffer, windowBytes);
+    return new ByteWindow(
+        ByteSource.startingAt(this::readFile, start), end - start, buffer, windowBytes);
   }
 
-  private static final class FileSource implements ByteSource {
-    private final InputFile file;
-    private long position;
-
-    FileSource(InputFile file, long position) {
-      this.file = file;
-      this.position = position;
-    }
-
-    @Override
-    public void readFully(long target, int length) {
-      try {
-        if (!file.tryReadCached(position, target, length)) {
-          file.read(position, NativeMemory.asByteBuffer(target, length));
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+  private void readFile(long position, long target, long length) {
+    try {
+      if (!file.tryReadCached(position, target, (int) length)) {
+        file.read(position, NativeMemory.asByteBuffer(target, (int) length));
       }
-      position += length;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }

@@ -10,11 +10,13 @@ import io.willow.memory.Scratch;
 /**
  * What the column readers of one row group share.
  *
+ * @param maxWholePageBytes larger pages are decompressed incrementally
  * @param compressedPage holds a page between its read and its decompression
  */
 record ReadContext(
     InputFile file,
     int readAheadBytes,
+    int maxWholePageBytes,
     RowGroupMetadata rowGroup,
     Scratch scratch,
     BufferAllocator allocator,
@@ -23,12 +25,14 @@ record ReadContext(
   ReadContext(
       InputFile file,
       int readAheadBytes,
+      int maxWholePageBytes,
       RowGroupMetadata rowGroup,
       Scratch scratch,
       BufferAllocator allocator) {
     this(
         file,
         readAheadBytes,
+        maxWholePageBytes,
         rowGroup,
         scratch,
         allocator,

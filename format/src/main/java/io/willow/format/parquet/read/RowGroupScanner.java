@@ -8,21 +8,32 @@ import io.willow.format.buffer.GrantRefusedException;
 import io.willow.format.buffer.PagedBytes;
 import io.willow.format.io.InputFile;
 import io.willow.format.parquet.ColumnMapping;
+import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.ColumnNode.Group;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Scans one row group in whatever memory is granted.
  *
  * <p>Normally all columns are decoded side by side, which takes a page and a dictionary of each. If
- * that memory is refused or revoked, the scan keeps only its row number, and <em>spools</em> the
- * next rows: it decodes one column at a time into spillable pages and forms batches from those.
+ * that memory is refused or revoked, the scan keeps only its row number. It tries again with large
+ * pages streamed, and finally <em>spools</em> the next rows: it decodes one column at a time into
+ * spillable pages and forms batches from those.
  */
 final class RowGroupScanner {
+  /** zstd is about twice as fast on a whole page as through its ring buffer. */
+  private static final int FAST_WHOLE_PAGE_BYTES = 16 << 20;
+
+  /** Up to this size, a page is no larger than the state for streaming it. */
+  private static final int SMALL_WHOLE_PAGE_BYTES = 2 << 20;
+
   private static final int MIN_SPOOL_ROWS = 128 << 10;
 
   /** Each range decodes its way to its first row, so their number is bounded. */
@@ -62,22 +73,26 @@ final class RowGroupScanner {
     reservation.setRevocable(
         _ -> isRevoked |= reservation.pinnedBytes() > reservation.minimumBytes());
     while (assembler.nextRow() < rowGroup.rowCount()) {
-      scanDirectly();
-      long remainingRows = rowGroup.rowCount() - assembler.nextRow();
-      if (remainingRows > 0) {
-        reservation.releaseUnused();
-        context.task().safePoint();
+      if (!tryScanDirectly(FAST_WHOLE_PAGE_BYTES)
+          && !(hasLargeChunk() && tryScanDirectly(SMALL_WHOLE_PAGE_BYTES))) {
+        long remainingRows = rowGroup.rowCount() - assembler.nextRow();
         long rangeRows = Math.max(MIN_SPOOL_ROWS, rowGroup.rowCount() / MAX_SPOOL_RANGES);
         scanThroughSpool(Math.min(remainingRows, rangeRows));
       }
     }
   }
 
-  /** Returns at the end of the row group, or when memory is refused or revoked. */
-  private void scanDirectly() {
+  private boolean hasLargeChunk() {
+    return mapping.getNodes().stream()
+        .flatMap(ColumnNode::streamLeaves)
+        .anyMatch(leaf -> rowGroup.getChunk(leaf).uncompressedBytes() > SMALL_WHOLE_PAGE_BYTES);
+  }
+
+  /** Returns true at the end of the row group, and false when memory is refused or revoked. */
+  private boolean tryScanDirectly(int maxWholePageBytes) {
     isRevoked = false;
     try (BufferAllocator allocator = new BufferAllocator(reservation, null)) {
-      ReadContext readContext = newReadContext(allocator, columnCount);
+      ReadContext readContext = newReadContext(allocator, columnCount, maxWholePageBytes);
       ColumnReader[] readers = new ColumnReader[columnCount];
       for (int column = 0; column < columnCount; column++) {
         readers[column] = openColumn(readContext, column);
@@ -89,19 +104,29 @@ final class RowGroupScanner {
     } catch (GrantRefusedException _) {
       // The assembler has counted exactly the rows that it pushed or filtered out.
     }
+    if (assembler.nextRow() == rowGroup.rowCount()) {
+      return true;
+    }
+    reservation.releaseUnused();
+    context.task().safePoint();
+    return false;
   }
 
   private void scanThroughSpool(long rowCount) {
     long endRow = assembler.nextRow() + rowCount;
     int pageBytes = context.task().pageBytes();
     try (Reservation spoolReservation = context.task().newReservation("scan spool", pageBytes);
-        PagedBytes spool = new PagedBytes(spoolReservation, pageBytes)) {
-      ColumnReader[] readers = new ColumnReader[columnCount];
+        PagedBytes spool = new PagedBytes(spoolReservation, pageBytes);
+        BufferAllocator windows = new BufferAllocator(reservation, null)) {
+      List<Supplier<ColumnReader>> spooledColumns = new ArrayList<>();
       for (int column = 0; column < columnCount; column++) {
-        readers[column] = spoolColumn(spool, column, rowCount);
+        spooledColumns.add(spoolColumn(spool, column, rowCount, windows));
         reservation.releaseUnused();
         context.task().safePoint();
       }
+      // The readers' windows take the memory that decoding no longer needs.
+      ColumnReader[] readers =
+          spooledColumns.stream().map(Supplier::get).toArray(ColumnReader[]::new);
       while (assembler.nextRow() < endRow) {
         assembler.pushBatch(readers, endRow);
         context.task().safePoint();
@@ -113,17 +138,19 @@ final class RowGroupScanner {
    * Buffers that are refused here come from scratch. If that overflows too, the worker reruns the
    * task with a larger one.
    */
-  private ColumnReader spoolColumn(PagedBytes spool, int column, long rowCount) {
+  private Supplier<ColumnReader> spoolColumn(
+      PagedBytes spool, int column, long rowCount, BufferAllocator windows) {
     long columnMark = scratch.mark();
     long overflowBytes = scratch.availableBytes() - context.getBatchBytes();
     Scratch overflow = new Scratch(scratch.allocate(overflowBytes), overflowBytes);
     try (BufferAllocator allocator = new BufferAllocator(reservation, overflow)) {
-      ColumnReader reader = openColumn(newReadContext(allocator, 1), column);
+      ColumnReader reader =
+          openColumn(newReadContext(allocator, 1, SMALL_WHOLE_PAGE_BYTES), column);
       if (reader instanceof ConstantReader) {
-        return reader;
+        return () -> reader;
       }
       long maxBatchBytes = 2 * context.getBatchBytes() / columnCount;
-      SpooledColumn spooled = new SpooledColumn(spool, getType(column), rowCount, maxBatchBytes);
+      SpooledColumn spooled = new SpooledColumn(spool, getType(column), rowCount);
       for (long remainingRows = rowCount; remainingRows > 0; ) {
         int count = reader.prepare((int) Math.min(remainingRows, LeafReader.STEP_VALUES), scratch);
         long mark = scratch.mark();
@@ -132,18 +159,24 @@ final class RowGroupScanner {
         remainingRows -= count;
         context.task().safePoint();
       }
-      return spooled;
+      int windowBytes =
+          Math.clamp(
+              Long.highestOneBit(reservation.minimumBytes() / (2L * columnCount)),
+              Page.MIN_BYTES,
+              context.task().pageBytes());
+      return () -> spooled.openReader(windows, windowBytes, maxBatchBytes);
     } finally {
       scratch.release(columnMark);
     }
   }
 
-  private ReadContext newReadContext(BufferAllocator allocator, int openColumnCount) {
+  private ReadContext newReadContext(
+      BufferAllocator allocator, int openColumnCount, int maxWholePageBytes) {
     int sharingFactor = Math.max(1, Math.ceilDiv(openColumnCount, FULL_READ_AHEAD_COLUMNS));
     int readAheadBytes =
         Math.max(
             Page.MIN_BYTES, Integer.highestOneBit(file.getPreferredReadBytes() / sharingFactor));
-    return new ReadContext(file, readAheadBytes, rowGroup, scratch, allocator);
+    return new ReadContext(file, readAheadBytes, maxWholePageBytes, rowGroup, scratch, allocator);
   }
 
   private ColumnReader openColumn(ReadContext readContext, int column) {

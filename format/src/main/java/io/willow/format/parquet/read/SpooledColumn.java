@@ -7,32 +7,33 @@ import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
+import io.willow.format.buffer.BufferAllocator;
+import io.willow.format.buffer.ByteSource;
+import io.willow.format.buffer.ByteWindow;
 import io.willow.format.buffer.PagedBytes;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 
 /**
- * A range of one column, decoded into spillable pages, from which it is read with no memory of its
- * own. The layout is an int per row, the value's length or -1 for NULL, and then the values.
+ * A range of one column, decoded into spillable pages. The layout is an int per row, the value's
+ * length or -1 for NULL, and then the values.
  */
-final class SpooledColumn implements ColumnReader {
+final class SpooledColumn {
   private static final int NULL_LENGTH = -1;
   private static final int STAGING_BYTES = 16 << 10;
 
   private final PagedBytes spool;
   private final DataType type;
   private final boolean isView;
-  private final long maxBatchBytes;
   private long lengthsWriteOffset;
-  private long lengthsOffset;
-  private long valuesOffset;
-  private long pendingSkipCount;
+  private final long lengthsOffset;
+  private final long valuesOffset;
+  private long valuesEnd;
 
   /** Starts a column at the end of {@code spool}. Append all rows before starting the next one. */
-  SpooledColumn(PagedBytes spool, DataType type, long rowCount, long maxBatchBytes) {
+  SpooledColumn(PagedBytes spool, DataType type, long rowCount) {
     this.spool = spool;
     this.type = type;
-    this.maxBatchBytes = maxBatchBytes;
     isView = type.physicalType() == PhysicalType.VIEW;
     lengthsOffset = spool.extend(rowCount * Integer.BYTES);
     lengthsWriteOffset = lengthsOffset;
@@ -52,6 +53,7 @@ final class SpooledColumn implements ColumnReader {
       Vector flat = Vectors.gather(vector, Selection.ALL, rowCount, scratch);
       spool.append(flat.values(), sumLengths(lengths, rowCount));
     }
+    valuesEnd = spool.length();
   }
 
   private int getLength(Vector vector, int row) {
@@ -77,63 +79,6 @@ final class SpooledColumn implements ColumnReader {
     spool.append(staging, stagedBytes);
   }
 
-  @Override
-  public void skip(long rowCount) {
-    pendingSkipCount += rowCount;
-  }
-
-  @Override
-  public int prepare(int maxRows, Scratch scratch) {
-    long mark = scratch.mark();
-    while (pendingSkipCount > 0) {
-      int count = (int) Math.min(pendingSkipCount, LeafReader.STEP_VALUES);
-      advance(count, sumLengths(peekLengths(count, scratch), count));
-      pendingSkipCount -= count;
-      scratch.release(mark);
-    }
-    if (!isView) {
-      return maxRows;
-    }
-    long lengths = peekLengths(maxRows, scratch);
-    int rowCount = 0;
-    for (long bytes = 0; rowCount < maxRows; rowCount++) {
-      bytes += Math.max(0, Selection.get(lengths, rowCount));
-      if (bytes > maxBatchBytes) {
-        break;
-      }
-    }
-    scratch.release(mark);
-    return Math.max(1, rowCount);
-  }
-
-  @Override
-  public Vector read(int rowCount, Scratch scratch) {
-    Vector vector = Vector.allocateNullable(type, rowCount, scratch);
-    long lengths = peekLengths(rowCount, scratch);
-    long bytes = sumLengths(lengths, rowCount);
-    long data = isView ? scratch.allocate(bytes) : vector.values();
-    spool.read(valuesOffset, data, bytes);
-    advance(rowCount, bytes);
-    boolean hasNulls = false;
-    for (int row = 0; row < rowCount; row++) {
-      int length = Selection.get(lengths, row);
-      if (length == NULL_LENGTH) {
-        Validity.setNull(vector.validity(), row);
-        hasNulls = true;
-      } else if (isView) {
-        StringView.set(vector.valueAddress(row), data, length);
-        data += length;
-      }
-    }
-    return hasNulls ? vector : vector.withoutNulls();
-  }
-
-  private long peekLengths(int rowCount, Scratch scratch) {
-    long lengths = scratch.allocate(4L * rowCount);
-    spool.read(lengthsOffset, lengths, 4L * rowCount);
-    return lengths;
-  }
-
   private long sumLengths(long lengths, int rowCount) {
     if (!isView) {
       return (long) rowCount * type.physicalType().byteWidth();
@@ -145,8 +90,82 @@ final class SpooledColumn implements ColumnReader {
     return bytes;
   }
 
-  private void advance(int rowCount, long bytes) {
-    lengthsOffset += 4L * rowCount;
-    valuesOffset += bytes;
+  /** Returns a reader that takes two buffers of {@code windowBytes}, and copies rows to scratch. */
+  ColumnReader openReader(BufferAllocator allocator, int windowBytes, long maxBatchBytes) {
+    return new Reader(allocator, windowBytes, maxBatchBytes);
+  }
+
+  private final class Reader implements ColumnReader {
+    private final ByteWindow lengthsWindow;
+    private final ByteWindow values;
+    private final int windowBytes;
+    private final long maxBatchBytes;
+    private long pendingSkipCount;
+
+    Reader(BufferAllocator allocator, int windowBytes, long maxBatchBytes) {
+      this.windowBytes = windowBytes;
+      this.maxBatchBytes = maxBatchBytes;
+      lengthsWindow =
+          new ByteWindow(
+              ByteSource.startingAt(spool::read, lengthsOffset),
+              valuesOffset - lengthsOffset,
+              allocator.newBuffer(),
+              windowBytes);
+      values =
+          new ByteWindow(
+              ByteSource.startingAt(spool::read, valuesOffset),
+              valuesEnd - valuesOffset,
+              allocator.newBuffer(),
+              windowBytes);
+    }
+
+    @Override
+    public void skip(long rowCount) {
+      pendingSkipCount += rowCount;
+    }
+
+    @Override
+    public int prepare(int maxRows, Scratch scratch) {
+      while (pendingSkipCount > 0) {
+        int count = (int) Math.min(pendingSkipCount, LeafReader.STEP_VALUES);
+        values.skip(sumLengths(lengthsWindow.take(4L * count), count));
+        pendingSkipCount -= count;
+      }
+      int maxCount = Math.min(maxRows, windowBytes / Integer.BYTES);
+      if (!isView) {
+        return maxCount;
+      }
+      long lengths = lengthsWindow.peek(4L * maxCount);
+      int rowCount = 0;
+      for (long bytes = 0; rowCount < maxCount; rowCount++) {
+        bytes += Math.max(0, Selection.get(lengths, rowCount));
+        if (bytes > maxBatchBytes) {
+          break;
+        }
+      }
+
+      return Math.max(1, rowCount);
+    }
+
+    @Override
+    public Vector read(int rowCount, Scratch scratch) {
+      Vector vector = Vector.allocateNullable(type, rowCount, scratch);
+      long lengths = lengthsWindow.take(4L * rowCount);
+      long bytes = sumLengths(lengths, rowCount);
+      long data = isView ? scratch.allocate(bytes) : vector.values();
+      values.readFully(data, bytes);
+      boolean hasNulls = false;
+      for (int row = 0; row < rowCount; row++) {
+        int length = Selection.get(lengths, row);
+        if (length == NULL_LENGTH) {
+          Validity.setNull(vector.validity(), row);
+          hasNulls = true;
+        } else if (isView) {
+          StringView.set(vector.valueAddress(row), data, length);
+          data += length;
+        }
+      }
+      return hasNulls ? vector : vector.withoutNulls();
+    }
   }
 }

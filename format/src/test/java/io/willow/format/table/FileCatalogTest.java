@@ -1,0 +1,112 @@
+package io.willow.format.table;
+
+import static io.willow.format.TestTables.openTable;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.format.DuckDb;
+import io.willow.format.TestTables.Memory;
+import io.willow.format.TestTables.Table;
+import io.willow.format.io.ExternalStorage;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.Arrays;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileCatalogTest {
+  @TempDir Path directory;
+
+  @Test
+  void readsHiveDirectoriesWithoutHiddenFiles() throws Exception {
+    writeFile("Day=2026-03-01/hour=07/city=a%2Fb+c/part-0", "SELECT 1 AS n");
+    writeFile("Day=2026-03-02/hour=11/city=__HIVE_DEFAULT_PARTITION__/part-0", "SELECT 2 AS n");
+    writeFile("_temporary/part-0", "SELECT 3 AS n");
+    Files.createFile(directory.resolve("_SUCCESS"));
+    Files.createFile(directory.resolve(".part-0.crc"));
+
+    Table table = openTable(directory);
+
+    assertThat(table.schema()).hasToString("[n INTEGER, day DATE, hour INTEGER, city VARCHAR]");
+    assertThat(table.listing().partitionColumns()).containsExactly("day", "hour", "city");
+    assertThat(table.readRows())
+        .hasToString("[[1, 2026-03-01, 7, a/b+c], [2, 2026-03-02, 11, null]]");
+  }
+
+  @Test
+  void mergesAddedReorderedAndWidenedColumns() throws Exception {
+    writeFile("a", "SELECT 1 AS n, 1.5 AS d, 0.5::FLOAT AS f, 3 AS g, [{'x': 1}] AS s");
+    writeFile(
+        "b",
+        "SELECT [{'y': 'v', 'X': 2::BIGINT}] AS s, 'new' AS added, 5000000000 AS N,"
+            + " -2.125::DECIMAL(30,3) AS d, 0.1::DOUBLE AS f, 0.25::DOUBLE AS g");
+
+    assertThat(openTable(directory).readRows())
+        .hasToString(
+            "[[1, 1.500, 0.5, 3.0, [[1, null]], null], [5000000000, -2.125, 0.1, 0.25, [[2, v]],"
+                + " new]]");
+  }
+
+  @Test
+  void namesBothFilesOfATypeConflict() throws Exception {
+    writeFile("first", "SELECT 1 AS n");
+    writeFile("second", "SELECT 'x' AS n");
+
+    assertThatThrownBy(() -> openTable(directory))
+        .hasMessageContainingAll("INTEGER", "first", "VARCHAR", "second");
+  }
+
+  @Test
+  void reportsATruncatedFile() throws Exception {
+    Path file = writeFile("a.parquet", "SELECT 1 AS n");
+    Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 50));
+
+    assertThatThrownBy(() -> openTable(file)).hasMessageContainingAll("a.parquet", "truncated");
+  }
+
+  @Test
+  void detectsACorruptPageByItsChecksum() throws Exception {
+    openTable(writeFile("a", "SELECT md5(i::VARCHAR) FROM range(100) t(i)"))
+        .copyTo(directory.resolve("copy"), Memory.AMPLE);
+    Path file = directory.resolve("copy/part-00000.parquet");
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[500] ^= 1;
+    Files.write(file, bytes);
+
+    assertThatThrownBy(openTable(file)::readRows).hasMessageContaining("checksum");
+  }
+
+  @Test
+  void detectsAFileThatChangesAfterPlanning() throws Exception {
+    Path file = writeFile("a.parquet", "SELECT 1 AS n");
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    Table table = openTable(file);
+
+    writeFile("a.parquet", "SELECT 2 AS n");
+    assertThatThrownBy(table::readRows).hasMessageContaining("changed");
+    Files.delete(file);
+    assertThatThrownBy(table::readRows).hasMessageContaining("deleted");
+  }
+
+  @Test
+  void staysWithinTheAllowedPaths() throws Exception {
+    Path outside = writeFile("outside/a.parquet", "SELECT 1 AS n");
+    Path allowed = Files.createDirectory(directory.resolve("allowed"));
+    Files.createSymbolicLink(allowed.resolve("link.parquet"), outside);
+    ExternalStorage storage = ExternalStorage.ofDirectory(allowed);
+
+    for (Path path : new Path[] {outside, allowed, allowed.resolve("../outside")}) {
+      assertThatThrownBy(() -> openTable(storage, path.toString(), Map.of()))
+          .hasMessageContaining("--allow-path");
+    }
+  }
+
+  private Path writeFile(String name, String query) throws Exception {
+    Path file = directory.resolve(name);
+    Files.createDirectories(file.getParent());
+    DuckDb.execute("COPY (" + query + ") TO '" + file + "' (FORMAT parquet)");
+    return file;
+  }
+}

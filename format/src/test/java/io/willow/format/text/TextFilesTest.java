@@ -1,0 +1,207 @@
+package io.willow.format.text;
+
+import static io.willow.format.TestTables.openTable;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.params.provider.Arguments.arguments;
+
+import io.willow.columnar.WillowException;
+import io.willow.format.FileFuzzer;
+import io.willow.format.TestTables.Memory;
+import io.willow.format.TestTables.Table;
+import io.willow.plan.ScanSplit;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class TextFilesTest {
+  private static final String CSV =
+      """
+      id,name,day,time,amount,paid,zip
+      1,Zoë,2026-03-01,2026-01-31 21:15:00,1234.5,true,01234
+      2,"say ""hi""!",2026-03-14,,-5.25,false,90210
+      """;
+  private static final String CSV_CONTENT =
+      "[id BIGINT, name VARCHAR, day DATE, time TIMESTAMP, amount DOUBLE, paid BOOLEAN, zip"
+          + " VARCHAR][[1, Zoë, 2026-03-01, 2026-01-31T21:15, 1234.5, true, 01234], [2, say"
+          + " \"hi\"!, 2026-03-14, null, -5.25, false, 90210]]";
+  private static final String JSON =
+      """
+      {"id": 1, "at": "2026-03-01T10:00:00+01:00", "tags": ["a", null], "geo": {"x": 1}, "any": 1}
+      {"geo": {"x": 2.5, "city": "Köln"}, "ID": 2, "tags": [], "any": {"k": [1.10]}}
+      """;
+  private static final String JSON_CONTENT =
+      "[id BIGINT, at TIMESTAMP, tags ARRAY<VARCHAR>, geo STRUCT<x DOUBLE, city VARCHAR>, any"
+          + " VARCHAR][[1, 2026-03-01T09:00, [a, null], [1.0, null], 1], [2, null, [], [2.5, Köln],"
+          + " {\"k\":[1.10]}]]";
+
+  @TempDir Path directory;
+
+  static Stream<String> listCsvVariants() {
+    return Stream.of(
+        CSV,
+        "\uFEFF" + CSV.replace("\n", "\r\n"),
+        CSV.replace("\n", "\r").strip(),
+        CSV.replace(',', '\t'),
+        CSV.replace(",", " | "),
+        CSV.replace("\n", ",\n \n") + ",,,,,,,\n",
+        "Orders, March\n\n" + CSV,
+        "Orders,,,,,,\n" + CSV.replace("true", "TRUE").replace(",,", ",N/A,"),
+        CSV.replace("1234.5", "\"1,234.50\"").replace("2026-01-31 21:15:00", "1/31/2026 9:15 PM"),
+        CSV.replace("2026-03-01", "1 Mar 2026").replace(" 21:15:00", "T22:15:00+01:00"),
+        "sep=;\n"
+            + CSV.replace(',', ';')
+                .replace('.', ',')
+                .replace("1234,5", "1.234,5")
+                .replaceAll("2026-03-(..)", "$1.03.2026"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCsvVariants")
+  void readsCsvAsPeopleSaveIt(String text) throws IOException {
+    assertThat(readContent(writeFile("a.csv", text))).isEqualTo(CSV_CONTENT);
+  }
+
+  static Stream<String> listJsonVariants() {
+    return Stream.of(
+        JSON,
+        "\uFEFF" + JSON.replace("\n", "\r\n\r\n"),
+        JSON.replace(", ", ",\n"),
+        "[" + JSON.strip().replace("\n", ",\n") + "]");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listJsonVariants")
+  void readsJsonAsPeopleSaveIt(String text) throws IOException {
+    assertThat(readContent(writeFile("a.JSONL", text))).isEqualTo(JSON_CONTENT);
+  }
+
+  static Stream<Arguments> listUnreadableFiles() {
+    return Stream.of(
+        arguments("a.csv", "a,b\n01/02/2026,x\n", "date-order=dmy"),
+        arguments("a.csv", "a;b\n1.234;x\n", "decimal=comma"),
+        arguments("a.csv", "1,x\n2,y\n", "header=false"),
+        arguments("a.csv", "a,b\n1,2\n3,4\nTotal,6\n", "line 4 has 'Total' in column a"),
+        arguments("a.csv", "a,b\n1,2\n3,4\n5\n", "has 1 fields"),
+        arguments("a.csv", "a,b\n1,2\n3,\"x\n", "invalid CSV"),
+        arguments("a.csv", "a,A\nx,y\n", "two columns named"),
+        arguments("a.csv", "a,b\nx," + "y".repeat(2 << 20), "invalid CSV"),
+        arguments("a.csv", "", "is empty"),
+        arguments("a.json", "{\"a\": 1}\n{\"a\": ", "invalid JSON in line 2"),
+        arguments("a.json", "{\"a\": 1}\n7\n", "line 2 is not a JSON object"),
+        arguments("a.json", "{\"a\":".repeat(100), "nesting depth"),
+        arguments("a.json", "{\"a\": [" + "1,".repeat(1 << 20) + "1]}", "longer than"));
+  }
+
+  @ParameterizedTest(name = "{2}")
+  @MethodSource("listUnreadableFiles")
+  void namesTheCause(String name, String text, String expectedMessage) {
+    assertThatThrownBy(() -> readContent(writeFile(name, text)))
+        .isInstanceOf(WillowException.class)
+        .hasMessageContainingAll(name, expectedMessage);
+  }
+
+  @Test
+  void appliesOptions() throws IOException {
+    Path file =
+        Files.writeString(directory.resolve("a.dat"), "x\n7~01/02/2026~1.234~é~-\n", ISO_8859_1);
+    Table table =
+        openTable(
+            file,
+            Map.of(
+                "format", "csv",
+                "encoding", "windows-1252",
+                "delimiter", "~",
+                "header", "false",
+                "skip-lines", "1",
+                "null", "-",
+                "date-order", "dmy",
+                "decimal", "comma",
+                "types", "_c0:string, _c2:decimal(8,2)"));
+
+    assertThat(table.readRows()).hasToString("[[7, 2026-02-01, 1234.00, é, null]]");
+    assertThatThrownBy(() -> openTable(file, Map.of("format", "csv")))
+        .hasMessageContaining("encoding=");
+    assertThatThrownBy(() -> openTable(file, Map.of("sep", ";"))).hasMessageContaining("delimiter");
+  }
+
+  @Test
+  void readsGzipAndUtf16() throws IOException {
+    Path file = directory.resolve("a.csv.gz");
+    try (OutputStream output = new GZIPOutputStream(Files.newOutputStream(file))) {
+      output.write(CSV.getBytes(UTF_16));
+    }
+    assertThat(readContent(file)).isEqualTo(CSV_CONTENT);
+    FileFuzzer.fuzzFile(file, Memory.AMPLE, 2);
+  }
+
+  @Test
+  void readsEachLineOnceWhereverSplitsEnd() throws IOException {
+    for (Path file : List.of(writeFile("a.csv", "Title\n\n" + CSV), writeFile("a.json", JSON))) {
+      Table table = openTable(file);
+      assertThat(splitAfterHeader(table, 7).readRows()).isEqualTo(table.readRows());
+    }
+  }
+
+  @Test
+  void failsWhenAnUnsampledRecordSpansSplits() throws IOException {
+    String lines = "a,b\n" + ("x".repeat(1000) + ",y\n").repeat(17_000);
+    Table table = openTable(writeFile("a.csv", lines + "x,\"y\nx,y\"\n"));
+    Table splitTable = splitTable(table, lines.getBytes(UTF_8).length + 1, 100);
+
+    assertThatThrownBy(splitTable::readRows).hasMessageContaining("split=false");
+  }
+
+  @Test
+  void reportsAKeyThatTheSampleLacks() throws IOException {
+    String lines = ("{\"a\": \"" + "x".repeat(1000) + "\"}\n").repeat(17_000);
+    Path file = writeFile("a.json", lines + "{\"late\": 1}\n");
+
+    assertThatThrownBy(() -> openTable(file).readRows()).hasMessageContaining("key 'late'");
+    assertThat(openTable(file, Map.of("sample", "all")).readRows().getLast())
+        .containsExactly(null, 1L);
+  }
+
+  @Test
+  void rejectsCorruptFilesClearly() throws IOException {
+    FileFuzzer.fuzzFile(writeFile("a.csv", CSV), Memory.AMPLE, 1);
+    FileFuzzer.fuzzFile(writeFile("a.json", JSON), Memory.AMPLE, 1);
+  }
+
+  private static Table splitAfterHeader(Table table, int splitBytes) {
+    return splitTable(table, 20, splitBytes);
+  }
+
+  private static Table splitTable(Table table, long firstBytes, long otherBytes) {
+    ScanSplit whole = table.splits().getFirst();
+    List<ScanSplit> splits = new ArrayList<>();
+    for (long offset = 0; offset < whole.length(); offset += splits.getLast().length()) {
+      long length = offset == 0 ? firstBytes : otherBytes;
+      splits.add(new ScanSplit(whole.file(), whole.format(), offset, length, Map.of(), 0, 0, 0));
+    }
+    return new Table(table.store(), table.listing(), splits);
+  }
+
+  private Path writeFile(String name, String text) throws IOException {
+    return Files.writeString(directory.resolve(name), text);
+  }
+
+  private static String readContent(Path file) throws IOException {
+    Table table = openTable(file);
+    return table.schema().toString() + table.readRows();
+  }
+}

@@ -7,6 +7,7 @@ import io.willow.coordinator.runtime.ControlContext;
 import io.willow.coordinator.state.Job;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerEvent;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +37,10 @@ public final class DriverManager implements WorkerRegistry.Listener {
   private final Map<Long, JobDriver> drivers = new LinkedHashMap<>();
   private final NavigableSet<JobDriver> runnableDrivers = new TreeSet<>(RANK_ORDER);
   private final SequencedMap<Long, JobProgress> endedJobs = new LinkedHashMap<>();
+
+  /** Kept until their job ends, to release it on workers that no later driver has reached. */
+  private final Map<Long, List<JobDriver>> replacedDrivers = new LinkedHashMap<>();
+
   private final CoalescedAction placementRound;
   private final DiskPressurePolicy diskPressure;
 
@@ -55,6 +61,11 @@ public final class DriverManager implements WorkerRegistry.Listener {
   public void reconcileJob(long jobId) {
     Job job = context.state().jobs().findJob(jobId);
     Job.Execution execution = job == null ? null : job.execution();
+    if (execution == null) {
+      Stream.ofNullable(replacedDrivers.remove(jobId))
+          .flatMap(List::stream)
+          .forEach(replaced -> replaced.close(true));
+    }
     JobDriver previous = drivers.get(jobId);
     if (previous != null) {
       if (execution != null && execution.epoch() == previous.getEpoch()) {
@@ -72,6 +83,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
   /** Call after the state was replaced by a snapshot. */
   public void reconcileAllJobs() {
     List.copyOf(drivers.keySet()).forEach(this::reconcileJob);
+    List.copyOf(replacedDrivers.keySet()).forEach(this::reconcileJob);
     context.state().jobs().getJobs().forEach(job -> reconcileJob(job.id()));
   }
 
@@ -84,6 +96,8 @@ public final class DriverManager implements WorkerRegistry.Listener {
       if (endedJobs.size() > MAX_ENDED_JOB_STATISTICS) {
         endedJobs.pollFirstEntry();
       }
+    } else {
+      replacedDrivers.computeIfAbsent(driver.getJobId(), _ -> new ArrayList<>()).add(driver);
     }
   }
 

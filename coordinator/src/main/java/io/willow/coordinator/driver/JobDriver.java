@@ -193,8 +193,8 @@ public final class JobDriver {
         WorkerInfo largest =
             Collections.max(workers, Comparator.comparingLong(WorkerInfo::maxMinimumBytes));
         return ("A task of stage %d needs a minimum reservation of %,d bytes, but the largest"
-                    + " worker (%s) admits at most %,d. Increase --worker-memory, or use fewer"
-                    + " columns or operators in one statement")
+                + " worker (%s) admits at most %,d. Increase --worker-memory, or use fewer"
+                + " columns or operators in one statement")
             .formatted(
                 stage.id(),
                 stage.minimumBytes().applyAsLong(largest.pageBytes()),

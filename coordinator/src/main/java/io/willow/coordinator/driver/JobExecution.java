@@ -131,7 +131,7 @@ final class JobExecution {
               .toList();
       if (replicaCandidates.isEmpty()) {
         return "A commit needs two copies, but no worker in a second failure domain is up with free"
-                   + " disk space";
+            + " disk space";
       }
     }
     // The epoch keeps attempt numbers, and with them block ids, unique across drivers.

@@ -1,9 +1,12 @@
 package io.willow.coordinator.planning;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.driver.PreparedStage;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.plan.JobPlan;
+import io.willow.plan.MemoryMinimums;
 import io.willow.plan.PlanNode;
 import io.willow.plan.PlanPrinter;
 import io.willow.plan.ScanSplit;
@@ -11,7 +14,10 @@ import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
 import io.willow.rpc.codec.RecordCodec;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -57,8 +63,10 @@ final class StagePreparation {
           case StageOutput.Single _, StageOutput.Result _ -> PreparedStage.Output.SINGLE;
           case StageOutput.Table _ -> PreparedStage.Output.TABLE;
         };
-    long scanMinimumBytes =
-        scans.stream().mapToLong(scan -> ScanSplit.getMinimumBytes(scan.splits())).sum();
+    Map<Integer, List<ScanSplit>> splitsByNode =
+        scans.stream()
+            .collect(Collectors.toMap(PreparedStage.Scan::nodeId, PreparedStage.Scan::splits));
+    Map<Integer, Long> minimumsByPageSize = new HashMap<>();
     return new PreparedStage(
         stage.id(),
         STAGE_CODEC.encode(stage),
@@ -71,7 +79,12 @@ final class StagePreparation {
                     new PreparedStage.Exchange(
                         exchange.id(), exchange.stageId(), exchange.broadcast()))
             .toList(),
-        pageBytes -> scanMinimumBytes);
+        pageBytes ->
+            minimumsByPageSize.computeIfAbsent(
+                pageBytes,
+                _ ->
+                    new MemoryMinimums(pageBytes, MemoryMinimums.DEFAULT_MAX_ROW_BYTES)
+                        .getTaskBytes(stage, scan -> requireNonNull(splitsByNode.get(scan.id())))));
   }
 
   private static List<ScanSplit> sampleSplits(List<ScanSplit> splits) {

@@ -183,6 +183,14 @@ final class SimulatedWorker extends SimulatedNode {
   private void startTask(HeldJob job, TaskAssignment task) {
     TaskAttemptId attempt = task.attemptId();
     cluster.checker.recordAttempt(attempt);
+    if (!job.stages.containsKey(attempt.stageId())) {
+      // Another coordinator can release an ended job before its driver learns of the end.
+      InvariantChecker.check(
+          cluster.checker.state.jobs().hasEnded(attempt.jobId()),
+          "a task of a running job has no stage definition",
+          attempt);
+      return;
+    }
     int partitionCount = job.stages.get(attempt.stageId()).partitionCount();
     Map<Integer, MapLocations> locations = Map.copyOf(job.locations);
     job.running.add(attempt);

@@ -1,0 +1,2 @@
+/** Requests between coordinators. */
+package io.willow.coordinator.peer;

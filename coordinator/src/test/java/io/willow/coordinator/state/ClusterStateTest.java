@@ -1,0 +1,181 @@
+package io.willow.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.api.JobState;
+import io.willow.columnar.Schema;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.WrittenBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ClusterStateTest {
+  private static final CatalogChange CREATE =
+      new CatalogChange.Put(new TableDefinition.Stored(Schema.of(), List.of("day")));
+
+  private final List<BlockId> unreferencedBlocks = new ArrayList<>();
+  private final ClusterState state =
+      new ClusterState(
+          new StateListener() {
+            @Override
+            public void onBlockUnreferenced(BlockId blockId, List<String> workerIds) {
+              unreferencedBlocks.add(blockId);
+            }
+          });
+  private long sequence;
+
+  @Test
+  void duplicateEntryAndRepeatedRunHaveNoEffect() {
+    Command submit = new Command.SubmitRun(createRun("night"), List.of(createJob("a")));
+    apply(submit);
+    apply(submit);
+    state.applyEntry(
+        new LogEntry(1, sequence, 0, List.of(new Command.CancelJob(1, "duplicate sequence"))));
+
+    assertThat(state.jobs().getJobs()).extracting(Job::getState).containsExactly(JobState.QUEUED);
+  }
+
+  @Test
+  void replacedDriverAndCancelledJobCannotCommit() {
+    long jobId = startJob(createJob("a"));
+    apply(new Command.AssignDriver(jobId, 2, 2));
+    commit(jobId, 1, CREATE, "x");
+    assertThat(state.jobs().getJob(jobId).getState()).isEqualTo(JobState.RUNNING);
+
+    apply(new Command.CancelJob(jobId, "cancelled"));
+    commit(jobId, 2, CREATE, "x");
+    assertThat(state.catalog().findTable("a")).isNull();
+  }
+
+  @Test
+  void runningReaderKeepsBlocksOfDroppedTable() {
+    commit(startJob(createJob("a")), 1, CREATE, "x");
+    long readerId = startJob(createJob("b", "a"));
+    commit(startJob(createJob("a")), 1, new CatalogChange.Drop());
+    assertThat(state.catalog().findTable("a")).isNull();
+    assertThat(unreferencedBlocks).isEmpty();
+
+    commit(readerId, 1, CREATE);
+    assertThat(unreferencedBlocks).extracting(BlockId::jobId).containsExactly(1L);
+  }
+
+  @Test
+  void overwriteReplacesOnlyItsPartitions() {
+    commit(startJob(createJob("a")), 1, CREATE, "x", "y", "z");
+    commit(startJob(createJob("a")), 1, new CatalogChange.Append(), "x");
+    commit(startJob(createJob("a")), 1, new CatalogChange.OverwriteWrittenPartitions(), "y");
+    commit(startJob(createJob("a")), 1, new CatalogChange.Overwrite(Map.of("day", "z")));
+
+    assertThat(state.catalog().findTable("a").blocks())
+        .extracting(block -> block.partitionValues().get("day") + block.id().jobId())
+        .containsExactly("x1", "x2", "y3");
+  }
+
+  @Test
+  void failureSkipsTransitiveDependentsOnly() {
+    apply(
+        new Command.SubmitRun(
+            createRun("night"),
+            List.of(
+                createJob("a"),
+                createJob("b", "a"),
+                createJob("c", "b"),
+                createJob("d"),
+                createJob("a"))));
+    long rerunId = submitJob(createJob("a"));
+    apply(new Command.CancelJob(1, "cancelled"));
+
+    assertThat(LongStream.rangeClosed(1, 5).mapToObj(id -> state.jobs().getJob(id).getState()))
+        .containsExactly(
+            JobState.CANCELLED,
+            JobState.SKIPPED,
+            JobState.SKIPPED,
+            JobState.QUEUED,
+            JobState.SKIPPED);
+    assertThat(state.jobs().isReady(state.jobs().getJob(rerunId))).isTrue();
+  }
+
+  @Test
+  void readerOfViewWaitsForWriterOfItsBaseTable() {
+    commit(
+        startJob(createJob("v")),
+        1,
+        new CatalogChange.Put(new TableDefinition.View(Schema.of(), "", List.of("a"))));
+    long writerId = submitJob(createJob("a"));
+    long readerId = submitJob(createJob("b", "v"));
+
+    assertThat(state.jobs().findBlocker(state.jobs().getJob(readerId)).id()).isEqualTo(writerId);
+  }
+
+  @Test
+  void historyIsBoundedButExpiredRunsStayIdempotent() {
+    for (int index = 0; index < 60_000; index++) {
+      commit(startJob(createJob("a")), 1, CREATE, "x");
+    }
+    apply(new Command.SubmitRun(createRun("run-1"), List.of(createJob("a"))));
+
+    assertThat(state.jobs().getJobs()).hasSize(25_000);
+    assertThat(state.jobs().getUnfinishedJobCount()).isZero();
+    assertThat(state.jobs().hasEnded(1)).isTrue();
+    assertThat(state.catalog().getBlockIds()).hasSize(1);
+  }
+
+  @Test
+  void unknownFormatVersionIsRefused() {
+    byte[] bytes = StateCodec.SNAPSHOT.encode(state.createSnapshot());
+    bytes[3] = 99;
+    assertThatThrownBy(() -> StateCodec.SNAPSHOT.decode(bytes))
+        .hasMessageContaining("format version 99");
+  }
+
+  private void apply(Command command) {
+    state.applyEntry(new LogEntry(1, ++sequence, sequence, List.of(command)));
+  }
+
+  private long submitJob(JobSpec job) {
+    long jobId = state.jobs().getNextJobId();
+    apply(new Command.SubmitRun(createRun("run-" + jobId), List.of(job)));
+    return jobId;
+  }
+
+  private long startJob(JobSpec job) {
+    long jobId = submitJob(job);
+    apply(new Command.AssignDriver(jobId, 1, 1));
+    return jobId;
+  }
+
+  private void commit(long jobId, long epoch, CatalogChange change, String... days) {
+    List<WrittenBlock> blocks =
+        IntStream.range(0, days.length)
+            .mapToObj(
+                index ->
+                    new WrittenBlock(
+                        new BlockId(new TaskAttemptId(jobId, 0, 0, 0), index),
+                        1,
+                        1,
+                        Map.of("day", days[index]),
+                        List.of("w1", "w2")))
+            .toList();
+    apply(
+        new Command.EndJob(
+            jobId,
+            epoch,
+            new JobOutcome(JobState.COMMITTED, null, null, JobOutcome.Counters.ZERO),
+            change,
+            blocks));
+  }
+
+  private static RunSpec createRun(String id) {
+    return new RunSpec(id, 0, 0, 0, Map.of(), RunSpec.NO_OWNER);
+  }
+
+  private static JobSpec createJob(String target, String... inputs) {
+    return new JobSpec(target, new JobSpec.Sql(""), target, List.of(inputs), 0);
+  }
+}

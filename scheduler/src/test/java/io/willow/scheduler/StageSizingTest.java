@@ -1,0 +1,26 @@
+package io.willow.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class StageSizingTest {
+  private final StageSizing sizing = new StageSizing(new ClusterCapacity(4, 16, 8L << 30));
+
+  @Test
+  void mergesSmallPartitionsAndIsolatesHotOne() {
+    assertThat(sizing.mergePartitions(new long[] {10, 0, 20, 1L << 30, 5, 0}))
+        .containsExactly(
+            new TaskSlice.Partitions(0, 3, 30),
+            new TaskSlice.Partitions(3, 4, 1L << 30),
+            new TaskSlice.Partitions(4, 6, 5));
+  }
+
+  @Test
+  void givesEachCoreOneScanTask() {
+    assertThat(sizing.groupSplits(LongStream.generate(() -> 4 << 20).limit(64).toArray()))
+        .hasSize(16)
+        .allMatch(slice -> slice.inputBytes() == 16 << 20);
+  }
+}

@@ -1,0 +1,113 @@
+package io.willow.format.io;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.willow.plan.DataFile;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Properties;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The failures that a real server does not produce on demand, from a scripted one. */
+class S3FileStoreTest {
+  private static final DataFile FILE = new DataFile("s3://bucket/logs/a", 6, "\"v1\"");
+
+  private record Reply(int status, String body, int missingBytes) {}
+
+  private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
+  private final List<HttpExchange> requests = new CopyOnWriteArrayList<>();
+  private HttpServer server;
+  private ExternalStorage storage;
+
+  @BeforeEach
+  void startServer() throws IOException {
+    server =
+        HttpServer.create(
+            new InetSocketAddress(java.net.InetAddress.ofLiteral("127.0.0.1"), 0),
+            0,
+            "/",
+            this::sendReply);
+    server.start();
+    Properties configuration = new Properties();
+    configuration.setProperty("allowed.paths", "s3://bucket/logs");
+    configuration.setProperty("s3.endpoint", "http://127.0.0.1:" + server.getAddress().getPort());
+    configuration.setProperty("s3.access-key", "test");
+    configuration.setProperty("s3.secret-key", "test");
+    storage = new ExternalStorage(configuration);
+  }
+
+  @AfterEach
+  void stopServer() {
+    server.stop(0);
+  }
+
+  private void sendReply(HttpExchange exchange) throws IOException {
+    requests.add(exchange);
+    Reply reply = replies.remove();
+    exchange.sendResponseHeaders(reply.status, reply.body.length() + (long) reply.missingBytes);
+    exchange.getResponseBody().write(reply.body.getBytes(UTF_8));
+    exchange.getResponseBody().flush();
+    exchange.close();
+  }
+
+  @Test
+  void retriesAThrottledRequestAndResumesABrokenBody() throws IOException {
+    replies.addAll(
+        List.of(new Reply(503, "busy", 0), new Reply(206, "ab", 4), new Reply(206, "cdef", 0)));
+    ByteBuffer target = ByteBuffer.allocate(6);
+
+    storage.open(FILE).read(0, target);
+
+    assertThat(UTF_8.decode(target.flip()).toString()).isEqualTo("abcdef");
+    assertThat(requests.getLast().getRequestHeaders().getFirst("Range")).isEqualTo("bytes=2-5");
+  }
+
+  @Test
+  void reportsAChangedObject() {
+    replies.add(new Reply(412, "changed", 0));
+
+    assertThatThrownBy(() -> storage.open(FILE).read(0, ByteBuffer.allocate(6)))
+        .hasMessageContaining("changed");
+    assertThat(requests.getFirst().getRequestHeaders().getFirst("If-Match"))
+        .isEqualTo(FILE.version());
+  }
+
+  @Test
+  void followsContinuationTokens() throws IOException {
+    replies.addAll(List.of(newListing("logs/_SUCCESS", true), newListing("logs/a", false)));
+
+    assertThat(storage.listFiles("s3a://bucket/logs/")).containsExactly(FILE);
+    assertThat(requests.getLast().getRequestURI()).hasParameter("continuation-token", "next");
+  }
+
+  @Test
+  void sendsNoRequestOutsideTheAllowedPrefix() {
+    for (String location :
+        List.of("s3://bucket/logs2", "s3://bucket/logs/../x", "s3://other/logs")) {
+      assertThatThrownBy(() -> storage.listFiles(location)).hasMessageContaining("--allow-path");
+    }
+    assertThat(requests).isEmpty();
+  }
+
+  private static Reply newListing(String key, boolean isTruncated) {
+    String body =
+        """
+        <ListBucketResult><IsTruncated>%s</IsTruncated>
+        <NextContinuationToken>next</NextContinuationToken>
+        <Contents><Key>%s</Key><Size>6</Size><ETag>&quot;v1&quot;</ETag></Contents>
+        </ListBucketResult>
+        """;
+    return new Reply(200, body.formatted(isTruncated, key), 0);
+  }
+}

@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowSpoolReader implements RowCursor {
   static final int DEFAULT_PREFETCH_BYTES = 512 * 1024;
+  private static final int MAX_PREFETCHED_ROW_BYTES = 1024;
 
   private final RowSpool spool;
   private final RowLayout layout;
   private final Reservation reservation;
   private final boolean consuming;
+  private final RowPrefetcher prefetcher = new RowPrefetcher();
   private int prefetchBytes = DEFAULT_PREFETCH_BYTES;
   private int freedPageCount;
   private long position;
@@ -78,6 +80,12 @@ public final class RowSpoolReader implements RowCursor {
     }
     long row = getRow(position);
     int count = (int) Math.min(maxRows, pageEndIndex - position);
+    if (!layout.isFixedWidth() && page != null) {
+      // Each row's address depends on the previous row, so its cache misses could not overlap.
+      long meanRowBytes = (pageAddress + page.usedBytes() - row) / (pageEndIndex - position);
+      prefetcher.prefetchRange(
+          row, meanRowBytes > MAX_PREFETCHED_ROW_BYTES ? 0 : (int) meanRowBytes * count);
+    }
     for (int index = 0; index < count; index++) {
       LongArrays.set(rows, index, row);
       row += layout.getRowBytes(row);

@@ -1,6 +1,7 @@
 package io.willow.exec.sort;
 
 import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowPrefetcher;
 import io.willow.columnar.row.RowSpool;
 import io.willow.columnar.row.RowSpoolReader;
 import io.willow.columnar.sort.BlockSorter;
@@ -33,6 +34,7 @@ final class RadixSortCursor {
   private final Scratch scratch;
   private final RowOrder order;
   private final BlockSorter blockSorter;
+  private final RowPrefetcher prefetcher = new RowPrefetcher();
   private final KeyPrefixEncoder rangeEncoder;
   private final EntryArray primaryEntries;
   private final EntryArray secondaryEntries;
@@ -134,7 +136,7 @@ final class RadixSortCursor {
     long mark = scratch.mark();
     long entries = LongArrays.allocate(range.size(), scratch);
     range.entries().copyTo(range.start(), range.end(), entries);
-    long rows = resolveRows(entries, range.size());
+    long rows = prefetchRows(entries, range.size());
     blockSorter.sort(rows, range.size(), range.keyPosition());
     range.entries().copyFrom(rows, range.start(), range.end());
     scratch.release(mark);
@@ -169,7 +171,7 @@ final class RadixSortCursor {
       rangeEncoder.reset(position, prefixBits);
       forEachChunk(
           range,
-          (entries, count) -> rangeEncoder.observe(resolveRows(entries, count), count, scratch));
+          (entries, count) -> rangeEncoder.observe(prefetchRows(entries, count), count, scratch));
       forEachChunk(range, (entries, count) -> encodePrefixes(rangeEncoder, entries, count));
       endPosition = rangeEncoder.getEndPosition(prefixBits);
     }
@@ -255,6 +257,12 @@ final class RadixSortCursor {
       LongArrays.set(
           entries, index, (LongArrays.get(prefixes, index) << referenceBits) | reference);
     }
+  }
+
+  private long prefetchRows(long entries, int count) {
+    long rows = resolveRows(entries, count);
+    prefetcher.prefetchRows(order.getLayout(), rows, count);
+    return rows;
   }
 
   /** Returns a scratch array of the addresses of the entries' rows. */

@@ -17,7 +17,7 @@ final class RunningSumEvaluator implements WindowEvaluator {
   private final int column;
   private final Scratch scratch;
   private long runningSum;
-  private long lastNonNullIndex = -1;
+  private long lastNonNullIndex;
 
   RunningSumEvaluator(int column, Scratch scratch) {
     this.column = column;
@@ -26,6 +26,9 @@ final class RunningSumEvaluator implements WindowEvaluator {
 
   @Override
   public Vector evaluate(WindowBatch batch) {
+    if (batch.firstRowIndex() == 0) {
+      lastNonNullIndex = -1;
+    }
     int count = batch.rowCount();
     Vector input = Vectors.flatten(batch.rows().column(column), batch.rows(), scratch);
     long values = LongArrays.allocate(count, scratch);

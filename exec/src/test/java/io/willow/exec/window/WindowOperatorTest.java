@@ -7,6 +7,7 @@ import static io.willow.exec.sort.SortTestData.createSource;
 import static io.willow.exec.sort.SortTestData.generateRows;
 import static io.willow.exec.sort.SortTestData.runOperator;
 import static io.willow.exec.sort.SortTestData.sortRows;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.columnar.DataType;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -155,6 +157,30 @@ class WindowOperatorTest {
 
     assertSameRows(
         actual, generateRows(3, row -> List.of(values.get(row), values.get(Math.min(2, row + 1)))));
+  }
+
+  @Test
+  void keepsRunningSumsOfNullsNullAcrossReplays() {
+    WindowCall sum =
+        createAggregate(
+            AggregateFunction.SUM,
+            List.of(new ColumnReference(1, DataType.BIGINT)),
+            AggregateCall.NO_FILTER,
+            RUNNING);
+    WindowCall tile =
+        new WindowCall(Function.NTILE, List.of(), 1, null, false, RUNNING, DataType.BIGINT);
+    PlanNode.Window node =
+        createNode(
+            List.of(DataType.INTEGER, DataType.BIGINT), List.of(0), List.of(), List.of(sum, tile));
+
+    List<List<?>> actual =
+        runWindow(
+            node,
+            generateRows(
+                60_000, row -> Arrays.<@Nullable Object>asList(row, row % 2 == 0 ? null : 7L)),
+            false);
+
+    assertThat(actual).hasSize(60_000).allMatch(row -> Objects.equals(row.get(1), row.get(2)));
   }
 
   @Test

@@ -12,4 +12,7 @@ package io.willow.exec;
 public interface Operator {
   /** Pushes all output rows to {@code sink}, and frees its memory however it ends. Called once. */
   void produce(BatchSink sink);
+
+  /** Offers a filter before {@link #produce}. An operator may apply, forward or ignore it. */
+  default void addRuntimeFilter(RuntimeFilter filter) {}
 }

@@ -54,6 +54,7 @@ final class BroadcastJoin implements TableLease, AutoCloseable {
       shared.awaitLoad(join.task());
       table = shared.tryAttach(join, null);
     }
+    join.offerRuntimeFilter(probe, () -> table);
     probe.produce(batch -> addProbeRows(batch, spool));
     spool.unpinAll();
   }

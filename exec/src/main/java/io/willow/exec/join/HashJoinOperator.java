@@ -9,6 +9,7 @@ import io.willow.columnar.Vector;
 import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
+import io.willow.exec.RuntimeFilter;
 import io.willow.exec.accumulator.Arguments;
 import io.willow.exec.hash.HashMemory;
 import io.willow.memory.Scratch;
@@ -39,6 +40,19 @@ public record HashJoinOperator(
       } else {
         BroadcastJoin.run(join, sharedTable, buildRows, probe);
       }
+    }
+  }
+
+  @Override
+  public void addRuntimeFilter(RuntimeFilter filter) {
+    JoinSchema schema = new JoinSchema(node);
+    if (!schema.tracksBuildMatches() && !schema.canResidualFail()) {
+      int probeColumnCount = schema.getProbeLayout().getColumnCount();
+      filter.forwardTo(
+          probe,
+          node.outputColumns().stream()
+              .map(column -> column < probeColumnCount ? column : -1)
+              .toList());
     }
   }
 

@@ -78,6 +78,7 @@ final class HybridJoin implements TableLease, AutoCloseable {
     } else {
       reloadPartitions();
     }
+    join.offerRuntimeFilter(probe, () -> buildPartitions.getNonEmptyMask() == 0 ? table : null);
     probe.produce(this::addProbeRows);
     // Rows that were spilled before their partition was reloaded must meet it before it is freed.
 

@@ -1,10 +1,15 @@
 package io.willow.exec.join;
 
+import io.willow.columnar.Batch;
 import io.willow.exec.BatchSink;
+import io.willow.exec.Operator;
+import io.willow.exec.RuntimeFilter;
 import io.willow.exec.hash.HashMemory;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
 import io.willow.plan.PlanNode;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What all passes of one running join share. */
 record JoinContext(JoinSchema schema, JoinOutput output, Prober prober, HashMemory memory) {
@@ -30,5 +35,30 @@ record JoinContext(JoinSchema schema, JoinOutput output, Prober prober, HashMemo
   /** Returns whether the task's table holds revocable memory. */
   boolean isAboveMinimum() {
     return memory.table().pinnedBytes() > memory.table().minimumBytes();
+  }
+
+  /**
+   * Offers {@code probe} a filter that rejects the rows that lead to no chain.
+   *
+   * @param completeTable supplies the pinned table of all build rows, or null while there is none
+   */
+  void offerRuntimeFilter(Operator probe, Supplier<@Nullable JoinTable> completeTable) {
+    JoinTable initial = completeTable.get();
+    if (initial != null && !schema.emitsUnmatchedProbeRows()) {
+      probe.addRuntimeFilter(
+          new RuntimeFilter(
+              schema.getProbeKeyColumns(),
+              keys -> selectRowsWithChains(keys, completeTable.get()),
+              initial.getKeyRange()));
+    }
+  }
+
+  private Batch selectRowsWithChains(Batch keys, @Nullable JoinTable table) {
+    if (table == null) {
+      return keys;
+    }
+    long rows = scratch().allocate(4L * keys.rowCount());
+    long ids = scratch().allocate(4L * keys.rowCount());
+    return keys.withSelection(rows, table.findChains(keys, rows, ids, scratch()));
   }
 }

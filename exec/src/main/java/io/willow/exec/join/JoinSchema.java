@@ -5,10 +5,12 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Vectors;
 import io.willow.columnar.row.RowLayout;
+import io.willow.format.StatisticsPruner;
 import io.willow.memory.Scratch;
 import io.willow.plan.JoinType;
 import io.willow.plan.PlanNode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -20,12 +22,15 @@ final class JoinSchema {
   private final List<Boolean> nullSafeKeys;
   private final int[] probeKeys;
   private final int[] buildKeys;
+  private final boolean canResidualFail;
   private final RowLayout probeLayout;
   private final RowLayout buildLayout;
   private final RowLayout tableLayout;
 
   JoinSchema(PlanNode.Join node) {
     this.type = node.joinType();
+    this.canResidualFail =
+        node.residual() != null && !StatisticsPruner.isAnalyzable(node.residual());
     this.nullSafeKeys = node.nullSafeKeys();
     this.probeKeys = node.probeKeys().stream().mapToInt(Integer::intValue).toArray();
     this.buildKeys = node.buildKeys().stream().mapToInt(Integer::intValue).toArray();
@@ -55,6 +60,10 @@ final class JoinSchema {
   /** Returns the layout of build rows in a table, whose header is the id of the next row. */
   RowLayout getTableLayout() {
     return tableLayout;
+  }
+
+  List<Integer> getProbeKeyColumns() {
+    return Arrays.stream(probeKeys).boxed().toList();
   }
 
   int[] getBuildKeyColumns() {
@@ -87,6 +96,10 @@ final class JoinSchema {
       }
     }
     return selected;
+  }
+
+  boolean canResidualFail() {
+    return canResidualFail;
   }
 
   boolean emitsPairs() {

@@ -5,6 +5,7 @@ import static io.willow.memory.NativeMemory.putInt;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
 import io.willow.columnar.row.LongArrays;
@@ -21,7 +22,9 @@ import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
+import io.willow.plan.Expression;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -292,6 +295,17 @@ final class JoinTable implements AutoCloseable {
   /** Returns whether any chain has more than one row. */
   boolean hasChains() {
     return hasChains;
+  }
+
+  /** Returns the least and the greatest key, or nothing unless they are plain integers. */
+  List<Expression.Literal> getKeyRange() {
+    if (minKey > maxKey) {
+      return List.of();
+    }
+    DataType type = layout.getTypes().get(schema.getBuildKeyColumns()[0]);
+    return type.isDecimal()
+        ? List.of()
+        : List.of(new Expression.Literal(minKey, type), new Expression.Literal(maxKey, type));
   }
 
   long getRowCount() {

@@ -16,7 +16,6 @@ import io.willow.exec.hash.ArenaCursor;
 import io.willow.exec.hash.HashMemory;
 import io.willow.exec.hash.KeyMatcher;
 import io.willow.exec.hash.RowArena;
-import io.willow.format.StatisticsPruner;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Scratch;
@@ -53,9 +52,7 @@ final class Prober {
     this.matcher = new KeyMatcher(schema.getTableLayout(), schema.getBuildKeyColumns(), scratch);
     this.residual = node.residual() == null ? null : new Residual(node.residual(), output, scratch);
     // Which pairs are skipped depends on the order of the rows, so it must not decide on an error.
-    boolean maySkipPairs =
-        !schema.emitsPairs()
-            && (node.residual() == null || StatisticsPruner.isAnalyzable(node.residual()));
+    boolean maySkipPairs = !schema.emitsPairs() && !schema.canResidualFail();
     this.stopsAtFirstMatch = maySkipPairs && schema.tracksProbeMatches();
     this.unlinksMatchedRows = maySkipPairs && schema.tracksBuildMatches();
     this.maxPairCount =

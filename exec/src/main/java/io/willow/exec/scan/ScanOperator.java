@@ -4,6 +4,8 @@ import io.willow.columnar.Schema;
 import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
+import io.willow.exec.RuntimeFilter;
+import io.willow.format.ScanFilter;
 import io.willow.format.SplitScanner;
 import io.willow.format.io.FileOpener;
 import io.willow.plan.PlanNode;
@@ -17,6 +19,7 @@ public final class ScanOperator implements Operator {
   private final PlanNode.Scan node;
   private final List<ScanSplit> splits;
   private final FileOpener opener;
+  private ScanFilter filter;
 
   public ScanOperator(
       OperatorContext context, PlanNode.Scan node, List<ScanSplit> splits, FileOpener opener) {
@@ -24,6 +27,12 @@ public final class ScanOperator implements Operator {
     this.node = node;
     this.splits = splits;
     this.opener = opener;
+    this.filter = new ScanPredicate(node.filters(), context.scratch());
+  }
+
+  @Override
+  public void addRuntimeFilter(RuntimeFilter runtimeFilter) {
+    filter = new ScanRuntimeFilter(filter, runtimeFilter, node);
   }
 
   @Override
@@ -34,7 +43,7 @@ public final class ScanOperator implements Operator {
         opener,
         splits,
         new Schema(node.columns()),
-        new ScanPredicate(node.filters(), context.scratch()),
+        filter,
         batch -> sink.push(batch.project(outputColumns)));
   }
 }

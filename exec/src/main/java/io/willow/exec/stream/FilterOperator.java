@@ -4,13 +4,22 @@ import io.willow.columnar.Batch;
 import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
+import io.willow.exec.RuntimeFilter;
 import io.willow.exec.expression.PredicateEvaluator;
+import io.willow.format.StatisticsPruner;
 import io.willow.memory.Scratch;
 import io.willow.plan.Expression;
 
 /** Narrows the selection of each batch to the rows for which {@code predicate} is true. */
 public record FilterOperator(OperatorContext context, Operator input, Expression predicate)
     implements Operator {
+  @Override
+  public void addRuntimeFilter(RuntimeFilter filter) {
+    if (StatisticsPruner.isAnalyzable(predicate)) {
+      input.addRuntimeFilter(filter);
+    }
+  }
+
   @Override
   public void produce(BatchSink sink) {
     Scratch scratch = context.scratch();

@@ -5,7 +5,9 @@ import io.willow.columnar.Vectors;
 import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
+import io.willow.exec.RuntimeFilter;
 import io.willow.exec.expression.ExpressionEvaluator;
+import io.willow.format.StatisticsPruner;
 import io.willow.memory.Scratch;
 import io.willow.memory.ScratchExhaustedException;
 import io.willow.plan.Expression;
@@ -35,6 +37,17 @@ public final class ProjectOperator implements Operator {
   public void produce(BatchSink sink) {
     ExpressionEvaluator evaluator = new ExpressionEvaluator(expressions, context.scratch());
     input.produce(batch -> projectBatch(evaluator, batch, sink));
+  }
+
+  @Override
+  public void addRuntimeFilter(RuntimeFilter filter) {
+    if (expressions.stream().allMatch(StatisticsPruner::isAnalyzable)) {
+      filter.forwardTo(
+          input,
+          expressions.stream()
+              .map(each -> each instanceof Expression.ColumnReference column ? column.index() : -1)
+              .toList());
+    }
   }
 
   private void projectBatch(ExpressionEvaluator evaluator, Batch batch, BatchSink sink) {

@@ -118,7 +118,21 @@ record AggregateCase(
     };
   }
 
+  /** Returns the lowest bit of the 62-bit bin below the bin of the largest finite value. */
+  private static BigDecimal getTruncationUnit(List<Object> values) {
+    int maxExponent =
+        values.stream()
+            .mapToDouble(value -> ((Number) value).doubleValue())
+            .filter(Double::isFinite)
+            .mapToInt(Math::getExponent)
+            .max()
+            .orElse(0);
+    return new BigDecimal(
+        Math.scalb(Double.MIN_VALUE, 62 * Math.max(0, (maxExponent + 1074) / 62 - 1)));
+  }
+
   private static Object divideSum(List<Object> values, int divisor, DataType resultType) {
+    BigDecimal unit = getTruncationUnit(values);
     BigDecimal sum = BigDecimal.ZERO;
     double nonFiniteSum = 0;
     for (Object value : values) {
@@ -126,7 +140,11 @@ record AggregateCase(
         case BigDecimal decimal -> sum = sum.add(decimal);
         case Long integer -> sum = sum.add(BigDecimal.valueOf(integer));
         case Number real when Double.isFinite(real.doubleValue()) ->
-            sum = sum.add(new BigDecimal(real.doubleValue()));
+            sum =
+                sum.add(
+                    new BigDecimal(real.doubleValue())
+                        .divide(unit, 0, RoundingMode.DOWN)
+                        .multiply(unit));
         case Number real -> nonFiniteSum += real.doubleValue();
       }
     }

@@ -34,7 +34,8 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes) {
               + ScanSplit.getMinimumBytes(splits.apply(scan));
       case PlanNode.Exchange exchange -> getExchangeBytes(exchange);
       case PlanNode.Sort _ -> sort.getSortBytes();
-      case PlanNode.TopN _, PlanNode.PartitionTopN _ -> sort.getTopNBytes();
+      case PlanNode.TopN top -> sort.getTopNBytes(top.types(), top.keys());
+      case PlanNode.PartitionTopN top -> sort.getTopNBytes(top.types(), top.keys());
       case PlanNode.KeySample sample -> sort.getKeySampleBytes(sample.partial());
       case PlanNode.Window window ->
           new WindowMinimums(pageBytes, maxRowBytes).getWindowBytes(window);

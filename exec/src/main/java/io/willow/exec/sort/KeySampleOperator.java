@@ -12,6 +12,7 @@ import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.Scratch;
+import io.willow.plan.SortMinimums;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -44,7 +45,7 @@ public final class KeySampleOperator implements Operator {
       List<DataType> types,
       List<SortColumn> keys,
       boolean partial) {
-    this.context = context;
+    this.context = new OperatorContext(context.task(), SortMinimums.MAX_SAMPLE_ROW_BYTES);
     this.input = input;
     this.types = List.copyOf(types);
     this.inputColumns = IntStream.range(0, types.size()).toArray();

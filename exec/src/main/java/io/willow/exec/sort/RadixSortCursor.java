@@ -90,7 +90,7 @@ final class RadixSortCursor {
     this.secondaryEntries = secondaryEntries;
     this.sortedEntries = primaryEntries;
     this.pageAddresses = spool.getPageAddresses();
-    this.offsetBits = Integer.numberOfTrailingZeros(spool.getMaxPageBytes());
+    this.offsetBits = getBitLength(spool.getMaxPageBytes() - 1L);
     this.referenceBits = offsetBits + getBitLength(pageAddresses.length - 1L);
     this.prefixBits = Long.SIZE - 1 - referenceBits;
 

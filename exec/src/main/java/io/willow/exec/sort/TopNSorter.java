@@ -44,13 +44,14 @@ final class TopNSorter implements AutoCloseable {
 
   TopNSorter(
       OperatorContext context, RowLayout layout, List<SortColumn> keys, RankLimit rankLimit) {
-    long rowPageBytes =
-        new SortMinimums(context.pageBytes(), context.maxRowBytes()).getRowPageBytes();
+    long filterBytes =
+        new SortMinimums(context.pageBytes(), context.maxRowBytes())
+            .getRankFilterBytes(layout.getTypes(), keys);
     this.layout = layout;
     this.scratch = context.scratch();
     this.rankFilter =
         new RankFilter(
-            layout, keys, rankLimit, context.task().newReservation("rank filter", rowPageBytes));
+            layout, keys, rankLimit, context.task().newReservation("rank filter", filterBytes));
     this.sorter = new ExternalSorter(context, layout, keys, rankFilter);
     this.cutoffs = new CutoffTable(layout, keys, rankLimit.partitionKeyCount(), scratch);
     long limit = Math.min(rankLimit.limit(), Integer.MAX_VALUE);

@@ -25,7 +25,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class TopNOperatorTest {
-  private static final long MINIMUM_BYTES = new SortMinimums(PAGE_BYTES, PAGE_BYTES).getTopNBytes();
+  private static final long MINIMUM_BYTES =
+      new SortMinimums(PAGE_BYTES, PAGE_BYTES)
+          .getTopNBytes(List.of(DataType.VARCHAR), List.of(SortColumn.ascending(0)));
 
   static IntStream listSeeds() {
     return IntStream.range(0, Integer.getInteger("willow.sort.seeds", 18));

@@ -50,7 +50,10 @@ public enum AggregateFunction {
   /** Takes a value and a fraction or an array of fractions, and interpolates. */
   PERCENTILE("quantile_cont"),
   /** The least value whose cumulative share reaches the fraction. Exact at every accuracy. */
-  PERCENTILE_APPROX("approx_percentile", "quantile_disc");
+  PERCENTILE_APPROX("approx_percentile", "quantile_disc"),
+  /** The planner's form of PERCENTILE, which also takes the value's rank and the value count. */
+  RANKED_PERCENTILE,
+  RANKED_PERCENTILE_APPROX;
 
   private final List<String> aliases;
 
@@ -60,6 +63,9 @@ public enum AggregateFunction {
 
   /** Returns the lower-case names under which SQL calls this function. */
   public List<String> sqlNames() {
+    if (this == RANKED_PERCENTILE || this == RANKED_PERCENTILE_APPROX) {
+      return List.of();
+    }
     return Stream.concat(Stream.of(name().toLowerCase(Locale.ROOT)), aliases.stream()).toList();
   }
 
@@ -139,7 +145,7 @@ public enum AggregateFunction {
           argumentTypes.getFirst();
       case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP, COVAR_POP, COVAR_SAMP, CORR, MEDIAN ->
           DataType.DOUBLE;
-      case PERCENTILE, PERCENTILE_APPROX ->
+      case PERCENTILE, PERCENTILE_APPROX, RANKED_PERCENTILE, RANKED_PERCENTILE_APPROX ->
           argumentTypes.get(1).isNested()
               ? DataType.array(argumentTypes.getFirst())
               : argumentTypes.getFirst();
@@ -165,15 +171,6 @@ public enum AggregateFunction {
       case MIN, MAX, ANY_VALUE, LAST, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> argumentTypes;
       default -> List.of(DataType.BINARY);
     };
-  }
-
-  /** Throws WillowException unless {@code fraction} is a valid argument of a percentile. */
-  public static void checkFraction(double fraction) {
-    if (!(fraction >= 0 && fraction <= 1)) {
-      throw new WillowException(
-          ErrorCode.INVALID_ARGUMENT,
-          "The fraction of a percentile must be between 0 and 1, but is " + fraction);
-    }
   }
 
   private static DataType widen(DataType type, int extraPrecision, int extraScale) {

@@ -30,7 +30,14 @@ public final class Accumulators {
       case MIN_BY, MAX_BY ->
           new ExtremumByAccumulator(types, function == AggregateFunction.MAX_BY, heap, scratch);
       case APPROX_COUNT_DISTINCT -> new HyperLogLogAccumulator(scratch);
-      case COLLECT_LIST, COLLECT_SET, STRING_AGG, MEDIAN, PERCENTILE, PERCENTILE_APPROX ->
+      case COLLECT_LIST,
+          COLLECT_SET,
+          STRING_AGG,
+          MEDIAN,
+          PERCENTILE,
+          PERCENTILE_APPROX,
+          RANKED_PERCENTILE,
+          RANKED_PERCENTILE_APPROX ->
           new CollectingAccumulator(call, heap, scratch);
     };
   }

@@ -1,9 +1,5 @@
 package io.willow.exec.accumulator;
 
-import static io.willow.memory.NativeMemory.getByte;
-import static io.willow.memory.NativeMemory.getDouble;
-import static io.willow.memory.NativeMemory.putDouble;
-
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
 import io.willow.columnar.NestedEncoding;
@@ -23,6 +19,7 @@ final class CollectedResults {
   private final AggregateFunction function;
   private final List<DataType> argumentTypes;
   private final Vector result;
+  private final Percentiles percentiles;
   private final ByteWriter writer;
   private final ByteWriter decodedStrings;
 
@@ -34,6 +31,7 @@ final class CollectedResults {
     this.argumentTypes =
         call.getArgumentTypes().subList(0, call.arguments().size() - call.orderings().size());
     this.result = result;
+    this.percentiles = new Percentiles(call, scratch);
     this.writer = new ByteWriter(scratch);
     this.decodedStrings = new ByteWriter(scratch);
     this.value = scratch.allocate(StringView.BYTES);
@@ -45,7 +43,7 @@ final class CollectedResults {
       appendElements(entries, count);
     } else if (count > 0 && function == AggregateFunction.STRING_AGG) {
       appendStrings(entries, count);
-    } else if (count == 0 || !tryAppendPercentiles(entries, count)) {
+    } else if (count == 0 || !percentiles.tryAppendResults(entries, count, writer)) {
       Validity.setNull(result.validity(), row);
       return;
     }
@@ -88,49 +86,6 @@ final class CollectedResults {
       NestedEncoding.readElement(DataType.VARCHAR, element, value, decodedStrings);
       writer.writeView(value);
     }
-  }
-
-  /** Appends one encoded element per fraction. Returns false if the fraction argument is NULL. */
-  private boolean tryAppendPercentiles(long entries, int count) {
-    if (function == AggregateFunction.MEDIAN) {
-      appendPercentile(entries, count, 0.5);
-      return true;
-    }
-    long fraction = skipValue(LongArrays.get(entries, 0));
-    if (NestedEncoding.isNull(fraction)) {
-      return false;
-    }
-    if (!argumentTypes.get(1).isNested()) {
-      appendPercentile(entries, count, readDouble(fraction));
-      return true;
-    }
-    for (long element = fraction + 1;
-        getByte(element) != NestedEncoding.END;
-        element = NestedEncoding.skipElement(DataType.DOUBLE, element)) {
-      appendPercentile(
-          entries, count, NestedEncoding.isNull(element) ? Double.NaN : readDouble(element));
-    }
-    return true;
-  }
-
-  private void appendPercentile(long entries, int count, double fraction) {
-    AggregateFunction.checkFraction(fraction);
-    if (function == AggregateFunction.PERCENTILE_APPROX) {
-      long element = LongArrays.get(entries, Math.max(0, (int) Math.ceil(fraction * count) - 1));
-      writer.writeBytes(element, skipValue(element) - element);
-      return;
-    }
-    double position = fraction * (count - 1);
-    double weight = position - Math.floor(position);
-    double lower = readDouble(LongArrays.get(entries, (int) position));
-    double upper = readDouble(LongArrays.get(entries, (int) Math.ceil(position)));
-    putDouble(value, lower == upper ? lower : (1 - weight) * lower + weight * upper);
-    NestedEncoding.writeElement(DataType.DOUBLE, value, writer);
-  }
-
-  private double readDouble(long element) {
-    NestedEncoding.readElement(DataType.DOUBLE, element, value, decodedStrings);
-    return getDouble(value);
   }
 
   private long skipValue(long element) {

@@ -58,6 +58,9 @@ final class CollectingAccumulator implements Accumulator {
   @Override
   public void update(Batch input, States states) {
     Batch arguments = Vectors.selectNonNull(input.column(0), input, scratch);
+    if (Percentiles.isRanked(call.function())) {
+      arguments = new Percentiles(call, scratch).selectNeededRows(arguments);
+    }
     int firstKey = arguments.columnCount() - call.orderings().size();
     ByteWriter writer = new ByteWriter(scratch);
     for (int i = 0; i < arguments.rowCount(); i++) {

@@ -101,7 +101,8 @@ class HashAggregateOperatorTest {
       rows.add(Arrays.asList(row % 400L, real, random.nextDouble(), text, real > 0, row));
     }
     List<AggregateFunction> functions = new ArrayList<>(List.of(AggregateFunction.values()));
-    functions.remove(AggregateFunction.SINGLE_VALUE);
+    functions.removeIf(
+        function -> function == AggregateFunction.SINGLE_VALUE || function.sqlNames().isEmpty());
     List<AggregateCall> calls = new ArrayList<>();
     for (AggregateFunction function : functions) {
       int[] columns =

@@ -14,6 +14,7 @@ import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
+import io.willow.sql.logical.PercentileRewriter;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Filter;
@@ -58,6 +59,9 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
       case Aggregate aggregate
           when aggregate.measures().values().stream().anyMatch(Measure::distinct) ->
           pushPredicates(new AggregateRewriter(allocator).expandDistinct(aggregate), predicates);
+      case Aggregate aggregate
+          when aggregate.measures().values().stream().anyMatch(PercentileRewriter::isPercentile) ->
+          pushPredicates(new PercentileRewriter(allocator, aggregate).rankValues(), predicates);
       case Aggregate aggregate -> pushThrough(aggregate, aggregate.keys(), predicates);
       case Relation.Window window -> pushThrough(window, window.partitionKeys(), predicates);
       case Relation.Explode _, Relation.Expand _ ->

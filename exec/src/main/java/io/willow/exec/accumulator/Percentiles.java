@@ -1,0 +1,171 @@
+package io.willow.exec.accumulator;
+
+import static io.willow.memory.NativeMemory.getByte;
+import static io.willow.memory.NativeMemory.getDouble;
+import static io.willow.memory.NativeMemory.getLong;
+import static io.willow.memory.NativeMemory.putDouble;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.ByteWriter;
+import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.NestedEncoding;
+import io.willow.columnar.Selection;
+import io.willow.columnar.WillowException;
+import io.willow.columnar.row.LongArrays;
+import io.willow.memory.Scratch;
+import io.willow.plan.AggregateCall;
+import io.willow.plan.AggregateFunction;
+import java.util.List;
+import java.util.stream.DoubleStream;
+
+/**
+ * Computes percentiles from collected entries, each an encoded value and fraction argument.
+ *
+ * <p>The ranked functions also receive each value's rank and the group's value count. They collect
+ * only the one or two values that each fraction needs, so a group may have any size.
+ */
+final class Percentiles {
+  private static final double[] MEDIAN = {0.5};
+
+  private final List<DataType> types;
+  private final boolean isRanked;
+  private final boolean interpolates;
+  private final Scratch scratch;
+  private final ByteWriter buffer;
+
+  /** Holds one decoded value in vector layout. */
+  private final long decoded;
+
+  Percentiles(AggregateCall call, Scratch scratch) {
+    this.types = call.getArgumentTypes();
+    this.isRanked = isRanked(call.function());
+    this.interpolates =
+        call.function() != AggregateFunction.PERCENTILE_APPROX
+            && call.function() != AggregateFunction.RANKED_PERCENTILE_APPROX;
+    this.scratch = scratch;
+    this.buffer = new ByteWriter(scratch);
+    this.decoded = scratch.allocate(Long.BYTES);
+  }
+
+  static boolean isRanked(AggregateFunction function) {
+    return function == AggregateFunction.RANKED_PERCENTILE
+        || function == AggregateFunction.RANKED_PERCENTILE_APPROX;
+  }
+
+  /** Narrows the arguments of a ranked function to the rows that the result depends on. */
+  Batch selectNeededRows(Batch arguments) {
+    long selection = scratch.allocate(4L * arguments.rowCount());
+    int selectedCount = 0;
+    double[] fractions = MEDIAN;
+    for (int i = 0; i < arguments.rowCount(); i++) {
+      int row = arguments.rowAt(i);
+      if (i == 0 || !arguments.column(1).isConstant()) {
+        buffer.truncate(0);
+        NestedEncoding.writeElement(arguments.column(1), row, buffer);
+        fractions = readFractions(buffer.address());
+      }
+      if (isNeeded(
+          arguments.column(2).getLong(row) - 1, arguments.column(3).getLong(row), fractions)) {
+        Selection.set(selection, selectedCount++, row);
+      }
+    }
+    return arguments.withSelection(selection, selectedCount);
+  }
+
+  /** The first value is always needed, because its entry supplies the fractions and the count. */
+  private boolean isNeeded(long index, long valueCount, double[] fractions) {
+    boolean isNeeded = index == 0;
+    for (double fraction : fractions) {
+      double position = getPosition(fraction, valueCount);
+      isNeeded |= index == (long) position || index == (long) Math.ceil(position);
+    }
+    return isNeeded;
+  }
+
+  /** Returns the index, among the sorted values, at which a percentile lies. */
+  private double getPosition(double fraction, long valueCount) {
+    if (!(fraction >= 0 && fraction <= 1)) {
+      throw new WillowException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The fraction of a percentile must be between 0 and 1, but is " + fraction);
+    }
+    return interpolates
+        ? fraction * (double) (valueCount - 1)
+        : Math.max(0, Math.ceil(fraction * (double) valueCount) - 1);
+  }
+
+  /** Appends one encoded element per fraction. Returns false if the fraction argument is NULL. */
+  boolean tryAppendResults(long entries, int entryCount, ByteWriter output) {
+    long first = LongArrays.get(entries, 0);
+    if (types.size() > 1 && NestedEncoding.isNull(findArgument(first, 1))) {
+      return false;
+    }
+    long valueCount =
+        isRanked ? getLong(decode(DataType.BIGINT, findArgument(first, 3))) : entryCount;
+    for (double fraction : types.size() > 1 ? readFractions(findArgument(first, 1)) : MEDIAN) {
+      double position = getPosition(fraction, valueCount);
+      long lower = findEntry(entries, entryCount, (long) position);
+      if (interpolates) {
+        long upper = findEntry(entries, entryCount, (long) Math.ceil(position));
+        putDouble(decoded, interpolate(lower, upper, position - Math.floor(position)));
+        NestedEncoding.writeElement(DataType.DOUBLE, decoded, output);
+      } else {
+        output.writeBytes(lower, findArgument(lower, 1) - lower);
+      }
+    }
+    return true;
+  }
+
+  private double interpolate(long lowerElement, long upperElement, double weight) {
+    double lower = getDouble(decode(DataType.DOUBLE, lowerElement));
+    double upper = getDouble(decode(DataType.DOUBLE, upperElement));
+    return lower == upper ? lower : (1 - weight) * lower + weight * upper;
+  }
+
+  private long findEntry(long entries, int entryCount, long index) {
+    if (!isRanked) {
+      return LongArrays.get(entries, (int) index);
+    }
+    for (int candidate = 0; candidate < entryCount; candidate++) {
+      long entry = LongArrays.get(entries, candidate);
+      if (getLong(decode(DataType.BIGINT, findArgument(entry, 2))) == index + 1) {
+        return entry;
+      }
+    }
+    throw new IllegalStateException("No value was collected for index=" + index);
+  }
+
+  private double[] readFractions(long argument) {
+    if (NestedEncoding.isNull(argument)) {
+      return new double[0];
+    }
+    if (!types.get(1).isNested()) {
+      return new double[] {getDouble(decode(DataType.DOUBLE, argument))};
+    }
+    DoubleStream.Builder fractions = DoubleStream.builder();
+    for (long element = argument + 1;
+        getByte(element) != NestedEncoding.END;
+        element = NestedEncoding.skipElement(DataType.DOUBLE, element)) {
+      fractions.add(
+          NestedEncoding.isNull(element)
+              ? Double.NaN
+              : getDouble(decode(DataType.DOUBLE, element)));
+    }
+    return fractions.build().toArray();
+  }
+
+  /** Returns the address of the decoded value, which is valid until the next call. */
+  private long decode(DataType type, long element) {
+    NestedEncoding.readElement(type, element, decoded, buffer);
+    return decoded;
+  }
+
+  private long findArgument(long entry, int index) {
+    long element = entry;
+    for (int skipped = 0; skipped < index; skipped++) {
+      element = NestedEncoding.skipElement(types.get(skipped), element);
+    }
+    return element;
+  }
+}

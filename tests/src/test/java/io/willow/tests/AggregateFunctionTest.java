@@ -1,0 +1,76 @@
+package io.willow.tests;
+
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Runs the aggregate functions through SQL, beside DuckDB queries that spell out their order. */
+class AggregateFunctionTest {
+  private static TestCluster cluster;
+  private static DuckDbOracle oracle;
+
+  @BeforeAll
+  static void createTable() throws SQLException {
+    cluster = TestCluster.getShared();
+    oracle = new DuckDbOracle(cluster);
+    oracle.createTable(
+        "measurements",
+        """
+        SELECT i AS id, CASE WHEN i % 10 < 9 THEN 0 ELSE i % 1000 END AS sensor,
+            CASE WHEN i % 17 > 0 THEN (hash(i) % 100000) / 8 END AS reading,
+            'a long label ' || i % 5000 AS label, i % 3 = 0 AS is_valid
+        FROM range(700000) AS t(i)\
+        """);
+  }
+
+  @AfterAll
+  static void closeOracle() throws SQLException {
+    oracle.close();
+  }
+
+  @Test
+  void statisticalAndLogicalFunctionsMatchDuckDb() throws SQLException {
+    oracle.assertQueryMatches(
+        """
+        SELECT sensor, var_pop(reading) AS a, stddev(reading) AS b, covar_samp(reading, id) AS c,
+            corr(reading, id) AS d, bool_and(is_valid) AS e, bool_or(is_valid) AS f,
+            bit_xor(id) AS g, count_if(is_valid) AS h, max_by(label, id) AS i
+        FROM measurements GROUP BY sensor\
+        """);
+  }
+
+  /** Sensor 0 has more values than one group may collect. */
+  @Test
+  void percentilesOfLargeGroupsMatchDuckDb() throws SQLException {
+    oracle.assertQueryMatches(
+        """
+        SELECT sensor, median(reading) AS a, quantile_disc(reading, 0.25) AS b,
+            percentile_cont(0.99) WITHIN GROUP (ORDER BY reading) FILTER (WHERE is_valid) AS c,
+            median(DISTINCT reading) AS d, count(*) AS e
+        FROM measurements GROUP BY sensor\
+        """);
+  }
+
+  @Test
+  void collectingFunctionsOrderTheirValues() throws SQLException {
+    cluster.runJobs(
+        """
+        CREATE TABLE collected AS
+        SELECT sensor, array_join(collect_list(label), ',') AS a,
+            array_join(collect_set(label), ',') AS b,
+            listagg(label, ';') WITHIN GROUP (ORDER BY id DESC) AS c,
+            first(label) AS d, last(label) AS e, percentile_approx(id, array(0.5, 0.75))[1] AS f
+        FROM measurements WHERE sensor > 0 GROUP BY sensor\
+        """);
+    oracle.assertTableMatches(
+        "collected",
+        """
+        SELECT sensor, string_agg(label, ',' ORDER BY label) AS a,
+            string_agg(DISTINCT label, ',' ORDER BY label) AS b,
+            string_agg(label, ';' ORDER BY id DESC) AS c,
+            min(label) AS d, max(label) AS e, quantile_disc(id, 0.75) AS f
+        FROM measurements WHERE sensor > 0 GROUP BY sensor\
+        """);
+  }
+}

@@ -30,6 +30,13 @@ public record WorkerJvmOptions(long limitBytes, int cores) {
         "-Xss512k",
         "-XX:ReservedCodeCacheSize=48m",
         "-XX:CICompilerCount=2",
+        // Per-row loops reach these thresholds within milliseconds. Per-batch code mostly does not,
+        // and does not inline compiled loops again. See journal/jit-compilation.md.
+        "-XX:Tier4InvocationThreshold=100000",
+        "-XX:Tier4MinInvocationThreshold=200",
+        "-XX:Tier4CompileThreshold=300000",
+        "-XX:Tier4BackEdgeThreshold=600000",
+        "-XX:InlineSmallCode=800",
         "-XX:CompileCommand=quiet",
         "-XX:CompileCommand=MemLimit,*.*," + (limitBytes < 1024 * MEGABYTE ? "24m" : "64m"),
         "-XX:TrimNativeHeapInterval=2000",

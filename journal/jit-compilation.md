@@ -1,0 +1,29 @@
+# JIT compilation in workers
+
+## Problem
+
+The first whole-cluster profile (4 workers x 4 cores x 512 MB, 20 of the nightly jobs, cold JVMs) had
+27% of all worker CPU in the compilers. Each worker's C2 thread was busy for the whole run: 1,700
+compilations, 24 s. The most expensive ones were not kernels but per-batch code (`ShuffleWriter.push`,
+`CaseNode.evaluate`, pin and unpin, NIO), into which C2 inlined whole trees of already compiled loops.
+About 15 such compilations per cluster run also hit the 24 MB compiler memory limit and were thrown away.
+
+The default thresholds assume that compiling is nearly free, because idle cores do it. Here no core is
+idle, and every worker pays again. A C2 compilation costs 14 ms on average, so it pays off only after
+some 100,000 calls, not after the default 5,000.
+
+## Method
+
+The machine was shared and overloaded, so wall time was useless. Costs are async-profiler CPU samples
+divided by the samples in libzstd, whose work is the same in every run and is not JIT-compiled.
+Each row is one run.
+
+| Flags | All worker CPU | C2 | C1 | C2 compilations per worker | C2 code | Aborted in 4 workers |
+|---|---|---|---|---|---|---|
+| Defaults | 11.32 | 2.48 | 0.52 | 1,522 | 5.3 MB | 13 or more |
+| `Tier4InvocationThreshold=100000`, `Tier4CompileThreshold=300000`, `Tier4BackEdgeThreshold=600000`, `Tier4MinInvocationThreshold=200` | 9.97 | 0.84 | 0.39 | 793 | 2.1 MB | 2 |
+| The same and `InlineSmallCode=800` | 9.69 | 0.63 | 0.42 | 816 | 1.6 MB | 1 |
+
+Time in the operators did not rise (`exec` and `columnar` together: 2.66, 2.52, 2.46). Kernels no longer
+wait behind per-batch code in the compile queue, which presumably offsets their later promotion.
+Peak resident size fell by about 25 MB.

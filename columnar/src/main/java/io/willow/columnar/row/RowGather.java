@@ -79,7 +79,7 @@ public final class RowGather {
   private static long getNullWord(long rows, int count, int offset, int nullBit) {
     long word = 0;
     for (int index = 0; index < count; index++) {
-      long isNull = (NativeMemory.getByte(LongArrays.get(rows, index) + offset) >>> nullBit) & 1;
+      long isNull = (NativeMemory.getByte(LongArrays.get(rows, index) + offset) >>> nullBit) & 1L;
       word |= isNull << index;
     }
     return word;

@@ -161,6 +161,7 @@ public enum ScalarFunction {
   CHR("chr char", "BIGINT -> VARCHAR"),
   LEVENSHTEIN("levenshtein", "VARCHAR, VARCHAR -> INTEGER"),
   FORMAT_STRING("format_string printf", "VARCHAR, ANY?... -> VARCHAR"),
+  FORMAT_NUMBER("format_number", "N, INTEGER -> VARCHAR"),
   PARSE_URL("parse_url", "VARCHAR, VARCHAR, VARCHAR? -> VARCHAR"),
   URL_ENCODE("url_encode", "VARCHAR -> VARCHAR"),
   URL_DECODE("url_decode", "VARCHAR -> VARCHAR"),
@@ -182,7 +183,11 @@ public enum ScalarFunction {
   CRC32("crc32", "BINARY -> BIGINT"),
   MURMUR3("hash", "ANY... -> INTEGER"),
   XXHASH64("xxhash64", "ANY... -> BIGINT"),
+  /** Derives a number in [0, 1) from a hash of the arguments. */
+  SEEDED_RANDOM("", "ANY... -> DOUBLE"),
+  SEEDED_UUID("", "ANY... -> VARCHAR"),
   HEX("hex", "BINARY -> VARCHAR", "BIGINT -> VARCHAR"),
+  CONV("conv", "VARCHAR, INTEGER, INTEGER -> VARCHAR"),
   UNHEX("unhex", "VARCHAR -> BINARY"),
   BASE64("base64", "BINARY -> VARCHAR"),
   UNBASE64("unbase64", "VARCHAR -> BINARY"),
@@ -247,6 +252,8 @@ public enum ScalarFunction {
   GET_JSON_OBJECT("get_json_object json_extract_string", "VARCHAR, VARCHAR -> VARCHAR"),
   JSON_ARRAY_LENGTH("json_array_length", "VARCHAR -> INTEGER"),
   JSON_OBJECT_KEYS("json_object_keys", "VARCHAR -> ARRAY<VARCHAR>"),
+  /** Parses a string as the nested type of the call. */
+  FROM_JSON(""),
   TO_JSON("to_json", "ANY -> VARCHAR"),
   /** Encodes a result row as a JSON array on one line. */
   JSON_ROW("", "ANY?... -> VARCHAR"),
@@ -283,6 +290,21 @@ public enum ScalarFunction {
   SLICE("slice", "ARRAY<T>, INTEGER, INTEGER -> ARRAY<T>"),
   FLATTEN("flatten", "ARRAY<ARRAY<T>> -> ARRAY<T>"),
   SEQUENCE("sequence", "I, I, I? -> ARRAY<I>", "DATE, DATE -> ARRAY<DATE>"),
+  ARRAY_REPEAT("array_repeat", "T, INTEGER -> ARRAY<T>"),
+  /** Takes one array per field of the call's array of structs. */
+  ARRAYS_ZIP(""),
+  /** Keeps the elements or entries whose flag is true. */
+  FILTER("", "ARRAY<T>, ARRAY<BOOLEAN> -> ARRAY<T>", "MAP<K,V>, ARRAY<BOOLEAN> -> MAP<K,V>"),
+  /**
+   * Takes an array and a LAMBDA of (position, element), or a map and one of (position, key, value).
+   */
+  TRANSFORM(""),
+  /** Takes an array, the initial state and a LAMBDA of (state, element). */
+  REDUCE(""),
+  /** Takes LAMBDA_PARAMETERs, then the body. It occurs only as the last argument of a call. */
+  LAMBDA(""),
+  /** Takes a constant id, and refers to the innermost LAMBDA that declares an equal parameter. */
+  LAMBDA_PARAMETER(""),
   MAP_KEYS("map_keys", "MAP<K,V> -> ARRAY<K>"),
   MAP_VALUES("map_values", "MAP<K,V> -> ARRAY<V>"),
   MAP_CONTAINS_KEY("map_contains_key", "MAP<K,V>, K -> BOOLEAN"),

@@ -3,11 +3,16 @@ package io.willow.plan;
 import static io.willow.columnar.DataType.MAX_DECIMAL_PRECISION;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.TypeKind;
+import io.willow.columnar.WillowException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The implicit casts of Spark SQL in ANSI mode. */
 public final class TypeCoercion {
@@ -85,6 +90,26 @@ public final class TypeCoercion {
       case DECIMAL -> type;
       default -> throw new IllegalArgumentException(type + " is not an exact numeric type");
     };
+  }
+
+  /** Throws unless CAST can convert {@code source} to {@code target}. */
+  public static void checkCast(DataType source, DataType target) {
+    if (!canCast(source, target)) {
+      throw new WillowException(ErrorCode.INVALID_QUERY, "Cannot cast " + source + " to " + target);
+    }
+  }
+
+  private static boolean canCast(DataType source, DataType target) {
+    if (target.kind() != TypeKind.VARCHAR && (source.isNested() || target.isNested())) {
+      return source.kind() == target.kind()
+          && source.children().size() == target.children().size()
+          && IntStream.range(0, source.children().size())
+              .allMatch(index -> canCast(source.childType(index), target.childType(index)));
+    }
+    // Apart from BINARY and DATE, all scalar types convert to each other.
+    Set<TypeKind> kinds = EnumSet.of(source.kind(), target.kind());
+    return findCommonType(source, target).isPresent()
+        || !(kinds.contains(TypeKind.BINARY) || kinds.contains(TypeKind.DATE));
   }
 
   /** Ranks the cast of a function argument: 0 if none is needed, or {@link #NO_IMPLICIT_CAST}. */

@@ -12,6 +12,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.duckdb.DuckDBConnection;
 
 /** Gives a cluster and an in-process DuckDB the same tables, and compares their results. */
 public final class DuckDbOracle implements AutoCloseable {
@@ -67,9 +68,10 @@ public final class DuckDbOracle implements AutoCloseable {
         .isEmpty();
   }
 
-  /** Returns DuckDB's rows as text, with null for NULL. */
+  /** Returns DuckDB's rows as text, with null for NULL. Calls may run concurrently. */
   public List<List<String>> queryRows(String query) throws SQLException {
-    try (Statement statement = connection.createStatement();
+    try (Connection session = connection.unwrap(DuckDBConnection.class).duplicate();
+        Statement statement = session.createStatement();
         ResultSet result = statement.executeQuery(query)) {
       List<List<String>> rows = new ArrayList<>();
       while (result.next()) {

@@ -80,6 +80,7 @@ final class NodeCompiler {
   /** Predicates are not shared, because selecting rows is cheaper than materializing booleans. */
   private void countUses(Expression expression) {
     if (expression instanceof Call call
+        && call.function() != ScalarFunction.LAMBDA
         && (isPredicate(call) || useCounts.merge(call, 1, Integer::sum) == 1)) {
       call.arguments().forEach(this::countUses);
     }
@@ -132,6 +133,16 @@ final class NodeCompiler {
     return switch (call.function()) {
       case AND, OR -> compileLogical(call, mayCache);
       case CASE -> compileCase(call, mayCache);
+      case TRANSFORM ->
+          new TransformNode(
+              compile(arguments.get(0), mayCache),
+              new Lambda((Call) arguments.get(1), constants),
+              call.type());
+      case REDUCE ->
+          new ReduceNode(
+              compile(arguments.get(0), mayCache),
+              compile(arguments.get(1), mayCache),
+              new Lambda((Call) arguments.get(2), constants));
       case IN -> compileIn(arguments, mayCache);
       default -> createNode(call, compileEach(arguments, mayCache));
     };

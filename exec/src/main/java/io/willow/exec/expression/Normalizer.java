@@ -29,7 +29,8 @@ final class Normalizer {
   }
 
   Expression normalize(Expression expression) {
-    if (!(expression instanceof Call call)) {
+    // The body of a lambda is normalized when it is compiled.
+    if (!(expression instanceof Call call) || call.function() == ScalarFunction.LAMBDA) {
       return expression;
     }
     List<Expression> arguments = new ArrayList<>();
@@ -73,6 +74,7 @@ final class Normalizer {
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
                 type.isDecimal() && (actual.isDecimal() || actual.isInteger()) ? actual : type;
             case MAKE_ARRAY, MAKE_STRUCT, MAKE_MAP -> NestedEncoding.getElementType(type, index);
+            case TRANSFORM, REDUCE, ARRAYS_ZIP, FROM_JSON -> actual;
             // The rounding functions and GET_FIELD.
             default -> index == 0 ? actual : INTEGER;
           };

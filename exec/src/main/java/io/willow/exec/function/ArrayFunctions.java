@@ -4,8 +4,11 @@ import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.TypeKind;
+import io.willow.memory.NativeMemory;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of arrays and structs. They work on encoded elements wherever possible. */
@@ -69,6 +72,9 @@ final class ArrayFunctions {
           edit(
               (_, elements) ->
                   elements.sort((left, right) -> compareNullsLast(elements, left, right)));
+      case FILTER -> edit(ArrayFunctions::retainFlagged);
+      case ARRAYS_ZIP -> ArrayFunctions::zipToStructs;
+      case ARRAY_REPEAT -> RowFunction.nullAware(ArrayFunctions::repeatElement);
       case SLICE -> edit(ArrayFunctions::retainSlice);
       case REVERSE -> ArrayFunctions::reverse;
       case FLATTEN -> ArrayFunctions::flatten;
@@ -222,6 +228,44 @@ final class ArrayFunctions {
       throw new IllegalArgumentException("The length must not be negative");
     }
     elements.retain(index -> start >= 0 && index >= start && index - start < length);
+  }
+
+  private static void retainFlagged(Invocation call, Elements elements) {
+    Elements flags = call.getElements(1);
+    int elementsPerFlag = call.type(0).children().size();
+    elements.retain(
+        index ->
+            !flags.isNull(index / elementsPerFlag)
+                && NativeMemory.getByte(flags.address(index / elementsPerFlag) + 1) != 0);
+  }
+
+  private static void zipToStructs(Invocation call) {
+    List<Elements> arrays =
+        IntStream.range(0, call.argumentCount()).mapToObj(call::getElements).toList();
+    int size = arrays.stream().mapToInt(Elements::size).max().orElse(0);
+    for (int index = 0; index < size; index++) {
+      call.writer().writeByte(NestedEncoding.PRESENT);
+      for (Elements array : arrays) {
+        if (index < array.size()) {
+          array.write(index, call.writer());
+        } else {
+          call.writer().writeByte(NestedEncoding.NULL);
+        }
+      }
+      call.writer().writeByte(NestedEncoding.END);
+    }
+    call.setWritten();
+  }
+
+  private static void repeatElement(Invocation call) {
+    if (call.isNull(1)) {
+      call.setNull();
+      return;
+    }
+    for (int remaining = call.getInt(1); remaining > 0; remaining--) {
+      NestedEncoding.writeElement(call.argument(0), call.row(), call.writer());
+    }
+    call.setWritten();
   }
 
   private static void reverse(Invocation call) {

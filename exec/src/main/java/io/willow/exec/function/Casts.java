@@ -7,9 +7,9 @@ import io.willow.columnar.Int128;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.TypeKind;
-import io.willow.columnar.WillowException;
 import io.willow.memory.NativeMemory;
 import io.willow.plan.ScalarFunction;
+import io.willow.plan.TypeCoercion;
 import java.math.BigDecimal;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +52,7 @@ public final class Casts {
   static Kernel create(BoundCall cast) {
     DataType source = cast.argumentType(0);
     DataType target = cast.resultType();
+    TypeCoercion.checkCast(source, target);
     Kernel loop = findLoop(source, target);
     if (loop != null) {
       return loop;
@@ -92,14 +93,6 @@ public final class Casts {
   }
 
   private static Conversion createConversion(DataType source, DataType target) {
-    Conversion conversion = findConversion(source, target);
-    if (conversion == null) {
-      throw new WillowException(ErrorCode.INVALID_QUERY, "Cannot cast " + source + " to " + target);
-    }
-    return conversion;
-  }
-
-  private static @Nullable Conversion findConversion(DataType source, DataType target) {
     if (isReinterpretation(source, target)) {
       return (input, output, _) -> {
         NativeMemory.copy(input, output, source.physicalType().byteWidth());
@@ -113,8 +106,8 @@ public final class Casts {
         return true;
       };
     }
-    if (target.physicalType() == PhysicalType.VIEW || source.isNested()) {
-      return hasSameShape(source, target) ? convertNested(source, target) : null;
+    if (source.isNested()) {
+      return convertNested(source, target);
     }
     if (source.kind() == TypeKind.VARCHAR) {
       TextScanner scanner = new TextScanner();
@@ -123,22 +116,18 @@ public final class Casts {
     if (source.kind() == TypeKind.DATE || target.kind() == TypeKind.DATE) {
       return convertDate(source, target);
     }
-    if (source.kind() == TypeKind.BINARY) {
-      return null;
-    }
+
     return source.isFloatingPoint()
         ? convertFloatingPoint(source, target)
         : convertExact(source, target);
   }
 
-  private static @Nullable Conversion convertDate(DataType source, DataType target) {
+  private static Conversion convertDate(DataType source, DataType target) {
     if (source.kind() == TypeKind.TIMESTAMP) {
       return (input, output, _) ->
           Numbers.tryWriteInteger(target, output, Dates.toEpochDay(NativeMemory.getLong(input)));
     }
-    if (target.kind() != TypeKind.TIMESTAMP) {
-      return null;
-    }
+
     return (input, output, _) -> {
       long epochDay = NativeMemory.getInt(input);
       NativeMemory.putLong(output, epochDay * Dates.MICROS_PER_DAY);
@@ -226,7 +215,7 @@ public final class Casts {
         } else if (conversions[child].tryConvert(cursor.value(), converted.slot(), converted)) {
           NestedEncoding.writeElement(target.childType(child), converted.slot(), buffer.writer());
         } else {
-          buffer.writer().truncate(0);
+
           return false;
         }
       }

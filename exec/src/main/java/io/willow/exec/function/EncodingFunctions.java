@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.Map;
+import java.util.UUID;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +37,28 @@ final class EncodingFunctions {
             checksum.update(getInput(call));
             call.setInteger(checksum.getValue());
           };
+      case SEEDED_RANDOM ->
+          RowFunction.nullAware(
+              call -> {
+                ArrayFunctions.encodeArguments(call);
+                call.setDouble(
+                    (double)
+                            (SparkHash.XXHASH64.hashBytes(
+                                    call.writer().address(), call.writer().length(), 0)
+                                >>> 11)
+                        * 0x1p-53);
+                call.writer().truncate(0);
+              });
+      case SEEDED_UUID -> RowFunction.nullAware(EncodingFunctions::deriveUuid);
       case MURMUR3 -> SparkHash.MURMUR3;
       case XXHASH64 -> SparkHash.XXHASH64;
       case HEX ->
           bound.argumentType(0).isInteger()
               ? call -> call.setString(Long.toHexString(call.getLong(0)).toUpperCase(Locale.ROOT))
               : call -> setHex(call, getInput(call), HexFormat.of().withUpperCase());
+      case CONV ->
+          call ->
+              call.setString(convertBase(call.getString(0).trim(), call.getInt(1), call.getInt(2)));
       case UNHEX -> EncodingFunctions::decodeHex;
       case BASE64 -> call -> call.setBytes(Base64.getMimeEncoder().encode(call.getBytes(0)));
       case UNBASE64 -> call -> call.setBytes(Base64.getMimeDecoder().decode(call.getBytes(0)));
@@ -50,6 +67,15 @@ final class EncodingFunctions {
       case PARSE_URL -> call -> call.setString(extractUrlPart(call));
       default -> null;
     };
+  }
+
+  private static void deriveUuid(Invocation call) {
+    ArrayFunctions.encodeArguments(call);
+    long high = SparkHash.XXHASH64.hashBytes(call.writer().address(), call.writer().length(), 1);
+    long low = SparkHash.XXHASH64.hashBytes(call.writer().address(), call.writer().length(), 2);
+    call.writer().truncate(0);
+    // Version 4, variant 2.
+    call.setString(new UUID((high & ~0xF000L) | 0x4000, (low >>> 2) | Long.MIN_VALUE).toString());
   }
 
   private static ByteBuffer getInput(Invocation call) {
@@ -86,6 +112,27 @@ final class EncodingFunctions {
           (short) (format.toHighHexDigit(value) | (format.toLowHexDigit(value) << 8)));
     }
     call.setWritten();
+  }
+
+  /**
+   * Converts the leading digits as an unsigned 64-bit number; a negative target base means signed.
+   */
+  private static @Nullable String convertBase(String text, int sourceBase, int targetBase) {
+    int radix = Math.abs(targetBase);
+    if (text.isEmpty()
+        || Math.min(sourceBase, radix) < Character.MIN_RADIX
+        || Math.max(sourceBase, radix) > Character.MAX_RADIX) {
+      return null;
+    }
+    int start = text.startsWith("-") ? 1 : 0;
+    int end = start;
+    while (end < text.length() && Character.digit(text.charAt(end), sourceBase) >= 0) {
+      end++;
+    }
+    long magnitude = end == start ? 0 : Long.parseUnsignedLong(text, start, end, sourceBase);
+    long value = start == 0 ? magnitude : -magnitude;
+    return (targetBase < 0 ? Long.toString(value, radix) : Long.toUnsignedString(value, radix))
+        .toUpperCase(Locale.ROOT);
   }
 
   private static void decodeHex(Invocation call) {

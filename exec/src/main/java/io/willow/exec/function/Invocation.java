@@ -144,7 +144,7 @@ final class Invocation {
 
   /** Sets the result to NULL and discards any bytes in {@link #writer}. */
   void setNull() {
-    writer().truncate(0);
+    buffer.discardUnfinished();
     Validity.setNull(result.validity(), row);
   }
 

@@ -42,6 +42,7 @@ final class JsonFunctions {
         ParsedArgument<JsonPath> path = new ParsedArgument<>(1, JsonPath::new);
         yield readDocument((call, parser) -> path.get(call).extract(parser, call));
       }
+      case FROM_JSON -> readDocument(new JsonReader()::readDocument);
       case JSON_ARRAY_LENGTH -> readDocument(JsonFunctions::countElements);
       case JSON_OBJECT_KEYS -> readDocument(JsonFunctions::listKeys);
       case TO_JSON -> {

@@ -93,8 +93,13 @@ final class JsonPath {
   private void writeValue(JsonParser parser, ByteWriter writer) throws IOException {
     if (parser.hasToken(JsonToken.VALUE_STRING) && !hasWildcard) {
       writer.writeUtf8(parser.getText());
-      return;
+    } else {
+      copyValue(parser, writer);
     }
+  }
+
+  /** Appends the current value as JSON without whitespace. */
+  static void copyValue(JsonParser parser, ByteWriter writer) throws IOException {
     try (JsonGenerator generator =
         JsonFunctions.FACTORY.createGenerator(new OffHeapOutput(writer))) {
       generator.copyCurrentStructure(parser);

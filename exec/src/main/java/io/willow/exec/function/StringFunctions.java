@@ -4,6 +4,7 @@ import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Values;
 import io.willow.memory.NativeMemory;
+import java.text.NumberFormat;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 final class StringFunctions {
   /** The edit distance takes quadratic time, and a row has no safe point. */
   private static final int MAX_EDIT_DISTANCE_BYTES = 16 << 10;
+
+  private static final int MAX_FORMAT_WIDTH = 9999;
 
   /** A width or precision of five digits, which could make the formatter exhaust the heap. */
   private static final Pattern EXCESSIVE_WIDTH = Pattern.compile("%[-#+ ,(<.$\\d]{0,32}\\d{5}");
@@ -47,6 +50,7 @@ final class StringFunctions {
               call.setString(
                   call.getLong(0) < 0 ? "" : Character.toString((int) (call.getLong(0) & 0xFF)));
       case LEVENSHTEIN -> StringFunctions::computeEditDistance;
+      case FORMAT_NUMBER -> createNumberFormat();
       case FORMAT_STRING -> createFormat();
       default -> Substrings.create(bound);
     };
@@ -275,6 +279,20 @@ final class StringFunctions {
     call.setInteger(distances[target.length]);
   }
 
+  private static RowFunction createNumberFormat() {
+    NumberFormat format = NumberFormat.getNumberInstance(Locale.US);
+    return call -> {
+      int digitCount = call.getInt(1);
+      if (digitCount > MAX_FORMAT_WIDTH) {
+        throw new IllegalArgumentException("The digit count exceeds " + MAX_FORMAT_WIDTH);
+      }
+      format.setMinimumFractionDigits(digitCount);
+      format.setMaximumFractionDigits(digitCount);
+      call.setString(
+          digitCount < 0 ? null : format.format(Values.read(call.type(0), call.address(0))));
+    };
+  }
+
   private static RowFunction createFormat() {
     ParsedArgument<String> format = new ParsedArgument<>(0, StringFunctions::checkFormat);
     return RowFunction.nullAware(
@@ -283,7 +301,7 @@ final class StringFunctions {
 
   private static String checkFormat(String format) {
     if (EXCESSIVE_WIDTH.matcher(format.replace("%%", "")).find()) {
-      throw new IllegalArgumentException("A width or precision exceeds 9999");
+      throw new IllegalArgumentException("A width or precision exceeds " + MAX_FORMAT_WIDTH);
     }
     return format;
   }

@@ -34,6 +34,14 @@ final class ValueBuffer {
     return NestedEncoding.readElement(type, element, slot, writer);
   }
 
+  /** Discards the unfinished values of this buffer and its successors. */
+  void discardUnfinished() {
+    writer.truncate(0);
+    if (next != null) {
+      next.discardUnfinished();
+    }
+  }
+
   /** Returns the buffer for the next nesting level. */
   ValueBuffer next() {
     if (next == null) {

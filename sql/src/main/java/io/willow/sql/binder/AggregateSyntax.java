@@ -87,7 +87,7 @@ record AggregateSyntax(
             .orElseThrow(() -> Errors.createUnsupported("The window function " + getName()));
     List<Expression> values =
         Lists.map(getArguments(), argument -> requireValue(binder.bindExpression(argument)));
-    List<SortKey> keys = Lists.map(order, item -> binder.bindSortKey(item, List.of()));
+    List<SortKey> keys = binder.bindOrderBy(order, List.of());
     if (getName().matches("percentile_(cont|disc)")
         && keys.size() == 1
         && !keys.getFirst().descending()) {

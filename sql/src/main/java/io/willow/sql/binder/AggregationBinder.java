@@ -28,8 +28,10 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
+import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.jspecify.annotations.Nullable;
 
 /** Binds GROUP BY and the aggregate calls of a SELECT. */
@@ -51,7 +53,7 @@ record AggregationBinder(ExpressionBinder binder) {
       return;
     }
     List<List<Expression>> sets = List.of(List.of());
-    for (SqlNode item : requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY)) {
+    for (SqlNode item : listGroupItems(select)) {
       sets =
           multiplySets(sets, binder.environment.locateErrors(item, () -> bindSets(item, select)));
     }
@@ -90,6 +92,25 @@ record AggregationBinder(ExpressionBinder binder) {
         new Grouping(outputKeys, results, sets, setIndex));
   }
 
+  /** Rewrites GROUP BY ALL, WITH ROLLUP and WITH CUBE as standard items. */
+  private static List<SqlNode> listGroupItems(SqlSelect select) {
+    SqlNodeList items = requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY);
+    if (items.size() == 1 && Operators.isMarker(items.getFirst(), "$all")) {
+      return SelectBinder.listItems(select).stream()
+          .filter(item -> findAggregateCalls(item).findAny().isEmpty())
+          .map(SqlUtil::stripAs)
+          .filter(item -> !(item instanceof SqlNumericLiteral))
+          .toList();
+    }
+    for (SqlOperator operator : List.of(SqlStdOperatorTable.ROLLUP, SqlStdOperatorTable.CUBE)) {
+      if (items.size() > 1 && Operators.isMarker(items.getLast(), "$" + operator.getName())) {
+        return List.of(
+            operator.createCall(items.getParserPosition(), items.subList(0, items.size() - 1)));
+      }
+    }
+    return items;
+  }
+
   private List<List<Expression>> bindSets(SqlNode item, SqlSelect select) {
     if (!item.isA(Set.of(SqlKind.GROUPING_SETS, SqlKind.ROLLUP, SqlKind.CUBE))) {
       List<SqlNode> keys = item instanceof SqlNodeList list ? list : Operators.listRowFields(item);
@@ -121,12 +142,9 @@ record AggregationBinder(ExpressionBinder binder) {
 
   private Expression bindPosition(SqlNumericLiteral position, SqlSelect select) {
     List<Supplier<Expression>> items = new ArrayList<>();
-    for (SqlNode item : select.getSelectList()) {
+    for (SqlNode item : SelectBinder.listItems(select)) {
       if (item instanceof SqlIdentifier name && name.isStar()) {
-        binder
-            .scope
-            .expandStar(name.names.subList(0, name.names.size() - 1))
-            .forEach(column -> items.add(column::value));
+        binder.scope.expandStar(name, select).forEach(column -> items.add(column::value));
       } else {
         items.add(() -> binder.bindExpression(SqlUtil.stripAs(item)));
       }

@@ -26,6 +26,15 @@ final class Arithmetic {
   private Arithmetic() {}
 
   static Expression createOperation(ScalarFunction function, Expression left, Expression right) {
+    if (function == ScalarFunction.MULTIPLY
+        && (isIntervalLiteral(left) || isIntervalLiteral(right))) {
+      List<Expression> factors =
+          isIntervalLiteral(left) ? List.of(left, right) : List.of(right, left);
+      if (!requireValue(factors.getLast()).type().isInteger()) {
+        throw Errors.createUnsupported("Multiplying an interval by " + factors.getLast().type());
+      }
+      return new Call(function, factors, Interval.TYPE);
+    }
     if (function == ScalarFunction.ADD
         && (left.type().equals(Interval.TYPE) || right.type().equals(DataType.DATE))) {
       return createDateOperation(false, right, left);
@@ -109,7 +118,12 @@ final class Arithmetic {
 
   private static Expression createDateOperation(
       boolean subtracts, Expression value, Expression amount) {
-    if (!(amount instanceof Literal literal && literal.value() instanceof Interval interval)) {
+    List<Expression> factors =
+        amount instanceof Call product && product.type().equals(Interval.TYPE)
+            ? product.arguments()
+            : List.of(amount);
+    if (!(factors.getFirst() instanceof Literal literal
+        && literal.value() instanceof Interval interval)) {
       return createCall(
           !subtracts
               ? ScalarFunction.DATE_ADD
@@ -120,10 +134,13 @@ final class Arithmetic {
           amount);
     }
     int sign = subtracts ? -1 : 1;
-    boolean staysDate = value.type().equals(DataType.DATE) && !interval.hasTimeUnit();
+    boolean staysDate =
+        value.type().equals(DataType.DATE)
+            && !interval.hasTimeUnit()
+            && (factors.size() == 1 || interval.microseconds() == 0);
     Expression result = value;
     if (interval.months() != 0) {
-      Literal months = createLong(sign * interval.months());
+      Expression months = scaleAmount(sign * interval.months(), factors);
       result =
           staysDate
               ? createCall(ScalarFunction.ADD_MONTHS, result, months)
@@ -134,12 +151,23 @@ final class Arithmetic {
         ? createCall(
             ScalarFunction.DATE_ADD,
             result,
-            createLong(microseconds / Interval.MICROSECONDS_PER_DAY))
+            scaleAmount(microseconds / Interval.MICROSECONDS_PER_DAY, factors))
         : createCall(
             ScalarFunction.TIMESTAMP_ADD,
             createString("MICROSECOND"),
-            createLong(microseconds),
+            scaleAmount(microseconds, factors),
             result);
+  }
+
+  private static boolean isIntervalLiteral(Expression value) {
+    return value instanceof Literal literal && literal.value() instanceof Interval;
+  }
+
+  /** {@code factors} are an interval and, optionally, the integer that multiplies it. */
+  private static Expression scaleAmount(long amount, List<Expression> factors) {
+    return factors.size() == 1
+        ? createLong(amount)
+        : createOperation(ScalarFunction.MULTIPLY, factors.getLast(), createLong(amount));
   }
 
   private static Expression castToDecimal(Expression operand) {

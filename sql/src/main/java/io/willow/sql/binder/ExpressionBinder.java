@@ -57,6 +57,7 @@ final class ExpressionBinder {
   private final Map<String, SqlNode> aliases = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<Expression, ColumnReference> assignedColumns = new HashMap<>();
   private final Map<ColumnReference, Expression> pendingAssignments = new LinkedHashMap<>();
+  private final HigherOrderFunctions lambdas = new HigherOrderFunctions(this);
   private @Nullable WindowBinder windowBinder;
   private Relation relation;
   private boolean prefersAliases;
@@ -129,30 +130,36 @@ final class ExpressionBinder {
     return Lists.map(Operators.listRowFields(node), this::bindExpression);
   }
 
-  /** Binds an ORDER BY item, which may give the name or position of one of {@code outputs}. */
-  SortKey bindSortKey(SqlNode item, List<NamedColumn> outputs) {
+  /** Binds ORDER BY items, which may give names or positions of {@code outputs}, or ALL of them. */
+  List<SortKey> bindOrderBy(List<SqlNode> items, List<NamedColumn> outputs) {
+    return items.stream()
+        .flatMap(item -> environment.locateErrors(item, () -> bindSortKeys(item, outputs)).stream())
+        .toList();
+  }
+
+  private List<SortKey> bindSortKeys(SqlNode item, List<NamedColumn> outputs) {
     SqlKind kind = item.getKind();
     if (kind == SqlKind.DESCENDING || kind == SqlKind.NULLS_FIRST || kind == SqlKind.NULLS_LAST) {
-      SortKey key = bindSortKey(((SqlCall) item).operand(0), outputs);
-      return new SortKey(
-          key.column(),
-          key.descending() || kind == SqlKind.DESCENDING,
-          kind == SqlKind.NULLS_FIRST);
+      return Lists.map(
+          bindSortKeys(((SqlCall) item).operand(0), outputs),
+          key ->
+              new SortKey(
+                  key.column(),
+                  key.descending() || kind == SqlKind.DESCENDING,
+                  kind == SqlKind.NULLS_FIRST));
     }
-    return environment.locateErrors(
-        item,
-        () ->
-            SortKey.createAscending(
-                assignColumn(
-                    switch (item) {
-                      case SqlNumericLiteral position when !outputs.isEmpty() ->
-                          selectByPosition(outputs, position).value();
-                      case SqlIdentifier name when name.isSimple() ->
-                          new Scope(outputs)
-                              .findColumn(name.names)
-                              .orElseGet(() -> bindExpression(item));
-                      default -> bindExpression(item);
-                    })));
+    List<Expression> values =
+        switch (item) {
+          case SqlNumericLiteral position when !outputs.isEmpty() ->
+              List.of(selectByPosition(outputs, position).value());
+          case SqlIdentifier _ when !outputs.isEmpty() && Operators.isMarker(item, "$all") ->
+              Lists.map(outputs, NamedColumn::value);
+          case SqlIdentifier name when name.isSimple() ->
+              List.of(
+                  new Scope(outputs).findColumn(name.names).orElseGet(() -> bindExpression(item)));
+          default -> List.of(bindExpression(item));
+        };
+    return Lists.map(values, value -> SortKey.createAscending(assignColumn(value)));
   }
 
   static <T> T selectByPosition(List<T> items, SqlNumericLiteral literal) {
@@ -180,13 +187,17 @@ final class ExpressionBinder {
     return grouped;
   }
 
-  /** Binds a part of an expression, without {@link #applyGrouping}. */
-  Expression bindOperand(SqlNode node) {
-    if (++depth > MAX_EXPRESSION_DEPTH) {
+  static void checkDepth(int depth) {
+    if (depth > MAX_EXPRESSION_DEPTH) {
       throw new WillowException(
           ErrorCode.LIMIT_EXCEEDED,
           "The expression is nested more than " + MAX_EXPRESSION_DEPTH + " levels deep");
     }
+  }
+
+  /** Binds a part of an expression, without {@link #applyGrouping}. */
+  Expression bindOperand(SqlNode node) {
+    checkDepth(++depth);
     Expression expression =
         environment.locateErrors(
             node,
@@ -237,6 +248,15 @@ final class ExpressionBinder {
     if (call.getFunctionQuantifier() != null) {
       throw Errors.createInvalid(name + " is not an aggregate function");
     }
+    if (HigherOrderFunctions.hasLambda(call)) {
+      return lambdas.bindCall(call);
+    }
+    if (name.equals("struct") || name.equals("arrays_zip")) {
+      return NestedValues.bindNamedFields(call, this);
+    }
+    if (Set.of("rand", "random", "uuid").contains(name)) {
+      return RandomFunctions.bindCall(call, this);
+    }
     List<Expression> arguments = Lists.map(call.getOperandList(), this::bindOperand);
     return grouping != null && (name.equals("grouping") || name.equals("grouping_id"))
         ? grouping.createGroupingId(arguments)
@@ -244,6 +264,13 @@ final class ExpressionBinder {
   }
 
   private Expression bindIdentifier(SqlIdentifier identifier) {
+    Optional<Expression> parameter = lambdas.findParameter(identifier.names);
+    if (parameter.isPresent()) {
+      return parameter.get();
+    }
+    if (Operators.isMarker(identifier, "$lambda")) {
+      throw Errors.createInvalid("A lambda is allowed only as an argument of a function");
+    }
     String name = String.join(".", identifier.names);
     Optional<Expression> column = scope.findColumn(identifier.names);
     boolean isUngrouped =

@@ -30,6 +30,8 @@ import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlPivot;
+import org.apache.calcite.sql.SqlUnpivot;
 import org.apache.calcite.sql.SqlUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,9 @@ final class FromBinder {
         () ->
             switch (node) {
               case SqlIdentifier name -> bindTable(ParsedQuery.getTableName(name), environment);
+              case SqlPivot pivot -> new Pivots(pivot.query, environment).bindPivot(pivot);
+              case SqlUnpivot unpivot ->
+                  new Pivots(unpivot.query, environment).bindUnpivot(unpivot);
               case SqlJoin join -> bindJoin(join, environment);
               case SqlCall call when call.getKind() == SqlKind.AS ->
                   applyAlias(bindFrom(call.operand(0), environment), call);

@@ -7,15 +7,15 @@ import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
-import io.willow.columnar.Field;
-import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
+import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.TypeParser;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -23,9 +23,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
 
 /** Resolves scalar functions by name. Those without a fixed signature are typed here. */
 final class FunctionCalls {
@@ -43,10 +40,10 @@ final class FunctionCalls {
             || type.value() != null) {
           throw Errors.createInvalid("Expected " + name + "(value AS type)");
         }
-        yield name.equals("cast") || arguments.getFirst().equals(Expressions.UNTYPED_NULL)
-            ? createCast(arguments.getFirst(), type.type())
-            : new Call(
-                ScalarFunction.TRY_CAST, List.of(requireValue(arguments.getFirst())), type.type());
+        Expression cast = createCheckedCast(arguments.getFirst(), type.type());
+        yield name.equals("cast") || cast instanceof Literal
+            ? cast
+            : new Call(ScalarFunction.TRY_CAST, arguments.subList(0, 1), type.type());
       }
       case "date",
           "timestamp",
@@ -60,7 +57,7 @@ final class FunctionCalls {
           "string",
           "binary" -> {
         Errors.checkArgumentCount(name, arguments, 1, 1);
-        yield createCast(
+        yield createCheckedCast(
             arguments.getFirst(),
             name.equals("int")
                 ? DataType.INTEGER
@@ -90,7 +87,32 @@ final class FunctionCalls {
             ? new Literal(time.toLocalDate(), DataType.DATE)
             : new Literal(time, DataType.TIMESTAMP);
       }
-      case "extract" -> createCall(ScalarFunction.EXTRACT, arguments);
+      case "extract", "date_part", "datepart" -> createExtract(arguments);
+      case "dateadd", "date_add" ->
+          createCall(
+              arguments.size() == 3 ? ScalarFunction.TIMESTAMP_ADD : ScalarFunction.DATE_ADD,
+              arguments);
+      case "datediff", "date_diff" ->
+          createCall(
+              arguments.size() == 3 ? ScalarFunction.TIMESTAMP_DIFF : ScalarFunction.DATE_DIFF,
+              arguments);
+      case "from_json" -> {
+        Errors.checkArgumentCount(name, arguments, 2, 2);
+        yield new Call(
+            ScalarFunction.FROM_JSON,
+            List.of(createCast(arguments.getFirst(), DataType.VARCHAR)),
+            requireStringKeys(TypeParser.parseSchema(requireConstantString(arguments.getLast()))));
+      }
+      case "typeof",
+          "dayname",
+          "monthname",
+          "zeroifnull",
+          "nullifzero",
+          "map_entries",
+          "map_from_entries" -> {
+        Errors.checkArgumentCount(name, arguments, 1, 1);
+        yield expandUnaryFunction(name, arguments.getFirst());
+      }
       case "timestampadd" -> createCall(ScalarFunction.TIMESTAMP_ADD, arguments);
       case "timestampdiff" -> createCall(ScalarFunction.TIMESTAMP_DIFF, arguments);
       case "position" -> createCall(ScalarFunction.POSITION, arguments);
@@ -104,7 +126,7 @@ final class FunctionCalls {
         };
       }
       case "named_struct" ->
-          createStruct(
+          NestedValues.createStruct(
               Lists.map(selectAlternating(arguments, 0), FunctionCalls::requireConstantString),
               selectAlternating(arguments, 1));
       case "map" -> {
@@ -127,39 +149,51 @@ final class FunctionCalls {
     };
   }
 
-  static String deriveFieldName(SqlNode field, int index) {
-    SqlNode name = field.getKind() == SqlKind.AS ? ((SqlCall) field).operand(1) : field;
-    return name instanceof SqlIdentifier identifier
-        ? identifier.names.getLast()
-        : "col" + (index + 1);
+  private static Expression expandUnaryFunction(String name, Expression value) {
+    return switch (name) {
+      case "typeof" -> createString(requireValue(value).type().toString());
+      case "dayname" -> createCall(ScalarFunction.DATE_FORMAT, value, createString("EEE"));
+      case "monthname" -> createCall(ScalarFunction.DATE_FORMAT, value, createString("MMM"));
+      case "zeroifnull" -> createCall(ScalarFunction.COALESCE, value, createInteger(0));
+      case "nullifzero" -> createCall(ScalarFunction.NULLIF, value, createInteger(0));
+      case "map_entries" ->
+          NestedValues.zipArrays(
+              List.of("key", "value"),
+              List.of(
+                  createCall(ScalarFunction.MAP_KEYS, value),
+                  createCall(ScalarFunction.MAP_VALUES, value)));
+      default -> NestedValues.createMapFromEntries(value);
+    };
   }
 
-  static Expression createStruct(List<String> names, List<Expression> fields) {
-    List<Expression> values = Lists.map(fields, Expressions::requireValue);
-    return new Call(
-        ScalarFunction.MAKE_STRUCT,
-        values,
-        DataType.struct(
-            IntStream.range(0, names.size())
-                .mapToObj(index -> new Field(names.get(index), values.get(index).type()))
-                .toList()));
+  static Expression createCheckedCast(Expression value, DataType type) {
+    if (!value.equals(Expressions.UNTYPED_NULL)) {
+      TypeCoercion.checkCast(requireValue(value).type(), type);
+    }
+    return createCast(value, type);
   }
 
-  static Expression createFieldAccess(Expression value, String name) {
-    if (value.type().kind() == TypeKind.MAP) {
-      return createCall(ScalarFunction.SUBSCRIPT, value, createString(name));
+  /** The field SECOND includes the fraction, unlike the function {@code second}. */
+  private static Expression createExtract(List<Expression> arguments) {
+    Errors.checkArgumentCount("extract", arguments, 2, 2);
+    if (!requireConstantString(arguments.getFirst()).matches("(?i)s|sec(ond)?s?")) {
+      return createCall(ScalarFunction.EXTRACT, arguments);
     }
-    int index =
-        value.type().kind() == TypeKind.STRUCT
-            ? new Schema(value.type().children()).indexOf(name)
-            : -1;
-    if (index < 0) {
-      throw Errors.createInvalid(requireValue(value).type() + " has no field " + name);
-    }
+    Expression micros =
+        createCall(
+            ScalarFunction.PMOD,
+            createCall(ScalarFunction.UNIX_MICROS, arguments.getLast()),
+            createInteger(60_000_000));
     return new Call(
-        ScalarFunction.GET_FIELD,
-        List.of(value, createInteger(index)),
-        value.type().childType(index));
+        ScalarFunction.DIVIDE, List.of(micros, createInteger(1_000_000)), DataType.decimal(8, 6));
+  }
+
+  private static DataType requireStringKeys(DataType type) {
+    if (type.kind() == TypeKind.MAP && !type.keyType().equals(DataType.VARCHAR)) {
+      throw Errors.createInvalid("The keys of a JSON object are strings, not " + type.keyType());
+    }
+    type.children().forEach(child -> requireStringKeys(child.type()));
+    return type;
   }
 
   static long requireConstantLong(Expression expression) {
@@ -170,7 +204,7 @@ final class FunctionCalls {
     throw Errors.createInvalid("Expected a constant integer argument");
   }
 
-  private static String requireConstantString(Expression expression) {
+  static String requireConstantString(Expression expression) {
     if (expression instanceof Literal literal && literal.value() instanceof String value) {
       return value;
     }

@@ -10,54 +10,128 @@ import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
+import io.willow.sql.parser.ParsedQuery;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlNode;
 
-/** Binds the functions that produce rows: the explode family and {@code range}. */
+/** Binds the functions that produce rows, such as {@code explode} and {@code range}. */
 final class Generators {
+  private static final int MAX_ARGUMENTS = 10_000;
   private static final int RANGE_CHUNK_ROWS = 10_000;
   private static final long MAX_RANGE_ROWS = 5_000_000_000L;
 
   private Generators() {}
 
-  static boolean isExplode(SqlNode node) {
-    return node instanceof SqlCall call
-        && FunctionCalls.getName(call).matches("(pos)?explode(_outer)*");
+  static boolean isGenerator(SqlNode node) {
+    return node instanceof SqlCall call && ParsedQuery.isGeneratorName(FunctionCalls.getName(call));
   }
 
   /** Extends the binder's relation, and returns it with only the generated columns named. */
   static BoundQuery bindGenerator(SqlCall call, ExpressionBinder binder) {
-    String name = FunctionCalls.getName(call);
+    String name = FunctionCalls.getName(call).replace("_outer", "");
+    boolean outer = FunctionCalls.getName(call).endsWith("_outer");
     List<Expression> arguments = Lists.map(call.getOperandList(), binder::bindExpression);
-    List<NamedColumn> columns;
-    if (name.equals("range")) {
-      Errors.checkArgumentCount(name, arguments, 1, 3);
-      columns =
-          List.of(
-              new NamedColumn(
-                  "",
-                  "id",
-                  bindRange(Lists.map(arguments, FunctionCalls::requireConstantLong), binder)));
-    } else if (isExplode(call)) {
-      Errors.checkArgumentCount(name, arguments, 1, 1);
-      List<ColumnReference> outputs =
-          appendExplode(arguments.getFirst(), name.endsWith("_outer"), binder);
-      List<String> names =
-          outputs.size() == 2 ? List.of("pos", "col") : List.of("pos", "key", "value");
-      columns =
-          IntStream.range(name.startsWith("pos") ? 0 : 1, names.size())
-              .mapToObj(index -> new NamedColumn("", names.get(index), outputs.get(index)))
-              .toList();
-    } else {
-      throw Errors.createUnsupported("The table function " + name);
-    }
+    List<NamedColumn> values =
+        switch (name) {
+          case "range" -> {
+            Errors.checkArgumentCount(name, arguments, 1, 3);
+            yield List.of(
+                new NamedColumn(
+                    "",
+                    "id",
+                    bindRange(Lists.map(arguments, FunctionCalls::requireConstantLong), binder)));
+          }
+          case "explode", "posexplode" -> {
+            Errors.checkArgumentCount(name, arguments, 1, 1);
+            List<ColumnReference> outputs = appendExplode(arguments.getFirst(), outer, binder);
+            List<String> names =
+                outputs.size() == 2 ? List.of("pos", "col") : List.of("pos", "key", "value");
+            yield nameValues(outputs, names::get)
+                .subList(name.equals("explode") ? 1 : 0, names.size());
+          }
+          case "inline" -> {
+            Errors.checkArgumentCount(name, arguments, 1, 1);
+            yield explodeStructs(arguments.getFirst(), outer, binder);
+          }
+          case "stack" -> explodeStructs(stackRows(arguments), outer, binder);
+          case "json_tuple" -> extractJsonFields(arguments, binder);
+          default -> throw Errors.createUnsupported("The table function " + name);
+        };
+    List<NamedColumn> columns =
+        Lists.map(
+            values, value -> new NamedColumn("", value.name(), binder.assignColumn(value.value())));
     return new BoundQuery(binder.getRelation(), columns);
+  }
+
+  private static List<NamedColumn> nameValues(
+      List<? extends Expression> values, IntFunction<String> names) {
+    return IntStream.range(0, values.size())
+        .mapToObj(index -> new NamedColumn("", names.apply(index), values.get(index)))
+        .toList();
+  }
+
+  private static List<NamedColumn> explodeStructs(
+      Expression array, boolean outer, ExpressionBinder binder) {
+    NestedValues.requireKind("inline", array, TypeKind.ARRAY);
+    Expression struct = appendExplode(array, outer, binder).getLast();
+    NestedValues.requireKind("An element of inline", struct, TypeKind.STRUCT);
+    return nameValues(
+        NestedValues.listFields(struct), index -> struct.type().children().get(index).name());
+  }
+
+  /** Arranges the values after the row count in an array of structs, padded with NULLs. */
+  private static Expression stackRows(List<Expression> arguments) {
+    Errors.checkArgumentCount("stack", arguments, 2, MAX_ARGUMENTS);
+    long rowCount = FunctionCalls.requireConstantLong(arguments.getFirst());
+    if (rowCount < 1 || rowCount > MAX_ARGUMENTS) {
+      throw Errors.createInvalid("stack needs 1 to " + MAX_ARGUMENTS + " rows, got " + rowCount);
+    }
+    int columnCount = Math.ceilDiv(arguments.size() - 1, (int) rowCount);
+    List<String> names = new ArrayList<>();
+    List<Expression> columns = new ArrayList<>();
+    for (int column = 0; column < columnCount; column++) {
+      names.add("col" + column);
+      columns.add(
+          createCall(
+              ScalarFunction.MAKE_ARRAY,
+              IntStream.iterate(column + 1, index -> index + columnCount)
+                  .limit(rowCount)
+                  .mapToObj(
+                      index ->
+                          index < arguments.size()
+                              ? arguments.get(index)
+                              : Expressions.UNTYPED_NULL)
+                  .toList()));
+    }
+    return NestedValues.zipArrays(names, columns);
+  }
+
+  /** Parses the document once, as a struct of strings. */
+  private static List<NamedColumn> extractJsonFields(
+      List<Expression> arguments, ExpressionBinder binder) {
+    Errors.checkArgumentCount("json_tuple", arguments, 2, MAX_ARGUMENTS);
+    List<Field> fields =
+        Lists.map(
+            arguments.subList(1, arguments.size()),
+            key -> new Field(FunctionCalls.requireConstantString(key), DataType.VARCHAR));
+    DataType type = DataType.struct(fields.stream().distinct().toList());
+    Expression document = Expressions.createCast(arguments.getFirst(), DataType.VARCHAR);
+    List<Expression> values =
+        NestedValues.listFields(
+            binder.assignColumn(
+                new Expression.Call(ScalarFunction.FROM_JSON, List.of(document), type)));
+    return nameValues(
+        Lists.map(fields, field -> values.get(type.children().indexOf(field))),
+        index -> "c" + index);
   }
 
   private static List<ColumnReference> appendExplode(

@@ -15,13 +15,12 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.BinaryOperator;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.fun.SqlBetweenOperator;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlLikeOperator;
@@ -75,47 +74,62 @@ record Operators(ExpressionBinder binder) {
                     : like.isCaseSensitive() ? ScalarFunction.LIKE : ScalarFunction.ILIKE,
                 bindOperands(call)));
       }
-      case PLUS -> bindArithmetic(ScalarFunction.ADD, call);
+      case PLUS ->
+          bindMarkedOperator(
+              call,
+              ScalarFunction.ADD,
+              "$concat",
+              (left, right) -> createCall(ScalarFunction.CONCAT, left, right));
       case MINUS -> bindArithmetic(ScalarFunction.SUBTRACT, call);
       case TIMES -> bindArithmetic(ScalarFunction.MULTIPLY, call);
       case MOD -> bindArithmetic(ScalarFunction.MODULO, call);
       case DIVIDE ->
-          call.operand(0) instanceof SqlCall left
-                  && left.getKind() == SqlKind.DIVIDE
-                  && left.operand(1) instanceof SqlIdentifier marker
-                  && marker.names.contains("$div")
-              ? Arithmetic.createIntegerDivision(
-                  binder.bindOperand(left.operand(0)), binder.bindOperand(call.operand(1)))
-              : bindArithmetic(ScalarFunction.DIVIDE, call);
-      case MINUS_PREFIX -> createCall(ScalarFunction.NEGATE, bindOperands(call));
+          bindMarkedOperator(
+              call, ScalarFunction.DIVIDE, "$div", Arithmetic::createIntegerDivision);
+      case MINUS_PREFIX ->
+          createCall(
+              binder.environment.source().getFirstToken(call).text().equals("~")
+                  ? ScalarFunction.BITWISE_NOT
+                  : ScalarFunction.NEGATE,
+              bindOperands(call));
       case PLUS_PREFIX -> binder.bindOperand(call.operand(0));
       case CASE -> bindCase((SqlCase) call);
       case DOT ->
-          FunctionCalls.createFieldAccess(
+          NestedValues.createFieldAccess(
               binder.bindOperand(call.operand(0)), call.operand(1).toString());
       case ITEM ->
           call.operand(1) instanceof SqlCall index && FunctionCalls.getName(index).equals("$cast")
-              ? createCast(
+              ? FunctionCalls.createCheckedCast(
                   binder.bindOperand(call.operand(0)), binder.bindOperand(index.operand(0)).type())
               : createCall(ScalarFunction.SUBSCRIPT, bindOperands(call));
-      case ROW ->
-          FunctionCalls.createStruct(
-              IntStream.range(0, call.operandCount())
-                  .mapToObj(index -> FunctionCalls.deriveFieldName(call.operand(index), index))
-                  .toList(),
-              Lists.map(
-                  call.getOperandList(), field -> binder.bindOperand(SqlUtil.stripAs(field))));
-      default ->
-          createCall(
-              switch (call.getOperator().getName()) {
-                case "||" -> ScalarFunction.CONCAT;
-                case "&" -> ScalarFunction.BITWISE_AND;
-                case "^" -> ScalarFunction.BITWISE_XOR;
-                case "<<" -> ScalarFunction.SHIFT_LEFT;
-                default -> throw Errors.createUnsupported(call);
-              },
-              bindOperands(call));
+      case ROW -> NestedValues.bindNamedFields(call, binder);
+      default -> {
+        if (!FunctionCalls.getName(call).equals("<<")) {
+          throw Errors.createUnsupported(call);
+        }
+        yield BitwiseOperators.bindChain(call, binder);
+      }
     };
+  }
+
+  /** Returns whether {@code node} is a name or call by which the parser marks Spark's syntax. */
+  static boolean isMarker(SqlNode node, String marker) {
+    return node instanceof SqlIdentifier name
+        ? name.names.equals(List.of(marker))
+        : node instanceof SqlCall call && call.getOperator().getName().equals(marker);
+  }
+
+  /**
+   * Binds {@code a op marker op b} with {@code marked}, and a plain {@code a op b} as arithmetic.
+   */
+  private Expression bindMarkedOperator(
+      SqlCall call, ScalarFunction plain, String marker, BinaryOperator<Expression> marked) {
+    if (call.operand(0) instanceof SqlCall left
+        && left.getKind() == call.getKind()
+        && isMarker(left.operand(1), marker)) {
+      return marked.apply(binder.bindOperand(left.operand(0)), binder.bindOperand(call.operand(1)));
+    }
+    return bindArithmetic(plain, call);
   }
 
   static ScalarFunction getComparison(SqlKind kind) {

@@ -2,7 +2,6 @@ package io.willow.sql.binder;
 
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.ColumnAllocator;
-import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SortKey;
 import io.willow.sql.parser.ParsedQuery;
@@ -61,7 +60,7 @@ public final class QueryBinder {
       return query;
     }
     ExpressionBinder binder = new ExpressionBinder(query, environment);
-    List<SortKey> keys = Lists.map(order, item -> binder.bindSortKey(item, query.columns()));
+    List<SortKey> keys = binder.bindOrderBy(order, query.columns());
     return new BoundQuery(binder.getRelation(), query.columns(), keys);
   }
 

@@ -5,8 +5,13 @@ import static io.willow.sql.logical.Expressions.requireValue;
 import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.sql.logical.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 
 /** Resolves dotted names, in any letter case, among the columns of one FROM clause. */
 record Scope(List<NamedColumn> columns) {
@@ -29,12 +34,35 @@ record Scope(List<NamedColumn> columns) {
       if (matches.size() == 1) {
         Expression value = matches.getFirst();
         for (String field : names.subList(nameIndex + 1, names.size())) {
-          value = FunctionCalls.createFieldAccess(value, field);
+          value = NestedValues.createFieldAccess(value, field);
         }
         return Optional.of(value);
       }
     }
     return Optional.empty();
+  }
+
+  /** Expands a star of {@code select}, without the columns of an EXCEPT clause that follows it. */
+  List<NamedColumn> expandStar(SqlIdentifier star, SqlSelect select) {
+    List<NamedColumn> expanded = new ArrayList<>(expandStar(getPrefix(star)));
+    List<SqlNode> items = select.getSelectList();
+    SqlNode next = items.get(Math.min(items.indexOf(star) + 1, items.size() - 1));
+    if (next instanceof SqlCall clause && Operators.isMarker(clause, "$except")) {
+      for (SqlNode excluded : clause.getOperandList()) {
+        if (!(excluded instanceof SqlIdentifier name)
+            || !expanded.removeIf(
+                column ->
+                    column.name().equalsIgnoreCase(name.names.getLast())
+                        && column.matchesQualifier(String.join(".", getPrefix(name))))) {
+          throw Errors.createInvalid(excluded + " in EXCEPT is not a column of " + star);
+        }
+      }
+    }
+    return expanded;
+  }
+
+  private static List<String> getPrefix(SqlIdentifier name) {
+    return name.names.subList(0, name.names.size() - 1);
   }
 
   /** Expands {@code *} after {@code prefix}, which is empty or names a table or a struct. */
@@ -56,6 +84,6 @@ record Scope(List<NamedColumn> columns) {
         struct.type().children(),
         field ->
             new NamedColumn(
-                "", field.name(), FunctionCalls.createFieldAccess(struct, field.name())));
+                "", field.name(), NestedValues.createFieldAccess(struct, field.name())));
   }
 }

@@ -36,7 +36,7 @@ final class SelectBinder {
     new AggregationBinder(binder).bindAggregation(select, order);
     applyFilter(select.getHaving());
     List<NamedColumn> outputs = new ArrayList<>();
-    for (SqlNode item : select.getSelectList()) {
+    for (SqlNode item : listItems(select)) {
       for (NamedColumn output :
           binder.environment.locateErrors(item, () -> bindItem(item, outputs.size()))) {
         outputs.add(
@@ -50,7 +50,7 @@ final class SelectBinder {
     }
     applyFilter(select.getQualify());
     binder.enterOrderBy();
-    List<SortKey> keys = Lists.map(order, item -> binder.bindSortKey(item, outputs));
+    List<SortKey> keys = binder.bindOrderBy(order, outputs);
     Relation relation = binder.getRelation();
     if (select.isDistinct()) {
       List<ColumnReference> columns =
@@ -67,14 +67,28 @@ final class SelectBinder {
     return new BoundQuery(relation, outputs, keys);
   }
 
+  /** Returns the select list without the EXCEPT clauses of its stars. */
+  static List<SqlNode> listItems(SqlSelect select) {
+    return Lists.filter(select.getSelectList(), item -> !Operators.isMarker(item, "$except"));
+  }
+
   private List<NamedColumn> bindItem(SqlNode item, int index) {
     SqlNode value = SqlUtil.stripAs(item);
     if (value instanceof SqlIdentifier identifier && identifier.isStar()) {
       return Lists.map(
-          binder.scope.expandStar(identifier.names.subList(0, identifier.names.size() - 1)),
+          binder.scope.expandStar(identifier, select),
           column -> new NamedColumn("", column.name(), binder.applyGrouping(column.value())));
     }
-    if (Generators.isExplode(value)) {
+    List<SqlNode> parts = Operators.listRowFields(value);
+    if (parts.size() == 2
+        && Generators.isGenerator(parts.getFirst())
+        && Operators.isMarker(parts.getLast(), "$as")) {
+      return Generators.bindGenerator((SqlCall) parts.getFirst(), binder)
+          .applyAlias(
+              "", Lists.map(((SqlCall) parts.getLast()).getOperandList(), SqlNode::toString))
+          .columns();
+    }
+    if (Generators.isGenerator(value)) {
       return Generators.bindGenerator((SqlCall) value, binder)
           .applyAlias(
               "", item.getKind() == SqlKind.AS ? List.of(deriveName(item, index)) : List.of())

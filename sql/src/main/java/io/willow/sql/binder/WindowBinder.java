@@ -57,8 +57,7 @@ final class WindowBinder {
     List<ColumnReference> partitionKeys =
         Lists.map(
             window.getPartitionList(), key -> binder.assignColumn(binder.bindExpression(key)));
-    List<SortKey> orderKeys =
-        Lists.map(window.getOrderList(), key -> binder.bindSortKey(key, List.of()));
+    List<SortKey> orderKeys = binder.bindOrderBy(window.getOrderList(), List.of());
     List<ColumnReference> operands = new ArrayList<>();
     Frame frame =
         window.getLowerBound() == null && orderKeys.isEmpty()

@@ -20,7 +20,8 @@ import org.apache.calcite.sql.validate.SqlConformanceEnum;
  * it.
  *
  * <p>All names are quoted. Constants and types become {@code $constant(index)}, so their values
- * follow Spark's rules. Special call syntax becomes an ordinary call. Each output line comes from
+ * follow Spark's rules. Special call syntax becomes an ordinary call, and syntax that Calcite lacks
+ * becomes a marker name such as {@code $div} inside syntax that it has. Each output line comes from
  * one source token, which maps Calcite's positions back to the source.
  */
 final class DialectTranslator {
@@ -38,6 +39,7 @@ final class DialectTranslator {
   private final StringBuilder output = new StringBuilder();
   private final List<Token> lineTokens = new ArrayList<>();
   private final List<Expression> constants = new ArrayList<>();
+  private boolean followsDistributeBy;
 
   DialectTranslator(TokenStream tokens, ConstantParser constantParser) {
     this.tokens = tokens;
@@ -90,7 +92,9 @@ final class DialectTranslator {
       } else if (token.isAnyOf("ORDER")
           && Set.of("ARRAY_AGG", "COLLECT_LIST", "STRING_AGG", "LISTAGG").contains(function)) {
         emitText(") WITHIN GROUP (ORDER");
-      } else if (!translateSeparator(function, token) && !translateSparkSyntax(token, depth)) {
+      } else if (!translateSeparator(function, token)
+          && !translateOperator(token, depth)
+          && !translateClause(function, token, depth)) {
         emitText(
             token.isName() && !Keywords.isKeyword(tokens) ? quoteName(token.text()) : token.text());
       }
@@ -100,8 +104,13 @@ final class DialectTranslator {
   private void translateParentheses(String function, int depth) {
     emitText("(");
     Token first = tokens.peekToken(0);
-    if (first.kind() == Kind.WORD
-        && Set.of("EXTRACT", "TIMESTAMPADD", "TIMESTAMPDIFF").contains(function)) {
+    boolean startsWithUnit =
+        switch (function) {
+          case "EXTRACT", "TIMESTAMPADD", "TIMESTAMPDIFF" -> true;
+          case "DATEADD", "DATE_ADD", "DATEDIFF", "DATE_DIFF" -> tokens.countRemainingItems() == 3;
+          default -> false;
+        };
+    if (first.kind() == Kind.WORD && startsWithUnit) {
       emitString(tokens.readToken().text());
     } else if (function.equals("TRIM")) {
       // trim(side, [characters,] string)
@@ -110,7 +119,10 @@ final class DialectTranslator {
       tokens.acceptKeywords("FROM");
       emitText(",");
     }
+    boolean outerFollowsDistributeBy = followsDistributeBy;
+    followsDistributeBy = false;
     translateSequence(function, depth + 1);
+    followsDistributeBy = outerFollowsDistributeBy;
     tokens.expectKeyword(")");
     emitText(")");
   }
@@ -140,33 +152,103 @@ final class DialectTranslator {
     return isSeparator;
   }
 
-  private boolean translateSparkSyntax(Token token, int depth) {
+  private boolean translateOperator(Token token, int depth) {
+    switch (token.getKeyword()) {
+      case "==" -> emitText("=");
+      case "!" -> emitText("NOT");
+      // The binder tells this from a minus by its source token.
+      case "~" -> emitText("-");
+      case "DIV" -> emitText("/ `$div` /");
+      case "||" -> emitText("+ `$concat` +");
+      case "|", "^", "&", "<<", ">>", ">>>" ->
+          emitText("<< `$" + token.text() + "`(" + depth + ") <<");
+      case "->" -> emitText(", `$lambda`,");
+      case "::" -> {
+        // A subscript has the precedence of a postfix cast.
+        emitText("[`$cast`(");
+        emitConstant(new Literal(null, TypeParser.readType(tokens)));
+        emitText(")]");
+      }
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean translateClause(String function, Token token, int depth) {
+    Token previous = tokens.peekToken(-2);
     Token next = tokens.peekToken(0);
-    if (token.isAnyOf("==")) {
-      emitText("=");
-    } else if (token.isAnyOf("::")) {
-      // A subscript has the precedence of a postfix cast.
-      emitText("[`$cast`(");
-      emitConstant(new Literal(null, TypeParser.readType(tokens)));
-      emitText(")]");
-    } else if (token.isAnyOf("STRUCT") && next.isAnyOf("(")) {
-      emitText("ROW");
-    } else if (token.isAnyOf("DIV")) {
-      emitText("/ `$div` /");
-    } else if (token.isAnyOf("REGEXP") && !next.isAnyOf("(")) {
+    if (token.isAnyOf("REGEXP") && !next.isAnyOf("(")) {
       emitText("RLIKE");
-    } else if (token.isAnyOf("SEMI", "ANTI")
-        && next.isAnyOf("JOIN")
-        && !tokens.peekToken(-2).isAnyOf("LEFT")) {
+    } else if (token.isAnyOf("AS") && function.equals("STRUCT")) {
+      emitText(", `$as`, " + quoteName(tokens.readName()));
+    } else if (token.isAnyOf("SEMI", "ANTI") && next.isAnyOf("JOIN") && !previous.isAnyOf("LEFT")) {
       emitText("LEFT " + token.text());
     } else if (token.isAnyOf("LATERAL") && tokens.acceptKeywords("VIEW")) {
       translateLateralView(depth);
-    } else if (token.isAnyOf("->")) {
-      throw tokens.createError(ErrorCode.UNSUPPORTED, token, "Lambda functions are not supported");
+    } else if (next.isAnyOf("(") && ParsedQuery.isGeneratorName(token.text())) {
+      translateGenerator(
+          token, previous.isAnyOf("FROM", "JOIN", "LATERAL") || token.isAnyOf("RANGE"), depth);
+    } else if (token.isAnyOf("VALUES")
+        && previous.isAnyOf("FROM", "JOIN")
+        && Keywords.isKeyword(tokens)) {
+      translateInlineTable(depth);
+    } else if (token.isAnyOf("EXCEPT") && previous.isAnyOf("*") && tokens.acceptKeywords("(")) {
+      emitText(", `$except`");
+      translateParentheses("", depth);
+    } else if (token.isAnyOf("FOR") && Set.of("PIVOT", "UNPIVOT", "NULLS").contains(function)) {
+      emitText("FOR");
+    } else if (token.isAnyOf("ALL") && previous.isAnyOf("BY")) {
+      emitText("`$all`");
+    } else if (token.isAnyOf("WITH")
+        && next.isAnyOf("ROLLUP", "CUBE")
+        && !tokens.peekToken(1).isAnyOf("AS", "(")) {
+      emitText(", `$" + tokens.readToken().getKeyword() + "`");
+    } else if (token.isAnyOf("DISTRIBUTE", "CLUSTER", "SORT") && tokens.acceptKeywords("BY")) {
+      translateLayoutClause(function, token);
     } else {
       return false;
     }
     return true;
+  }
+
+  /** A total order by the keys clusters the rows and sorts each task's rows. */
+  private void translateLayoutClause(String function, Token token) {
+    if (function.equals("OVER")) {
+      emitText(token.isAnyOf("SORT") ? "ORDER BY" : "PARTITION BY");
+      return;
+    }
+    emitText(token.isAnyOf("SORT") && followsDistributeBy ? "," : "ORDER BY");
+    followsDistributeBy = token.isAnyOf("DISTRIBUTE");
+  }
+
+  private void translateGenerator(Token name, boolean isTable, int depth) {
+    emitText((isTable ? "TABLE(" : "(") + quoteName(name.text()));
+    tokens.expectKeyword("(");
+    translateParentheses("", depth);
+    if (!isTable && tokens.acceptKeywords("AS", "(")) {
+      // The row (generator, $as(names)) stands for several aliases.
+      emitText(", `$as`");
+      translateParentheses("", depth);
+    }
+    emitText(")");
+  }
+
+  private void translateInlineTable(int depth) {
+    String prefix = "(VALUES";
+    do {
+      emitText(prefix);
+      prefix = ",";
+      Expression constant = constantParser.readConstant();
+      if (constant != null) {
+        emitConstant(constant);
+      } else {
+        tokens.expectKeyword("(");
+        translateParentheses("", depth);
+      }
+    } while (tokens.acceptKeywords(","));
+    emitText(")");
   }
 
   private void translateLateralView(int depth) {
@@ -194,12 +276,22 @@ final class DialectTranslator {
     // Calcite's grammar needs plain integers in LIMIT and OFFSET.
     if (constant instanceof Literal(Integer value, DataType type)
         && type.equals(DataType.INTEGER)
-        && value >= 0) {
+        && value >= 0
+        && !followsComplement()) {
       emitText(value.toString());
       return;
     }
     emitText("`" + ParsedQuery.CONSTANT_FUNCTION + "`(" + constants.size() + ")");
     constants.add(constant);
+  }
+
+  /** Calcite folds a minus into a plain integer, which would lose a bitwise complement. */
+  private boolean followsComplement() {
+    int distance = -2;
+    while (tokens.peekToken(distance).isAnyOf("(", "-", "+")) {
+      distance--;
+    }
+    return tokens.peekToken(distance).isAnyOf("~");
   }
 
   private void emitText(String text) {

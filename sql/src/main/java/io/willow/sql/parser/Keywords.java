@@ -30,7 +30,6 @@ final class Keywords {
           "END",
           "ESCAPE",
           "EXCEPT",
-          "EXISTS",
           "FALSE",
           "FETCH",
           "FROM",
@@ -78,12 +77,16 @@ final class Keywords {
       case "PRECEDING", "FOLLOWING" -> next.isAnyOf("AND", ")") && !previous.isAnyOf("(", ",");
       case "ONLY" -> previous.isAnyOf("ROW", "ROWS");
       case "FIRST", "LAST", "NEXT" -> previous.isAnyOf("NULLS", "FETCH");
-      case "NULLS" -> next.isAnyOf("FIRST", "LAST") || previous.isAnyOf("IGNORE", "RESPECT");
-      case "IGNORE", "RESPECT" -> next.isAnyOf("NULLS");
+      case "NULLS" ->
+          next.isAnyOf("FIRST", "LAST")
+              || previous.isAnyOf("IGNORE", "RESPECT", "INCLUDE", "EXCLUDE");
+      case "IGNORE", "RESPECT", "INCLUDE", "EXCLUDE" -> next.isAnyOf("NULLS");
       case "FILTER" -> next.isAnyOf("(") && tokens.peekToken(1).isAnyOf("WHERE");
+      case "EXISTS" -> tokens.isSubqueryNext();
       case "WITHIN" -> next.isAnyOf("GROUP");
       case "WINDOW" -> tokens.peekToken(1).isAnyOf("AS") && tokens.peekToken(2).isAnyOf("(");
-      case "ROLLUP", "CUBE", "PIVOT", "UNPIVOT", "UNNEST" -> next.isAnyOf("(");
+      case "ROLLUP", "CUBE", "PIVOT", "UNNEST" -> next.isAnyOf("(");
+      case "UNPIVOT" -> next.isAnyOf("(", "INCLUDE", "EXCLUDE");
       case "GROUPING" -> next.isAnyOf("SETS");
       case "SETS" -> previous.isAnyOf("GROUPING");
       case "VALUES" -> next.isAnyOf("(") || isNumberNext || next.kind() == Token.Kind.STRING;

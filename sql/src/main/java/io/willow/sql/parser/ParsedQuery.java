@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -17,7 +18,9 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlPivot;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlUnpivot;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +28,9 @@ import org.jspecify.annotations.Nullable;
 /** Calcite's syntax tree of a query, with the constants and source tokens that it refers to. */
 public final class ParsedQuery {
   static final String CONSTANT_FUNCTION = "$constant";
+
+  private static final Pattern GENERATOR =
+      Pattern.compile("(?i)range|stack|json_tuple|(inline|(pos)?explode)(_outer)?");
 
   private final SqlNode root;
   private final TokenStream source;
@@ -39,6 +45,11 @@ public final class ParsedQuery {
     this.constants = constants;
   }
 
+  /** Returns whether the function {@code name} produces rows. */
+  public static boolean isGeneratorName(String name) {
+    return GENERATOR.matcher(name).matches();
+  }
+
   public SqlNode getRoot() {
     return root;
   }
@@ -50,8 +61,13 @@ public final class ParsedQuery {
         : null;
   }
 
+  /** Returns the first token of {@code node} after any opening parentheses. */
   public Token getFirstToken(SqlNode node) {
-    return lineTokens.get(Math.max(0, node.getParserPosition().getLineNum() - 1));
+    int line = Math.max(0, node.getParserPosition().getLineNum() - 1);
+    while (line + 1 < lineTokens.size() && lineTokens.get(line).isAnyOf("(")) {
+      line++;
+    }
+    return lineTokens.get(line);
   }
 
   public WillowException createError(ErrorCode code, SqlNode node, String message) {
@@ -87,6 +103,8 @@ public final class ParsedQuery {
         List<SqlNode> tables =
             switch (call) {
               case SqlSelect select -> Stream.ofNullable(select.getFrom()).toList();
+              case SqlPivot pivot -> List.of(pivot.query);
+              case SqlUnpivot unpivot -> List.of(unpivot.query);
               case SqlJoin join -> List.of(join.getLeft(), join.getRight());
               default ->
                   isTable && call.getKind() == SqlKind.AS

@@ -19,7 +19,7 @@ final class TokenStream {
           |(?<quoted>[rR]?'(?:[^'\\\\]++|\\\\.|'')*+'|"(?:[^"\\\\]++|\\\\.|"")*+"|`(?:[^`]++|``)*+`)\
           |(?<number>(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?[\\p{L}\\d_]*+)\
           |(?<word>[\\p{L}_][\\p{L}\\d_]*+)\
-          |<=>|<<|>>|<>|[<>!=]=|\\|\\||::|->|.\
+          |<=>|<<|>>>?|<>|[<>!=]=|\\|\\||::|->|.\
           """,
           Pattern.DOTALL);
   private static final Pattern ESCAPE =
@@ -94,6 +94,32 @@ final class TokenStream {
         : new Token(Kind.END, "", source.length());
   }
 
+  /** Counts the comma-separated items up to the parenthesis that closes the one just read. */
+  int countRemainingItems() {
+    int itemCount = 1;
+    int depth = 0;
+    for (int position = index; position < tokens.size() && depth >= 0; position++) {
+      switch (tokens.get(position).getKeyword()) {
+        case "(" -> depth++;
+        case ")" -> depth--;
+        case "," -> itemCount += depth == 0 ? 1 : 0;
+        default -> {}
+      }
+    }
+    return itemCount;
+  }
+
+  /** Returns whether the next tokens are opening parentheses and the start of a query. */
+  boolean isSubqueryNext() {
+    int distance = 0;
+    while (peekToken(distance).isAnyOf("(")) {
+      distance++;
+    }
+    return distance > 0
+        && peekToken(distance).isAnyOf("SELECT", "WITH", "VALUES")
+        && !peekToken(distance + 1).isAnyOf(",", ")");
+  }
+
   Token readToken() {
     index++;
     return peekToken(-1);
@@ -138,8 +164,10 @@ final class TokenStream {
 
   /** Consumes one closing angle bracket, which may be half of a shift operator. */
   void expectClosingAngle() {
-    if (peekToken(0).isAnyOf(">>")) {
-      tokens.set(index, new Token(Kind.SYMBOL, ">", peekToken(0).offset() + 1));
+    if (peekToken(0).isAnyOf(">>", ">>>")) {
+      tokens.set(
+          index,
+          new Token(Kind.SYMBOL, peekToken(0).text().substring(1), peekToken(0).offset() + 1));
     } else {
       expectKeyword(">");
     }

@@ -9,6 +9,19 @@ import java.util.List;
 public final class TypeParser {
   private TypeParser() {}
 
+  /** Parses a nested type, or a field list such as {@code id INT, name STRING} as a struct. */
+  public static DataType parseSchema(String text) {
+    TokenStream tokens = new TokenStream(text);
+    DataType type =
+        tokens.peekToken(1).isAnyOf("<")
+            ? readType(tokens)
+            : DataType.struct(tokens.readList(() -> readField(tokens)));
+    if (!tokens.isAtEnd()) {
+      throw tokens.createSyntaxError("the end of the schema");
+    }
+    return type;
+  }
+
   static DataType readType(TokenStream tokens) {
     Token name = tokens.readToken();
     List<Integer> parameters = List.of();

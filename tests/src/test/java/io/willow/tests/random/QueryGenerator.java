@@ -108,6 +108,17 @@ final class QueryGenerator {
   private Select generateAggregation(Source source, boolean inexact) {
     AggregateGenerator aggregates = new AggregateGenerator(choices, source.columns());
     List<Column> keys = choices.pickDistinct(source.columns(), choices.nextInt(0, 3));
+    if (choices.nextBoolean(20)) {
+      Column column = choices.pickOne(source.columns());
+      keys.addFirst(
+          new Column(
+              "COALESCE("
+                  + getExpressions(source).generate(column.type(), 2)
+                  + ", "
+                  + column.sql()
+                  + ")",
+              column.type()));
+    }
     List<Column> outputs = new ArrayList<>(keys);
     String suffix = "";
     if (!keys.isEmpty() && choices.nextBoolean(15)) {
@@ -268,13 +279,16 @@ final class QueryGenerator {
         + ")";
   }
 
-  private Source generateSubquerySource(Source outer, boolean allowsInequality) {
+  private Source generateSubquerySource(Source outer) {
     Source inner = generateScan(10 * MAX_PAIR_COUNT / (outer.maxRowCount() + 1));
     List<String> predicates = choices.generateList(0, 1, getExpressions(inner)::generatePredicate);
     if (choices.nextBoolean(60)) {
       predicates.add(generateEquality(outer, inner));
     }
-    if (allowsInequality && choices.nextBoolean(30)) {
+    if (choices.nextBoolean(10)) {
+      predicates.add(generateSubqueryPredicate(inner));
+    }
+    if (choices.nextBoolean(20)) {
       predicates.add(getExpressions(outer, inner).generatePredicate());
     }
     String filter = predicates.isEmpty() ? "" : " WHERE " + String.join(" AND ", predicates);
@@ -282,7 +296,7 @@ final class QueryGenerator {
   }
 
   private Column generateScalarSubquery(Source outer) {
-    Source inner = generateSubquerySource(outer, false);
+    Source inner = generateSubquerySource(outer);
     Column aggregate = new AggregateGenerator(choices, inner.columns()).generateAggregate();
     return new Column(
         "(SELECT " + aggregate.sql() + " FROM " + inner.sql() + ")", aggregate.type());
@@ -300,18 +314,14 @@ final class QueryGenerator {
             + ")";
       }
       case 1, 2 ->
-          "("
-              + negation
-              + "EXISTS (SELECT 1 FROM "
-              + generateSubquerySource(outer, true).sql()
-              + "))";
+          "(" + negation + "EXISTS (SELECT 1 FROM " + generateSubquerySource(outer).sql() + "))";
       default -> {
         Column value = getExpressions(outer).generateAny(1);
-        Source inner = generateSubquerySource(outer, false);
-        yield "(%s %sIN (SELECT %s FROM %s))"
+        Source inner = generateSubquerySource(outer);
+        yield "(%s %s (SELECT %s FROM %s))"
             .formatted(
                 value.sql(),
-                negation,
+                choices.nextBoolean(85) ? negation + "IN" : choices.pickOne("< ANY", ">= ALL"),
                 getExpressions(inner).generate(value.type(), 1),
                 inner.sql());
       }

@@ -83,6 +83,7 @@ class RandomQueryTest {
     } catch (SQLException e) {
       // Mostly an overflow. Whether one occurs depends on the plan, so there is nothing to compare.
       oracleErrorCount.incrementAndGet();
+      System.out.printf("DuckDB fails on seed %d: %s%n", seed, e.getMessage().split("\n")[0]);
       return;
     } catch (RuntimeException e) {
       difference = Optional.of(e.toString());

@@ -1,0 +1,107 @@
+package io.willow.exec.function;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.willow.columnar.ByteWriter;
+import io.willow.columnar.DataType;
+import io.willow.columnar.NestedEncoding;
+import io.willow.columnar.TypeKind;
+import java.io.IOException;
+
+/**
+ * Converts JSON to a nested type, for {@code from_json}. An absent field, or a value that does not
+ * fit its type, becomes NULL.
+ */
+final class JsonReader {
+  private final TextScanner scanner = new TextScanner();
+
+  void readDocument(Invocation call, JsonParser parser) throws IOException {
+    if (!tryRead(parser, call.resultType(), call.resultAddress(), call.buffer())) {
+      call.setNull();
+    }
+  }
+
+  /** Stores the parser's current value at {@code target}; returns false for NULL. */
+  private boolean tryRead(JsonParser parser, DataType type, long target, ValueBuffer buffer)
+      throws IOException {
+    if (!accepts(type, parser.currentToken())) {
+      return false;
+    }
+    switch (type.kind()) {
+      case ARRAY, MAP -> {
+        for (int index = 0; !parser.nextToken().isStructEnd(); index++) {
+          appendElement(parser, NestedEncoding.getElementType(type, index), buffer);
+        }
+      }
+      case STRUCT -> appendFields(parser, type, buffer);
+      case BINARY -> buffer.writer().writeBytes(parser.getBinaryValue());
+      default -> {
+        if (parser.currentToken().isStructStart()) {
+          JsonPath.copyValue(parser, buffer.writer());
+        } else {
+          buffer.writer().writeUtf8(parser.getText());
+        }
+      }
+    }
+    buffer.writer().finish(target);
+    return type.isNested()
+        || type.kind() == TypeKind.VARCHAR
+        || type.kind() == TypeKind.BINARY
+        || scanner.tryParse(target, type, target);
+  }
+
+  private static boolean accepts(DataType type, JsonToken token) {
+    return switch (type.kind()) {
+      case VARCHAR -> token != JsonToken.VALUE_NULL;
+      case ARRAY -> token == JsonToken.START_ARRAY;
+      case STRUCT, MAP -> token == JsonToken.START_OBJECT;
+      case BOOLEAN -> token.isBoolean();
+      case TINYINT, SMALLINT, INTEGER, BIGINT -> token == JsonToken.VALUE_NUMBER_INT;
+      case FLOAT, DOUBLE -> token.isNumeric();
+      case DECIMAL -> token.isNumeric() || token == JsonToken.VALUE_STRING;
+      case BINARY, DATE, TIMESTAMP -> token == JsonToken.VALUE_STRING;
+    };
+  }
+
+  private void appendElement(JsonParser parser, DataType type, ValueBuffer parent)
+      throws IOException {
+    ValueBuffer buffer = parent.next();
+    if (tryRead(parser, type, buffer.slot(), buffer)) {
+      NestedEncoding.writeElement(type, buffer.slot(), parent.writer());
+    } else {
+      parser.skipChildren();
+      parent.writer().writeByte(NestedEncoding.NULL);
+    }
+  }
+
+  /** Encodes the fields in document order, then copies them in the order of {@code type}. */
+  private void appendFields(JsonParser parser, DataType type, ValueBuffer buffer)
+      throws IOException {
+    ByteWriter unordered = buffer.next().writer();
+    int[] starts = new int[type.children().size()];
+    int[] lengths = new int[starts.length];
+    while (parser.nextToken() != JsonToken.END_OBJECT) {
+      int field = 0;
+      while (field < starts.length
+          && !type.children().get(field).name().equals(parser.currentName())) {
+        field++;
+      }
+      parser.nextToken();
+      if (field < starts.length) {
+        starts[field] = unordered.length();
+        appendElement(parser, type.childType(field), buffer.next());
+        lengths[field] = unordered.length() - starts[field];
+      } else {
+        parser.skipChildren();
+      }
+    }
+    for (int field = 0; field < starts.length; field++) {
+      if (lengths[field] == 0) {
+        buffer.writer().writeByte(NestedEncoding.NULL);
+      } else {
+        buffer.writer().writeBytes(unordered.address() + starts[field], lengths[field]);
+      }
+    }
+    unordered.truncate(0);
+  }
+}

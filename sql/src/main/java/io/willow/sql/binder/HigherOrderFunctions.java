@@ -1,0 +1,194 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createCast;
+import static io.willow.sql.logical.Expressions.createInteger;
+import static io.willow.sql.logical.Expressions.requireValue;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
+import io.willow.columnar.TypeKind;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+
+/** Binds the functions that take lambdas. All of them reduce to TRANSFORM or REDUCE. */
+final class HigherOrderFunctions {
+  private static final Set<String> NAMES =
+      Set.of(
+          "transform",
+          "filter",
+          "exists",
+          "forall",
+          "aggregate",
+          "reduce",
+          "zip_with",
+          "map_filter",
+          "transform_keys",
+          "transform_values");
+
+  private final ExpressionBinder binder;
+
+  /** The parameters of the enclosing lambdas, innermost first. */
+  private final Deque<Scope> parameterScopes = new ArrayDeque<>();
+
+  HigherOrderFunctions(ExpressionBinder binder) {
+    this.binder = binder;
+  }
+
+  /** The parser delivers {@code x -> body} as the operands {@code x, $lambda, body}. */
+  static boolean hasLambda(SqlCall call) {
+    return call.getOperandList().stream()
+        .anyMatch(operand -> Operators.isMarker(operand, "$lambda"));
+  }
+
+  Optional<Expression> findParameter(List<String> names) {
+    return parameterScopes.stream().flatMap(scope -> scope.findColumn(names).stream()).findFirst();
+  }
+
+  Expression bindCall(SqlCall call) {
+    String name = FunctionCalls.getName(call);
+    if (!NAMES.contains(name)) {
+      throw Errors.createUnsupported("A lambda argument of " + name);
+    }
+    List<SqlNode> operands = call.getOperandList();
+    Expression collection = requireValue(binder.bindOperand(operands.getFirst()));
+    TypeKind kind = name.matches("map_.*|transform_.*") ? TypeKind.MAP : TypeKind.ARRAY;
+    NestedValues.requireKind(name, collection, kind);
+    if (name.equals("zip_with")) {
+      Expression pairs =
+          NestedValues.zipArrays(
+              List.of("left", "right"), List.of(collection, binder.bindOperand(operands.get(1))));
+      return createTransform(
+          pairs,
+          parameterScopes.size(),
+          parameters ->
+              bindLambda(
+                  operands.subList(2, operands.size()),
+                  NestedValues.listFields(parameters.getLast())));
+    }
+    if (name.equals("aggregate") || name.equals("reduce")) {
+      return bindReduce(collection, operands.subList(1, operands.size()));
+    }
+    Expression results =
+        createTransform(
+            collection,
+            parameterScopes.size(),
+            parameters -> {
+              Expression body =
+                  bindLambda(
+                      operands.subList(1, operands.size()),
+                      kind == TypeKind.MAP ? parameters.subList(1, 3) : parameters.reversed());
+              return name.startsWith("transform") ? body : Operators.requireBoolean(body);
+            });
+    return switch (name) {
+      case "transform" -> results;
+      case "exists" -> createCall(ScalarFunction.ARRAY_CONTAINS, results, Expressions.TRUE);
+      case "forall" ->
+          Operators.negateIf(
+              true, createCall(ScalarFunction.ARRAY_CONTAINS, results, Expressions.FALSE));
+      case "transform_keys" ->
+          createCall(
+              ScalarFunction.MAP_FROM_ARRAYS,
+              results,
+              createCall(ScalarFunction.MAP_VALUES, collection));
+      case "transform_values" ->
+          createCall(
+              ScalarFunction.MAP_FROM_ARRAYS,
+              createCall(ScalarFunction.MAP_KEYS, collection),
+              results);
+      default -> createCall(ScalarFunction.FILTER, collection, results);
+    };
+  }
+
+  /**
+   * {@code operands} are the initial state, the merging lambda and optionally a finishing lambda.
+   */
+  private Expression bindReduce(Expression array, List<SqlNode> operands) {
+    Expression initial = requireValue(binder.bindOperand(operands.getFirst()));
+    DataType type = initial.type();
+    int mergeEnd = Math.min(4, operands.size());
+    Expression merge =
+        createLambda(
+            List.of(type, array.type().elementType()),
+            parameterScopes.size(),
+            parameters -> {
+              Expression body = bindLambda(operands.subList(1, mergeEnd), parameters);
+              if (!Expressions.findCommonType(List.of(initial, body)).equals(type)) {
+                throw Errors.createInvalid(
+                    "The lambda returns " + body.type() + ", but the initial state is " + type);
+              }
+              return createCast(body, type);
+            });
+    Expression state = new Call(ScalarFunction.REDUCE, List.of(array, initial, merge), type);
+    return mergeEnd == operands.size()
+        ? state
+        : createCall(
+            ScalarFunction.NVL2,
+            array,
+            bindLambda(operands.subList(mergeEnd, operands.size()), List.of(state)),
+            Expressions.UNTYPED_NULL);
+  }
+
+  private Expression bindLambda(List<SqlNode> syntax, List<Expression> values) {
+    if (syntax.size() != 3 || !Operators.isMarker(syntax.get(1), "$lambda")) {
+      throw Errors.createInvalid("Expected a lambda such as x -> x + 1 as the last argument");
+    }
+    List<NamedColumn> parameters = new ArrayList<>();
+    for (SqlNode parameter : Operators.listRowFields(syntax.getFirst())) {
+      if (!(parameter instanceof SqlIdentifier name)
+          || !name.isSimple()
+          || parameters.size() == values.size()) {
+        throw Errors.createInvalid(
+            "Expected at most " + values.size() + " parameter names before ->");
+      }
+      parameters.add(new NamedColumn("", name.getSimple(), values.get(parameters.size())));
+    }
+    parameterScopes.push(new Scope(parameters));
+    Expression body = binder.bindOperand(syntax.getLast());
+    parameterScopes.pop();
+    return body;
+  }
+
+  /**
+   * Maps a collection to an array. {@code body} receives the position, then the element or the key
+   * and the value. {@code depth} must differ from that of each lambda whose parameters it uses.
+   */
+  static Expression createTransform(
+      Expression collection, int depth, Function<List<Expression>, Expression> body) {
+    List<DataType> types =
+        Lists.concat(
+            List.of(DataType.INTEGER), Lists.map(collection.type().children(), Field::type));
+    Expression lambda = createLambda(types, depth, body);
+    return new Call(
+        ScalarFunction.TRANSFORM, List.of(collection, lambda), DataType.array(lambda.type()));
+  }
+
+  /** Parameter ids depend only on nesting, so that equal lambdas are equal expressions. */
+  private static Expression createLambda(
+      List<DataType> types, int depth, Function<List<Expression>, Expression> body) {
+    List<Expression> parameters = new ArrayList<>();
+    for (DataType type : types) {
+      parameters.add(
+          new Call(
+              ScalarFunction.LAMBDA_PARAMETER,
+              List.of(createInteger(3 * depth + parameters.size())),
+              type));
+    }
+    Expression result = requireValue(body.apply(parameters));
+    return new Call(
+        ScalarFunction.LAMBDA, Lists.concat(parameters, List.of(result)), result.type());
+  }
+}

@@ -1,0 +1,122 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createInteger;
+import static io.willow.sql.logical.Expressions.createString;
+import static io.willow.sql.logical.Expressions.requireValue;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.TypeKind;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlNode;
+
+/** Constructs structs and accesses their fields. */
+final class NestedValues {
+  private NestedValues() {}
+
+  /** Binds a row, {@code struct} or {@code arrays_zip}, whose operands also name the fields. */
+  static Expression bindNamedFields(SqlCall call, ExpressionBinder binder) {
+    boolean zips = FunctionCalls.getName(call).equals("arrays_zip");
+    List<String> names = new ArrayList<>();
+    List<Expression> values = new ArrayList<>();
+    for (Iterator<SqlNode> operands = call.getOperandList().iterator(); operands.hasNext(); ) {
+      SqlNode operand = operands.next();
+      if (Operators.isMarker(operand, "$as") && !names.isEmpty() && operands.hasNext()) {
+        names.set(names.size() - 1, operands.next().toString());
+      } else {
+        String defaultName = zips ? Integer.toString(names.size()) : "col" + (names.size() + 1);
+        names.add(operand instanceof SqlIdentifier name ? name.names.getLast() : defaultName);
+        values.add(binder.bindOperand(operand));
+      }
+    }
+    return zips ? zipArrays(names, values) : createStruct(names, values);
+  }
+
+  static Expression createStruct(List<String> names, List<Expression> fields) {
+    List<Expression> values = Lists.map(fields, Expressions::requireValue);
+    return new Call(
+        ScalarFunction.MAKE_STRUCT,
+        values,
+        createStructType(names, Lists.map(values, Expression::type)));
+  }
+
+  static Expression zipArrays(List<String> names, List<Expression> arrays) {
+    arrays.forEach(array -> requireKind("arrays_zip", array, TypeKind.ARRAY));
+    DataType struct =
+        createStructType(names, Lists.map(arrays, array -> array.type().elementType()));
+    return new Call(ScalarFunction.ARRAYS_ZIP, arrays, DataType.array(struct));
+  }
+
+  private static DataType createStructType(List<String> names, List<DataType> types) {
+    if (names.isEmpty()) {
+      throw Errors.createUnsupported("A struct without fields");
+    }
+    return DataType.struct(
+        IntStream.range(0, names.size())
+            .mapToObj(index -> new Field(names.get(index), types.get(index)))
+            .toList());
+  }
+
+  /** Accesses a field of a struct or of each struct in an array, or a key of a map. */
+  static Expression createFieldAccess(Expression value, String name) {
+    if (value.type().kind() == TypeKind.MAP) {
+      return createCall(ScalarFunction.SUBSCRIPT, value, createString(name));
+    }
+    if (value.type().kind() == TypeKind.ARRAY) {
+      return HigherOrderFunctions.createTransform(
+          value, 0, parameters -> createFieldAccess(parameters.getLast(), name));
+    }
+    int index = new Schema(requireValue(value).type().children()).indexOf(name);
+    if (index < 0) {
+      throw Errors.createInvalid(requireValue(value).type() + " has no field " + name);
+    }
+    return getField(value, index);
+  }
+
+  static List<Expression> listFields(Expression struct) {
+    return IntStream.range(0, struct.type().children().size())
+        .mapToObj(index -> getField(struct, index))
+        .toList();
+  }
+
+  private static Expression getField(Expression struct, int index) {
+    return new Call(
+        ScalarFunction.GET_FIELD,
+        List.of(struct, createInteger(index)),
+        struct.type().childType(index));
+  }
+
+  static Expression createMapFromEntries(Expression entries) {
+    requireKind("map_from_entries", entries, TypeKind.ARRAY);
+    DataType entry = entries.type().elementType();
+    if (entry.kind() != TypeKind.STRUCT || entry.children().size() != 2) {
+      throw Errors.createInvalid("A map entry must be a struct of two fields, got " + entry);
+    }
+    return createCall(
+        ScalarFunction.MAP_FROM_ARRAYS,
+        Lists.map(
+            List.of(0, 1),
+            index ->
+                HigherOrderFunctions.createTransform(
+                    entries, 0, parameters -> getField(parameters.getLast(), index))));
+  }
+
+  static void requireKind(String function, Expression value, TypeKind kind) {
+    DataType type = requireValue(value).type();
+    if (type.kind() != kind) {
+      throw Errors.createInvalid(function + " needs a value of type " + kind + ", got " + type);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createLong;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import java.util.List;
+import org.apache.calcite.sql.SqlCall;
+
+/**
+ * Binds {@code rand} and {@code uuid}. A rerun task must reproduce their values in any row order,
+ * so they hash a seed, the row's content and its number among identical rows.
+ */
+final class RandomFunctions {
+  private RandomFunctions() {}
+
+  static Expression bindCall(SqlCall call, ExpressionBinder binder) {
+    String name = FunctionCalls.getName(call);
+    boolean isUuid = name.equals("uuid");
+    Errors.checkArgumentCount(name, call.getOperandList(), 0, isUuid ? 0 : 1);
+    Environment environment = binder.environment;
+    long seed =
+        call.operandCount() == 1
+            ? FunctionCalls.requireConstantLong(binder.bindOperand(call.operand(0)))
+            : (environment.context().getStartTime().toEpochMilli() << 22)
+                + environment.source().getFirstToken(call).offset();
+    Relation input = binder.getRelation();
+    ColumnReference copyNumber = environment.allocator().createColumn(DataType.BIGINT);
+    binder.setRelation(
+        Relation.Window.createRowNumber(input, input.columns(), List.of(), copyNumber));
+    return createCall(
+        isUuid ? ScalarFunction.SEEDED_UUID : ScalarFunction.SEEDED_RANDOM,
+        Lists.<Expression>concat(List.of(createLong(seed), copyNumber), input.columns()));
+  }
+}

@@ -26,6 +26,10 @@ import org.apache.calcite.sql.validate.SqlConformanceEnum;
  */
 final class DialectTranslator {
   static final int MAX_NESTING_DEPTH = 200;
+
+  /** Calcite parses a chain of operators in quadratic time. */
+  private static final int MAX_CHAIN_TERMS = 10_000;
+
   private static final SqlParser.Config PARSER_CONFIG =
       SqlParser.config()
           .withParserFactory(SqlBabelParserImpl.FACTORY)
@@ -80,7 +84,15 @@ final class DialectTranslator {
           tokens.peekToken(-1),
           "Parentheses are nested more than " + MAX_NESTING_DEPTH + " levels deep");
     }
+    int termCount = 0;
     while (!tokens.isAtEnd() && !tokens.peekToken(0).isAnyOf(")", ";")) {
+      termCount = tokens.peekToken(0).isAnyOf(",", "WHEN") ? 0 : termCount + 1;
+      if (termCount > MAX_CHAIN_TERMS) {
+        throw tokens.createError(
+            ErrorCode.LIMIT_EXCEEDED,
+            tokens.peekToken(0),
+            "An expression chains more than " + MAX_CHAIN_TERMS + " operators and operands");
+      }
       Expression constant = constantParser.readConstant();
       if (constant != null) {
         emitConstant(constant);

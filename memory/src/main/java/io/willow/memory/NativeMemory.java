@@ -18,6 +18,10 @@ public final class NativeMemory {
   /** Ranges longer than this are compared by the JDK's vectorized mismatch. */
   private static final int VECTORIZED_COMPARE_BYTES = 256;
 
+  /** Slicing avoids {@code reinterpret}, which walks the stack unless C2 has inlined it. */
+  @SuppressWarnings("restricted")
+  private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
   private NativeMemory() {}
 
   public static byte getByte(long address) {
@@ -222,9 +226,8 @@ public final class NativeMemory {
   }
 
   /** Returns a view of the range, valid for as long as the range is. */
-  @SuppressWarnings("restricted")
   public static MemorySegment asSegment(long address, long bytes) {
-    return MemorySegment.ofAddress(address).reinterpret(bytes);
+    return ADDRESS_SPACE.asSlice(address, bytes);
   }
 
   /** Returns a direct little-endian view of the range, valid for as long as the range is. */

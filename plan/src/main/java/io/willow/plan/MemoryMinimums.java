@@ -53,7 +53,7 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes) {
   }
 
   private long getExchangeBytes(PlanNode.Exchange exchange) {
-    return ShuffleMinimums.getReaderBytes(exchange.types().size(), pageBytes, maxRowBytes);
+    return ShuffleMinimums.getReaderBytes(exchange.types(), pageBytes, maxRowBytes);
   }
 
   private long getOutputBytes(StageOutput output, List<DataType> types) {

@@ -1,9 +1,15 @@
 package io.willow.plan;
 
+import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
 import io.willow.memory.Page;
+import java.util.List;
 
 /** The minimum reservations of the shuffle's writer and reader. */
 public final class ShuffleMinimums {
+  /** The capacity of the string dictionary that a stage's blocks share on one worker. */
+  public static final int DICTIONARY_BYTES = 512 << 10;
+
   /** Covers a column's slot in a buffered row and its headers in a block. */
   private static final long COLUMN_OVERHEAD_BYTES = 48;
 
@@ -37,8 +43,10 @@ public final class ShuffleMinimums {
             Math.max(maxRowBytes, MIN_BLOCK_BYTES) + (columnCount + 1) * COLUMN_OVERHEAD_BYTES));
   }
 
-  /** Returns the size of the read buffer and of one page of local output. */
-  public static long getReaderBytes(int columnCount, int pageBytes, long maxRowBytes) {
-    return getReadBufferBytes(columnCount, pageBytes, maxRowBytes) + pageBytes;
+  /** Returns the size of the read buffer, and of a page of local output or a remote dictionary. */
+  public static long getReaderBytes(List<DataType> types, int pageBytes, long maxRowBytes) {
+    boolean hasStrings = types.stream().anyMatch(type -> type.physicalType() == PhysicalType.VIEW);
+    return getReadBufferBytes(types.size(), pageBytes, maxRowBytes)
+        + Math.max(pageBytes, hasStrings ? DICTIONARY_BYTES : 0);
   }
 }

@@ -20,6 +20,7 @@ public record DataService(ShuffleStore shuffle, BlockStore blocks, ConnectionPoo
         case DataRequest.FetchShuffle fetch -> shuffle.serveFetch(fetch, connection);
         case DataRequest.ReadResult(TaskAttemptId attemptId) ->
             shuffle.serveResult(attemptId, connection);
+        case DataRequest.FetchDictionary fetch -> shuffle.serveDictionary(fetch, connection);
         case DataRequest.ReadBlock read -> blocks.serveRead(read, connection);
         case DataRequest.WriteBlock write -> blocks.serveWrite(write, connection);
       }

@@ -34,6 +34,10 @@ public sealed interface DataRequest {
     }
   }
 
+  /** Reads the strings that a stage's shuffle blocks on the worker refer to, and their checksum. */
+  record FetchDictionary(long jobId, int stageId, int dictionaryId, long skipBytes)
+      implements DataRequest {}
+
   /** Reads a task's query result: one JSON array per row, each followed by a line feed. */
   record ReadResult(TaskAttemptId attemptId) implements DataRequest {}
 

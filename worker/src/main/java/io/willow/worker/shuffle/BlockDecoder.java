@@ -4,6 +4,7 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.CopyKernels;
 import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Selection;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
@@ -14,7 +15,8 @@ import java.util.List;
 
 /**
  * Decodes consecutive blocks into one batch, so that small blocks still give full batches. Strings
- * are not copied: their views point into the blocks. Checksums must have been verified.
+ * point into the blocks or the dictionary, unless a prefix must be restored. Checksums must have
+ * been verified.
  */
 final class BlockDecoder {
   private final List<DataType> types;
@@ -22,12 +24,22 @@ final class BlockDecoder {
   private final long[] values;
   private final long[] validities;
   private int batchRowCount;
+  private long dictionary;
 
   BlockDecoder(List<DataType> types, Scratch scratch) {
     this.types = types;
     this.scratch = scratch;
     this.values = new long[types.size()];
     this.validities = new long[types.size()];
+  }
+
+  boolean hasDictionary() {
+    return dictionary != 0;
+  }
+
+  /** Sets the address of the stage dictionary that the blocks' codes refer to. */
+  void setDictionary(long address) {
+    dictionary = address;
   }
 
   /** Returns how many rows fit the share of scratch that a source's batch may use. */
@@ -80,9 +92,9 @@ final class BlockDecoder {
     long target = values[column] + (long) firstRow * type.byteWidth();
     return switch (type) {
       case VIEW ->
-          (flags & BlockFormat.IS_DICTIONARY) != 0
-              ? decodeDictionary(source, count, target)
-              : decodeStrings(source, count, target);
+          (flags & BlockFormat.HAS_CODES) != 0
+              ? decodeCodes(source, count, target)
+              : decodeLiterals(source, count, target);
       case INT128 ->
           PackedIntegers.decode(
               PackedIntegers.decode(source, count, target, 16), count, target + 8, 16);
@@ -101,21 +113,68 @@ final class BlockDecoder {
     }
   }
 
-  private long decodeDictionary(long source, int count, long views) {
-    long mark = scratch.mark();
-    int entryCount = NativeMemory.getShort(source);
-    long entries = scratch.allocate((long) StringView.BYTES * entryCount);
-    long indexes = scratch.allocate(4L * count);
-    long end =
-        PackedIntegers.decode(decodeStrings(source + 2, entryCount, entries), count, indexes, 4);
-    CopyKernels.gather(PhysicalType.VIEW, entries, indexes, count, views);
-    scratch.release(mark);
+  private long decodeCodes(long source, int count, long views) {
+    long literals = PackedIntegers.decode(source, count, views, StringView.BYTES);
+    long literalRows = scratch.allocate(4L * count);
+    int literalCount = resolveCodes(views, count, literalRows);
+    if (literalCount == 0) {
+      return literals;
+    }
+    long literalViews = scratch.allocate((long) StringView.BYTES * literalCount);
+    long end = decodeLiterals(literals, literalCount, literalViews);
+    CopyKernels.scatter(
+        PhysicalType.VIEW, literalViews, Selection.IDENTITY, literalCount, views, literalRows);
     return end;
   }
 
-  private static long decodeStrings(long source, int count, long views) {
-    return completeViews(
-        views, count, PackedIntegers.decode(source, count, views, StringView.BYTES));
+  /** Replaces the code in each view by its string, and lists the rows that have none. */
+  private int resolveCodes(long views, int count, long literalRows) {
+    int literalCount = 0;
+    for (int i = 0; i < count; i++) {
+      long view = views + 16L * i;
+      int code = NativeMemory.getInt(view);
+      if (code == StageDictionary.NO_CODE) {
+        Selection.set(literalRows, literalCount++, i);
+      } else {
+        long string = StageDictionary.getStringAddress(dictionary, code);
+        StringView.set(view, string, StageDictionary.getStringLength(string));
+      }
+    }
+    return literalCount;
+  }
+
+  private long decodeLiterals(long source, int count, long views) {
+    long prefix = PackedIntegers.decode(source, count, views, StringView.BYTES) + 1;
+    int prefixLength = NativeMemory.getByte(prefix - 1);
+    if (prefixLength == 0) {
+      return completeViews(views, count, prefix);
+    }
+    long strings = scratch.allocate(sumLengths(views, count) + BufferedRowLayout.COPY_SLACK_BYTES);
+    long end = restorePrefixes(views, count, prefix, prefixLength, strings);
+    completeViews(views, count, strings);
+    return end;
+  }
+
+  private static long sumLengths(long views, int count) {
+    long total = 0;
+    for (int i = 0; i < count; i++) {
+      total += StringView.length(views + 16L * i);
+    }
+    return total;
+  }
+
+  /** Writes whole strings to {@code target}, and returns the end of the suffixes. */
+  private static long restorePrefixes(
+      long views, int count, long prefix, int prefixLength, long target) {
+    long suffix = prefix + prefixLength;
+    for (int i = 0; i < count; i++) {
+      int suffixLength = StringView.length(views + 16L * i) - prefixLength;
+      BufferedRowLayout.copy32Bytes(prefix, target);
+      BufferedRowLayout.copyString(suffix, target + prefixLength, suffixLength);
+      suffix += suffixLength;
+      target += prefixLength + suffixLength;
+    }
+    return suffix;
   }
 
   /** Points views that have only their length at consecutive strings from {@code data} on. */

@@ -3,15 +3,16 @@ package io.willow.worker.shuffle;
 import io.willow.columnar.Batch;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Validity;
+import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 
 /** Encodes the rows of a sorted {@link RowBuffer} in the {@link BlockFormat}. Lives in scratch. */
 final class BlockEncoder {
-  private static final int DEDUPLICATION_BITS = 12;
-
   private final BufferedRowLayout layout;
   private final RowBuffer buffer;
+  private final StageDictionary dictionary;
+  private final StringEncoder strings;
   private final Scratch scratch;
   private final int maxRowCount;
 
@@ -25,12 +26,16 @@ final class BlockEncoder {
 
   private int rowCount;
   private long rowBytes;
+  private boolean hasCodes;
 
-  BlockEncoder(BufferedRowLayout layout, RowBuffer buffer, Scratch scratch) {
+  BlockEncoder(
+      BufferedRowLayout layout, RowBuffer buffer, StageDictionary dictionary, Scratch scratch) {
     this.layout = layout;
     this.buffer = buffer;
     this.scratch = scratch;
     this.maxRowCount = Math.clamp(BlockFormat.TARGET_BYTES / layout.rowBytes(), 1, Batch.MAX_ROWS);
+    this.dictionary = dictionary;
+    this.strings = new StringEncoder(maxRowCount, scratch);
     this.rows = scratch.allocate(8L * maxRowCount);
     this.values = scratch.allocate(8L * maxRowCount);
     this.bitmap = scratch.allocate(Validity.byteSize(maxRowCount));
@@ -41,7 +46,7 @@ final class BlockEncoder {
     long blockBytes =
         BlockFormat.getMaxBlockBytes(
             Math.max(maxRowBytes, BlockFormat.TARGET_BYTES), layout.columnCount());
-    return blockBytes + 5 * 8L * Batch.MAX_ROWS;
+    return blockBytes + 6 * 8L * Batch.MAX_ROWS;
   }
 
   /** Appends one block with a prefix of the sorted rows {@code [start, end)}; returns its end. */
@@ -49,6 +54,7 @@ final class BlockEncoder {
     int limit = Math.min(end - start, maxRowCount);
     buffer.copyRowAddresses(start, limit, rows);
     selectRows(limit);
+    hasCodes = false;
     long mark = scratch.mark();
     long block =
         scratch.allocate(
@@ -59,7 +65,8 @@ final class BlockEncoder {
       position = encodeColumn(column, position);
     }
     int length = (int) (position - block);
-    BlockFormat.writeHeader(block, length, rowCount);
+    BlockFormat.writeHeader(
+        block, length, rowCount, (int) rowBytes, hasCodes ? dictionary.id() : 0);
     output.append(block, length);
     scratch.release(mark);
     return start + rowCount;
@@ -70,7 +77,7 @@ final class BlockEncoder {
     long bytes = 0;
     int count = 0;
     for (; count < limit; count++) {
-      int size = NativeMemory.getInt(getElement(rows, count) + BufferedRowLayout.SIZE_OFFSET);
+      int size = NativeMemory.getInt(LongArrays.get(rows, count) + BufferedRowLayout.SIZE_OFFSET);
       if (bytes + size > BlockFormat.TARGET_BYTES && count > 0) {
         break;
       }
@@ -89,10 +96,12 @@ final class BlockEncoder {
     int offset = layout.offset(column);
     PhysicalType type = layout.type(column);
     return switch (type) {
-      case VIEW ->
-          buffer.mayShareStrings(column)
-              ? encodeSharedStrings(offset, start, target)
-              : encodeStrings(rows, rowCount, offset, target);
+      case VIEW -> {
+        long end =
+            strings.encodeColumn(rows, rowCount, offset, dictionary.address(), start, target);
+        hasCodes |= (NativeMemory.getByte(start) & BlockFormat.HAS_CODES) != 0;
+        yield end;
+      }
       case INT128 ->
           encodeIntegers(offset + 8, 8, validity, encodeIntegers(offset, 8, validity, target));
       default -> encodeIntegers(offset, type.byteWidth(), validity, target);
@@ -114,7 +123,9 @@ final class BlockEncoder {
     long nulls = 0;
     for (int i = 0; i < count; i++) {
       nulls |=
-          (long) Validity.getBit(getElement(rows, i) + BufferedRowLayout.NULL_BITS_OFFSET, column)
+          (long)
+                  Validity.getBit(
+                      LongArrays.get(rows, i) + BufferedRowLayout.NULL_BITS_OFFSET, column)
               << i;
     }
     return nulls;
@@ -135,7 +146,7 @@ final class BlockEncoder {
     int shift = Long.SIZE - 8 * width;
     for (int i = 0; i < count; i++) {
       NativeMemory.putLong(
-          values + 8L * i, NativeMemory.getLong(getElement(rows, i) + loadOffset) >> shift);
+          values + 8L * i, NativeMemory.getLong(LongArrays.get(rows, i) + loadOffset) >> shift);
     }
   }
 
@@ -155,74 +166,9 @@ final class BlockEncoder {
   private long findValidValue(long validity) {
     for (int i = 0; i < rowCount; i++) {
       if (Validity.isSet(validity, i)) {
-        return getElement(values, i);
+        return LongArrays.get(values, i);
       }
     }
     return 0;
-  }
-
-  private long encodeStrings(long stringRows, int count, int offset, long target) {
-    gatherValues(stringRows, count, offset + BufferedRowLayout.STRING_LENGTH_OFFSET, 4, values);
-    return copyStrings(
-        stringRows, count, offset, values, PackedIntegers.encode(values, count, target));
-  }
-
-  private static long copyStrings(long rows, int count, int offset, long lengths, long target) {
-    for (int i = 0; i < count; i++) {
-      int length = (int) getElement(lengths, i);
-      BufferedRowLayout.copyString(
-          NativeMemory.getLong(getElement(rows, i) + offset), target, length);
-      target += length;
-    }
-    return target;
-  }
-
-  /** Encodes strings that came from a dictionary, as a dictionary if enough of them repeat. */
-  private long encodeSharedStrings(int offset, long flags, long target) {
-    long mark = scratch.mark();
-    long entryRows = scratch.allocate(8L * rowCount);
-    long indexes = scratch.allocate(8L * rowCount);
-    int entryCount =
-        deduplicateStrings(offset, scratch.allocate(2L << DEDUPLICATION_BITS), entryRows, indexes);
-    long end;
-    if (entryCount < rowCount - rowCount / 8) {
-      NativeMemory.putByte(flags, (byte) (NativeMemory.getByte(flags) | BlockFormat.IS_DICTIONARY));
-      NativeMemory.putShort(target, (short) entryCount);
-      end =
-          PackedIntegers.encode(
-              indexes, rowCount, encodeStrings(entryRows, entryCount, offset, target + 2));
-    } else {
-      end = encodeStrings(rows, rowCount, offset, target);
-    }
-    scratch.release(mark);
-    return end;
-  }
-
-  /**
-   * Assigns one entry to the rows that share a string address, without a branch. {@code table} may
-   * hold anything: a slot is only a guess, which is checked, and a wrong one costs an extra entry.
-   */
-  private int deduplicateStrings(int offset, long table, long entryRows, long indexes) {
-    long entryAddresses = values;
-    int entryCount = 0;
-    for (int i = 0; i < rowCount; i++) {
-      long row = getElement(rows, i);
-      long address = NativeMemory.getLong(row + offset);
-      NativeMemory.putLong(entryRows + 8L * entryCount, row);
-      NativeMemory.putLong(entryAddresses + 8L * entryCount, address);
-      long slot =
-          table + 2 * ((address * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - DEDUPLICATION_BITS));
-      int guess = Math.min(NativeMemory.getShort(slot) & 0xFFFF, entryCount);
-      int mismatchMask = (int) (-(getElement(entryAddresses, guess) ^ address) >> 63);
-      int index = guess + ((entryCount - guess) & mismatchMask);
-      NativeMemory.putShort(slot, (short) index);
-      NativeMemory.putLong(indexes + 8L * i, index);
-      entryCount = Math.max(entryCount, index + 1);
-    }
-    return entryCount;
-  }
-
-  private static long getElement(long array, int index) {
-    return NativeMemory.getLong(array + 8L * index);
   }
 }

@@ -8,11 +8,12 @@ import java.util.zip.CRC32C;
  * transport's protocol version covers it.
  *
  * <pre>
- * block  = length (4) | inverted length (4) | CRC32C of the rest (4) | row count (2) | column...
- * column = flags (1) | validity bitmap, if HAS_NULLS | values
- * values = packed                                  fixed-width types; INT128 has two
- *        | packed lengths | bytes                  strings
- *        | entry count (2) | packed lengths | bytes | packed indexes       if IS_DICTIONARY
+ * block    = length (4) | inverted length (4) | CRC32C of the rest (4) | row count (2)
+ *            | decoded size (4) | ID of the stage dictionary, or 0 (4) | column...
+ * column   = flags (1) | validity bitmap, if HAS_NULLS | values
+ * values   = packed                                 fixed-width types; INT128 has two
+ *          | packed codes, if HAS_CODES | literals  strings; literals are those without a code
+ * literals = packed lengths | common prefix length (1) | common prefix | suffixes
  * </pre>
  *
  * where {@code packed} is {@link PackedIntegers}.
@@ -21,10 +22,14 @@ final class BlockFormat {
   private static final int INVERTED_LENGTH_OFFSET = 4;
   private static final int CHECKSUM_OFFSET = 8;
   private static final int ROW_COUNT_OFFSET = 12;
-  static final int HEADER_BYTES = 14;
+  private static final int DECODED_SIZE_OFFSET = 14;
+  private static final int DICTIONARY_ID_OFFSET = 18;
+  static final int HEADER_BYTES = 22;
 
   static final int HAS_NULLS = 1;
-  static final int IS_DICTIONARY = 2;
+  static final int HAS_CODES = 2;
+
+  static final int MAX_PREFIX_BYTES = 32;
 
   /** The decoded size of a block's rows stays below this, unless it has only one row. */
   static final int TARGET_BYTES = 96 << 10;
@@ -44,10 +49,21 @@ final class BlockFormat {
     return NativeMemory.getShort(block + ROW_COUNT_OFFSET);
   }
 
-  static void writeHeader(long block, int length, int rowCount) {
+  static int getDecodedBytes(long block) {
+    return NativeMemory.getInt(block + DECODED_SIZE_OFFSET);
+  }
+
+  static int getDictionaryId(long block) {
+    return NativeMemory.getInt(block + DICTIONARY_ID_OFFSET);
+  }
+
+  static void writeHeader(
+      long block, int length, int rowCount, int decodedBytes, int dictionaryId) {
     NativeMemory.putInt(block, length);
     NativeMemory.putInt(block + INVERTED_LENGTH_OFFSET, ~length);
     NativeMemory.putShort(block + ROW_COUNT_OFFSET, (short) rowCount);
+    NativeMemory.putInt(block + DECODED_SIZE_OFFSET, decodedBytes);
+    NativeMemory.putInt(block + DICTIONARY_ID_OFFSET, dictionaryId);
     NativeMemory.putInt(block + CHECKSUM_OFFSET, computeChecksum(block));
   }
 
@@ -62,9 +78,12 @@ final class BlockFormat {
   }
 
   private static int computeChecksum(long block) {
+    return computeChecksum(block + ROW_COUNT_OFFSET, getLength(block) - ROW_COUNT_OFFSET);
+  }
+
+  static int computeChecksum(long address, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(
-        NativeMemory.asByteBuffer(block + ROW_COUNT_OFFSET, getLength(block) - ROW_COUNT_OFFSET));
+    checksum.update(NativeMemory.asByteBuffer(address, length));
     return (int) checksum.getValue();
   }
 }

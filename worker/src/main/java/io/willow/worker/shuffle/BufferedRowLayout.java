@@ -62,6 +62,13 @@ final class BufferedRowLayout {
     return rowBytes;
   }
 
+  static void copy32Bytes(long source, long target) {
+    NativeMemory.putLong(target, NativeMemory.getLong(source));
+    NativeMemory.putLong(target + 8, NativeMemory.getLong(source + 8));
+    NativeMemory.putLong(target + 16, NativeMemory.getLong(source + 16));
+    NativeMemory.putLong(target + 24, NativeMemory.getLong(source + 24));
+  }
+
   /** Copies in 32-byte steps, which avoids the call and the length dispatch of an exact copy. */
   static void copyString(long source, long target, int length) {
     if (length > MAX_INLINE_COPY_BYTES) {
@@ -70,10 +77,7 @@ final class BufferedRowLayout {
     }
     long end = source + length;
     do {
-      NativeMemory.putLong(target, NativeMemory.getLong(source));
-      NativeMemory.putLong(target + 8, NativeMemory.getLong(source + 8));
-      NativeMemory.putLong(target + 16, NativeMemory.getLong(source + 16));
-      NativeMemory.putLong(target + 24, NativeMemory.getLong(source + 24));
+      copy32Bytes(source, target);
       source += 32;
       target += 32;
       // The unsigned comparison keeps the JIT compiler from unrolling a loop of about two

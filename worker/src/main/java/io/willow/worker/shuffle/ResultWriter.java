@@ -47,7 +47,7 @@ public final class ResultWriter implements OutputWriter {
   @Override
   public TaskOutput finish() {
     finishRun();
-    return runs.finish();
+    return new TaskOutput(runs.finish(), 1, null);
   }
 
   @Override

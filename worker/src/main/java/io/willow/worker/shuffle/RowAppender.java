@@ -15,19 +15,13 @@ import io.willow.memory.Scratch;
  * * rowBytes}: rows grow down from the end of a page, and strings grow up from its start.
  */
 final class RowAppender {
-  /** The size of a direct-mapped cache from dictionary indexes to buffered strings. */
-  static final int DICTIONARY_CACHE_BYTES = 32 << 10;
-
-  private static final int CACHE_INDEX_BITS = 12;
-
-  /** A cache entry is a 48-bit address below a tag: the index's remaining bits, plus one. */
-  private static final int ADDRESS_BITS = 48;
-
   private final BufferedRowLayout layout;
   private final int rowBytes;
+  private final DictionaryCodes dictionaryCodes;
   private final Scratch scratch;
 
-  RowAppender(BufferedRowLayout layout, Scratch scratch) {
+  RowAppender(BufferedRowLayout layout, DictionaryCodes dictionaryCodes, Scratch scratch) {
+    this.dictionaryCodes = dictionaryCodes;
     this.layout = layout;
     this.rowBytes = layout.rowBytes();
     this.scratch = scratch;
@@ -91,10 +85,9 @@ final class RowAppender {
    * Writes one column of {@code batch}.
    *
    * @param strings where to copy string bytes
-   * @param dictionaryCache the cache of the vector's dictionary, or 0 to copy every string
    * @return the address after the copied string bytes
    */
-  long writeColumn(Batch batch, int column, long firstRow, long strings, long dictionaryCache) {
+  long writeColumn(Batch batch, int column, long firstRow, long strings) {
     long mark = scratch.mark();
     Vector vector = batch.column(column);
     int count = batch.rowCount();
@@ -117,12 +110,14 @@ final class RowAppender {
         writeLongs(values, 16, indexes, count, slot);
         writeLongs(values + 8, 16, indexes, count, slot + 8);
       }
-      case VIEW ->
-          strings =
-              dictionaryCache == 0
-                  ? writeStrings(values, vector.validity(), indexes, count, slot, strings)
-                  : writeCachedStrings(
-                      values, vector.validity(), indexes, count, slot, strings, dictionaryCache);
+      case VIEW -> {
+        char[] codes = dictionaryCodes.prepareCodes(column, vector, count);
+        strings =
+            codes == null
+                ? writeStrings(values, vector.validity(), indexes, count, slot, strings)
+                : writeDictionaryStrings(
+                    values, vector.validity(), indexes, count, slot, strings, codes);
+      }
     }
     scratch.release(mark);
     return strings;
@@ -156,40 +151,54 @@ final class RowAppender {
   private long writeStrings(
       long views, long validity, long indexes, int count, long slot, long strings) {
     for (int i = 0; i < count; i++, slot -= rowBytes) {
-      int index = Selection.get(indexes, i);
-      int length = 0;
-      if (Validity.isValid(validity, index)) {
-        long view = views + 16L * index;
-        length = StringView.length(view);
-        BufferedRowLayout.copyString(StringView.dataAddress(view), strings, length);
-      }
-      NativeMemory.putLong(slot, strings);
-      NativeMemory.putInt(slot + BufferedRowLayout.STRING_LENGTH_OFFSET, length);
-      // Strings never share an address, so the encoder can deduplicate them by address.
-      strings += Math.max(length, 1);
+      strings = writeString(getView(views, validity, Selection.get(indexes, i)), slot, strings);
     }
     return strings;
   }
 
-  private long writeCachedStrings(
-      long views, long validity, long indexes, int count, long slot, long strings, long cache) {
+  /** Returns the view of a value, or for NULL a view of the empty string. */
+  private static long getView(long views, long validity, int index) {
+    return Validity.isValid(validity, index) ? views + 16L * index : Selection.ZEROS;
+  }
+
+  private static long writeString(long view, long slot, long strings) {
+    int length = StringView.length(view);
+    BufferedRowLayout.copyString(StringView.dataAddress(view), strings, length);
+    writeSlot(slot, strings, length);
+    return strings + length;
+  }
+
+  private static void writeSlot(long slot, long address, int length) {
+    NativeMemory.putLong(slot, address);
+    NativeMemory.putInt(slot + BufferedRowLayout.STRING_LENGTH_OFFSET, length);
+  }
+
+  /** Refers to the strings that the stage dictionary has, and copies the others. */
+  private long writeDictionaryStrings(
+      long views, long validity, long indexes, int count, long slot, long strings, char[] codes) {
+    lookUpCodes(views, validity, indexes, count, codes);
+    long entries = dictionaryCodes.dictionary().address();
     for (int i = 0; i < count; i++, slot -= rowBytes) {
       int index = Selection.get(indexes, i);
-      long view = views + 16L * index;
-      int length = Validity.isValid(validity, index) ? StringView.length(view) : 0;
-      long entryAddress = cache + 8L * (index & ((1 << CACHE_INDEX_BITS) - 1));
-      long tag = ((index >>> CACHE_INDEX_BITS) + 1L) << ADDRESS_BITS;
-      long address = NativeMemory.getLong(entryAddress) ^ tag;
-      if (address >>> ADDRESS_BITS != 0) {
-        address = strings;
-        NativeMemory.putLong(entryAddress, tag | address);
-        BufferedRowLayout.copyString(
-            length == 0 ? view : StringView.dataAddress(view), strings, length);
-        strings += Math.max(length, 1);
+      if (codes[index] == StageDictionary.NO_CODE) {
+        strings = writeString(getView(views, validity, index), slot, strings);
+      } else {
+        writeSlot(
+            slot,
+            StageDictionary.getStringAddress(entries, codes[index]),
+            StringView.length(getView(views, validity, index)));
       }
-      NativeMemory.putLong(slot, address);
-      NativeMemory.putInt(slot + BufferedRowLayout.STRING_LENGTH_OFFSET, length);
     }
     return strings;
+  }
+
+  private void lookUpCodes(long views, long validity, long indexes, int count, char[] codes) {
+    for (int i = 0; i < count; i++) {
+      int index = Selection.get(indexes, i);
+      if (codes[index] == DictionaryCodes.UNKNOWN) {
+        codes[index] =
+            (char) dictionaryCodes.dictionary().findOrAdd(getView(views, validity, index));
+      }
+    }
   }
 }

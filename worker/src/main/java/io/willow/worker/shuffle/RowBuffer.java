@@ -1,7 +1,6 @@
 package io.willow.worker.shuffle;
 
 import io.willow.columnar.Batch;
-import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
 import io.willow.memory.NativeMemory;
@@ -11,18 +10,12 @@ import io.willow.memory.TaskContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of the next run, in pinned pages. Its size does not depend on the partition count, and
  * sorting it allocates nothing: the pages of the sorted order are reserved as rows arrive.
  */
 final class RowBuffer {
-  /** Larger dictionaries have too few repetitions in a run for caching to pay. */
-  private static final int MAX_CACHED_DICTIONARY_SIZE = 1 << 16;
-
-  private static final int MAX_DICTIONARY_CACHES = 8;
-
   private final BufferedRowLayout layout;
   private final RowAppender appender;
   private final Reservation reservation;
@@ -37,9 +30,6 @@ final class RowBuffer {
   private final int[] partitionEnds;
 
   private final boolean[] mayHaveNulls;
-  private final @Nullable Page[] dictionaryCaches;
-  private final long[] dictionaryIds;
-  private int dictionaryCacheCount;
 
   private int rowCount;
   private long sizeBytes;
@@ -50,16 +40,22 @@ final class RowBuffer {
   private long freeEnd;
 
   RowBuffer(
-      BufferedRowLayout layout, int partitionCount, Reservation reservation, TaskContext task) {
+      BufferedRowLayout layout,
+      int partitionCount,
+      StageDictionary dictionary,
+      Reservation reservation,
+      TaskContext task) {
     this.layout = layout;
-    this.appender = new RowAppender(layout, task.scratch());
+    this.appender =
+        new RowAppender(
+            layout,
+            new DictionaryCodes(dictionary, layout.columnCount(), partitionCount),
+            task.scratch());
     this.reservation = reservation;
     this.pageBytes = task.pageBytes();
     this.orderShift = Integer.numberOfTrailingZeros(pageBytes / Long.BYTES);
     this.partitionEnds = new int[partitionCount];
     this.mayHaveNulls = new boolean[layout.columnCount()];
-    this.dictionaryCaches = new Page[layout.columnCount()];
-    this.dictionaryIds = new long[layout.columnCount()];
   }
 
   long computeRowSizes(Batch batch) {
@@ -86,9 +82,7 @@ final class RowBuffer {
     for (int column = 0; column < layout.columnCount(); column++) {
       Vector vector = batch.column(column);
       mayHaveNulls[column] |= vector.mayHaveNulls();
-      freeStart =
-          appender.writeColumn(
-              slice, column, firstRow, freeStart, findDictionaryCache(column, vector));
+      freeStart = appender.writeColumn(slice, column, firstRow, freeStart);
     }
     freeEnd -= (long) count * layout.rowBytes();
     pageRowCounts[rowPages.size() - 1] += count;
@@ -103,7 +97,7 @@ final class RowBuffer {
 
   private boolean tryReserveRow(int size) {
     // A nearly full page would take a few rows at a time, at the cost of a whole slice each.
-    long requiredBytes = (long) size + layout.columnCount() + BufferedRowLayout.COPY_SLACK_BYTES;
+    long requiredBytes = (long) size + BufferedRowLayout.COPY_SLACK_BYTES;
     if (freeEnd - freeStart >= Math.max(requiredBytes, pageBytes / 16)) {
       return true;
     }
@@ -129,40 +123,19 @@ final class RowBuffer {
 
   private int countFittingRows(long sizes, int limit) {
     long freeBytes = freeEnd - freeStart - BufferedRowLayout.COPY_SLACK_BYTES;
-    int emptyStringBytes = layout.columnCount(); // An empty string occupies one byte.
+
     int largestSize = maxRowBytes;
     int count = 0;
     for (; count < limit; count++) {
       int size = Selection.get(sizes, count);
       largestSize = Math.max(largestSize, size);
-      freeBytes -= size + emptyStringBytes;
+      freeBytes -= size;
       if (freeBytes < 0) {
         break;
       }
     }
     maxRowBytes = largestSize;
     return count;
-  }
-
-  /** Returns the address of the cache for the dictionary of {@code vector}, or 0 if it has none. */
-  private long findDictionaryCache(int column, Vector vector) {
-    if (layout.type(column) != PhysicalType.VIEW
-        || vector.dictionaryId() == Vector.TRANSIENT_DICTIONARY
-        || vector.dictionarySize() > MAX_CACHED_DICTIONARY_SIZE) {
-      return 0;
-    }
-    Page cache = dictionaryCaches[column];
-    if (dictionaryIds[column] != vector.dictionaryId()) {
-      dictionaryIds[column] = vector.dictionaryId();
-      if (cache == null && dictionaryCacheCount++ < MAX_DICTIONARY_CACHES) {
-        cache = reservation.tryAllocate(RowAppender.DICTIONARY_CACHE_BYTES);
-        dictionaryCaches[column] = cache;
-      }
-      if (cache != null) {
-        NativeMemory.fill(cache.address(), cache.sizeBytes(), (byte) 0);
-      }
-    }
-    return cache == null ? 0 : cache.address();
   }
 
   /** Orders the rows by partition with a stable counting sort. */
@@ -214,11 +187,6 @@ final class RowBuffer {
     return mayHaveNulls[column];
   }
 
-  /** Returns whether several rows may refer to the same string of {@code column}. */
-  boolean mayShareStrings(int column) {
-    return dictionaryCaches[column] != null;
-  }
-
   boolean isEmpty() {
     return rowCount == 0;
   }
@@ -238,17 +206,9 @@ final class RowBuffer {
     rowPages.clear();
     orderPages.forEach(reservation::free);
     orderPages.clear();
-    for (Page cache : dictionaryCaches) {
-      if (cache != null) {
-        reservation.free(cache);
-      }
-    }
-    Arrays.fill(dictionaryCaches, null);
-    Arrays.fill(dictionaryIds, Vector.TRANSIENT_DICTIONARY);
     Arrays.fill(mayHaveNulls, false);
     Arrays.fill(partitionEnds, 0);
     Arrays.fill(pageRowCounts, 0);
-    dictionaryCacheCount = 0;
     rowCount = 0;
     sizeBytes = 0;
     freeStart = 0;

@@ -53,12 +53,12 @@ final class RunList implements AutoCloseable {
   }
 
   /** Merges the longest suffix of runs that needs it, and transfers all runs to the result. */
-  TaskOutput finish() {
+  List<Run> finish() {
     int first = Math.max(0, runs.size() - 2 * MERGE_FAN_IN);
     while (first < runs.size() - 1 && !tryMergeFrom(first)) {
       first++;
     }
-    TaskOutput output = new TaskOutput(List.copyOf(runs), partitionCount);
+    List<Run> output = List.copyOf(runs);
     runs.clear();
     return output;
   }

@@ -8,14 +8,12 @@ import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
+import io.willow.memory.Scratch;
 import io.willow.plan.ShuffleMinimums;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.MapLocations;
 import io.willow.rpc.control.TaskInput;
-import io.willow.rpc.data.RemoteFailureException;
 import io.willow.worker.network.ConnectionPool;
-import io.willow.worker.network.ResponseStream;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -57,8 +55,13 @@ public final class ShuffleReader implements Operator {
             types.size(), context.pageBytes(), context.maxRowBytes());
     ArrayDeque<SourceStream> streams = new ArrayDeque<>();
     try (Reservation reservation =
-        context.task().newReservation("shuffle reader", bufferBytes + context.pageBytes())) {
-      PagePinner pinner = new PagePinner(reservation, 1);
+        context
+            .task()
+            .newReservation(
+                "shuffle reader",
+                ShuffleMinimums.getReaderBytes(
+                    types, context.pageBytes(), context.maxRowBytes()))) {
+
       Page buffer = reservation.allocate(bufferBytes);
       try {
         int workerCount = locations.workers().size();
@@ -72,7 +75,7 @@ public final class ShuffleReader implements Operator {
                     locations,
                     (readerId.taskIndex() + step) % workerCount);
             if (source != null) {
-              streams.add(openStream(source, pinner));
+              streams.add(openStream(source, reservation));
             }
           }
           if (!streams.isEmpty()) {
@@ -87,16 +90,10 @@ public final class ShuffleReader implements Operator {
     }
   }
 
-  private SourceStream openStream(ShuffleSource source, PagePinner pinner) {
-    if (source.worker().id().equals(store.workerId())) {
-      SliceCursor cursor = new SliceCursor(store, source.request(), pinner);
-      cursor.fillLookahead();
-      return new SourceStream.Local(source, cursor);
-    }
-    return new SourceStream.Remote(
-        source,
-        new ResponseStream(
-            connections, source.worker(), source.request()::withSkipBytes, context.task()::await));
+  private SourceStream openStream(ShuffleSource source, Reservation reservation) {
+    return source.worker().id().equals(store.workerId())
+        ? new LocalStream(source, store, reservation)
+        : new RemoteStream(source, connections, context.task(), reservation);
   }
 
   private void readStream(SourceStream stream, Page buffer, BatchSink sink) {
@@ -104,10 +101,9 @@ public final class ShuffleReader implements Operator {
     long start = buffer.address();
     int bufferedBytes = 0;
     for (int count;
-        (count = readBytes(stream, start + bufferedBytes, buffer.sizeBytes() - bufferedBytes))
-            > 0; ) {
+        (count = stream.read(start + bufferedBytes, buffer.sizeBytes() - bufferedBytes)) > 0; ) {
       long end = start + bufferedBytes + count;
-      long incompleteBlock = pushCompleteBlocks(stream.source(), decoder, start, end, sink);
+      long incompleteBlock = pushCompleteBlocks(stream, decoder, start, end, sink);
       bufferedBytes = (int) (end - incompleteBlock);
       if (bufferedBytes == buffer.sizeBytes()) {
         throw new MinimumTooSmallException(BlockFormat.getLength(start));
@@ -118,17 +114,6 @@ public final class ShuffleReader implements Operator {
     }
     if (bufferedBytes != 0) {
       throw stream.source().createLostException(false, "the last block is truncated");
-    }
-  }
-
-  private static int readBytes(SourceStream stream, long address, int maxBytes) {
-    try {
-      return stream.read(address, maxBytes);
-    } catch (RemoteFailureException e) {
-      throw new InputLostException(
-          stream.source().worker().id(), e.failure().lostAttempts(), false, e.failure().message());
-    } catch (IOException e) {
-      throw stream.source().createLostException(true, e.toString());
     }
   }
 
@@ -144,20 +129,24 @@ public final class ShuffleReader implements Operator {
 
   /** Pushes the complete blocks in {@code [start, end)}, and returns the address after them. */
   private long pushCompleteBlocks(
-      ShuffleSource source, BlockDecoder decoder, long start, long end, BatchSink sink) {
+      SourceStream stream, BlockDecoder decoder, long start, long end, BatchSink sink) {
     int maxRowCount = decoder.computeMaxRowCount();
-    long maxBatchBytes = context.scratch().capacityBytes() / 8;
     while (true) {
       long block = start;
       int rowCount = 0;
-      while (isComplete(source, block, end)) {
+      long remainingBytes = context.scratch().capacityBytes() / 6;
+      while (isComplete(stream.source(), block, end)) {
+        remainingBytes -=
+            Math.max(BlockFormat.getDecodedBytes(block), types.size() * Scratch.ALIGNMENT);
         if (rowCount > 0
-            && (rowCount + BlockFormat.getRowCount(block) > maxRowCount
-                || block - start > maxBatchBytes)) {
+            && (rowCount + BlockFormat.getRowCount(block) > maxRowCount || remainingBytes < 0)) {
           break;
         }
         if (!BlockFormat.hasValidChecksum(block)) {
-          throw source.createLostException(false, "a block fails its checksum");
+          throw stream.source().createLostException(false, "a block fails its checksum");
+        }
+        if (BlockFormat.getDictionaryId(block) != 0 && !decoder.hasDictionary()) {
+          decoder.setDictionary(stream.loadDictionary(BlockFormat.getDictionaryId(block)));
         }
         rowCount += BlockFormat.getRowCount(block);
         block += BlockFormat.getLength(block);

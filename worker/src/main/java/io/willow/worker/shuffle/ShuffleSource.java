@@ -40,6 +40,11 @@ record ShuffleSource(WorkerAddress worker, DataRequest.FetchShuffle request) {
             0));
   }
 
+  DataRequest.FetchDictionary createDictionaryRequest(int dictionaryId, long skipBytes) {
+    return new DataRequest.FetchDictionary(
+        request.jobId(), request.stageId(), dictionaryId, skipBytes);
+  }
+
   /** Returns the exception that reports all outputs of this source as lost. */
   InputLostException createLostException(boolean isUnreachable, String cause) {
     return new InputLostException(

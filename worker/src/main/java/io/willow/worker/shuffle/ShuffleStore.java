@@ -26,6 +26,7 @@ public final class ShuffleStore implements AutoCloseable {
   private final Reservation reservation;
   private final PagePinner pinner;
   private final Semaphore indexBudget;
+  private final DictionaryRegistry dictionaries;
   private final Map<TaskAttemptId, TaskOutput> outputs = new ConcurrentHashMap<>();
 
   /**
@@ -40,6 +41,11 @@ public final class ShuffleStore implements AutoCloseable {
         memory.newReservation("shuffle service", (long) servingPageCount * memory.pageBytes());
     this.pinner = new PagePinner(reservation, servingPageCount);
     this.indexBudget = new Semaphore(indexHeapBytes / Integer.BYTES);
+    this.dictionaries = new DictionaryRegistry(memory);
+  }
+
+  DictionaryRegistry dictionaries() {
+    return dictionaries;
   }
 
   String workerId() {
@@ -109,6 +115,11 @@ public final class ShuffleStore implements AutoCloseable {
     return new InputLostException(workerId, attempts, false, cause.toString());
   }
 
+  public void serveDictionary(DataRequest.FetchDictionary request, Connection connection)
+      throws IOException {
+    dictionaries.serveFetch(request, connection);
+  }
+
   public void serveResult(TaskAttemptId id, Connection connection) throws IOException {
     serveFetch(
         new DataRequest.FetchShuffle(
@@ -143,6 +154,7 @@ public final class ShuffleStore implements AutoCloseable {
   @Override
   public void close() {
     outputs.keySet().forEach(this::removeOutput);
+    dictionaries.close();
     reservation.close();
   }
 }

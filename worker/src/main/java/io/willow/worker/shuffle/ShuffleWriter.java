@@ -9,6 +9,7 @@ import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
 import io.willow.plan.ShuffleMinimums;
+import io.willow.rpc.TaskAttemptId;
 import java.util.List;
 
 /** Writes a map task's rows as runs of blocks. Revocation ends the current run early. */
@@ -26,12 +27,14 @@ public final class ShuffleWriter implements OutputWriter {
   private final Reservation reservation;
   private final RowBuffer buffer;
   private final RunList runs;
+  private final StageDictionary dictionary;
   private long rowCount;
   private boolean isFlushing;
 
   public ShuffleWriter(
       OperatorContext context,
       List<DataType> types,
+      TaskAttemptId writerId,
       Partitioner partitioner,
       int partitionCount,
       ShuffleStore store) {
@@ -47,7 +50,11 @@ public final class ShuffleWriter implements OutputWriter {
             "shuffle writer",
             ShuffleMinimums.getRowBufferBytes(
                 types.size(), task.pageBytes(), context.maxRowBytes()));
-    this.buffer = new RowBuffer(layout, partitionCount, reservation, task);
+    this.dictionary =
+        store
+            .dictionaries()
+            .retainOrCreate(new StageDictionary.Key(writerId.jobId(), writerId.stageId()));
+    this.buffer = new RowBuffer(layout, partitionCount, dictionary, reservation, task);
     reservation.setRevocable(_ -> revokeBuffer());
   }
 
@@ -92,7 +99,7 @@ public final class ShuffleWriter implements OutputWriter {
     isFlushing = true;
     buffer.sortByPartition();
     long mark = task.scratch().mark();
-    BlockEncoder encoder = new BlockEncoder(layout, buffer, task.scratch());
+    BlockEncoder encoder = new BlockEncoder(layout, buffer, dictionary, task.scratch());
     try (RunWriter writer = runs.newRunWriter()) {
       int position = 0;
       for (int partition = 0; partition < partitionCount; partition++) {
@@ -118,7 +125,7 @@ public final class ShuffleWriter implements OutputWriter {
   public TaskOutput finish() {
     flushBuffer(true);
     reservation.releaseUnused();
-    return runs.finish();
+    return new TaskOutput(runs.finish(), partitionCount, dictionary.retain());
   }
 
   @Override
@@ -136,5 +143,6 @@ public final class ShuffleWriter implements OutputWriter {
     buffer.clear();
     reservation.close();
     runs.close();
+    dictionary.release();
   }
 }

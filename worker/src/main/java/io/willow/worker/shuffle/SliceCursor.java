@@ -2,7 +2,6 @@ package io.willow.worker.shuffle;
 
 import io.willow.memory.PageLostException;
 import io.willow.rpc.data.DataRequest;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -87,13 +86,13 @@ final class SliceCursor {
 
   /** Consumes a prefix of a pinned range. It must not wait for the network. */
   @FunctionalInterface
-  interface SliceConsumer {
+  interface SliceConsumer<E extends Exception> {
     /** Returns the number of bytes consumed. */
-    int consume(long address, int length) throws IOException;
+    int consume(long address, int length) throws E;
   }
 
   /** Offers the first slice of the lookahead to {@code consumer}; returns the bytes consumed. */
-  int consumeSlice(SliceConsumer consumer) throws IOException {
+  <E extends Exception> int consumeSlice(SliceConsumer<E> consumer) throws E {
     Entry entry = lookahead.remove();
     PageSlice slice = entry.slice;
     long address;

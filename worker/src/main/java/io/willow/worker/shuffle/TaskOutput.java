@@ -1,13 +1,17 @@
 package io.willow.worker.shuffle;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The shuffle data or query result of one finished attempt. */
 public final class TaskOutput {
   private final List<Run> runs;
   private final int partitionCount;
+  private final @Nullable StageDictionary dictionary;
 
-  TaskOutput(List<Run> runs, int partitionCount) {
+  /** Takes over one reference to {@code dictionary}. */
+  TaskOutput(List<Run> runs, int partitionCount, @Nullable StageDictionary dictionary) {
+    this.dictionary = dictionary;
     this.runs = runs;
     this.partitionCount = partitionCount;
   }
@@ -34,5 +38,8 @@ public final class TaskOutput {
   /** Frees the pages. Called once, by the output's owner. */
   public void free() {
     runs.forEach(Run::free);
+    if (dictionary != null) {
+      dictionary.release();
+    }
   }
 }

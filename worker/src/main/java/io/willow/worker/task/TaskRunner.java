@@ -75,6 +75,7 @@ final class TaskRunner {
         new ShuffleWriter(
             context,
             stage.root().types(),
+            sources.assignment().attemptId(),
             partitioner,
             partitionCount,
             sources.environment().shuffle()));

@@ -94,7 +94,7 @@ class ShuffleTest {
               random.nextGaussian(),
               random.nextFloat(),
               new BigDecimal(new BigInteger(100, random).negate(), 2),
-              "browser-name-".repeat(random.nextInt(4)),
+              "browser-name-".repeat(1 + random.nextInt(4)),
               random.nextLong());
       row.replaceAll(value -> random.nextInt(10) == 0 ? null : value);
       rows.add(row);
@@ -126,7 +126,13 @@ class ShuffleTest {
           Partitioner partitioner =
               new HashPartitioner(new int[] {0}, partitionCount, context.scratch());
           try (ShuffleWriter writer =
-              new ShuffleWriter(context, types, partitioner, partitionCount, node.shuffle)) {
+              new ShuffleWriter(
+                  context,
+                  types,
+                  getMapId(mapNodeIndexes.size()),
+                  partitioner,
+                  partitionCount,
+                  node.shuffle)) {
             producer.accept(context.task(), writer);
             node.shuffle.addOutput(getMapId(mapNodeIndexes.size()), writer.finish());
           }
@@ -169,7 +175,7 @@ class ShuffleTest {
     List<List<Object>> rows = new ArrayList<>();
     runTask(
         node,
-        ShuffleMinimums.getReaderBytes(types.size(), node.memory.pageBytes(), maxRowBytes),
+        ShuffleMinimums.getReaderBytes(types, node.memory.pageBytes(), maxRowBytes),
         context ->
             new ShuffleReader(
                     context,
@@ -226,37 +232,56 @@ class ShuffleTest {
         .isEqualTo(idlePageCount);
   }
 
-  @Test
-  void storesRepeatedDictionaryEntriesOncePerBlock() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void storesDictionaryEntriesOncePerWorker(int nodeIndex) throws IOException {
     startNodes(false);
     types = List.of(DataType.VARCHAR);
-    List<List<Object>> entries =
-        List.of(
-            List.of(""),
-            Collections.singletonList(null),
-            List.of("a".repeat(200)),
-            List.of("b".repeat(100)));
     List<List<Object>> expected = new ArrayList<>();
-    writeMap(
-        1,
-        1,
-        (task, sink) -> {
-          long indices = task.scratch().allocate(4L * Batch.MAX_ROWS);
-          IntStream.range(0, Batch.MAX_ROWS)
-              .forEach(row -> Selection.set(indices, row, row % entries.size()));
-          Vector values = TestBatches.fromRows(types, entries, task.scratch()).column(0);
-          Batch batch =
-              new Batch(
-                  new Vector[] {
-                    Vector.dictionary(values, entries.size(), Vector.newDictionaryId(), indices)
-                  },
-                  Batch.MAX_ROWS);
-          expected.addAll(TestBatches.toRows(batch));
-          sink.push(batch);
-        });
+    for (int map = 0; map < 3; map++) {
+      List<List<Object>> entries =
+          List.of(
+              List.of(""),
+              Collections.singletonList(null),
+              List.of("a".repeat(255)),
+              List.of("b".repeat(100 + map)),
+              List.of("too long for a code".repeat(20)));
+      writeMap(
+          nodeIndex,
+          1,
+          (task, sink) -> {
+            long indices = task.scratch().allocate(4L * Batch.MAX_ROWS);
+            IntStream.range(0, Batch.MAX_ROWS)
+                .forEach(row -> Selection.set(indices, row, row % 1000 == 7 ? 4 : row % 4));
+            Vector values = TestBatches.fromRows(types, entries, task.scratch()).column(0);
+            Batch batch =
+                new Batch(
+                    new Vector[] {
+                      Vector.dictionary(values, entries.size(), Vector.newDictionaryId(), indices)
+                    },
+                    Batch.MAX_ROWS);
+            expected.addAll(TestBatches.toRows(batch));
+            sink.push(batch);
+          });
+    }
     assertThat(readPartitions(0, 1)).isEqualTo(expected);
-    assertThat(nodes.get(1).shuffle.readPartitionBytes(getMapId(0))[0])
+    assertThat(nodes.get(nodeIndex).shuffle.readPartitionBytes(getMapId(0))[0])
         .isLessThan(2L * Batch.MAX_ROWS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 8, 15, 16, 25, 32, 40})
+  void storesACommonPrefixOncePerBlock(int prefixLength) throws IOException {
+    startNodes(false);
+    types = List.of(DataType.VARCHAR);
+    List<List<Object>> expected =
+        IntStream.range(0, 1000)
+            .mapToObj(row -> List.<Object>of("p".repeat(prefixLength) + row))
+            .toList();
+    writeMap(
+        1, 1, (task, sink) -> sink.push(TestBatches.fromRows(types, expected, task.scratch())));
+    assertThat(readPartitions(0, 1)).isEqualTo(expected);
+    assertThat(nodes.get(1).shuffle.readPartitionBytes(getMapId(0))[0]).isLessThan(13_000);
   }
 
   @Test

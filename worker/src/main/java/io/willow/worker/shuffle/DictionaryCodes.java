@@ -1,0 +1,84 @@
+package io.willow.worker.shuffle;
+
+import io.willow.columnar.StringView;
+import io.willow.columnar.Vector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Caches, for each column of one writer, the stage dictionary's codes of its current dictionary.
+ */
+final class DictionaryCodes {
+  /** Marks an entry that was not looked up yet. Above every code. */
+  static final char UNKNOWN = Character.MAX_VALUE;
+
+  /** Bounds the heap of one task. Larger dictionaries would not fit the stage dictionary anyway. */
+  private static final int MAX_CACHED_ENTRIES = 16 << 10;
+
+  /** Shorter strings cost about as much as their codes. */
+  private static final int MIN_MEAN_LENGTH = 16;
+
+  private static final int LENGTH_SAMPLE_SIZE = 64;
+
+  private record Cache(char[] codes, int meanLength) {}
+
+  private final StageDictionary dictionary;
+  private final int partitionCount;
+  private final long[] dictionaryIds;
+  private final @Nullable Cache[] caches;
+  private int cachedEntryCount;
+
+  DictionaryCodes(StageDictionary dictionary, int columnCount, int partitionCount) {
+    this.dictionary = dictionary;
+    this.partitionCount = partitionCount;
+    this.dictionaryIds = new long[columnCount];
+    this.caches = new Cache[columnCount];
+  }
+
+  StageDictionary dictionary() {
+    return dictionary;
+  }
+
+  /**
+   * Returns the codes by value index for {@code rowCount} more rows, or null to copy the strings.
+   */
+  char @Nullable [] prepareCodes(int column, Vector vector, int rowCount) {
+    if (vector.dictionaryId() == Vector.TRANSIENT_DICTIONARY) {
+      return null;
+    }
+    if (dictionaryIds[column] != vector.dictionaryId()) {
+      dictionaryIds[column] = vector.dictionaryId();
+      replaceCache(column, vector);
+    }
+    Cache cache = caches[column];
+    if (cache == null) {
+      return null;
+    }
+    dictionary.addBudget((long) rowCount * cache.meanLength / partitionCount);
+    return cache.codes;
+  }
+
+  private void replaceCache(int column, Vector vector) {
+    Cache previous = caches[column];
+    cachedEntryCount -= previous == null ? 0 : previous.codes.length;
+    caches[column] = null;
+    int meanLength = estimateMeanLength(vector);
+    if (meanLength >= MIN_MEAN_LENGTH
+        && vector.dictionarySize() <= MAX_CACHED_ENTRIES - cachedEntryCount) {
+      char[] codes = new char[vector.dictionarySize()];
+      Arrays.fill(codes, UNKNOWN);
+      caches[column] = new Cache(codes, meanLength);
+      cachedEntryCount += codes.length;
+    }
+  }
+
+  private static int estimateMeanLength(Vector vector) {
+    Vector entries = vector.entries();
+    int count = Math.min(vector.dictionarySize(), LENGTH_SAMPLE_SIZE);
+    long totalLength = 0;
+    for (int index = 0; index < count; index++) {
+      totalLength += entries.isNull(index) ? 0 : StringView.length(entries.valueAddress(index));
+    }
+    return (int) (totalLength / Math.max(count, 1));
+  }
+}

@@ -1,0 +1,164 @@
+package io.willow.worker.shuffle;
+
+import io.willow.columnar.Hashing;
+import io.willow.columnar.StringView;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Page;
+import io.willow.plan.ShuffleMinimums;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The repeated strings of one stage on one worker, which blocks refer to by 16-bit codes. A block
+ * has too few rows for a dictionary of its own. Append-only and thread-safe.
+ *
+ * <p>Every partition's reader fetches the whole dictionary, so it grows only while that costs less
+ * than sending the strings offered so far would. With a wide shuffle it therefore stays empty.
+ */
+final class StageDictionary {
+  static final int PAGE_BYTES = ShuffleMinimums.DICTIONARY_BYTES;
+
+  /** No entry has this code. */
+  static final int NO_CODE = 0;
+
+  /** An entry is a length byte and the string, at the offset {@code code * ALIGNMENT}. */
+  private static final int ALIGNMENT = 8;
+
+  private static final int MAX_STRING_BYTES = 255;
+
+  /** A linear-probing table of codes follows the entries. */
+  private static final int SLOT_COUNT = 1 << 14;
+
+  static final int MAX_ENTRY_BYTES = PAGE_BYTES - Short.BYTES * SLOT_COUNT;
+
+  /** A smaller dictionary is not worth a request by each reader. */
+  private static final int MIN_ENTRY_BYTES = 4096;
+
+  /** Identifies a stage. */
+  record Key(long jobId, int stageId) {}
+
+  private final DictionaryRegistry registry;
+  private final Key key;
+
+  /** Tells this dictionary from that of an earlier run of the stage. Never 0. */
+  private final int id = ThreadLocalRandom.current().nextInt() | 1;
+
+  private final AtomicLong budgetBytes = new AtomicLong();
+  private volatile @Nullable Page page;
+  private volatile int usedBytes = ALIGNMENT;
+  private int entryCount;
+
+  /** Guarded by the registry. */
+  int referenceCount;
+
+  StageDictionary(DictionaryRegistry registry, Key key) {
+    this.registry = registry;
+    this.key = key;
+  }
+
+  Key key() {
+    return key;
+  }
+
+  int id() {
+    return id;
+  }
+
+  @Nullable Page page() {
+    return page;
+  }
+
+  /** Returns the address of the entries, which never move, or 0 while there are none. */
+  long address() {
+    Page current = page;
+    return current == null ? 0 : current.address();
+  }
+
+  int usedBytes() {
+    return usedBytes;
+  }
+
+  /** Lets the dictionary grow by {@code bytes}: the size of offered strings per partition. */
+  void addBudget(long bytes) {
+    budgetBytes.addAndGet(bytes);
+  }
+
+  static long getStringAddress(long entries, int code) {
+    return entries + (long) code * ALIGNMENT + 1;
+  }
+
+  static int getStringLength(long stringAddress) {
+    return NativeMemory.getByte(stringAddress - 1) & 0xFF;
+  }
+
+  /**
+   * Returns the code of the string at {@code stringAddress}, or {@link #NO_CODE} if it is
+   * elsewhere.
+   */
+  static int getCode(long entries, long stringAddress) {
+    long offset = stringAddress - entries;
+    return Long.compareUnsigned(offset, MAX_ENTRY_BYTES) < 0 ? (int) offset / ALIGNMENT : NO_CODE;
+  }
+
+  /**
+   * Returns the code of the string that {@code view} describes, or {@link #NO_CODE} if it has no
+   * room.
+   */
+  synchronized int findOrAdd(long view) {
+    int length = StringView.length(view);
+    if (length > MAX_STRING_BYTES || !tryEnsurePage()) {
+      return NO_CODE;
+    }
+    long entries = address();
+    long slot = findSlot(entries, view);
+    int code = NativeMemory.getShort(slot) & 0xFFFF;
+    int end = usedBytes + (length + ALIGNMENT) / ALIGNMENT * ALIGNMENT;
+    if (code == NO_CODE
+        && end <= Math.min(MAX_ENTRY_BYTES, budgetBytes.get())
+        && entryCount < SLOT_COUNT * 3 / 4) {
+      code = usedBytes / ALIGNMENT;
+      NativeMemory.putByte(entries + usedBytes, (byte) length);
+      NativeMemory.copy(StringView.dataAddress(view), getStringAddress(entries, code), length);
+      NativeMemory.putShort(slot, (short) code);
+      entryCount++;
+      usedBytes = end;
+    }
+    return code;
+  }
+
+  private static long findSlot(long entries, long view) {
+    int length = StringView.length(view);
+    for (long index = Hashing.hashView(view); ; index++) {
+      long slot = entries + MAX_ENTRY_BYTES + Short.BYTES * (index & (SLOT_COUNT - 1));
+      int code = NativeMemory.getShort(slot) & 0xFFFF;
+      long string = getStringAddress(entries, code);
+      if (code == NO_CODE
+          || (getStringLength(string) == length
+              && NativeMemory.equals(string, StringView.dataAddress(view), length))) {
+        return slot;
+      }
+    }
+  }
+
+  private boolean tryEnsurePage() {
+    if (page == null && budgetBytes.get() >= MIN_ENTRY_BYTES) {
+      Page acquired = registry.pollFreePage();
+      if (acquired != null) {
+        NativeMemory.fill(
+            acquired.address() + MAX_ENTRY_BYTES, PAGE_BYTES - MAX_ENTRY_BYTES, (byte) 0);
+        page = acquired;
+      }
+    }
+    return page != null;
+  }
+
+  /** Returns this dictionary with one more reference. The caller must hold one. */
+  StageDictionary retain() {
+    return registry.retainOrCreate(key);
+  }
+
+  void release() {
+    registry.release(this);
+  }
+}

@@ -15,6 +15,8 @@ import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.Reservation;
 import io.willow.memory.Revocable;
 import io.willow.memory.Scratch;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Combiner implements Revocable, AutoCloseable {
   /**
-   * The size at which a table that cannot hold all groups is flushed. Beyond it, cache and TLB
-   * misses cost more than the further reduction saves.
+   * The size at which a partial aggregation flushes its table. Beyond it, cache and TLB misses cost
+   * more than the further reduction saves.
    */
   private static final long MAX_PARTIAL_TABLE_BYTES = 32 << 20;
 
@@ -42,11 +44,19 @@ final class Combiner implements Revocable, AutoCloseable {
   private final RowLayout layout;
   private final GroupTable table;
   private final GroupCache cache;
-  private final BypassPolicy policy = new BypassPolicy();
+
+  /**
+   * By the set of keys that are constantly NULL, since grouping sets differ in their miss rates.
+   */
+  private final Map<Integer, InsertionPolicy> policies = new HashMap<>();
+
   private final BatchSizer conversionSizer;
   private final BatchSizer outputSizer;
   private int maxEmitCount;
-  private boolean hasOverflowed;
+
+  /** Whether groups were flushed, so that those in the table may be incomplete. */
+  private boolean hasFlushed;
+
   private boolean isBusy;
 
   /** The groups that are not yet emitted as results. */
@@ -76,51 +86,81 @@ final class Combiner implements Revocable, AutoCloseable {
 
   void add(Batch batch) {
     isBusy = true;
-    long mark = scratch.mark();
-    long groups = LongArrays.allocate(batch.rowLimit(), scratch);
-    long missingRows = scratch.allocate(4L * batch.rowCount());
-    for (Batch remaining = batch; remaining.rowCount() > 0; ) {
-      remaining = addUntilFull(remaining, groups, missingRows);
-    }
-    scratch.release(mark);
-    if ((isPartial || hasOverflowed)
-        && (reservation.pinnedBytes() >= MAX_PARTIAL_TABLE_BYTES
-            || policy.shouldFlush(table.getGroupCount()))) {
-      flush();
+    if (isPartial && getPolicy(batch).shouldSkipLookup()) {
+      bypass(batch);
+    } else {
+      long mark = scratch.mark();
+      long groups = LongArrays.allocate(batch.rowLimit(), scratch);
+      long missingRows = scratch.allocate(4L * batch.rowCount());
+      for (Batch remaining = batch; remaining.rowCount() > 0; ) {
+        remaining = addUntilFull(remaining, groups, missingRows);
+      }
+      scratch.release(mark);
+      limitTableSize(getPolicy(batch));
     }
     isBusy = false;
+  }
+
+  /** Leaves alone a table whose groups are complete, because it can emit them without spilling. */
+  private void limitTableSize(InsertionPolicy policy) {
+    if (isPartial || hasFlushed) {
+      policy.freezeIfUnprofitable(reservation.pinnedBytes());
+      if (policy.shouldRefill()
+          || (isPartial && reservation.pinnedBytes() >= MAX_PARTIAL_TABLE_BYTES)) {
+        flush();
+      }
+    }
+  }
+
+  private InsertionPolicy getPolicy(Batch batch) {
+    int nullKeys = 0;
+    for (int key = 0; isPartial && key < Math.min(keyColumns.length, Byte.SIZE); key++) {
+      Vector vector = batch.column(keyColumns[key]);
+      nullKeys |= vector.isConstant() && vector.isNull(0) ? 1 << key : 0;
+    }
+    return policies.computeIfAbsent(nullKeys, _ -> new InsertionPolicy());
   }
 
   /** Returns the rows that remain to be added, whose selection is stored at {@code missingRows}. */
   private Batch addUntilFull(Batch batch, long groups, long missingRows) {
     long mark = scratch.mark();
-    boolean mayInsert = policy.mayInsert();
+    InsertionPolicy policy = getPolicy(batch);
+    int previousGroupCount = table.getGroupCount();
+    Batch missing = combineRows(batch, !policy.isFrozen(), groups, missingRows);
+    policy.recordLookups(
+        batch.rowCount(), missing.rowCount() + table.getGroupCount() - previousGroupCount);
+    boolean isFull = missing.rowCount() > 0;
+    boolean isRowTooWide = table.getGroupCount() == 0;
+    if (isRowTooWide || heap.getRefusedBytes() > 0) {
+      requireDivisibleTable();
+    }
+    if (isFull) {
+      policy.freezeIfUnprofitable(Long.MAX_VALUE);
+    }
+    if (heap.getRefusedBytes() > 0 || (isFull && !policy.isFrozen())) {
+      flush();
+    }
+    scratch.release(mark);
+    if (isFull && (isRowTooWide || policy.isFrozen())) {
+      bypass(missing);
+      return missing.slice(0, 0);
+    }
+    return missing;
+  }
+
+  /** Adds the rows that have or get a group, and returns the others. */
+  private Batch combineRows(Batch batch, boolean mayInsert, long groups, long missingRows) {
     Batch found = batch;
-    Batch missing = batch.slice(0, 0);
     if (!cache.findGroups(batch.project(keyColumns), groups, mayInsert)) {
       long foundRows = scratch.allocate(4L * batch.rowCount());
       found = batch.withSelection(foundRows, splitRows(batch, groups, foundRows, missingRows));
-      missing = batch.withSelection(missingRows, batch.rowCount() - found.rowCount());
     }
     if (isInputIntermediate) {
       accumulators.merge(found, groups);
     } else {
       accumulators.update(found, groups);
     }
-    policy.recordRows(found.rowCount());
-    boolean canProgress = mayInsert && table.getGroupCount() > 0;
-    if (heap.getRefusedBytes() > 0 || (mayInsert && missing.rowCount() > 0)) {
-      if (table.getGroupCount() == 0 || heap.getRefusedBytes() > 0) {
-        requireDivisibleTable();
-      }
-      flush();
-    }
-    scratch.release(mark);
-    if (canProgress || missing.rowCount() == 0) {
-      return missing;
-    }
-    bypass(missing);
-    return missing.slice(0, 0);
+    return batch.withSelection(missingRows, batch.rowCount() - found.rowCount());
   }
 
   /** Divides the rows into those with and without a group, and returns the count of the former. */
@@ -147,8 +187,7 @@ final class Combiner implements Revocable, AutoCloseable {
   }
 
   private void bypass(Batch batch) {
-    hasOverflowed = true;
-    policy.recordRows(batch.rowCount());
+
     if (isInputIntermediate) {
       overflow.push(batch);
       return;
@@ -165,27 +204,37 @@ final class Combiner implements Revocable, AutoCloseable {
         overflow);
   }
 
-  /** Returns whether any row went to the overflow sink, so the table's groups are incomplete. */
-  boolean hasOverflowed() {
-    return hasOverflowed;
-  }
-
   /** Moves all groups to the overflow sink, and frees all memory. */
   void flush() {
     boolean wasBusy = isBusy;
     isBusy = true;
-    policy.recordFlush(table.getGroupCount());
+
     ArenaCursor cursor = resultCursor == null ? openCursor() : resultCursor;
     while (emitBatch(cursor, false, overflow)) {
-      hasOverflowed = true;
+      hasFlushed = true;
       context.task().safePoint();
     }
     close();
     isBusy = wasBusy;
   }
 
-  /** Emits the results. If memory is revoked meanwhile, the remaining groups overflow instead. */
+  /**
+   * Emits the groups if they are complete, and else flushes them, as it does with the remaining
+   * groups if memory is revoked meanwhile. Rows of other groups may be added afterwards.
+   */
   void emitResults(BatchSink sink) {
+    if (hasFlushed) {
+      flush();
+    } else {
+      emitCompleteGroups(sink);
+    }
+    close();
+    resultCursor = null;
+    hasFlushed = false;
+    isBusy = false;
+  }
+
+  private void emitCompleteGroups(BatchSink sink) {
     if (keyColumns.length == 0) {
       long mark = scratch.mark();
       if (!table.findGroups(new Batch(new Vector[0], 1), LongArrays.allocate(1, scratch), true)) {
@@ -247,5 +296,6 @@ final class Combiner implements Revocable, AutoCloseable {
     cache.close();
     table.close();
     heap.close();
+    policies.clear();
   }
 }

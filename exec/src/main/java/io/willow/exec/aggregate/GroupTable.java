@@ -50,6 +50,7 @@ final class GroupTable implements AutoCloseable {
   private int slotMask;
   private int groupCount;
   private int groupLimit;
+  private long previousSlotBytes;
 
   /** Consumes the loads of {@link #prefetchRows}, so that the compiler keeps them. */
   @SuppressWarnings("unused")
@@ -105,6 +106,7 @@ final class GroupTable implements AutoCloseable {
 
   /** Frees the slots and returns a cursor over the groups. Close the table before reusing it. */
   ArenaCursor openCursor() {
+    previousSlotBytes = Page.roundUpSize(2L * Long.BYTES * groupCount);
     freeSlots();
     arena.seal();
     return new ArenaCursor(arena, layout, null);
@@ -126,7 +128,13 @@ final class GroupTable implements AutoCloseable {
   }
 
   private boolean tryGrowSlots() {
-    Page larger = reservation.tryAllocate(2L * Long.BYTES * (slotMask + 1));
+    long bytes = (long) Long.BYTES * (slotMask + 1);
+    // A refilled table will probably grow as large again, so it skips the sizes in between.
+    Page larger = previousSlotBytes > 2 * bytes ? reservation.tryAllocate(previousSlotBytes) : null;
+    if (larger == null) {
+      previousSlotBytes = 0;
+      larger = reservation.tryAllocate(2 * bytes);
+    }
     if (larger != null) {
       replaceSlots(larger);
     }

@@ -1,25 +1,22 @@
 package io.willow.exec.aggregate;
 
 import io.willow.columnar.Batch;
-import io.willow.columnar.Vector;
-import io.willow.columnar.row.RowLayout;
-import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Selection;
 import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.hash.HashMemory;
 import io.willow.exec.hash.KeyHashes;
-import io.willow.exec.hash.SpillPartitions;
-import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.Reservation;
-import io.willow.memory.Scratch;
+import io.willow.plan.Expression;
 import io.willow.plan.HashMinimums;
 import io.willow.plan.PlanNode;
-import java.util.Arrays;
+import java.util.List;
 
 /**
  * Hash aggregation. A partial aggregation passes whatever does not fit to the next operator. The
- * other steps spill it to partitions, and then aggregate each partition in the same way.
+ * other steps spill it.
  */
 public final class HashAggregateOperator implements Operator {
   private final Operator input;
@@ -27,10 +24,18 @@ public final class HashAggregateOperator implements Operator {
   private final OperatorContext context;
   private final HashMinimums minimums;
 
+  /** Keys by which the input is clustered. */
+  private final int[] clusterColumns;
+
   public HashAggregateOperator(OperatorContext context, Operator input, PlanNode.Aggregate node) {
     this.input = input;
     this.aggregation = Aggregation.of(node);
     this.context = context;
+    List<Integer> clustered = findClusterColumns(node.input());
+    this.clusterColumns =
+        node.keys().containsAll(clustered)
+            ? clustered.stream().mapToInt(Integer::intValue).toArray()
+            : new int[0];
     this.minimums = new HashMinimums(context.pageBytes(), context.maxRowBytes());
   }
 
@@ -41,7 +46,10 @@ public final class HashAggregateOperator implements Operator {
       return;
     }
     try (HashMemory memory = HashMemory.open("aggregation", context)) {
-      aggregate(input, aggregation, 0, memory, sink);
+      try (SpillingAggregator aggregator = new SpillingAggregator(aggregation, 0, memory, sink)) {
+        input.produce(batch -> addRows(aggregator, batch));
+        aggregator.emitResults();
+      }
     }
   }
 
@@ -56,41 +64,49 @@ public final class HashAggregateOperator implements Operator {
     }
   }
 
-  private void aggregate(
-      Operator source, Aggregation step, int level, HashMemory memory, BatchSink sink) {
-    RowLayout spillLayout = new RowLayout(step.getIntermediateTypes());
-    try (SpillPartitions partitions = new SpillPartitions(spillLayout, level, memory)) {
-      BatchSink overflow = batch -> spill(batch, partitions, level);
-      try (Combiner combiner = new Combiner(step, memory.table(), overflow, context)) {
-        memory.table().setRevocable(combiner);
-        source.produce(combiner::add);
-        if (combiner.hasOverflowed()) {
-          combiner.flush();
-        } else {
-          combiner.emitResults(sink);
-        }
-      }
-      partitions.unpinAll();
-      for (int index = 0; index < SpillPartitions.COUNT; index++) {
-        try (RowSpool partition = partitions.get(index)) {
-          if (partition.getRowCount() > 0) {
-
-            aggregate(memory.drain(partition), step.toFinalStep(), level + 1, memory, sink);
-          }
-        }
-      }
+  /** With clustered input, emits at the end of a cluster, so that the table stays in the cache. */
+  private void addRows(SpillingAggregator aggregator, Batch batch) {
+    int boundary =
+        clusterColumns.length > 0 && aggregator.hasOutgrownCache() ? findLastCluster(batch) : 0;
+    if (boundary > 0) {
+      aggregator.add(batch.slice(0, boundary));
+      aggregator.emitResults();
     }
+    aggregator.add(batch.slice(boundary, batch.rowCount() - boundary));
   }
 
-  private void spill(Batch intermediates, SpillPartitions partitions, int level) {
-    if (level == KeyHashes.LEVEL_COUNT) {
-      // The groups have equal hashes, so they are few and wide.
-      throw new MinimumTooSmallException(2 * Math.max(context.maxRowBytes(), context.pageBytes()));
+  /** Returns the position after the last change of the cluster columns' hash, or 0. */
+  private int findLastCluster(Batch batch) {
+    long mark = context.scratch().mark();
+    long hashes = KeyHashes.compute(batch.project(clusterColumns), context.scratch());
+    int start = batch.rowCount() - 1;
+    while (start > 0 && Selection.get(hashes, start - 1) == Selection.get(hashes, start)) {
+      start--;
     }
-    Scratch scratch = context.scratch();
-    long mark = scratch.mark();
-    Vector[] keys = Arrays.copyOf(intermediates.columns(), aggregation.keyTypes().size());
-    partitions.append(intermediates, KeyHashes.compute(intermediates.withColumns(keys), scratch));
-    scratch.release(mark);
+    context.scratch().release(mark);
+    return start;
+  }
+
+  /**
+   * Returns columns of {@code node} whose equal values are in consecutive rows, if there are any.
+   */
+  private static List<Integer> findClusterColumns(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Window window -> window.partitionKeys();
+      case PlanNode.Filter filter -> findClusterColumns(filter.input());
+      case PlanNode.Project project -> {
+        List<DataType> types = project.input().types();
+        List<Integer> columns =
+            findClusterColumns(project.input()).stream()
+                .map(
+                    column ->
+                        project
+                            .expressions()
+                            .indexOf(new Expression.ColumnReference(column, types.get(column))))
+                .toList();
+        yield columns.contains(-1) ? List.of() : columns;
+      }
+      default -> List.of();
+    };
   }
 }

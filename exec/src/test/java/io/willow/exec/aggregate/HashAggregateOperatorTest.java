@@ -35,6 +35,7 @@ import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.testing.TaskHarness;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
+import io.willow.plan.PlanNode;
 import io.willow.plan.PlanNode.Aggregate.Step;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -148,6 +149,24 @@ class HashAggregateOperatorTest {
     List<Long> keys = findCollidingKeys();
     AggregateCase input = createCase(2000, row -> keys.get(row % 2));
     assertSameRows(run(TaskHarness.ample(), input::createSingleStep), input.computeExpectedRows());
+  }
+
+  @Test
+  void aggregatesInputThatIsClusteredByWindowPartition() {
+    List<DataType> types = List.of(BIGINT, BIGINT);
+    // The partition in the middle has more groups than the smaller budgets hold.
+    List<List<?>> rows =
+        generateRows(40_000, row -> List.of(row / 5000 == 3 ? -1L : row / 7L, row % 3000 / 2L));
+    AggregateCase input =
+        new AggregateCase(types, rows, 2, List.of(createCall(COUNT, types, NO_FILTER)));
+    PlanNode window = new PlanNode.Window(createLeaf(types), List.of(0), List.of(), List.of());
+    HashTestRunner.assertSameRowsUnderPressure(
+        MINIMUM_BYTES,
+        new Random(1),
+        context ->
+            new HashAggregateOperator(
+                context, createSource(context, types, rows), input.createNode(window, Step.SINGLE)),
+        input.computeExpectedRows());
   }
 
   @Test

@@ -1,0 +1,72 @@
+package io.willow.exec.aggregate;
+
+/**
+ * Decides whether new groups are worth inserting into a table that cannot hold all of them.
+ *
+ * <p>While few rows miss, a full table is flushed and refilled, which suits clustered keys. If many
+ * miss, the table is frozen instead: it already holds the hot keys and keeps combining them, and
+ * the other rows bypass it without being copied. A frozen table is refilled when its miss rate
+ * rises, and periodically, so a change in the data is noticed at a bounded cost.
+ */
+final class InsertionPolicy {
+  /** Above this share of rows that find no group, inserting costs more than it saves. */
+  private static final double HIGH_MISS_RATE = 0.25;
+
+  /** Above this share, even looking up does. */
+  private static final double USELESS_MISS_RATE = 0.95;
+
+  private static final double MAX_MISS_RATE_INCREASE = 0.1;
+
+  /**
+   * The size at which a table with a high miss rate is frozen; an eighth of it if it is useless.
+   */
+  private static final long FREEZE_BYTES = 16 << 20;
+
+  /** The miss rate is an exponentially weighted mean over about this many rows. */
+  private static final double WINDOW_ROW_COUNT = 16_384;
+
+  private static final int FROZEN_ROWS_PER_FILLING_ROW = 32;
+  private static final int SAMPLING_INTERVAL = 8;
+
+  private double weightedRowCount;
+  private double weightedMissCount;
+  private double missRateWhenFrozen;
+  private long remainingFrozenRows;
+  private int batchCount;
+  private boolean isFrozen;
+
+  boolean isFrozen() {
+    return isFrozen;
+  }
+
+  void recordLookups(int rowCount, int missCount) {
+    double decay = 1 - rowCount / WINDOW_ROW_COUNT;
+    weightedRowCount = weightedRowCount * decay + rowCount;
+    weightedMissCount = weightedMissCount * decay + missCount;
+    remainingFrozenRows += isFrozen ? -rowCount : (long) FROZEN_ROWS_PER_FILLING_ROW * rowCount;
+  }
+
+  /** Returns true for most batches while the frozen table is useless; the others are a sample. */
+  boolean shouldSkipLookup() {
+    return isFrozen && getMissRate() > USELESS_MISS_RATE && ++batchCount % SAMPLING_INTERVAL != 0;
+  }
+
+  /** Freezes a table of {@code tableBytes} unless more groups would pay for themselves. */
+  void freezeIfUnprofitable(long tableBytes) {
+    double missRate = getMissRate();
+    long maxBytes = missRate > USELESS_MISS_RATE ? FREEZE_BYTES / 8 : FREEZE_BYTES;
+    if (!isFrozen && missRate > HIGH_MISS_RATE && tableBytes >= maxBytes) {
+      isFrozen = true;
+      missRateWhenFrozen = missRate;
+    }
+  }
+
+  boolean shouldRefill() {
+    return isFrozen
+        && (remainingFrozenRows < 0 || getMissRate() > missRateWhenFrozen + MAX_MISS_RATE_INCREASE);
+  }
+
+  private double getMissRate() {
+    return weightedMissCount / weightedRowCount;
+  }
+}

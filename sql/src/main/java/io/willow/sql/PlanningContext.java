@@ -1,5 +1,7 @@
 package io.willow.sql;
 
+import io.willow.columnar.Field;
+import io.willow.plan.ColumnProfile;
 import io.willow.plan.PlanNode;
 import java.time.Instant;
 import java.util.Map;
@@ -17,4 +19,7 @@ public interface PlanningContext {
 
   /** Returns the fraction of the table's rows that remain after partition and row group pruning. */
   double estimateScannedFraction(PlanNode.Scan scan);
+
+  /** Returns estimates about a column of a table that {@link #findEntry} has returned. */
+  ColumnProfile getColumnProfile(String table, Field column);
 }

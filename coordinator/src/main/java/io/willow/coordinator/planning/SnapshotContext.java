@@ -2,6 +2,7 @@ package io.willow.coordinator.planning;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.state.TableDefinition;
@@ -11,6 +12,7 @@ import io.willow.format.io.ExternalStorage;
 import io.willow.format.table.FileCatalog;
 import io.willow.format.table.TableFile;
 import io.willow.format.table.TableListing;
+import io.willow.plan.ColumnProfile;
 import io.willow.plan.DataFile;
 import io.willow.plan.FileFormat;
 import io.willow.plan.PlanNode;
@@ -113,6 +115,11 @@ final class SnapshotContext implements PlanningContext {
   public double estimateScannedFraction(PlanNode.Scan scan) {
     long scannedRows = planSplits(scan).stream().mapToLong(ScanSplit::estimatedRowCount).sum();
     return (double) scannedRows / Math.max(1, countRows(getListing(scan)));
+  }
+
+  @Override
+  public ColumnProfile getColumnProfile(String table, Field column) {
+    return files.profileColumn(requireNonNull(listings.get(table)).files(), column);
   }
 
   /** The splits do not depend on the cluster's size, so every driver of the job gets the same. */

@@ -207,6 +207,8 @@ public final class FooterReader {
         metadata.getTotal_compressed_size(),
         metadata.getTotal_uncompressed_size(),
         metadata.getNum_values(),
+        StatisticsReader.readNullCount(metadata),
+        StatisticsReader.estimateDistinctCount(leaf, metadata),
         metadata.getCodec(),
         StatisticsReader.readStatistics(leaf, metadata));
   }

@@ -21,6 +21,8 @@ public record RowGroupMetadata(long offset, long rowCount, List<@Nullable Chunk>
       long length,
       long uncompressedBytes,
       long valueCount,
+      long nullCount,
+      long estimatedDistinctCount,
       CompressionCodec codec,
       ColumnStatistics statistics) {}
 

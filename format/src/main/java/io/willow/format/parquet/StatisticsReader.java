@@ -17,6 +17,12 @@ import org.jspecify.annotations.Nullable;
 final class StatisticsReader {
   private static final int MAX_BOUND_BYTES = 256;
 
+  /** Writers switch to plain encoding at about 1 MB, so a large dictionary may be incomplete. */
+  private static final int MAX_COMPLETE_DICTIONARY_BYTES = 256 << 10;
+
+  private static final int COMPRESSED_STRING_BYTES = 10;
+  private static final int PAGE_HEADER_BYTES = 20;
+
   private StatisticsReader() {}
 
   static ColumnStatistics readStatistics(Leaf leaf, ColumnMetaData metadata) {
@@ -37,6 +43,31 @@ final class StatisticsReader {
     // Writers leave NaN out of the statistics, but in SQL it is the largest value.
     return new ColumnStatistics(
         min, leaf.type().isFloatingPoint() ? null : max, mayHaveNulls, true);
+  }
+
+  /** Returns 0 if the writer did not count. */
+  static long readNullCount(ColumnMetaData metadata) {
+    return metadata.isSetStatistics()
+        ? Math.max(0, Math.min(metadata.getStatistics().getNull_count(), metadata.getNum_values()))
+        : 0;
+  }
+
+  /** Few writers count distinct values, but the size of the dictionary page approximates them. */
+  static long estimateDistinctCount(Leaf leaf, ColumnMetaData metadata) {
+    if (metadata.isSetStatistics() && metadata.getStatistics().getDistinct_count() > 0) {
+      return metadata.getStatistics().getDistinct_count();
+    }
+    long dictionaryBytes = metadata.getData_page_offset() - metadata.getDictionary_page_offset();
+    if (metadata.getDictionary_page_offset() <= 0
+        || dictionaryBytes <= 0
+        || dictionaryBytes > MAX_COMPLETE_DICTIONARY_BYTES) {
+      return metadata.getNum_values();
+    }
+    int entryBytes =
+        leaf.storedType() == Type.BYTE_ARRAY
+            ? COMPRESSED_STRING_BYTES
+            : Math.max(1, leaf.storedWidth() / 2);
+    return Math.max(1, (dictionaryBytes - PAGE_HEADER_BYTES) / entryBytes);
   }
 
   private static boolean hasSignedOrder(Leaf leaf) {

@@ -2,6 +2,7 @@ package io.willow.format.table;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.format.ColumnStatistics;
 import io.willow.format.FileOptions;
@@ -11,6 +12,7 @@ import io.willow.format.io.FileOpener;
 import io.willow.format.io.FileStore;
 import io.willow.format.io.InputFile;
 import io.willow.format.parquet.FooterReader;
+import io.willow.plan.ColumnProfile;
 import io.willow.plan.DataFile;
 import io.willow.plan.FileFormat;
 import io.willow.plan.ScanSplit;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 
 /** A coordinator's view of table files: schemas and splits. Thread-safe, and needs no pool. */
 public final class FileCatalog {
@@ -32,6 +35,7 @@ public final class FileCatalog {
   private static final long TEXT_COST_FACTOR = 4;
 
   private static final long GZIP_RATIO = 5;
+  private static final int MAX_PROFILED_FILES = 32;
 
   private final FileOpener opener;
   private final Cache<DataFile, Footer> footers =
@@ -68,6 +72,20 @@ public final class FileCatalog {
             Gatherers.mapConcurrent(CONCURRENT_READS, file -> splitFile(file, columns, mayMatch)))
         .flatMap(splits -> mergeAdjacentSplits(splits, targetBytes).stream())
         .toList();
+  }
+
+  /** Estimates a column's profile from evenly spaced footers, the first and the last included. */
+  public ColumnProfile profileColumn(List<TableFile> files, Field column) {
+    ColumnProfiler profiler = new ColumnProfiler(column.type());
+    int sampleCount = Math.min(files.size(), MAX_PROFILED_FILES);
+    IntStream.range(0, sampleCount)
+        .mapToObj(index -> files.get(index * (files.size() - 1) / Math.max(1, sampleCount - 1)))
+        .filter(file -> !(file.format() instanceof FileFormat.Text))
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_READS, file -> Map.entry(file, getFooter(file.file()))))
+        .forEachOrdered(entry -> entry.getValue().profileColumn(entry.getKey(), column, profiler));
+    return profiler.createProfile(files.stream().mapToLong(TableFile::rowCount).sum());
   }
 
   private List<ScanSplit> splitFile(

@@ -1,5 +1,6 @@
 package io.willow.format.table;
 
+import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.format.ColumnStatistics;
 import io.willow.format.parquet.ColumnMapping;
@@ -42,6 +43,12 @@ final class Footer implements FooterReader.Visitor {
 
   int estimateHeapBytes() {
     return Math.clamp((rowGroups.size() + 1L) * columns.size() * CHUNK_HEAP_BYTES, 0, 1 << 30);
+  }
+
+  void profileColumn(TableFile file, Field column, ColumnProfiler profiler) {
+    ColumnMapping mapping =
+        ColumnMapping.of(new Schema(List.of(column)), columns, file.file(), file.partitionValues());
+    rowGroups.forEach(rowGroup -> profiler.addRowGroup(rowGroup, mapping));
   }
 
   /** Returns a split for each row group that may match, in file order. */

@@ -3,193 +3,199 @@ package io.willow.sql.optimizer;
 import static io.willow.sql.logical.Expressions.createConjunction;
 import static io.willow.sql.logical.Expressions.findColumns;
 
-import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
 import io.willow.columnar.PhysicalType;
+import io.willow.plan.ColumnProfile;
 import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.PlanNode;
 import io.willow.sql.PlanningContext;
-import io.willow.sql.logical.Equality;
+import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/**
- * Estimates row counts from table sizes and file statistics. A join is assumed to follow a foreign
- * key: its columns have as many distinct values as the smallest table among them has rows.
- */
+/** Estimates the sizes of relations from row counts and the column profiles of file metadata. */
 public final class Estimator {
-  private static final double EQUALITY_SELECTIVITY = 0.1;
-  private static final double DEFAULT_SELECTIVITY = 0.4;
-  private static final int VARIABLE_WIDTH_BYTES = 40;
+  private static final int VIEW_BYTES = 16;
+  private static final int ELEMENTS_PER_COLLECTION = 10;
 
   private final PlanningContext context;
-  private final IdentityHashMap<Relation, Double> rowCounts = new IdentityHashMap<>();
+  private final IdentityHashMap<Relation, RelationEstimate> estimates = new IdentityHashMap<>();
+  private final Map<TableColumn, ColumnProfile> profiles = new HashMap<>();
+  private final Map<PlanNode.Scan, Double> scannedFractions = new HashMap<>();
 
-  /** Upper bounds on distinct values, recorded when a column's relation is estimated. */
-  private final Map<ColumnReference, Double> domainSizes = new HashMap<>();
+  private record TableColumn(String table, Field column) {}
 
   public Estimator(PlanningContext context) {
     this.context = context;
   }
 
-  public double estimateBytes(Relation relation, List<ColumnReference> columns) {
-    return estimateRows(relation)
-        * Math.max(
-            Long.BYTES,
-            columns.stream()
-                .mapToInt(
-                    column ->
-                        column.type().physicalType() == PhysicalType.VIEW
-                            ? VARIABLE_WIDTH_BYTES
-                            : Long.BYTES)
-                .sum());
-  }
-
   public double estimateRows(Relation relation) {
-    Double rowCount = rowCounts.get(relation);
-    if (rowCount == null) {
-      rowCount = Math.max(1, computeRows(relation));
-      rowCounts.put(relation, rowCount);
+    return estimateRelation(relation).getRowCount();
+  }
+
+  public double estimateBytes(Relation relation, List<ColumnReference> columns) {
+    RelationEstimate estimate = estimateRelation(relation);
+    double rowBytes = 0;
+    for (ColumnReference column : columns) {
+      rowBytes +=
+          column.type().physicalType() == PhysicalType.VIEW
+              ? VIEW_BYTES + estimate.estimateExpression(column).domain().meanBytes()
+              : Long.BYTES;
     }
-    return rowCount;
+    return estimate.getRowCount() * Math.max(Long.BYTES, rowBytes);
   }
 
-  void recordEquivalence(Set<ColumnReference> columns, List<Relation> sources) {
-    sources.forEach(this::estimateRows);
-    double domainSize = columns.stream().mapToDouble(this::getDomainSize).min().orElseThrow();
-    columns.forEach(column -> domainSizes.put(column, domainSize));
+  public double estimateDistinctCount(Relation relation, List<? extends Expression> keys) {
+    return estimateRelation(relation).estimateDistinctCount(keys);
   }
 
-  private double computeRows(Relation relation) {
-    double inputRows = relation.inputs().stream().mapToDouble(this::estimateRows).sum();
+  public double estimateNullFraction(Relation relation, Expression expression) {
+    return estimateRelation(relation).estimateExpression(expression).domain().nullFraction();
+  }
+
+  /** Estimates the fraction of the left rows whose join key occurs on the right. */
+  double estimateMatchedFraction(Join join) {
+    return createJoinEstimator(join).estimateMatchedFraction();
+  }
+
+  private RelationEstimate estimateRelation(Relation relation) {
+    RelationEstimate estimate = estimates.get(relation);
+    if (estimate == null) {
+      estimate = computeEstimate(relation);
+      estimates.put(relation, estimate);
+    }
+    return estimate;
+  }
+
+  private RelationEstimate computeEstimate(Relation relation) {
+    List<RelationEstimate> inputs = Lists.map(relation.inputs(), this::estimateRelation);
+    double inputRows = inputs.stream().mapToDouble(RelationEstimate::getRowCount).sum();
     return switch (relation) {
-      case Relation.Scan scan -> recordDomains(scan.columns(), (double) scan.table().rowCount());
-      case Relation.Values values -> recordDomains(values.columns(), values.rows().size());
-      case Filter filter -> inputRows * estimateFilter(filter);
-      case Project project -> {
-        project
-            .assignments()
-            .forEach((column, value) -> domainSizes.merge(column, getDomainSize(value), Math::max));
-        yield inputRows;
-      }
-      case Aggregate aggregate ->
-          recordDomains(
-              aggregate.measures().keySet(),
-              Math.min(inputRows / 2, getDomainSize(aggregate.keys())));
-      case Relation.Expand expand -> inputRows * expand.projections().size();
-      case Relation.Explode _ -> inputRows * 10;
-      case Relation.Limit limit -> Math.min(inputRows, (double) limit.limit());
-      case Relation.Window _, Relation.Union _ -> inputRows;
-      case Join join -> estimateJoinRows(join);
+      case Relation.Scan scan ->
+          new RelationEstimate(
+              (double) scan.table().rowCount(), column -> findScanColumn(scan, column));
+      case Relation.Values values ->
+          new RelationEstimate(
+              values.rows().size(),
+              column ->
+                  Optional.of(
+                          ColumnEstimate.createUnknown(values.rows().size(), values.rows().size()))
+                      .filter(_ -> values.columns().contains(column)));
+      case Filter filter -> estimateFilter(filter, inputs.getFirst());
+      case Project project ->
+          new RelationEstimate(
+              inputRows,
+              column ->
+                  Optional.ofNullable(project.assignments().get(column))
+                      .map(inputs.getFirst()::estimateExpression));
+      case Aggregate aggregate -> estimateAggregate(aggregate, inputs.getFirst());
+      case Relation.Expand expand ->
+          new RelationEstimate(
+              inputRows * expand.projections().size(),
+              column -> findExpandedColumn(expand, column, inputs.getFirst()));
+      case Relation.Explode _ ->
+          inputs.getFirst().withRowCount(inputRows * ELEMENTS_PER_COLLECTION);
+      case Relation.Limit limit ->
+          inputs.getFirst().withRowCount(Math.min(inputRows, (double) limit.limit()));
+      case Relation.Window _ -> inputs.getFirst();
+      case Relation.Union _ ->
+          new RelationEstimate(
+              inputRows,
+              column ->
+                  findMostDiverse(
+                      inputs.stream().flatMap(input -> input.findColumn(column).stream())));
+      case Join join -> createJoinEstimator(join).estimateResult(join.type());
     };
   }
 
-  double estimateJoinRows(Join join) {
-    double leftRows = estimateRows(join.left());
-    double rightRows = estimateRows(join.right());
-    double keyCount = 1;
-    double residualSelectivity = 1;
-    for (Expression conjunct : join.conjuncts()) {
-      Equality key = Equality.match(conjunct, join.left().columns()).orElse(null);
-      if (key == null) {
-        residualSelectivity = DEFAULT_SELECTIVITY;
-      } else {
-        keyCount *= Math.min(getDomainSize(key.left()), getDomainSize(key.right()));
-      }
+  private JoinEstimator createJoinEstimator(Join join) {
+    return new JoinEstimator(join, estimateRelation(join.left()), estimateRelation(join.right()));
+  }
+
+  private Optional<ColumnEstimate> findScanColumn(Relation.Scan scan, ColumnReference column) {
+    int index = scan.columns().indexOf(column);
+    if (index < 0) {
+      return Optional.empty();
     }
-    // The columns of a composite key are correlated: it has no more values than its table has rows.
-    keyCount =
-        Math.min(
-            keyCount,
-            Math.min(findLargestInputRows(join.left()), findLargestInputRows(join.right())));
-    double matchCount = leftRows * rightRows * residualSelectivity / keyCount;
-    return switch (join.type()) {
-      case INNER -> matchCount;
-      case PROBE_OUTER -> Math.max(leftRows, matchCount);
-      case FULL_OUTER -> Math.max(leftRows + rightRows, matchCount);
-      case PROBE_SEMI -> Math.min(leftRows, matchCount);
-      default -> leftRows;
-    };
+    ColumnProfile profile =
+        profiles.computeIfAbsent(
+            new TableColumn(scan.name(), scan.table().schema().field(index)),
+            key -> context.getColumnProfile(key.table, key.column));
+    return Optional.of(ColumnEstimate.create(profile, (double) scan.table().rowCount()));
   }
 
-  private double findLargestInputRows(Relation relation) {
-    return relation.inputs().stream()
-        .mapToDouble(this::findLargestInputRows)
-        .reduce(estimateRows(relation), Math::max);
+  private static Optional<ColumnEstimate> findExpandedColumn(
+      Relation.Expand expand, ColumnReference column, RelationEstimate input) {
+    int index = expand.columns().indexOf(column);
+    return index < 0
+        ? Optional.empty()
+        : findMostDiverse(
+            expand.projections().stream()
+                .map(projection -> input.estimateExpression(projection.get(index))));
   }
 
-  /** On a column by which the files are clustered, the pruned fraction beats any guess. */
-  private double estimateFilter(Filter filter) {
-    double selectivity = 1;
-    for (List<Expression> conjuncts :
+  private static Optional<ColumnEstimate> findMostDiverse(Stream<ColumnEstimate> columns) {
+    return columns.max(Comparator.comparingDouble(ColumnEstimate::distinctCount));
+  }
+
+  private static RelationEstimate estimateAggregate(Aggregate aggregate, RelationEstimate input) {
+    double groupCount = input.estimateDistinctCount(aggregate.keys());
+    return new RelationEstimate(
+        groupCount,
+        column ->
+            aggregate.keys().contains(column)
+                ? input.findColumn(column)
+                : Optional.ofNullable(aggregate.measures().get(column))
+                    .map(_ -> ColumnEstimate.createUnknown(groupCount, groupCount)));
+  }
+
+  private RelationEstimate estimateFilter(Filter filter, RelationEstimate input) {
+    Map<Set<ColumnReference>, List<Expression>> conjunctsByColumns =
         filter.conjuncts().stream()
             .collect(
                 Collectors.groupingBy(
-                    conjunct -> findColumns(conjunct), LinkedHashMap::new, Collectors.toList()))
-            .values()) {
-      double guess = guessSelectivity(createConjunction(conjuncts));
+                    conjunct -> findColumns(conjunct), LinkedHashMap::new, Collectors.toList()));
+    Map<Set<ColumnReference>, Double> restrictions = new HashMap<>();
+    double rowCount = input.getRowCount();
+    for (Map.Entry<Set<ColumnReference>, List<Expression>> group : conjunctsByColumns.entrySet()) {
+      List<Expression> conjuncts = group.getValue();
+      double selectivity = new Selectivity(input).estimateConjunction(conjuncts);
+      // Pruning gives an upper bound, which is tight on a column by which the files are clustered.
       if (filter.input() instanceof Relation.Scan scan
           && conjuncts.stream().allMatch(Predicates::isLiteralComparison)) {
-        double scanned =
-            context.estimateScannedFraction(scan.toPlanNode(List.of(), conjuncts, false));
-        // A time range that prunes no part of a large table usually covers all of it.
-        boolean isTimeRange =
-            scan.table().rowCount() > 1_000_000
-                && findColumns(conjuncts.getFirst()).stream()
-                    .allMatch(
-                        column ->
-                            column.type().equals(DataType.DATE)
-                                || column.type().equals(DataType.TIMESTAMP));
-        guess = scanned < 1 ? scanned : isTimeRange ? Math.max(guess, 0.6) : guess;
+        selectivity =
+            Math.min(
+                selectivity,
+                scannedFractions.computeIfAbsent(
+                    scan.toPlanNode(List.of(), conjuncts, false),
+                    context::estimateScannedFraction));
       }
-      selectivity *= guess;
+      if (Predicates.rejectsNulls(createConjunction(conjuncts), group.getKey())) {
+        restrictions.put(group.getKey(), selectivity);
+      }
+      rowCount *= selectivity;
     }
-    return selectivity;
-  }
-
-  private static double guessSelectivity(Expression predicate) {
-    if (!(predicate instanceof Call call)) {
-      return DEFAULT_SELECTIVITY;
-    }
-    return switch (call.function()) {
-      case AND ->
-          call.arguments().stream()
-              .mapToDouble(Estimator::guessSelectivity)
-              .reduce(1, (left, right) -> left * right);
-      case OR ->
-          Math.min(0.9, call.arguments().stream().mapToDouble(Estimator::guessSelectivity).sum());
-      case NOT -> 1 - guessSelectivity(call.arguments().getFirst());
-      case EQUAL, IS_NULL, LIKE -> EQUALITY_SELECTIVITY;
-      case NOT_EQUAL, IS_NOT_NULL -> 1 - EQUALITY_SELECTIVITY;
-      case IN ->
-          Math.min(DEFAULT_SELECTIVITY, EQUALITY_SELECTIVITY * (call.arguments().size() - 1));
-      default -> DEFAULT_SELECTIVITY;
-    };
-  }
-
-  private double recordDomains(Collection<ColumnReference> columns, double rowCount) {
-    columns.forEach(column -> domainSizes.putIfAbsent(column, Math.max(1, rowCount)));
-    return rowCount;
-  }
-
-  private double getDomainSize(Expression expression) {
-    return getDomainSize(findColumns(expression));
-  }
-
-  private double getDomainSize(Collection<ColumnReference> columns) {
-    return columns.stream()
-        .mapToDouble(column -> domainSizes.getOrDefault(column, Double.POSITIVE_INFINITY))
-        .reduce(1, (left, right) -> left * right);
+    return new RelationEstimate(
+        rowCount,
+        column -> {
+          Double fraction = restrictions.get(Set.of(column));
+          return input
+              .findColumn(column)
+              .map(estimate -> fraction == null ? estimate : estimate.restrictDomain(fraction));
+        });
   }
 }

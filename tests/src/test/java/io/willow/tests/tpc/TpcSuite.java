@@ -46,11 +46,7 @@ enum TpcSuite {
         try (InputStream text =
             TpcSuite.class.getResourceAsStream("/" + resourceDirectory + "/" + name + ".sql")) {
           if (text != null) {
-            // The generator follows a later version of the specification, which renamed a column.
-            queries.put(
-                name,
-                new String(text.readAllBytes(), UTF_8)
-                    .replace("c_last_review_date", "c_last_review_date_sk"));
+            queries.put(name, amendQuery(new String(text.readAllBytes(), UTF_8)));
           }
         } catch (IOException e) {
           throw new UncheckedIOException(e);
@@ -58,6 +54,18 @@ enum TpcSuite {
       }
     }
     return queries;
+  }
+
+  /** Every engine gets the same amended text. */
+  private static String amendQuery(String query) {
+    return query
+        // The generator follows a later version of the specification, which renamed a column.
+        .replace("c_last_review_date", "c_last_review_date_sk")
+        // At tiny scales q12 and q90 divide by zero, which is an error in Spark but not in DuckDB.
+        .replace("sum(sum(ws_ext_sales_price))", "sum(nullif(sum(ws_ext_sales_price), 0))")
+        .replace("cast(pmc AS", "cast(nullif(pmc, 0) AS")
+        // In q77 a NULL id ties with its channel's subtotal.
+        .replace("ORDER BY channel, id", "ORDER BY channel, id, sales");
   }
 
   List<TableGenerator> listTables(double scale) {

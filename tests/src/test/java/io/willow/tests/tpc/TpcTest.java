@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -20,19 +21,26 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 
 /**
- * Compares every TPC-H and TPC-DS query with DuckDB, rows in order. The property {@code
- * willow.tpc.scale} sets the scale factor.
+ * Compares every TPC-H and TPC-DS query with DuckDB, rows in order, on tiny generated tables. For a
+ * full-scale run, {@code willow.tpc.directory} names the parent of the {@link TpcWorkload}
+ * directories {@code tpch} and {@code tpcds}, and {@code willow.tpc.worker-memory} sizes the
+ * workers.
  */
 class TpcTest {
-  private static final double SCALE =
-      Double.parseDouble(System.getProperty("willow.tpc.scale", "0.02"));
+  private static final double TINY_SCALE = 0.02;
+  private static final String WORKLOAD_DIRECTORY = System.getProperty("willow.tpc.directory");
+  private static final String WORKER_MEMORY = System.getProperty("willow.tpc.worker-memory");
 
   /**
    * A decimal quotient keeps at least 6 fractional digits, and queries multiply it by up to 100.
    */
   private static final double QUOTIENT_TOLERANCE = 1e-4;
 
-  private final TestCluster cluster = TestCluster.getShared();
+  private static final TestCluster cluster =
+      WORKER_MEMORY == null
+          ? TestCluster.getShared()
+          : TestCluster.start(
+              "--workers", "4", "--worker-cores", "4", "--worker-memory", WORKER_MEMORY);
   @AutoClose private DuckDbOracle oracle;
 
   @TestFactory
@@ -47,10 +55,14 @@ class TpcTest {
 
   private Stream<DynamicTest> createTests(TpcSuite suite, int queryCount)
       throws IOException, SQLException {
-    Path directory = cluster.getFilesDirectory().resolve(suite.name());
-    TpcWorkload.writeWorkload(suite, SCALE, directory);
+    Path directory =
+        (WORKLOAD_DIRECTORY == null ? cluster.getFilesDirectory() : Path.of(WORKLOAD_DIRECTORY))
+            .resolve(suite.name().toLowerCase(Locale.ROOT));
+    if (WORKLOAD_DIRECTORY == null) {
+      TpcWorkload.writeWorkload(suite, TINY_SCALE, directory);
+    }
     oracle = new DuckDbOracle(cluster);
-    for (TableGenerator table : suite.listTables(SCALE)) {
+    for (TableGenerator table : suite.listTables(TINY_SCALE)) {
       Path tableDirectory = directory.resolve("tables", table.name());
       cluster.attachTable(table.name(), tableDirectory);
       oracle.executeSql(TpcWorkload.defineView(tableDirectory));

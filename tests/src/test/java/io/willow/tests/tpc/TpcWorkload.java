@@ -73,7 +73,7 @@ public final class TpcWorkload {
     for (int index = 1; index < parts.length; index += 2) {
       parts[index] = "quoted_" + parts[index].replaceAll("\\W", "_");
     }
-    return String.join("", parts).replaceAll("\\b(at|returns)\\b", "$1_alias");
+    return String.join("", parts).replaceAll("(?i)\\b(at|returns)\\b", "$1_alias");
   }
 
   /** A table needs distinct column names, and engines generate different ones for expressions. */

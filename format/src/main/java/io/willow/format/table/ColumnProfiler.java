@@ -1,0 +1,114 @@
+package io.willow.format.table;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.DataType;
+import io.willow.format.ColumnStatistics;
+import io.willow.format.parquet.ColumnMapping;
+import io.willow.format.parquet.ColumnNode;
+import io.willow.format.parquet.RowGroupMetadata;
+import io.willow.format.parquet.RowGroupMetadata.Chunk;
+import io.willow.plan.ColumnProfile;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Extrapolates a column's profile from the metadata of a sample of its chunks. */
+final class ColumnProfiler {
+  /** A chunk that repeats its values this often probably holds every value within its range. */
+  private static final double SATURATED_REPEAT_COUNT = 50;
+
+  private final DataType type;
+  private double rowCount;
+  private double nullCount;
+  private double valueBytes;
+  private double min = Double.POSITIVE_INFINITY;
+  private double max = Double.NEGATIVE_INFINITY;
+  private final Set<Object> constants = new HashSet<>();
+  private Sample mostDiverseSample = new Sample(1, 1, Double.NaN);
+
+  private record Sample(double distinctCount, double valueCount, double rangeSize) {}
+
+  ColumnProfiler(DataType type) {
+    this.type = type;
+  }
+
+  void addRowGroup(RowGroupMetadata rowGroup, ColumnMapping mapping) {
+    ColumnStatistics statistics = mapping.getStatistics(rowGroup).getFirst();
+    ColumnMapping.Source source = mapping.sources().getFirst();
+    rowCount += (double) rowGroup.rowCount();
+    if (!statistics.mayHaveValues()) {
+      nullCount += (double) rowGroup.rowCount();
+      return;
+    }
+    min = Math.min(min, toNumber(statistics.min()));
+    max = Math.max(max, toNumber(statistics.max()));
+    switch (source.node()) {
+      case null -> constants.add(requireNonNull(source.constant()));
+      case ColumnNode.Leaf leaf -> addChunk(rowGroup.getChunk(leaf));
+      case ColumnNode nested -> {
+        valueBytes += (double) rowGroup.estimateDecodedBytes(nested);
+        mostDiverseSample = new Sample(rowCount, rowCount, Double.NaN);
+      }
+    }
+  }
+
+  private void addChunk(Chunk chunk) {
+    ColumnStatistics statistics = chunk.statistics();
+    double valueCount = (double) (chunk.valueCount() - chunk.nullCount());
+    double distinctCount = Math.min(valueCount, (double) chunk.estimatedDistinctCount());
+    nullCount += (double) chunk.nullCount();
+    // A dictionary hides the lengths of repeated values, but the bounds are two of those values.
+    double boundBytes =
+        statistics.min() instanceof byte[] low && statistics.max() instanceof byte[] high
+            ? (low.length + high.length) / 2.0
+            : ColumnProfile.DEFAULT_MEAN_BYTES;
+    valueBytes += Math.max((double) chunk.uncompressedBytes(), valueCount * boundBytes);
+    if (distinctCount >= mostDiverseSample.distinctCount) {
+      mostDiverseSample =
+          new Sample(
+              distinctCount,
+              valueCount,
+              countValuesInRange(toNumber(statistics.min()), toNumber(statistics.max())));
+    }
+  }
+
+  ColumnProfile createProfile(long tableRowCount) {
+    if (rowCount == 0) {
+      return ColumnProfile.createUnknown((double) tableRowCount);
+    }
+    double valueCount = Math.max(1, tableRowCount * (1 - nullCount / rowCount));
+    boolean hasRange = min <= max;
+    return new ColumnProfile(
+        Math.clamp(estimateDistinctCount(valueCount), 1, valueCount),
+        nullCount / rowCount,
+        hasRange ? min : Double.NaN,
+        hasRange ? max : Double.NaN,
+        valueBytes / rowCount);
+  }
+
+  private double estimateDistinctCount(double valueCount) {
+    Sample sample = mostDiverseSample;
+    double repeatCount = sample.valueCount / sample.distinctCount;
+    double rangeSize = countValuesInRange(min, max);
+    if (rangeSize >= 1 && sample.rangeSize >= 1) {
+      return repeatCount < SATURATED_REPEAT_COUNT
+          ? rangeSize
+          : rangeSize * Math.min(1, sample.distinctCount / sample.rangeSize);
+    }
+    if (sample.valueCount == 1) {
+      return constants.size();
+    }
+    // Grows linearly with the table if no value repeats, and not at all if the chunk is saturated.
+    double exponent = Math.max(0, 1 - Math.log(repeatCount) / Math.log(SATURATED_REPEAT_COUNT));
+    return sample.distinctCount * Math.pow(valueCount / sample.valueCount, exponent);
+  }
+
+  private double countValuesInRange(double low, double high) {
+    return (high - low) * Math.pow(10, type.scale()) + 1;
+  }
+
+  private static double toNumber(@Nullable Object bound) {
+    return bound instanceof Number number ? number.doubleValue() : Double.NaN;
+  }
+}

@@ -1,0 +1,82 @@
+package io.willow.sql.optimizer;
+
+import static io.willow.sql.logical.Expressions.findColumns;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.ColumnProfile;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Lists;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** A relation's row count and, computed on demand because tables may be wide, its columns. */
+final class RelationEstimate {
+  /** Keeps the estimates of many stacked cross joins finite. */
+  private static final double MAX_ROW_COUNT = 1e100;
+
+  private final double rowCount;
+  private final Function<ColumnReference, Optional<ColumnEstimate>> columnSource;
+  private final Map<ColumnReference, Optional<ColumnEstimate>> columns = new HashMap<>();
+
+  RelationEstimate(
+      double rowCount, Function<ColumnReference, Optional<ColumnEstimate>> columnSource) {
+    this.rowCount = Math.clamp(rowCount, 1, MAX_ROW_COUNT);
+    this.columnSource = columnSource;
+  }
+
+  double getRowCount() {
+    return rowCount;
+  }
+
+  RelationEstimate withRowCount(double newRowCount) {
+    return new RelationEstimate(newRowCount, this::findColumn);
+  }
+
+  Optional<ColumnEstimate> findColumn(ColumnReference column) {
+    return columns.computeIfAbsent(
+        column,
+        _ -> columnSource.apply(column).map(estimate -> estimate.limitDistinctCount(rowCount)));
+  }
+
+  /** A function has at most as many values as its arguments have combinations. */
+  ColumnEstimate estimateExpression(Expression expression) {
+    return switch (expression) {
+      case ColumnReference column ->
+          findColumn(column).orElseGet(() -> ColumnEstimate.createUnknown(rowCount, rowCount));
+      case Call call when call.function() == ScalarFunction.CAST && call.type().isNumeric() ->
+          estimateExpression(call.arguments().getFirst());
+      default -> {
+        Set<ColumnReference> arguments = findColumns(expression);
+        double distinctCount =
+            expression.type().equals(DataType.BOOLEAN) ? 2 : estimateDistinctCount(arguments);
+        double meanBytes =
+            arguments.stream()
+                .mapToDouble(column -> estimateExpression(column).domain().meanBytes())
+                .sum();
+        yield ColumnEstimate.create(
+            new ColumnProfile(distinctCount, 0, Double.NaN, Double.NaN, meanBytes), rowCount);
+      }
+    };
+  }
+
+  /** Columns of one source have no more combinations than it has rows; sources are independent. */
+  double estimateDistinctCount(Collection<? extends Expression> keys) {
+    Map<Double, Double> countsBySource = new TreeMap<>();
+    for (ColumnEstimate key : Lists.map(keys, this::estimateExpression)) {
+      countsBySource.merge(
+          key.sourceRowCount(),
+          key.distinctCount(),
+          (first, second) -> Math.min(key.sourceRowCount(), first * second));
+    }
+    return Math.min(
+        rowCount, countsBySource.values().stream().reduce(1.0, (first, second) -> first * second));
+  }
+}

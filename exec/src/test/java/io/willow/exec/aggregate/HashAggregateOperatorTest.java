@@ -12,6 +12,7 @@ import static io.willow.exec.hash.HashTestRunner.PAGE_BYTES;
 import static io.willow.exec.hash.HashTestRunner.collectSorted;
 import static io.willow.exec.hash.HashTestRunner.createLeaf;
 import static io.willow.exec.hash.HashTestRunner.createRandom;
+import static io.willow.exec.hash.HashTestRunner.createSource;
 import static io.willow.exec.hash.HashTestRunner.findCollidingKeys;
 import static io.willow.exec.hash.HashTestRunner.getSeeds;
 import static io.willow.exec.hash.HashTestRunner.run;

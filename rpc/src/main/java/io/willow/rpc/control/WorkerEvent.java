@@ -36,7 +36,8 @@ public sealed interface WorkerEvent {
   /**
    * An attempt's output is complete, and every file in {@code blocks} is synced on its replicas.
    *
-   * @param partitionBytes the size of each shuffle partition, or of the query result
+   * @param partitionBytes the estimated decoded size of each shuffle partition, 0 only if it is
+   *     empty; or the size of the query result
    * @param maxRowBytes an upper bound on the size of an output row
    * @param blocks the table files, in row order
    */

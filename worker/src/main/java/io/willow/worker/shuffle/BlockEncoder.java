@@ -72,6 +72,11 @@ final class BlockEncoder {
     return start + rowCount;
   }
 
+  /** Returns the size of the last block's values. It is positive even without columns. */
+  long getDecodedBytes() {
+    return rowBytes - rowCount * (BufferedRowLayout.NULL_BITS_OFFSET - 1L);
+  }
+
   /** Sets the block's row count. Its independent loads also bring the rows into the cache. */
   private void selectRows(int limit) {
     long bytes = 0;

@@ -12,6 +12,7 @@ public final class ResultWriter implements OutputWriter {
   private final RunList runs;
   private RunWriter writer;
   private long rowCount;
+  private long resultBytes;
   private long maxRowBytes;
 
   public ResultWriter(TaskContext task, ShuffleStore store) {
@@ -40,6 +41,7 @@ public final class ResultWriter implements OutputWriter {
   }
 
   private void finishRun() {
+    resultBytes += writer.sizeBytes();
     writer.endPartition(0);
     runs.addRun(writer.finish());
   }
@@ -47,7 +49,7 @@ public final class ResultWriter implements OutputWriter {
   @Override
   public TaskOutput finish() {
     finishRun();
-    return new TaskOutput(runs.finish(), 1, null);
+    return new TaskOutput(runs.finish(), 1, resultBytes, null);
   }
 
   @Override

@@ -29,6 +29,7 @@ public final class ShuffleWriter implements OutputWriter {
   private final RunList runs;
   private final StageDictionary dictionary;
   private long rowCount;
+  private long decodedBytes;
   private boolean isFlushing;
 
   public ShuffleWriter(
@@ -105,6 +106,7 @@ public final class ShuffleWriter implements OutputWriter {
       for (int partition = 0; partition < partitionCount; partition++) {
         for (int end = buffer.getPartitionEnd(partition); position < end; ) {
           position = encoder.encodeBlock(position, end, writer);
+          decodedBytes += encoder.getDecodedBytes();
           if (hasSafePoints) {
             task.safePoint();
           }
@@ -125,7 +127,7 @@ public final class ShuffleWriter implements OutputWriter {
   public TaskOutput finish() {
     flushBuffer(true);
     reservation.releaseUnused();
-    return new TaskOutput(runs.finish(), partitionCount, dictionary.retain());
+    return new TaskOutput(runs.finish(), partitionCount, decodedBytes, dictionary.retain());
   }
 
   @Override

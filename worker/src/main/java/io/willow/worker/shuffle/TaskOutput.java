@@ -1,5 +1,6 @@
 package io.willow.worker.shuffle;
 
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,10 +8,13 @@ import org.jspecify.annotations.Nullable;
 public final class TaskOutput {
   private final List<Run> runs;
   private final int partitionCount;
+  private final long decodedBytes;
   private final @Nullable StageDictionary dictionary;
 
   /** Takes over one reference to {@code dictionary}. */
-  TaskOutput(List<Run> runs, int partitionCount, @Nullable StageDictionary dictionary) {
+  TaskOutput(
+      List<Run> runs, int partitionCount, long decodedBytes, @Nullable StageDictionary dictionary) {
+    this.decodedBytes = decodedBytes;
     this.dictionary = dictionary;
     this.runs = runs;
     this.partitionCount = partitionCount;
@@ -24,6 +28,11 @@ public final class TaskOutput {
     return partitionCount;
   }
 
+  long getEncodedBytes() {
+    return runs.stream().mapToLong(Run::dataBytes).sum();
+  }
+
+  /** Estimates each partition's decoded size, which determines its reader's time and memory. */
   long[] readPartitionBytes(PagePinner pinner) {
     long[] partitionBytes = new long[partitionCount];
     for (Run run : runs) {
@@ -32,6 +41,9 @@ public final class TaskOutput {
         partitionBytes[partition] += ends[partition] - (partition == 0 ? 0 : ends[partition - 1]);
       }
     }
+    double expansion = (double) decodedBytes / Math.max(1, getEncodedBytes());
+    Arrays.setAll(
+        partitionBytes, partition -> (long) Math.ceil(partitionBytes[partition] * expansion));
     return partitionBytes;
   }
 

@@ -265,7 +265,7 @@ class ShuffleTest {
           });
     }
     assertThat(readPartitions(0, 1)).isEqualTo(expected);
-    assertThat(nodes.get(nodeIndex).shuffle.readPartitionBytes(getMapId(0))[0])
+    assertThat(nodes.get(nodeIndex).shuffle.getOutput(getMapId(0)).getEncodedBytes())
         .isLessThan(2L * Batch.MAX_ROWS);
   }
 
@@ -281,7 +281,7 @@ class ShuffleTest {
     writeMap(
         1, 1, (task, sink) -> sink.push(TestBatches.fromRows(types, expected, task.scratch())));
     assertThat(readPartitions(0, 1)).isEqualTo(expected);
-    assertThat(nodes.get(1).shuffle.readPartitionBytes(getMapId(0))[0]).isLessThan(13_000);
+    assertThat(nodes.get(1).shuffle.getOutput(getMapId(0)).getEncodedBytes()).isLessThan(13_000);
   }
 
   @Test

@@ -16,7 +16,9 @@ pinned page each, serves every frame, and the operator has nothing to revoke.
 | Segment tree | Not built: logarithmic time, and a cursor per level once it is spilled |
 | Two stacks, with the front spooled | Chosen: constant time, one cursor, only update and merge |
 
-Frames of up to 16 rows use one vectorized update per frame position instead.
+Frames of up to 16 rows use one vectorized update per frame position instead. For a sum of 7 rows that
+was 1.8 to 2.9 times as fast as the stacks: 284 and 453 ns against 806 and 828, run side by side on
+an overloaded machine.
 
 ## Measurements
 

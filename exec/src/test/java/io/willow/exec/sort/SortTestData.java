@@ -157,7 +157,9 @@ public final class SortTestData {
   @SuppressWarnings("unchecked")
   private static int compareValues(@Nullable Object left, @Nullable Object right, SortColumn key) {
     if (left == null || right == null) {
-      return Boolean.compare(left == null, right == null) * (key.nullsFirst() ? -1 : 1);
+      return key.nullsFirst()
+          ? Boolean.compare(left != null, right != null)
+          : Boolean.compare(left == null, right == null);
     }
     int result =
         left instanceof Float || left instanceof Double

@@ -220,7 +220,7 @@ class WindowOperatorTest {
   private static List<List<?>> generatePartition(
       int partitionId, int rowCount, SortColumn orderKey, Random random) {
     double nullShare = random.nextInt(3) * 0.3;
-    long keyCount = 1 + random.nextInt(2 * rowCount);
+    long keyCount = 1L + random.nextInt(2 * rowCount);
     long offset = random.nextLong(20) * (orderKey.descending() ? -1 : 1);
     List<List<?>> rows =
         generateRows(

@@ -67,7 +67,7 @@ public record MemoryConfig(
   }
 
   private static void requirePageSize(String name, long value) {
-    if (value != Page.roundUpSize(value) || value > Page.MAX_BYTES) {
+    if (value != Page.roundUpToPowerOfTwo(value) || value > Page.MAX_BYTES) {
       throw new IllegalArgumentException(
           "%s must be a power of two from %d to %d, but is %d"
               .formatted(name, Page.MIN_BYTES, Page.MAX_BYTES, value));

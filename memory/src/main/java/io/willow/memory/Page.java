@@ -1,7 +1,7 @@
 package io.willow.memory;
 
 /**
- * A handle to a contiguous pool buffer whose size is a power of two, aligned to 4 KB.
+ * A handle to a contiguous pool buffer, aligned to 4 KB.
  *
  * <p>A pinned page is resident and charged to the {@link Reservation} that pinned it. An unpinned
  * page is charged to nobody: the pool may write it to disk and read it back at another address, so
@@ -15,8 +15,18 @@ public interface Page {
   /** The largest page size. */
   int MAX_BYTES = 1 << 30;
 
-  /** Returns the size of the page that an allocation of {@code bytes} gets and is charged for. */
+  /**
+   * Returns the size of the page that an allocation of {@code bytes} gets and is charged for: a
+   * power of two up to 256 KB, and one of eight steps per doubling above.
+   */
   static long roundUpSize(long bytes) {
+    long powerOfTwo = roundUpToPowerOfTwo(bytes);
+    long stepBytes = powerOfTwo <= 256 << 10 ? powerOfTwo : powerOfTwo / 16;
+    return Math.max(MIN_BYTES, (bytes + stepBytes - 1) & -stepBytes);
+  }
+
+  /** Returns the smallest page size of at least {@code bytes} that is a power of two. */
+  static long roundUpToPowerOfTwo(long bytes) {
     return bytes <= MIN_BYTES ? MIN_BYTES : Long.highestOneBit(bytes - 1) << 1;
   }
 

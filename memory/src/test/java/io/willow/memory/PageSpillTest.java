@@ -94,7 +94,11 @@ class PageSpillTest extends ManagerTestBase {
           if (slots[index] != null) {
             slots[index].page().free();
           }
-          Page page = memory.allocate((long) Page.MIN_BYTES << random.nextInt(10));
+          int bytes = random.nextInt(Page.MIN_BYTES << random.nextInt(11));
+          Page page = memory.allocate(bytes);
+          assertThat((long) page.sizeBytes())
+              .isEqualTo(Page.roundUpSize(bytes))
+              .isGreaterThanOrEqualTo(bytes);
           page.setUsedBytes(random.nextInt(10) == 0 ? 0 : random.nextInt(page.sizeBytes() + 1));
           slots[index] = FilledPage.fillAndUnpin(memory, page, step);
         }

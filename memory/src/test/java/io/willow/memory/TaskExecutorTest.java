@@ -124,7 +124,7 @@ class TaskExecutorTest extends ManagerTestBase {
     TaskBody<Long> body = task -> task.scratch().allocateZeroed(8 << 20);
     assertThatThrownBy(manager.submit(TaskSpec.of("shared", 0), body).result()::join)
         .hasCauseInstanceOf(ScratchExhaustedException.class);
-    assertThat(manager.submit(new TaskSpec("private", 0, 0, 5 << 20, 0), body).result().join())
+    assertThat(manager.submit(new TaskSpec("private", 0, 0, 8 << 20, 0), body).result().join())
         .isPositive();
     assertThat(manager.getStatistics().pages().liveCount()).isZero();
   }

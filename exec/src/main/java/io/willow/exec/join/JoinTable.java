@@ -67,7 +67,7 @@ final class JoinTable implements AutoCloseable {
 
   /** Returns the size of the smallest index that is certain to serve {@code rowCount} rows. */
   static long getIndexBytes(long rowCount) {
-    return Page.roundUpSize(Long.BYTES * (rowCount + rowCount / 2 + 1));
+    return Page.roundUpToPowerOfTwo(Long.BYTES * (rowCount + rowCount / 2 + 1));
   }
 
   /** Appends leading rows of {@code batch} until a page is refused, and returns their count. */

@@ -46,6 +46,8 @@ final class AddressSpace implements AutoCloseable {
           "mmap of %d bytes of address space failed; check ulimit -v and vm.overcommit_memory"
               .formatted(mappingBytes));
     }
+    // Touching a range must never make more than that range resident.
+    advise(0, bytes, MADV_NOHUGEPAGE);
   }
 
   /** Returns the first usable address, aligned to a huge page. */
@@ -53,30 +55,29 @@ final class AddressSpace implements AutoCloseable {
     return (mappingAddress + HUGE_PAGE_BYTES) & -HUGE_PAGE_BYTES;
   }
 
-  /** Prepares an aligned block for use, so that touching it makes at most its own size resident. */
+  static long roundUpToHugePage(long bytes) {
+    return (bytes + HUGE_PAGE_BYTES - 1) & -HUGE_PAGE_BYTES;
+  }
+
+  /** Enables the huge pages that lie wholly inside a range that is about to be used. */
   void commit(long offset, long bytes) {
-    if (bytes >= HUGE_PAGE_BYTES) {
+    long startOffset = roundUpToHugePage(offset);
+    long endOffset = (offset + bytes) & -HUGE_PAGE_BYTES;
+    if (startOffset < endOffset) {
       // A hint: it fails on kernels without transparent huge pages.
-      advise(offset, bytes, MADV_HUGEPAGE);
-    } else {
-      disableHugePage(offset);
+      advise(startOffset, endOffset - startOffset, MADV_HUGEPAGE);
     }
   }
 
-  /** Returns an aligned block's physical memory to the kernel. */
+  /** Returns a range's physical memory to the kernel. */
   void decommit(long offset, long bytes) {
-    if (bytes < HUGE_PAGE_BYTES) {
-      // Otherwise khugepaged would make the block resident again.
-      disableHugePage(offset);
-    }
+    // Otherwise khugepaged would make a partly used huge page resident again.
+    long startOffset = offset & -HUGE_PAGE_BYTES;
+    advise(startOffset, roundUpToHugePage(offset + bytes) - startOffset, MADV_NOHUGEPAGE);
     if (advise(offset, bytes, MADV_DONTNEED) != 0) {
       throw new IllegalStateException(
           "madvise(MADV_DONTNEED) failed: offset=%d, bytes=%d".formatted(offset, bytes));
     }
-  }
-
-  private void disableHugePage(long offset) {
-    advise(offset & -HUGE_PAGE_BYTES, HUGE_PAGE_BYTES, MADV_NOHUGEPAGE);
   }
 
   private int advise(long offset, long bytes, int advice) {

@@ -2,39 +2,61 @@ package io.willow.memory.pool;
 
 import static io.willow.memory.pool.AddressSpace.HUGE_PAGE_BYTES;
 
+import io.willow.memory.Page;
+import io.willow.memory.spill.FreeRanges;
+import io.willow.memory.spill.FreeRanges.Range;
+
 /**
- * Allocates power-of-two blocks, never fails from fragmentation, and keeps at most {@code
- * capacityBytes} resident.
+ * Allocates blocks, never fails from fragmentation, and keeps at most {@code capacityBytes}
+ * resident.
  *
- * <p>Freed blocks stay resident, and split and merge as buddies, so memory normally moves between
- * sizes with no system call or page fault. When no resident block is large enough, smaller ones are
- * decommitted and the block is placed in unused address space. Not thread-safe.
+ * <p>Freed blocks stay resident, so memory is normally reused with no system call or page fault.
+ * When no resident range is large enough, smaller ones are decommitted and the block is placed in
+ * unused address space. That is slow, so the ranges that large blocks leave are kept apart, and
+ * small blocks split them only as a last resort. Not thread-safe.
  */
 final class BlockAllocator implements AutoCloseable {
-  /** Exceeds a buddy system's worst-case expansion, which is 2 for each of the 19 block sizes. */
+  /** Blocks above the largest standard page size are large. */
+  private static final long MAX_SMALL_BLOCK_BYTES = 256 << 10;
+
+  private static final long MAX_RETAINED_BYTES = 128 << 20;
   private static final int ADDRESS_SPACE_FACTOR = 64;
 
   private final long capacityBytes;
   private final AddressSpace addressSpace;
-  private final BuddyFreeList residentBlocks = new BuddyFreeList();
-  private final BuddyFreeList uncommittedBlocks = new BuddyFreeList();
+  private final FreeRanges smallBlockRanges = new FreeRanges();
+  private final FreeRanges largeBlockRanges = new FreeRanges();
+  private final FreeRanges uncommittedRanges = new FreeRanges();
   private long allocatedBytes;
   private long residentBytes;
   private long peakResidentBytes;
 
   BlockAllocator(long capacityBytes) {
-    this.capacityBytes = capacityBytes;
-    long addressBytes = (Long.highestOneBit(capacityBytes - 1) << 1) * ADDRESS_SPACE_FACTOR;
+    this.capacityBytes = capacityBytes & -Page.MIN_BYTES;
+    long addressBytes = AddressSpace.roundUpToHugePage(capacityBytes) * ADDRESS_SPACE_FACTOR;
     addressSpace = new AddressSpace(addressBytes);
-    uncommittedBlocks.add(0, addressBytes);
+    uncommittedRanges.add(0, addressBytes);
   }
 
   long getFreeBytes() {
     return capacityBytes - allocatedBytes;
   }
 
+  /** Returns the free bytes that are worth keeping for large blocks at the cost of evictions. */
+  long getRetainedBytes() {
+    return Math.min(largeBlockRanges.totalBytes(), Math.min(capacityBytes / 3, MAX_RETAINED_BYTES));
+  }
+
   long getPeakResidentBytes() {
     return peakResidentBytes;
+  }
+
+  /** Returns whether a small block of {@code bytes} would split a retained range or decommit. */
+  boolean lacksSmallRange(long bytes) {
+    return bytes <= MAX_SMALL_BLOCK_BYTES
+        && !smallBlockRanges.canTake(bytes)
+        && residentBytes + bytes > capacityBytes
+        && largeBlockRanges.totalBytes() == getRetainedBytes();
   }
 
   /** Returns the address of a block of {@code bytes}, which must not exceed the free bytes. */
@@ -43,35 +65,63 @@ final class BlockAllocator implements AutoCloseable {
       throw new IllegalStateException(
           "bytes=%d exceeds freeBytes=%d".formatted(bytes, getFreeBytes()));
     }
-    if (residentBlocks.getLargestBlockBytes() < bytes) {
-      boolean hugePageFits = residentBytes + HUGE_PAGE_BYTES <= capacityBytes;
-      commitBlock(hugePageFits ? Math.max(bytes, HUGE_PAGE_BYTES) : bytes);
-    }
     allocatedBytes += bytes;
-    return addressSpace.baseAddress() + residentBlocks.take(bytes);
+    return addressSpace.baseAddress() + findOrCommitRanges(bytes).take(bytes);
   }
 
   void free(long address, long bytes) {
     allocatedBytes -= bytes;
-    residentBlocks.add(address - addressSpace.baseAddress(), bytes);
+    getRanges(bytes).add(address - addressSpace.baseAddress(), bytes);
   }
 
-  private void commitBlock(long bytes) {
-    while (residentBytes + bytes > capacityBytes) {
-      long victimBytes = residentBlocks.getLargestBlockBytes();
-      long victimOffset = residentBlocks.take(victimBytes);
-      addressSpace.decommit(victimOffset, victimBytes);
-      uncommittedBlocks.add(victimOffset, victimBytes);
-      residentBytes -= victimBytes;
+  private FreeRanges getRanges(long blockBytes) {
+    return blockBytes <= MAX_SMALL_BLOCK_BYTES ? smallBlockRanges : largeBlockRanges;
+  }
+
+  private FreeRanges findOrCommitRanges(long bytes) {
+    FreeRanges ranges = getRanges(bytes);
+    if (ranges.canTake(bytes)) {
+      return ranges;
     }
-    long offset = uncommittedBlocks.take(bytes);
-    if (offset == BuddyFreeList.NONE) {
-      throw new IllegalStateException("No address range is free for bytes=" + bytes);
+    if (smallBlockRanges.canTake(bytes)) {
+      return smallBlockRanges;
     }
+    long uncommittedBytes = capacityBytes - residentBytes;
+    if (largeBlockRanges.canTake(bytes)
+        && (bytes > uncommittedBytes || largeBlockRanges.totalBytes() > getRetainedBytes())) {
+      return largeBlockRanges;
+    }
+    long commitBytes = Math.clamp(uncommittedBytes, bytes, AddressSpace.roundUpToHugePage(bytes));
+    decommitFreeRanges(commitBytes - uncommittedBytes);
+    ranges.add(commitRange(commitBytes), commitBytes);
+    return ranges;
+  }
+
+  /** Takes small blocks' ranges first, since any evicted page replaces them. */
+  private void decommitFreeRanges(long bytes) {
+    for (long remainingBytes = bytes; remainingBytes > 0; ) {
+      FreeRanges ranges = smallBlockRanges.totalBytes() > 0 ? smallBlockRanges : largeBlockRanges;
+      Range range = ranges.takeLargestRange();
+      long decommitBytes = Math.min(remainingBytes, range.bytes());
+      ranges.add(range.offset(), range.bytes() - decommitBytes);
+      addressSpace.decommit(range.endOffset() - decommitBytes, decommitBytes);
+      uncommittedRanges.add(range.endOffset() - decommitBytes, decommitBytes);
+      residentBytes -= decommitBytes;
+      remainingBytes -= decommitBytes;
+    }
+  }
+
+  private long commitRange(long bytes) {
+    long paddingBytes = bytes >= HUGE_PAGE_BYTES ? HUGE_PAGE_BYTES : 0;
+    long paddedOffset = uncommittedRanges.take(bytes + paddingBytes);
+    long leadingBytes = paddingBytes == 0 ? 0 : Math.floorMod(-paddedOffset, HUGE_PAGE_BYTES);
+    long offset = paddedOffset + leadingBytes;
+    uncommittedRanges.add(paddedOffset, leadingBytes);
+    uncommittedRanges.add(offset + bytes, paddingBytes - leadingBytes);
     addressSpace.commit(offset, bytes);
-    residentBlocks.add(offset, bytes);
     residentBytes += bytes;
     peakResidentBytes = Math.max(peakResidentBytes, residentBytes);
+    return offset;
   }
 
   @Override

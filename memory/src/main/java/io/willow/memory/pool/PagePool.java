@@ -49,6 +49,7 @@ public final class PagePool implements AutoCloseable {
   private long pinnedBytes;
   private long writingBytes;
   private long readingBytes;
+  private boolean callerWaited;
   private boolean closed;
 
   /** Suspends write-back until disk space is freed or the failure is reported to a caller. */
@@ -79,7 +80,7 @@ public final class PagePool implements AutoCloseable {
     return allocator.allocate(bytes);
   }
 
-  /** Returns a new pinned page; {@code sizeBytes} is a power of two. */
+  /** Returns a new pinned page; {@code sizeBytes} is a page size. */
   public Page allocate(int sizeBytes) {
     PoolPage page = new PoolPage(this, sizeBytes);
     CompletableFuture<?> loaded;
@@ -155,10 +156,22 @@ public final class PagePool implements AutoCloseable {
   synchronized void prefetch(PoolPage page) {
     if (closed
         || page.freed
-        || page.frame != null
-        || !waitingFrames.isEmpty()
-        || prefetchedFrames.totalBytes() + readingBytes + page.sizeBytes() > maxPrefetchBytes
-        || !tryEvict(page.sizeBytes())) {
+        || prefetchedFrames.totalBytes() + readingBytes + page.sizeBytes() > maxPrefetchBytes) {
+      return;
+    }
+    Frame frame = page.frame;
+    if (frame == null) {
+      startPrefetchRead(page);
+    } else if (cleanFrames.equals(frame.queue)) {
+      // Otherwise it would be among the next pages to be evicted.
+      frame.leaveQueue();
+      prefetchedFrames.addLast(frame);
+      startWriteBack();
+    }
+  }
+
+  private void startPrefetchRead(PoolPage page) {
+    if (!waitingFrames.isEmpty() || !tryEvict(page.sizeBytes())) {
       return;
     }
     Frame frame = new Frame(page);
@@ -270,7 +283,8 @@ public final class PagePool implements AutoCloseable {
     if (getObtainableBytes() < bytes) {
       return false;
     }
-    while (allocator.getFreeBytes() < bytes) {
+    while (allocator.getFreeBytes() < bytes
+        || (allocator.lacksSmallRange(bytes) && getObtainableBytes() > allocator.getFreeBytes())) {
       releaseFrame((discardableFrames.isEmpty() ? cleanFrames : discardableFrames).getFirst());
     }
     return true;
@@ -284,6 +298,7 @@ public final class PagePool implements AutoCloseable {
         frame.leaveQueue();
         assignBlock(frame);
       } else if (writingBytes > 0 || (!dirtyFrames.isEmpty() && writeFailure == null)) {
+        callerWaited = true;
         break;
       } else if (!prefetchedFrames.isEmpty()) {
         releaseFrame(prefetchedFrames.getFirst());
@@ -356,7 +371,8 @@ public final class PagePool implements AutoCloseable {
     return !closed
         && !dirtyFrames.isEmpty()
         && writeFailure == null
-        && getObtainableBytes() + writingBytes < writeBackBytes + waitingFrames.totalBytes();
+        && getObtainableBytes() + writingBytes
+            < writeBackBytes + allocator.getRetainedBytes() + waitingFrames.totalBytes();
   }
 
   /** Unless a caller waits, dirty pages accumulate until they fill a batch. */
@@ -421,9 +437,11 @@ public final class PagePool implements AutoCloseable {
     }
 
     @Override
-    public boolean hasWaitingCallers() {
+    public boolean pollCallersWaited() {
       synchronized (PagePool.this) {
-        return !waitingFrames.isEmpty();
+        boolean waited = callerWaited;
+        callerWaited = false;
+        return waited;
       }
     }
   }

@@ -5,12 +5,13 @@ import io.willow.memory.spill.DiskCopy;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A page handle. It is all the heap that an evicted page costs (40 bytes with compact headers), so
- * the disk copy is stored inline and resident state is in {@link Frame}. Guarded by the pool.
+ * A page handle. It is all the heap that an evicted page costs (about 48 bytes), so the disk copy
+ * is stored inline and resident state is in {@link Frame}. Guarded by the pool.
  */
 final class PoolPage implements Page {
   private final PagePool pool;
-  private final byte sizeOrder;
+  private final byte sizeMantissa;
+  private final byte sizeExponent;
   private int usedBytes;
 
   private byte diskIndex;
@@ -26,7 +27,8 @@ final class PoolPage implements Page {
 
   PoolPage(PagePool pool, int sizeBytes) {
     this.pool = pool;
-    this.sizeOrder = (byte) Integer.numberOfTrailingZeros(sizeBytes);
+    this.sizeExponent = (byte) Integer.numberOfTrailingZeros(sizeBytes);
+    this.sizeMantissa = (byte) (sizeBytes >> sizeExponent);
     this.usedBytes = sizeBytes;
   }
 
@@ -41,7 +43,7 @@ final class PoolPage implements Page {
 
   @Override
   public int sizeBytes() {
-    return 1 << sizeOrder;
+    return sizeMantissa << sizeExponent;
   }
 
   @Override
@@ -76,7 +78,7 @@ final class PoolPage implements Page {
 
   @Override
   public void prefetch() {
-    if (frame == null) {
+    if (hasDiskCopy()) {
       pool.prefetch(this);
     }
   }

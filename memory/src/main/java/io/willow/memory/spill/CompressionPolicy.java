@@ -37,7 +37,9 @@ final class CompressionPolicy {
   }
 
   synchronized void recordCompression(long inputBytes, long outputBytes, long nanos) {
-    codecNanosPerByte += SAMPLE_WEIGHT * ((double) nanos / inputBytes - codecNanosPerByte);
+    // A cold codec or a preempted thread must not switch compression off with one sample.
+    double sample = Math.min((double) nanos / inputBytes, 2 * codecNanosPerByte);
+    codecNanosPerByte += SAMPLE_WEIGHT * (sample - codecNanosPerByte);
     savedFraction += SAMPLE_WEIGHT * (1 - (double) outputBytes / inputBytes - savedFraction);
   }
 }

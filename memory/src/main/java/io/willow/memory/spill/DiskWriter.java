@@ -89,7 +89,7 @@ final class DiskWriter {
     long address = pages.getFirst().address();
     int bytes = (int) (pages.getLast().endAddress() - address);
     long offset = file.allocate(bytes);
-    if (offset != ExtentAllocator.NONE) {
+    if (offset != SpillFile.NO_SPACE) {
       writeExtent(address, bytes, offset);
       for (StagedPage page : pages) {
         copies.add(

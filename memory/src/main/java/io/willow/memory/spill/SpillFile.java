@@ -24,13 +24,15 @@ import java.util.concurrent.locks.ReentrantLock;
  * the process's cgroup. Thread-safe.
  */
 final class SpillFile implements Closeable {
+  static final long NO_SPACE = -1;
+
   private static final String FILE_NAME = "pages.spill";
 
   private final Path path;
   private final FileChannel channel;
   private final long budgetBytes;
   private final long bytesPerSecond;
-  private final ExtentAllocator extents;
+  private final FreeRanges freeRanges = new FreeRanges();
 
   /** Excludes allocation during truncation, without blocking {@link #free}. */
   private final ReentrantLock growthLock = new ReentrantLock();
@@ -55,15 +57,15 @@ final class SpillFile implements Closeable {
     // A tenth of the free space is left for data that cannot be recomputed.
     budgetBytes = Math.min(config.budgetBytes(), directory.toFile().getUsableSpace() / 10 * 9);
     bytesPerSecond = config.bytesPerSecond();
-    extents = new ExtentAllocator(budgetBytes);
+    freeRanges.add(0, budgetBytes);
   }
 
-  /** Returns the offset of a range of {@code bytes}, or {@link ExtentAllocator#NONE}. */
+  /** Returns the offset of a range of {@code bytes}, or {@link #NO_SPACE}. */
   long allocate(long bytes) {
     growthLock.lock();
     try {
       synchronized (this) {
-        return extents.allocate(bytes);
+        return freeRanges.canTake(bytes) ? freeRanges.take(bytes) : NO_SPACE;
       }
     } finally {
       growthLock.unlock();
@@ -71,18 +73,20 @@ final class SpillFile implements Closeable {
   }
 
   synchronized void free(long offset, long bytes) {
-    extents.free(offset, bytes);
+    freeRanges.add(offset, bytes);
   }
 
   /** Cuts off the file's unused tail. */
   void trim() throws IOException {
     growthLock.lock();
     try {
-      long endOffset;
+      FreeRanges.Range tail;
       synchronized (this) {
-        endOffset = extents.endOffset();
+        tail = freeRanges.findRangeEndingAt(budgetBytes);
       }
-      channel.truncate(endOffset);
+      if (tail != null) {
+        channel.truncate(tail.offset());
+      }
     } finally {
       growthLock.unlock();
     }
@@ -135,7 +139,7 @@ final class SpillFile implements Closeable {
   }
 
   synchronized long usedBytes() {
-    return extents.usedBytes();
+    return budgetBytes - freeRanges.totalBytes();
   }
 
   long writtenBytes() {

@@ -157,7 +157,7 @@ public final class SpillStore<T> implements AutoCloseable {
       List<DiskCopy> copies = new ArrayList<>(batch.size());
       Throwable failure = null;
       try {
-        writer.writeBatch(batch, bufferAddress, source.hasWaitingCallers(), copies);
+        writer.writeBatch(batch, bufferAddress, source.pollCallersWaited(), copies);
       } catch (IOException | RuntimeException | LinkageError e) {
         failure = e;
       }

@@ -19,6 +19,6 @@ public interface WriteSource<T> {
    */
   void finishBatch(List<PageWrite<T>> batch, List<DiskCopy> copies, @Nullable Throwable failure);
 
-  /** Returns whether an allocation is waiting for writes. */
-  boolean hasWaitingCallers();
+  /** Returns whether an allocation has waited for writes since the previous call. */
+  boolean pollCallersWaited();
 }

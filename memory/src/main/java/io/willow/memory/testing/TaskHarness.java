@@ -67,7 +67,7 @@ public final class TaskHarness {
 
   /** Sets the scratch capacity, rounded up to a page size; the default is 2 MB. */
   public TaskHarness scratchBytes(long scratchBytes) {
-    this.scratchBytes = Page.roundUpSize(scratchBytes);
+    this.scratchBytes = Page.roundUpToPowerOfTwo(scratchBytes);
     return this;
   }
 

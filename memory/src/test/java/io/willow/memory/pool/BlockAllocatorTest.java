@@ -21,7 +21,9 @@ class BlockAllocatorTest {
     List<Block> blocks = new ArrayList<>();
     try (BlockAllocator allocator = new BlockAllocator(CAPACITY_BYTES)) {
       for (int step = 0; step < 20_000; step++) {
-        long bytes = (long) Page.MIN_BYTES << random.nextInt(step % 200 == 0 ? 13 : 5);
+        long bytes =
+            Page.roundUpSize(
+                random.nextLong((long) Page.MIN_BYTES << random.nextInt(step % 100 == 0 ? 13 : 5)));
         while (allocator.getFreeBytes() < bytes) {
           Collections.swap(blocks, random.nextInt(blocks.size()), blocks.size() - 1);
           Block block = blocks.removeLast();
@@ -50,7 +52,9 @@ class BlockAllocatorTest {
         }
         addresses.forEach(address -> allocator.free(address, bytes));
       }
-      assertThat(allocator.getPeakResidentBytes()).isEqualTo(4 << 20);
+      assertThat(allocator.getPeakResidentBytes())
+          .as("4 MB each for small and large blocks")
+          .isEqualTo(8 << 20);
     }
   }
 }

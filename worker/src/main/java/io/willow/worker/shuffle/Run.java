@@ -73,6 +73,14 @@ final class Run {
         pages[start / pageBytes], offset, Math.min(end - start, pageBytes - offset));
   }
 
+  /** Prefetches {@code pageCount} pages, from the one that holds {@code offset}. */
+  void prefetchPages(int offset, int pageCount) {
+    int firstIndex = offset / pageBytes;
+    for (int index = firstIndex; index < Math.min(firstIndex + pageCount, pages.length); index++) {
+      pages[index].prefetch();
+    }
+  }
+
   /** Frees the pages and the cached index. Called once. */
   void free() {
     for (Page page : pages) {

@@ -14,6 +14,8 @@ final class RunList implements AutoCloseable {
   /** Small enough that the current page of every merged run stays in the pool. */
   private static final int MERGE_FAN_IN = 32;
 
+  private static final int MAX_PREFETCH_PAGES = 8;
+
   private final TaskContext task;
   private final int partitionCount;
   private final ShuffleStore store;
@@ -81,6 +83,7 @@ final class RunList implements AutoCloseable {
 
   private Run mergeRuns(List<Run> sources) {
     int[] positions = new int[sources.size()];
+    sources.forEach(source -> source.prefetchPages(0, 1));
     try (RunWriter writer = newRunWriter()) {
       for (int partition = 0; partition < partitionCount; partition++) {
         for (int index = 0; index < positions.length; index++) {
@@ -98,6 +101,12 @@ final class RunList implements AutoCloseable {
   private void moveSegment(Run source, int start, int end, RunWriter writer) {
     while (start < end) {
       PageSlice slice = source.getSlice(start, end);
+      if (slice.offset() + slice.length() == task.pageBytes()) {
+        // Covers the rest of this segment and the start of the next.
+        source.prefetchPages(
+            start + slice.length(),
+            Math.min(1 + (end - start) / task.pageBytes(), MAX_PREFETCH_PAGES));
+      }
       long address = pinner.pin(slice.page());
       try {
         writer.append(address + slice.offset(), slice.length());

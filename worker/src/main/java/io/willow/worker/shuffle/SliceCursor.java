@@ -49,9 +49,7 @@ final class SliceCursor {
         && findNextSegment()) {
       PageSlice slice = runs.get(runIndex).getSlice(position, end);
       position += slice.length();
-      if (!slice.page().isResident()) {
-        slice.page().prefetch();
-      }
+      slice.page().prefetch();
       lookahead.add(new Entry(slice, outputIndex));
       lookaheadBytes += slice.length();
     }

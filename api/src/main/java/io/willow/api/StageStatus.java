@@ -24,6 +24,24 @@ public record StageStatus(
     long spilledBytes,
     long pauseCount,
     Map<String, Integer> waitReasons) {
+  public StageStatus withWaitReasons(Map<String, Integer> reasons) {
+    return new StageStatus(
+        id,
+        plan,
+        taskCount,
+        runningTaskCount,
+        finishedTaskCount,
+        outputRows,
+        outputBytes,
+        cpuSeconds,
+        meanTaskSeconds,
+        maxTaskSeconds,
+        peakTaskBytes,
+        spilledBytes,
+        pauseCount,
+        reasons);
+  }
+
   /** Returns the statistics and the plan as {@code job show} and EXPLAIN ANALYZE print them. */
   public String formatText() {
     StringBuilder text =

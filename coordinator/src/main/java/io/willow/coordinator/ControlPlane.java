@@ -28,6 +28,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * All control logic of one coordinator, as a deterministic state machine on one event loop. Its
@@ -35,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * code. Every method must be called on the loop.
  */
 public final class ControlPlane {
+  private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
+
   /** The period of timeouts and background work. No step of a healthy job waits for a tick. */
   private static final long TICK_MILLIS = 250;
 
@@ -55,7 +59,7 @@ public final class ControlPlane {
 
     default void onRunFinished(Run run) {}
 
-    default void onTaskList(WorkerSession worker, WorkerEvent.TaskList tasks) {}
+    default void onTaskList(WorkerEvent.TaskList tasks) {}
 
     default void onHeartbeat(WorkerSession worker, WorkerEvent.Heartbeat heartbeat) {}
   }
@@ -162,6 +166,7 @@ public final class ControlPlane {
   }
 
   public void onLeaderChanged() {
+    LOG.info("The leader is {}", environment.log().getLeaderId());
     updateRole();
     context.proposer().resendEntry();
   }
@@ -225,7 +230,7 @@ public final class ControlPlane {
                       .propose(
                           new Command.UpdateReplicas(
                               worker.getId(), List.of(), List.of(corrupt.blockId()))));
-      case WorkerEvent.TaskList tasks -> environment.observer().onTaskList(worker, tasks);
+      case WorkerEvent.TaskList tasks -> environment.observer().onTaskList(tasks);
       case WorkerEvent.Register _ -> context.workers().closeSession(worker);
     }
   }

@@ -16,6 +16,10 @@ public final class CoordinatorMain {
   private static final java.util.logging.Logger RATIS_LOG =
       java.util.logging.Logger.getLogger("org.apache.ratis");
 
+  /** It would log a stack trace every second while a follower is down. */
+  private static final java.util.logging.Logger APPENDER_LOG =
+      java.util.logging.Logger.getLogger("org.apache.ratis.server.leader.LogAppender");
+
   private CoordinatorMain() {}
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
@@ -24,6 +28,7 @@ public final class CoordinatorMain {
       throw new IllegalArgumentException("Usage: CoordinatorMain CONFIG_FILE");
     }
     RATIS_LOG.setLevel(Level.WARNING);
+    APPENDER_LOG.setLevel(Level.SEVERE);
     NodeConfig config = NodeConfig.load(Path.of(arguments[0]));
     CoordinatorNode node = new CoordinatorNode(config, CoordinatorMain::haltProcess);
     node.start();

@@ -14,6 +14,7 @@ import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.coordinator.service.BlockFile;
 import io.willow.coordinator.service.ControlAccess;
 import io.willow.coordinator.service.CoordinatorService;
+import io.willow.coordinator.service.TaskInspector;
 import io.willow.coordinator.service.WorkerTelemetry;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.LogEntry;
@@ -36,6 +37,7 @@ import io.willow.rpc.transport.TlsContexts;
 import io.willow.rpc.transport.Transport;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -63,6 +65,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final ControlPlane controlPlane;
   private final ControlAccess access;
   private final WorkerTelemetry telemetry;
+  private final TaskInspector inspector;
   private final DataClient dataClient;
   private final ExternalStorage storage;
   private final SqlJobPreparer preparer;
@@ -72,6 +75,16 @@ public final class CoordinatorNode implements AutoCloseable {
   /** {@code failureHandler} receives errors after which the node must not continue. */
   public CoordinatorNode(NodeConfig config, Consumer<Throwable> failureHandler) throws IOException {
     this.config = config;
+    Path raftDirectory = config.dataDirectory().resolve("raft");
+    if (config.coordinators().size() == 1
+        && !config.getBoolean("bootstrap")
+        && !Files.exists(raftDirectory)) {
+      // An empty catalog would let garbage collection delete every stored file.
+      throw new IOException(
+          raftDirectory
+              + " is missing, and there is no other coordinator to recover the catalog from."
+              + " Restore it from a backup, or create a new cluster");
+    }
     loop = new ThreadEventLoop(failureHandler);
     transport = Transport.create(config);
     dataClient = new DataClient(transport);
@@ -90,7 +103,7 @@ public final class CoordinatorNode implements AutoCloseable {
             new RaftNode.Options(
                 config.nodeId(),
                 config.coordinators().stream().map(CoordinatorAddress::id).toList(),
-                config.dataDirectory().resolve("raft"),
+                raftDirectory,
                 Math.toIntExact(
                     config.getLong("coordinator.snapshot-interval", DEFAULT_SNAPSHOT_INTERVAL))),
             peers,
@@ -108,6 +121,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 loop, new SplittableRandom(), bridge, preparer, new ServiceObserver()),
             Math.toIntExact(config.getLong("coordinator.unsharded-jobs", DEFAULT_UNSHARDED_JOBS)));
     access = new ControlAccess(loop, controlPlane);
+    inspector = new TaskInspector(access);
   }
 
   public void start() throws IOException {
@@ -128,7 +142,7 @@ public final class CoordinatorNode implements AutoCloseable {
     String token = config.readToken();
     Path keystore = config.tlsKeystore();
     CoordinatorApi service =
-        new CoordinatorService(config, access, telemetry, peers, dataClient, storage);
+        new CoordinatorService(config, access, telemetry, inspector, peers, dataClient, storage);
     servers.push(
         HttpEndpoint.start(
             new InetSocketAddress(config.host(), self.httpPort()),
@@ -239,6 +253,11 @@ public final class CoordinatorNode implements AutoCloseable {
     @Override
     public void onProgress() {
       access.onProgress();
+    }
+
+    @Override
+    public void onTaskList(WorkerEvent.TaskList tasks) {
+      inspector.onTaskList(tasks);
     }
 
     @Override

@@ -22,6 +22,9 @@ public final class AdmissionQueue {
   /** An admitted job holds no worker resources until its tasks start, so the limit is generous. */
   private static final int MIN_JOB_LIMIT = 128;
 
+  /** Bounds the coordinator heap that plans and splits occupy. */
+  private static final int MAX_JOB_LIMIT = 1_024;
+
   private static final Comparator<Candidate> ORDER =
       Comparator.comparingLong(Candidate::rank).thenComparingLong(Candidate::jobId);
 
@@ -40,7 +43,7 @@ public final class AdmissionQueue {
 
   /** Returns the number of jobs of normal priority that may run at once. */
   public static int getJobLimit(ClusterCapacity capacity) {
-    return Math.max(MIN_JOB_LIMIT, capacity.coreCount());
+    return Math.clamp(capacity.coreCount(), MIN_JOB_LIMIT, MAX_JOB_LIMIT);
   }
 
   public void addCandidate(Candidate candidate) {

@@ -1,4 +1,24 @@
 package io.willow.scheduler;
 
 /** The total resources of the workers that accept tasks. */
-public record ClusterCapacity(int workerCount, int coreCount, long poolBytes) {}
+public record ClusterCapacity(int workerCount, int coreCount, long poolBytes) {
+  private static final int MIN_JOB_CORES = 16;
+
+  /** Jobs do not all have runnable tasks at once, so each plans for a multiple of its share. */
+  private static final int OVERSUBSCRIPTION = 4;
+
+  /**
+   * Returns the capacity for which one of {@code runningJobCount} jobs sizes its stages. On a busy
+   * cluster that gives fewer, larger tasks, and a shuffle's transfers grow with their square.
+   */
+  public ClusterCapacity getJobShare(int runningJobCount) {
+    int shareCores =
+        Math.max(MIN_JOB_CORES, coreCount * OVERSUBSCRIPTION / Math.max(1, runningJobCount));
+    return shareCores >= coreCount
+        ? this
+        : new ClusterCapacity(
+            Math.ceilDiv(workerCount * shareCores, coreCount),
+            shareCores,
+            poolBytes / coreCount * shareCores);
+  }
+}

@@ -246,7 +246,8 @@ public final class JobDriver {
           blocks);
       return;
     }
-    ClusterCapacity capacity = context.workers().getCapacity();
+    ClusterCapacity capacity =
+        context.workers().getCapacity().getJobShare(context.state().jobs().getRunningJobCount());
     runnableStages = capacity.workerCount() == 0 ? List.of() : current.graph().findRunnableStages();
     for (StageExecution stage : runnableStages) {
       if (!stage.hasLayout()) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * forgotten entirely; if it returns, its work is adopted exactly as after a driver failover.
  */
 final class JobExecution {
+  private static final int ATTEMPT_COUNTER_BITS = 24;
   private static final int REPLICA_CANDIDATE_COUNT = 3;
   private static final long BLOCKED_RETRY_MILLIS = 250;
   private static final long MIN_STRAGGLER_MILLIS = 3_000;
@@ -43,6 +44,7 @@ final class JobExecution {
   private final ControlContext context;
   private final long jobId;
   private final long epoch;
+  private final long firstAttemptNumber;
   private final long rank;
   private final StageGraph graph;
   private final WorkerLinks links;
@@ -63,6 +65,8 @@ final class JobExecution {
     this.context = context;
     this.jobId = jobId;
     this.epoch = epoch;
+    // The random session id keeps block ids unique even if a restored catalog reuses job ids.
+    firstAttemptNumber = ((context.sessionId() + epoch) << ATTEMPT_COUNTER_BITS) & Long.MAX_VALUE;
     this.rank = rank;
     this.graph = graph;
     this.changeListener = changeListener;
@@ -134,10 +138,9 @@ final class JobExecution {
             + " disk space";
       }
     }
-    // The epoch keeps attempt numbers, and with them block ids, unique across drivers.
+
     TaskAttemptId id =
-        new TaskAttemptId(
-            jobId, stage.plan.id(), task.index, (epoch - 1) << Integer.SIZE | task.startCount);
+        new TaskAttemptId(jobId, stage.plan.id(), task.index, firstAttemptNumber + task.startCount);
     long maxRowBytes =
         stage.producers.stream()
             .mapToLong(producer -> producer.statistics.maxRowBytes)

@@ -39,20 +39,23 @@ public final class CoordinatorService implements CoordinatorApi {
   private final JobReporter jobReporter;
   private final ClusterReporter clusterReporter;
   private final QueryRunner queryRunner;
+  private final TableExporter exporter;
 
   public CoordinatorService(
       NodeConfig config,
       ControlAccess access,
       WorkerTelemetry telemetry,
+      TaskInspector inspector,
       PeerNetwork peers,
       DataClient dataClient,
       ExternalStorage storage) {
     this.access = access;
     this.telemetry = telemetry;
     submitter = new JobSubmitter(access);
-    jobReporter = new JobReporter(access, peers, telemetry);
+    jobReporter = new JobReporter(access, peers, telemetry, inspector);
     clusterReporter = new ClusterReporter(access, peers, config);
-    queryRunner = new QueryRunner(access, submitter, dataClient, storage);
+    queryRunner = new QueryRunner(access, submitter, dataClient);
+    exporter = new TableExporter(access, submitter, dataClient, storage);
   }
 
   @Override
@@ -189,6 +192,6 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public void exportTable(ExportRequest request) {
-    queryRunner.exportTable(request);
+    exporter.exportTable(request);
   }
 }

@@ -28,11 +28,14 @@ final class JobReporter {
   private final ControlAccess access;
   private final PeerNetwork peers;
   private final WorkerTelemetry telemetry;
+  private final TaskInspector inspector;
 
-  JobReporter(ControlAccess access, PeerNetwork peers, WorkerTelemetry telemetry) {
+  JobReporter(
+      ControlAccess access, PeerNetwork peers, WorkerTelemetry telemetry, TaskInspector inspector) {
     this.access = access;
     this.peers = peers;
     this.telemetry = telemetry;
+    this.inspector = inspector;
   }
 
   RunReport getRun(String runId, long waitMillis) {
@@ -93,7 +96,7 @@ final class JobReporter {
     return new JobDetail(
         access.call(control -> createStatus(control, job, progress)),
         job.spec().describeStatement(),
-        progress == null ? List.of() : progress.stages());
+        progress == null ? List.of() : inspector.addWaitReasons(job.id(), progress.stages()));
   }
 
   static Job findJob(JobTable jobs, String idOrName) {

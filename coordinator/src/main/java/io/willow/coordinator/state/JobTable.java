@@ -47,6 +47,7 @@ public final class JobTable {
   private TableLocks locks = new TableLocks();
   private long nextJobId = 1;
   private int unfinishedJobCount;
+  private int runningJobCount;
   private int finishedRunJobCount;
 
   JobTable(Catalog catalog, StateListener listener) {
@@ -81,6 +82,10 @@ public final class JobTable {
 
   public long getNextJobId() {
     return nextJobId;
+  }
+
+  public int getRunningJobCount() {
+    return runningJobCount;
   }
 
   public int getUnfinishedJobCount() {
@@ -136,6 +141,7 @@ public final class JobTable {
       unfinishedJobCount++;
       locks.enqueueJob(job);
       if (job.execution() != null) {
+        runningJobCount++;
         locks.releaseReadLocks(job);
       }
     }
@@ -155,6 +161,7 @@ public final class JobTable {
       Job.Execution execution =
           new Job.Execution(1, command.sessionId(), catalog.retainVersions(tables), 0, Map.of());
       job = new Job(job.id(), job.runId(), job.spec(), execution, null, timeMillis, 0);
+      runningJobCount++;
     } else if (previous != null && command.epoch() == previous.epoch() + 1) {
       job =
           job.withExecution(
@@ -248,6 +255,7 @@ public final class JobTable {
     jobs.put(job.id(), ended);
     unfinishedJobCount--;
     if (job.execution() != null) {
+      runningJobCount--;
       job.execution().snapshot().values().forEach(catalog::releaseVersion);
     }
     Run run = getRun(job).withJobEnded(timeMillis);
@@ -314,6 +322,7 @@ public final class JobTable {
     expiredRunIds.clear();
     locks = new TableLocks();
     unfinishedJobCount = 0;
+    runningJobCount = 0;
     finishedRunJobCount = 0;
     nextJobId = snapshot.nextJobId();
     snapshot.runs().forEach(run -> runs.put(run.spec().id(), run));

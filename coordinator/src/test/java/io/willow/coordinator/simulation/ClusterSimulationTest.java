@@ -6,6 +6,7 @@ import io.willow.api.JobState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.rpc.TaskAttemptId;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -100,7 +101,9 @@ class ClusterSimulationTest {
     cluster.consensus.leader.crash(60_000);
     cluster.waitForJobs();
 
-    assertThat(cluster.checker.attempts).allMatch(attempt -> attempt.attempt() == 0);
+    assertThat(cluster.checker.attempts)
+        .extracting(TaskAttemptId::jobId, TaskAttemptId::stageId, TaskAttemptId::taskIndex)
+        .doesNotHaveDuplicates();
   }
 
   @Test

@@ -1,0 +1,190 @@
+package io.willow.bench.controlplane;
+
+import io.willow.api.JobState;
+import io.willow.api.Json;
+import io.willow.api.RunReport;
+import io.willow.api.RunRequest;
+import io.willow.api.TableSource;
+import io.willow.client.ClusterAddress;
+import io.willow.client.WillowClient;
+import io.willow.rpc.NodeConfig;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Drives real coordinators with stub workers; see docs/control-plane.md. Prints JSON lines. */
+@CommandLine.Command(
+    name = "bin/bench control-plane",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true)
+public final class ControlPlaneBenchmark implements Callable<Integer> {
+  private static final int INTERVAL_SECONDS = 10;
+  private static final int JOBS_PER_RUN = 1_000;
+  private static final int MAX_QUEUED_RUNS = 20;
+
+  /** What is measured: task starts with all slots full, or commits of small two-stage jobs. */
+  private enum Scenario {
+    TASKS,
+    COMMITS
+  }
+
+  @Parameters(description = "${COMPLETION-CANDIDATES}")
+  private Scenario scenario;
+
+  @Option(
+      names = "--cluster",
+      required = true,
+      description = "A disposable cluster without workers")
+  private Path clusterDirectory;
+
+  @Option(names = "--workload", required = true, description = "The nightly workload's directory")
+  private Path workloadDirectory;
+
+  @Option(names = "--workers", defaultValue = "1000")
+  private int workerCount;
+
+  @Option(names = "--running-tasks", defaultValue = "105000")
+  private int runningTaskCount;
+
+  @Option(
+      names = "--starts-per-second",
+      defaultValue = "5500",
+      description = "Sets the task duration")
+  private int startsPerSecond;
+
+  @Option(names = "--jobs", defaultValue = "23000")
+  private int jobCount;
+
+  @Option(names = "--seconds", defaultValue = "70")
+  private int durationSeconds;
+
+  public static void main(String[] arguments) {
+    System.exit(
+        new CommandLine(new ControlPlaneBenchmark())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    WillowClient client =
+        new WillowClient(ClusterAddress.resolve(clusterDirectory.toString(), null));
+    NodeConfig config =
+        NodeConfig.load(clusterDirectory.resolve("nodes", "coordinator-1", "node.properties"));
+    for (String table : List.of("events", "pages")) {
+      client.attachTable(
+          new TableSource(
+              UUID.randomUUID().toString(),
+              table,
+              workloadDirectory.resolve("tables", table).toAbsolutePath().toString(),
+              Map.of(),
+              true));
+    }
+    // Each coordinator fills every slot, and a stub runs all the tasks that it is sent.
+    int slotCount = Math.ceilDiv(runningTaskCount, workerCount * config.coordinators().size());
+    long taskMillis = scenario == Scenario.TASKS ? 1_000L * runningTaskCount / startsPerSecond : 0;
+    try (StubFleet fleet = new StubFleet(config, workerCount, slotCount, taskMillis)) {
+      if (scenario == Scenario.TASKS) {
+        measureTaskStarts(client, fleet);
+      } else {
+        measureCommits(client);
+      }
+    }
+    return 0;
+  }
+
+  private void measureTaskStarts(WillowClient client, StubFleet fleet) throws InterruptedException {
+    String runId =
+        submitJobs(
+            client,
+            0,
+            jobCount,
+            "CREATE TABLE t%d AS SELECT url, COUNT(*) AS n FROM events GROUP BY url");
+    for (int seconds = INTERVAL_SECONDS; seconds <= durationSeconds; seconds += INTERVAL_SECONDS) {
+      long startNanos = System.nanoTime();
+      fleet.endInterval();
+      Thread.sleep(Duration.ofSeconds(INTERVAL_SECONDS));
+      double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
+      StubFleet.Interval interval = fleet.endInterval();
+      printLine(
+          Map.of(
+              "seconds",
+              seconds,
+              "running_tasks",
+              fleet.countRunningTasks(),
+              "starts_per_second",
+              Math.round(interval.startCount() / elapsedSeconds),
+              "refill_p50_ms",
+              interval.getRefillMillis(0.5),
+              "refill_p99_ms",
+              interval.getRefillMillis(0.99)));
+    }
+    printLine(
+        client.getRun(runId, 0).jobs().stream()
+            .collect(
+                Collectors.groupingBy(
+                    job -> Json.formatEnum(job.state()) + "_jobs", Collectors.counting())));
+  }
+
+  private void measureCommits(WillowClient client) {
+    long startNanos = System.nanoTime();
+    Queue<String> runIds = new ArrayDeque<>();
+    long committedCount = 0;
+    for (int submitted = 0; submitted < jobCount || !runIds.isEmpty(); ) {
+      if (submitted < jobCount && runIds.size() < MAX_QUEUED_RUNS) {
+        runIds.add(
+            submitJobs(
+                client,
+                submitted,
+                Math.min(JOBS_PER_RUN, jobCount - submitted),
+                "CREATE TABLE s%d AS SELECT category, COUNT(*) AS n FROM pages GROUP BY category"));
+        submitted += JOBS_PER_RUN;
+        continue;
+      }
+      RunReport report = client.getRun(runIds.element(), 5_000);
+      if (report.finished()) {
+        runIds.remove();
+        committedCount +=
+            report.jobs().stream().filter(job -> job.state() == JobState.COMMITTED).count();
+      }
+    }
+    printLine(
+        Map.of(
+            "committed_jobs",
+            committedCount,
+            "commits_per_second",
+            Math.round(committedCount * 1e9 / (System.nanoTime() - startNanos))));
+  }
+
+  private static String submitJobs(
+      WillowClient client, int firstIndex, int count, String template) {
+    String runId = UUID.randomUUID().toString();
+    client.submitRun(
+        new RunRequest(
+            runId,
+            IntStream.range(firstIndex, firstIndex + count)
+                .mapToObj(
+                    index -> new RunRequest.JobSource("job" + index, template.formatted(index)))
+                .toList(),
+            0,
+            0,
+            Map.of()));
+    return runId;
+  }
+
+  private static void printLine(Map<String, ?> values) {
+    System.out.println(Json.GSON.toJson(new TreeMap<>(values)));
+  }
+}

@@ -1,0 +1,91 @@
+package io.willow.bench.controlplane;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.rpc.CoordinatorAddress;
+import io.willow.rpc.NodeConfig;
+import io.willow.rpc.transport.Transport;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The stub workers of one benchmark run, and what they observe. */
+final class StubFleet implements AutoCloseable {
+  /** {@code refillNanos} is sorted: the time from a task's end until its slot had a new task. */
+  record Interval(long startCount, long[] refillNanos) {
+    double getRefillMillis(double quantile) {
+      return refillNanos.length == 0
+          ? 0
+          : refillNanos[(int) (quantile * (refillNanos.length - 1))] / 1e6;
+    }
+  }
+
+  private final Transport transport;
+  private final long meanTaskMillis;
+  private final Map<String, StubWorker> workers = new HashMap<>();
+  private final ScheduledExecutorService timer =
+      Executors.newScheduledThreadPool(2, Thread.ofPlatform().daemon().factory());
+  private LongStream.Builder refillNanos = LongStream.builder();
+  private long startCount;
+
+  StubFleet(NodeConfig config, int workerCount, int slotCount, long meanTaskMillis)
+      throws IOException {
+    this.meanTaskMillis = meanTaskMillis;
+    transport = Transport.create(config);
+    for (int index = 0; index < workerCount; index++) {
+      workers.put("stub-" + index, new StubWorker(this, "stub-" + index, slotCount));
+    }
+    for (StubWorker worker : workers.values()) {
+      for (CoordinatorAddress coordinator : config.coordinators()) {
+        worker.connect(transport.connect(coordinator.host(), coordinator.rpcPort()));
+      }
+    }
+  }
+
+  StubWorker getWorker(String id) {
+    return requireNonNull(workers.get(id));
+  }
+
+  long drawTaskMillis() {
+    return (long) (meanTaskMillis * ThreadLocalRandom.current().nextDouble(0.1, 1.9));
+  }
+
+  void schedule(long delayMillis, Runnable action) {
+    var _ = timer.schedule(action, delayMillis, TimeUnit.MILLISECONDS);
+  }
+
+  int countRunningTasks() {
+    return workers.values().stream().mapToInt(StubWorker::getTaskCount).sum();
+  }
+
+  synchronized void recordStart(@Nullable Long slotFreedNanos) {
+    startCount++;
+    if (slotFreedNanos != null) {
+      refillNanos.add(System.nanoTime() - slotFreedNanos);
+    }
+  }
+
+  /** Returns what was recorded since the previous call. */
+  Interval endInterval() {
+    Interval interval;
+    synchronized (this) {
+      interval = new Interval(startCount, refillNanos.build().toArray());
+      startCount = 0;
+      refillNanos = LongStream.builder();
+    }
+    Arrays.sort(interval.refillNanos());
+    return interval;
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+}

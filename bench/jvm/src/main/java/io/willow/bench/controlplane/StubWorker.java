@@ -1,0 +1,147 @@
+package io.willow.bench.controlplane;
+
+import io.willow.memory.LatencySummary;
+import io.willow.memory.MemoryStatistics;
+import io.willow.memory.TaskState;
+import io.willow.memory.TaskStatistics;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.Forecast;
+import io.willow.rpc.control.TaskAssignment;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.control.WorkerInfo;
+import io.willow.rpc.control.WrittenBlock;
+import io.willow.rpc.transport.Connection;
+import io.willow.rpc.transport.MessageChannel;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Speaks the control protocol over real sockets, but its tasks only wait and process no data. */
+final class StubWorker {
+  private static final long POOL_BYTES = 1L << 30;
+  private static final long DISK_BYTES = 1L << 40;
+  private static final long MAP_OUTPUT_BYTES = 1 << 20;
+  private static final int CORE_COUNT = 4;
+  private static final TaskStatistics TASK_STATISTICS =
+      new TaskStatistics("", TaskState.FINISHED, 0, 0, 1 << 20, 1_000_000, 0, 0, 0, 0, 0, 0);
+
+  private final StubFleet fleet;
+  private final WorkerInfo info;
+  private final AtomicInteger taskCount = new AtomicInteger();
+  private final Set<BlockId> blocks = ConcurrentHashMap.newKeySet();
+
+  StubWorker(StubFleet fleet, String id, int slotCount) {
+    this.fleet = fleet;
+    info =
+        new WorkerInfo(
+            new WorkerAddress(id, "127.0.0.1", 0),
+            System.nanoTime(),
+            id,
+            0,
+            "",
+            CORE_COUNT,
+            slotCount,
+            POOL_BYTES,
+            POOL_BYTES,
+            64 << 10,
+            POOL_BYTES / 2);
+  }
+
+  void connect(Connection connection) {
+    Session session =
+        new Session(new MessageChannel<>(connection, WorkerCommand.class, WorkerEvent.class));
+    session.channel.send(new WorkerEvent.Register(info, Map.of()));
+    session.sendHeartbeat();
+    Thread.startVirtualThread(() -> session.channel.receiveUntilClosed(session::handleCommand));
+  }
+
+  private WorkerEvent createHeartbeat() {
+    LatencySummary latency = new LatencySummary(0, 0, 0, 0);
+    MemoryStatistics memory =
+        new MemoryStatistics(
+            new MemoryStatistics.Grants(POOL_BYTES, 0, 0, 0, 0, 0, 0),
+            new MemoryStatistics.Tasks(0, taskCount.get(), 0, 0, 0, 0, 0, 0, 0),
+            new MemoryStatistics.Pages(0, 0, 0, 0),
+            new MemoryStatistics.Spill(0, 0, 0, 0, DISK_BYTES),
+            new MemoryStatistics.Latencies(latency, latency, latency));
+    return new WorkerEvent.Heartbeat(memory, DISK_BYTES, 0, Forecast.IDLE);
+  }
+
+  private final class Session {
+    private final MessageChannel<WorkerCommand, WorkerEvent> channel;
+    private final Map<Long, Map<Integer, Integer>> partitionCounts = new HashMap<>();
+
+    /** The end times of the tasks whose slots this coordinator has not yet refilled. */
+    private final Queue<Long> freedSlotNanos = new ConcurrentLinkedQueue<>();
+
+    Session(MessageChannel<WorkerCommand, WorkerEvent> channel) {
+      this.channel = channel;
+    }
+
+    void sendHeartbeat() {
+      channel.send(createHeartbeat());
+      fleet.schedule(taskCount.get() > 0 ? 100 : 1_000, this::sendHeartbeat);
+    }
+
+    void handleCommand(WorkerCommand command) {
+      switch (command) {
+        case WorkerCommand.DefineStage stage ->
+            partitionCounts
+                .computeIfAbsent(stage.jobId(), _ -> new HashMap<>())
+                .put(stage.stageId(), stage.partitionCount());
+        case WorkerCommand.StartTasks start -> start.tasks().forEach(this::startTask);
+        case WorkerCommand.EndJob end -> partitionCounts.remove(end.jobId());
+        case WorkerCommand.AdoptJob adopt ->
+            channel.send(new WorkerEvent.JobAdopted(adopt.jobId(), adopt.epoch(), List.of()));
+        case WorkerCommand.ListBlocks list ->
+            channel.send(new WorkerEvent.BlockList(list.requestId(), List.copyOf(blocks), true));
+        case WorkerCommand.DeleteBlocks delete -> delete.blockIds().forEach(blocks::remove);
+        default -> {}
+      }
+    }
+
+    private void startTask(TaskAssignment task) {
+      TaskAttemptId id = task.attemptId();
+      int partitionCount =
+          partitionCounts.getOrDefault(id.jobId(), Map.of()).getOrDefault(id.stageId(), 1);
+      taskCount.incrementAndGet();
+      fleet.recordStart(freedSlotNanos.poll());
+      fleet.schedule(
+          fleet.drawTaskMillis(),
+          () -> {
+            long[] partitionBytes = new long[partitionCount];
+            Arrays.fill(partitionBytes, MAP_OUTPUT_BYTES / partitionCount);
+            taskCount.decrementAndGet();
+            freedSlotNanos.add(System.nanoTime());
+            channel.send(
+                new WorkerEvent.TaskSucceeded(
+                    id, 1, partitionBytes, 0, writeBlocks(task), TASK_STATISTICS));
+          });
+    }
+  }
+
+  private List<WrittenBlock> writeBlocks(TaskAssignment task) {
+    if (task.replicaCandidates().isEmpty()) {
+      return List.of();
+    }
+    BlockId blockId = new BlockId(task.attemptId(), 0);
+    String replicaId = task.replicaCandidates().getFirst().id();
+    blocks.add(blockId);
+    fleet.getWorker(replicaId).blocks.add(blockId);
+    return List.of(
+        new WrittenBlock(blockId, MAP_OUTPUT_BYTES, 1, Map.of(), List.of(info.id(), replicaId)));
+  }
+
+  int getTaskCount() {
+    return taskCount.get();
+  }
+}

@@ -1,0 +1,165 @@
+package io.willow.coordinator.service;
+
+import io.willow.api.ApiException;
+import io.willow.api.ExportRequest;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.coordinator.driver.JobPreparer;
+import io.willow.coordinator.driver.PreparedJob;
+import io.willow.coordinator.driver.QueryOutput;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.format.io.ExternalStorage;
+import io.willow.format.parquet.write.ParquetWriter;
+import io.willow.rpc.control.WrittenBlock;
+import io.willow.rpc.data.DataClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+
+/** Copies a snapshot of a table from the workers to a directory outside the cluster. */
+final class TableExporter {
+  private static final int CHUNK_BYTES = 4 << 20;
+  private static final int CONCURRENT_FILES = 4;
+
+  /** How long a chunk may have no reachable replica, as while workers restart. */
+  private static final int MAX_READ_ATTEMPTS = 60;
+
+  private static final long READ_RETRY_MILLIS = 500;
+
+  private final ControlAccess access;
+  private final JobSubmitter submitter;
+  private final DataClient dataClient;
+  private final ExternalStorage storage;
+
+  TableExporter(
+      ControlAccess access,
+      JobSubmitter submitter,
+      DataClient dataClient,
+      ExternalStorage storage) {
+    this.access = access;
+    this.submitter = submitter;
+    this.dataClient = dataClient;
+    this.storage = storage;
+  }
+
+  void exportTable(ExportRequest request) {
+    String name = request.name().toLowerCase(Locale.ROOT);
+    try {
+      checkEmpty(request.directory());
+      JobSpec job = new JobSpec("export " + name, new JobSpec.Export(name), null, List.of(name), 0);
+      try (QuerySession session = new QuerySession(access, submitter.submitQuery(job, Map.of()))) {
+        List<ExportFile> files = listExportFiles(session.awaitOutput());
+        String pattern =
+            "/part-%0" + Math.max(5, Integer.toString(files.size()).length()) + "d.parquet";
+        String directory = request.directory().replaceAll("/+$", "");
+        IntStream.range(0, files.size())
+            .boxed()
+            .gather(
+                Gatherers.mapConcurrent(
+                    CONCURRENT_FILES,
+                    index -> {
+                      writeFile(directory + pattern.formatted(index), files.get(index));
+                      return index;
+                    }))
+            .forEach(_ -> {});
+        session.markDelivered();
+      }
+    } catch (WillowException e) {
+      throw JobSubmitter.toException(e);
+    } catch (IOException | UncheckedIOException e) {
+      throw new ApiException(
+          ApiException.Kind.INTERNAL,
+          "The export of %s to %s is incomplete: %s"
+              .formatted(name, request.directory(), e.getMessage()),
+          e);
+    }
+  }
+
+  private void writeFile(String location, ExportFile file) {
+    try (InputStream content = new ProducerStream(file.producer())) {
+      storage.writeFile(location, content, file.sizeBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  private record ExportFile(long sizeBytes, ProducerStream.Producer producer) {}
+
+  private List<ExportFile> listExportFiles(QueryOutput output) {
+    PreparedJob.ExportFiles export = (PreparedJob.ExportFiles) output.result();
+    List<ExportFile> files = new ArrayList<>();
+    for (TableVersion.Block block : export.blocks()) {
+      files.add(new ExportFile(block.sizeBytes(), target -> copyBlock(block, target)));
+    }
+    for (QueryOutput.Part part : output.parts()) {
+      for (WrittenBlock block : part.blocks()) {
+        files.add(
+            new ExportFile(
+                block.sizeBytes(),
+                target ->
+                    dataClient.readBlock(
+                        part.worker(), block.blockId(), 0, block.sizeBytes(), target)));
+      }
+    }
+    if (files.isEmpty()) {
+      byte[] emptyFile = ParquetWriter.encodeEmptyFile(export.schema());
+      files.add(new ExportFile(emptyFile.length, target -> target.write(emptyFile)));
+    }
+    return files;
+  }
+
+  /** Each chunk can come from another replica, so the copy survives a worker's failure. */
+  private void copyBlock(TableVersion.Block block, OutputStream target) throws IOException {
+    BlockFile file = new BlockFile(access, dataClient, block.id());
+    byte[] chunk = new byte[(int) Math.min(CHUNK_BYTES, block.sizeBytes())];
+    for (long offset = 0; offset < block.sizeBytes(); offset += chunk.length) {
+      int length = (int) Math.min(chunk.length, block.sizeBytes() - offset);
+      readWithRetries(file, offset, ByteBuffer.wrap(chunk, 0, length));
+      target.write(chunk, 0, length);
+    }
+  }
+
+  private static void readWithRetries(BlockFile file, long offset, ByteBuffer target)
+      throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        file.read(offset, target);
+        return;
+      } catch (JobPreparer.InputUnavailableException e) {
+        if (attempt == MAX_READ_ATTEMPTS) {
+          throw e;
+        }
+      }
+      try {
+        Thread.sleep(READ_RETRY_MILLIS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("The export was aborted");
+      }
+    }
+  }
+
+  private void checkEmpty(String directory) throws IOException {
+    storage.checkAllowed(directory);
+    try {
+      if (!storage.listFiles(directory).isEmpty()) {
+        throw new ApiException(
+            ApiException.Kind.CONFLICT, "The export directory " + directory + " is not empty");
+      }
+    } catch (WillowException e) {
+      if (e.code() != ErrorCode.FILE_NOT_FOUND) {
+        throw e;
+      }
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.willow.coordinator.planning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.api.RunRequest;
+import io.willow.coordinator.state.JobSpec;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class JobOrderingTest {
+  @Test
+  void readerListedFirstRunsAfterWritersButBeforeFinalDrop() {
+    List<String> statements =
+        List.of(
+            "CREATE TABLE r AS SELECT * FROM T",
+            "CREATE TABLE t AS SELECT 1",
+            "INSERT INTO t SELECT 2",
+            "DROP TABLE t");
+    assertThat(orderJobs(statements, index -> "file" + index))
+        .extracting(job -> statements.indexOf(job.describeStatement()))
+        .containsExactly(1, 2, 0, 3);
+  }
+
+  @Test
+  void statementsOfOneFileKeepTheirOrder() {
+    List<String> statements =
+        List.of("CREATE TABLE backup AS SELECT * FROM t", "CREATE OR REPLACE TABLE t AS SELECT 1");
+    assertThat(orderJobs(statements, _ -> "script"))
+        .extracting(JobSpec::name)
+        .containsExactly("backup", "t");
+  }
+
+  @Test
+  void onlyMembersOfCycleAreInvalid() {
+    List<JobSpec> jobs =
+        orderJobs(
+            List.of(
+                "CREATE TABLE c AS SELECT * FROM a",
+                "CREATE TABLE a AS SELECT * FROM b",
+                "CREATE TABLE b AS SELECT * FROM a"),
+            index -> "file" + index);
+
+    assertThat(jobs).extracting(JobSpec::name).containsSubsequence("a", "c");
+    assertThat(jobs)
+        .filteredOn(job -> !job.name().equals("c"))
+        .hasSize(2)
+        .allSatisfy(
+            job ->
+                assertThat(((JobSpec.Invalid) job.statement()).error())
+                    .isEqualTo("Dependency cycle: a needs b needs a"));
+    assertThat(jobs)
+        .filteredOn(job -> job.statement() instanceof JobSpec.Sql)
+        .extracting(JobSpec::name)
+        .containsExactly("c");
+  }
+
+  @Test
+  void statementWithSyntaxErrorStillPrecedesItsReaders() {
+    List<JobSpec> jobs =
+        orderJobs(
+            List.of(
+                "CREATE TABLE r AS SELECT * FROM t",
+                "-- the table of totals\nCREATE TABLE T AS SELEC 1"),
+            index -> "file" + index);
+    assertThat(jobs).extracting(JobSpec::target).containsExactly("t", "r");
+    assertThat(jobs.getFirst().downstreamBytes()).isGreaterThan(jobs.getLast().downstreamBytes());
+  }
+
+  private static List<JobSpec> orderJobs(List<String> statements, IntFunction<String> sourceName) {
+    List<RunRequest.JobSource> sources =
+        IntStream.range(0, statements.size())
+            .mapToObj(
+                index -> new RunRequest.JobSource(sourceName.apply(index), statements.get(index)))
+            .toList();
+    return new JobOrdering(new RunRequest("run", sources, 0, 0, Map.of())).createSpecs(_ -> 1_000);
+  }
+}

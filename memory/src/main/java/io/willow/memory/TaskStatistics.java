@@ -15,6 +15,7 @@ package io.willow.memory;
  * @param pausedNanos time paused or waiting for a grant
  * @param pauseCount how often the task was paused
  * @param shrinkCount how often the task was refused a grant or gave memory back on request
+ * @param spilledBytes bytes written to disk so far from pages that the task allocated
  */
 public record TaskStatistics(
     String name,
@@ -28,4 +29,5 @@ public record TaskStatistics(
     long inputWaitNanos,
     long pausedNanos,
     int pauseCount,
-    long shrinkCount) {}
+    long shrinkCount,
+    long spilledBytes) {}

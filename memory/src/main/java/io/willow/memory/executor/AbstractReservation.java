@@ -7,6 +7,7 @@ import io.willow.memory.pool.PagePool;
 import io.willow.memory.pool.PagePool.Retention;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ abstract class AbstractReservation implements Reservation {
   private final String name;
   private final long minimumBytes;
   private final PagePool pool;
+  private final AtomicLong spilledBytesCounter;
   private final boolean stress;
   private final IdentityHashMap<Page, Integer> pinCounts = new IdentityHashMap<>(4);
   private long reservedBytes;
@@ -25,12 +27,14 @@ abstract class AbstractReservation implements Reservation {
   private boolean closed;
   private volatile @Nullable Revocable revocable;
 
-  AbstractReservation(String name, long minimumBytes, ExecutorServices services) {
+  AbstractReservation(
+      String name, long minimumBytes, ExecutorServices services, AtomicLong spilledBytesCounter) {
     if (minimumBytes < 0) {
       throw new IllegalArgumentException(
           "Reservation %s has negative minimumBytes=%d".formatted(name, minimumBytes));
     }
     this.name = name;
+    this.spilledBytesCounter = spilledBytesCounter;
     this.minimumBytes = minimumBytes;
     this.reservedBytes = minimumBytes;
     this.pool = services.pool();
@@ -213,7 +217,7 @@ abstract class AbstractReservation implements Reservation {
   private Page allocateCharged(int sizeBytes) {
     Page page;
     try {
-      page = pool.allocate(sizeBytes);
+      page = pool.allocate(sizeBytes, spilledBytesCounter);
     } catch (RuntimeException e) {
       refund(sizeBytes);
       throw e;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects the pool and the scheduler to real threads and a real clock. */
 public final class PooledMemoryManager implements MemoryManager {
-  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long TRIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final MemoryConfig config;

@@ -5,6 +5,7 @@ import io.willow.memory.arbiter.GrantResult;
 import io.willow.memory.arbiter.TaskScheduler;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,7 @@ final class SharedReservation extends AbstractReservation {
 
   SharedReservation(
       String name, long minimumBytes, ExecutorServices services, Runnable tickerWaker) {
-    super(name, minimumBytes, services);
+    super(name, minimumBytes, services, new AtomicLong());
     this.tickerWaker = tickerWaker;
     schedulerLock = services.schedulerLock();
     account =

@@ -307,7 +307,8 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
                 sumNanos(TaskState.WAITING_FOR_INPUT),
                 sumNanos(TaskState.PAUSED, TaskState.WAITING_FOR_GRANT),
                 scheduled.pauseCount(),
-                memory.shrinkCount()));
+                memory.shrinkCount(),
+                memory.spilledBytes()));
   }
 
   private long getGrantedBytes() {

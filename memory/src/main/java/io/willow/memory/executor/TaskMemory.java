@@ -6,6 +6,7 @@ import io.willow.memory.arbiter.ScheduledTask;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Divides one task's account among its reservations, and runs their revocations. It requests memory
@@ -22,6 +23,7 @@ final class TaskMemory {
   private final long minimumBytes;
   private final Runnable grantWaiter;
   private final List<TaskReservation> reservations = new ArrayList<>();
+  private final AtomicLong spilledBytes = new AtomicLong();
 
   private long unassignedMinimumBytes;
 
@@ -187,6 +189,10 @@ final class TaskMemory {
     return peakBytes;
   }
 
+  long spilledBytes() {
+    return spilledBytes.get();
+  }
+
   long shrinkCount() {
     return shrinkCount;
   }
@@ -195,7 +201,7 @@ final class TaskMemory {
     volatile boolean revocationRequested;
 
     TaskReservation(String name, long minimumBytes) {
-      super(name, minimumBytes, services);
+      super(name, minimumBytes, services, spilledBytes);
     }
 
     long getRevocableBytes() {

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,9 +81,12 @@ public final class PagePool implements AutoCloseable {
     return allocator.allocate(bytes);
   }
 
-  /** Returns a new pinned page; {@code sizeBytes} is a page size. */
-  public Page allocate(int sizeBytes) {
-    PoolPage page = new PoolPage(this, sizeBytes);
+  /**
+   * Returns a new pinned page; {@code sizeBytes} is a page size. Each write of the page is added to
+   * {@code spilledBytesCounter}.
+   */
+  public Page allocate(int sizeBytes, AtomicLong spilledBytesCounter) {
+    PoolPage page = new PoolPage(this, sizeBytes, spilledBytesCounter);
     CompletableFuture<?> loaded;
     synchronized (this) {
       livePageCount++;
@@ -425,6 +429,7 @@ public final class PagePool implements AutoCloseable {
           writingBytes -= frame.sizeBytes();
           if (index < copies.size()) {
             frame.page.setDiskCopy(copies.get(index));
+            frame.page.spilledBytesCounter.addAndGet(batch.get(index).usedBytes());
             if (frame.modified) {
               // Pins do not wait for writes, so this copy may be torn.
               dropDiskCopy(frame.page);

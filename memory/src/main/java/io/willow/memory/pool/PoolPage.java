@@ -2,6 +2,7 @@ package io.willow.memory.pool;
 
 import io.willow.memory.Page;
 import io.willow.memory.spill.DiskCopy;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +22,13 @@ final class PoolPage implements Page {
   /** The length of the disk copy, or -1 if there is none. */
   private int storedBytes = -1;
 
+  final AtomicLong spilledBytesCounter;
   @Nullable Frame frame;
   boolean discardable;
   boolean freed;
 
-  PoolPage(PagePool pool, int sizeBytes) {
+  PoolPage(PagePool pool, int sizeBytes, AtomicLong spilledBytesCounter) {
+    this.spilledBytesCounter = spilledBytesCounter;
     this.pool = pool;
     this.sizeExponent = (byte) Integer.numberOfTrailingZeros(sizeBytes);
     this.sizeMantissa = (byte) (sizeBytes >> sizeExponent);

@@ -61,7 +61,7 @@ public final class ShuffleStore implements AutoCloseable {
    */
   int getMinSegmentBytes() {
     MemoryStatistics statistics = memory.getStatistics();
-    return statistics.spill().usedBytes() > 0 ? 2 * memory.pageBytes() : MIN_RESIDENT_SEGMENT_BYTES;
+    return statistics.spill().usedBytes() > 0 ? memory.pageBytes() / 4 : MIN_RESIDENT_SEGMENT_BYTES;
   }
 
   /** Takes ownership of {@code output}. */

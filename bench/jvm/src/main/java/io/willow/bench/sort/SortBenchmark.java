@@ -1,5 +1,6 @@
 package io.willow.bench.sort;
 
+import io.willow.bench.EventColumns;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.exec.sort.PartitionTopNOperator;
 import io.willow.exec.sort.RankLimit;

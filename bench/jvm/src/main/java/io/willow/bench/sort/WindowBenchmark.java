@@ -1,5 +1,6 @@
 package io.willow.bench.sort;
 
+import io.willow.bench.EventColumns;
 import io.willow.columnar.DataType;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.exec.window.WindowOperator;

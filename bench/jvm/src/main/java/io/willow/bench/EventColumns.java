@@ -1,4 +1,4 @@
-package io.willow.bench.sort;
+package io.willow.bench;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
@@ -17,10 +17,10 @@ import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
 /** Generated events in flat off-heap columns: user, time, id, and a number or two strings. */
-final class EventColumns {
-  static final List<SortColumn> USER_AND_TIME =
+public final class EventColumns {
+  public static final List<SortColumn> USER_AND_TIME =
       List.of(SortColumn.ascending(0), SortColumn.ascending(1), SortColumn.ascending(2));
-  static final int PAYLOAD_COLUMN = 3;
+  public static final int PAYLOAD_COLUMN = 3;
 
   private static final int USER_COUNT = 5_000_000;
   private static final double HOT_USER_SHARE = 0.15;
@@ -31,7 +31,7 @@ final class EventColumns {
   private final int rowCount;
 
   /** With {@code skewed}, one user has 15% of the rows and the others follow Zipf's law. */
-  EventColumns(Arena arena, int rowCount, boolean skewed, boolean withStrings) {
+  public EventColumns(Arena arena, int rowCount, boolean skewed, boolean withStrings) {
     List<DataType> payload =
         withStrings ? List.of(DataType.VARCHAR, DataType.VARCHAR) : List.of(DataType.BIGINT);
     this.types =
@@ -69,19 +69,19 @@ final class EventColumns {
     }
   }
 
-  List<DataType> getTypes() {
+  public List<DataType> getTypes() {
     return types;
   }
 
   /** Groups the rows by user. The other columns are independent of it, so they stay in place. */
-  void sortUsers() {
+  public void sortUsers() {
     long[] users = new long[rowCount];
     NativeMemory.copyToArray(columns[0].values(), users, 0, rowCount);
     Arrays.sort(users);
     NativeMemory.copyFromArray(users, 0, columns[0].values(), rowCount);
   }
 
-  Operator createSource(TaskContext task) {
+  public Operator createSource(TaskContext task) {
     return sink -> {
       for (int start = 0; start < rowCount; start += Batch.MAX_ROWS) {
         Vector[] vectors = new Vector[columns.length];

@@ -13,6 +13,7 @@ import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.row.RowScatter;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.hash.ArenaCursor;
+import io.willow.exec.hash.HashSlots;
 import io.willow.exec.hash.KeyHashes;
 import io.willow.exec.hash.KeyMatcher;
 import io.willow.exec.hash.RowArena;
@@ -26,9 +27,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Maps keys to group rows, each of which is the aggregate states followed by the key.
  *
- * <p>The slots use linear probing. A slot is the key's 32-bit hash above the id of its row, so
- * probing and rehashing never read a row. A batch is looked up in passes (slots, then rows, then
- * keys), each a short loop in which the cache misses of different rows overlap.
+ * <p>A batch is looked up in passes (slots, then rows, then keys), each a short loop in which the
+ * cache misses of different rows overlap.
  */
 final class GroupTable implements AutoCloseable {
   private static final int INITIAL_SLOT_BYTES = 32 << 10;
@@ -46,8 +46,8 @@ final class GroupTable implements AutoCloseable {
   private final RowArena arena;
   private final KeyMatcher matcher;
   private @Nullable Page slotPage;
-  private long slots;
-  private int slotMask;
+  private HashSlots slots = new HashSlots(0, 0);
+  private boolean hasInexactHashes;
   private int groupCount;
   private int groupLimit;
   private long previousSlotBytes;
@@ -80,7 +80,7 @@ final class GroupTable implements AutoCloseable {
   boolean findGroups(Batch keys, long groups, boolean mayInsert) {
     if (slotPage == null) {
       replaceSlots(reservation.allocate(initialSlotBytes));
-    } else if (groupCount > (slotMask + 1) / (slotPage.sizeBytes() < SPARSE_SLOT_BYTES ? 4 : 2)) {
+    } else if (groupCount > slots.getCount() / (slotPage.sizeBytes() < SPARSE_SLOT_BYTES ? 4 : 2)) {
       tryGrowSlots();
     }
     while (!lookUp(keys, groups, mayInsert)) {
@@ -94,12 +94,7 @@ final class GroupTable implements AutoCloseable {
   private boolean lookUp(Batch keys, long groups, boolean mayInsert) {
     long mark = scratch.mark();
     Lookup lookup = new Lookup(keys, groups, mayInsert);
-    lookup.probeHomeSlots();
-    for (int skippedCount = 0; lookup.candidateCount + lookup.pendingCount > 0; skippedCount++) {
-      lookup.probePendingRows(skippedCount);
-      lookup.initializeNewGroups();
-      lookup.verifyCandidates();
-    }
+    lookup.run();
     scratch.release(mark);
     return lookup.isComplete;
   }
@@ -118,6 +113,7 @@ final class GroupTable implements AutoCloseable {
     freeSlots();
     arena.close();
     groupCount = 0;
+    hasInexactHashes = false;
   }
 
   private void freeSlots() {
@@ -128,7 +124,7 @@ final class GroupTable implements AutoCloseable {
   }
 
   private boolean tryGrowSlots() {
-    long bytes = (long) Long.BYTES * (slotMask + 1);
+    long bytes = (long) Long.BYTES * slots.getCount();
     // A refilled table will probably grow as large again, so it skips the sizes in between.
     Page larger = previousSlotBytes > 2 * bytes ? reservation.tryAllocate(previousSlotBytes) : null;
     if (larger == null) {
@@ -142,37 +138,14 @@ final class GroupTable implements AutoCloseable {
   }
 
   private void replaceSlots(Page page) {
-    long oldSlots = slots;
-    int oldSlotCount = slotPage == null ? 0 : slotMask + 1;
-    slots = page.address();
-    slotMask = page.sizeBytes() / Long.BYTES - 1;
-    groupLimit = (slotMask + 1) / 4 * 3;
-    NativeMemory.fill(slots, page.sizeBytes(), (byte) 0);
-    reinsert(oldSlots, compactSlots(oldSlots, oldSlotCount));
+    NativeMemory.fill(page.address(), page.sizeBytes(), (byte) 0);
+    if (slotPage != null) {
+      slots.moveTo(HashSlots.of(page));
+    }
     freeSlots();
     slotPage = page;
-  }
-
-  /** Moves the occupied slots to the front without a branch, and returns their count. */
-  private static int compactSlots(long slots, int slotCount) {
-    int count = 0;
-    for (int index = 0; index < slotCount; index++) {
-      long slot = LongArrays.get(slots, index);
-      LongArrays.set(slots, count, slot);
-      count += (int) ((slot | -slot) >>> 63);
-    }
-    return count;
-  }
-
-  private void reinsert(long entries, int count) {
-    for (int i = 0; i < count; i++) {
-      long slot = LongArrays.get(entries, i);
-      int index = (int) (slot >>> 32) & slotMask;
-      while (LongArrays.get(slots, index) != 0) {
-        index = (index + 1) & slotMask;
-      }
-      LongArrays.set(slots, index, slot);
-    }
+    slots = HashSlots.of(page);
+    groupLimit = slots.getCount() / 4 * 3;
   }
 
   /** Loads the cache lines that comparing strings would otherwise miss one at a time. */
@@ -212,121 +185,146 @@ final class GroupTable implements AutoCloseable {
     }
   }
 
-  /** The work lists of one batch, which hold vector rows. */
+  /** The lookup of one batch. Its work lists hold positions in the batch's selection. */
   private final class Lookup {
     private final Batch keys;
     private final long groups;
-    private final long hashesByRow;
+    private final long selection;
+    private final KeyHashes hashes;
+    private final long slotIndexes;
+    private final long ids;
     private final long pending;
     private final long candidates;
-    private final long newRows;
+    private final long created;
+    private final long vectorRows;
     private final long addresses;
     private int pendingCount;
     private int candidateCount;
-    private int newCount;
+    private int createdCount;
     private boolean mayInsert;
     private boolean isComplete = true;
 
     Lookup(Batch keys, long groups, boolean mayInsert) {
+      int count = keys.rowCount();
       this.keys = keys;
       this.groups = groups;
       this.mayInsert = mayInsert;
-      this.hashesByRow = scratch.allocate(4L * keys.rowLimit());
-      this.pending = scratch.allocate(4L * keys.rowCount());
-      this.candidates = scratch.allocate(4L * keys.rowCount());
-      this.newRows = scratch.allocate(4L * keys.rowCount());
-      this.addresses = LongArrays.allocate(keys.rowCount(), scratch);
+      this.selection = Selection.toArray(keys.selection());
+      this.hashes = KeyHashes.compute(keys, scratch);
+      this.slotIndexes = scratch.allocate(4L * count);
+      this.ids = scratch.allocate(4L * count);
+      this.pending = scratch.allocate(4L * count);
+      this.candidates = scratch.allocate(4L * count);
+      this.created = scratch.allocate(4L * count);
+      this.vectorRows = scratch.allocate(4L * count);
+      this.addresses = LongArrays.allocate(count, scratch);
     }
 
-    /** Without a branch, makes each row a candidate if its first slot has its hash, or pending. */
-    void probeHomeSlots() {
-      long hashes = KeyHashes.compute(keys, scratch);
-      long selection = Selection.toArray(keys.selection());
+    void run() {
+      hasInexactHashes |= !hashes.isExact();
+      slots.findSlots(hashes.values(), keys.rowCount(), slotIndexes, ids, scratch);
+      separateCandidates();
+      if (!mayInsert) {
+        isComplete = pendingCount == 0;
+        pendingCount = 0;
+      }
+      while (candidateCount + pendingCount > 0) {
+        probePendingRows();
+        initializeCreatedGroups();
+        if (hasInexactHashes) {
+          verifyCandidates();
+        }
+        candidateCount = 0;
+      }
+    }
+
+    /** Makes each row a candidate if a slot has its hash, and else pending. */
+    private void separateCandidates() {
       int count = keys.rowCount();
-      KeyHashes.loadHomeSlots(slots, slotMask, hashes, count, addresses);
       int hitCount = 0;
       for (int i = 0; i < count; i++) {
-        int row = Selection.get(selection, i);
-        int hash = Selection.get(hashes, i);
-        long slot = LongArrays.get(addresses, i);
-        Selection.set(hashesByRow, row, hash);
-        LongArrays.set(groups, row, arena.getAddress((int) slot));
-        Selection.set(candidates, hitCount, row);
-        Selection.set(pending, i - hitCount, row);
-        hitCount += KeyHashes.isMatchingSlot(slot, hash);
+        int id = Selection.get(ids, i);
+        LongArrays.set(groups, Selection.get(selection, i), arena.getAddress(id));
+        Selection.set(candidates, hitCount, i);
+        Selection.set(pending, i - hitCount, i);
+        hitCount += (id | -id) >>> 31;
       }
       candidateCount = hitCount;
       pendingCount = count - hitCount;
     }
 
     /**
-     * Makes each pending row a candidate, a new group or a miss. The first {@code skippedCount}
-     * slots with the row's hash are known to hold other keys.
+     * Probes on from each pending row's slot, making the row a candidate, a new group or a miss.
      */
-    void probePendingRows(int skippedCount) {
+    private void probePendingRows() {
       long sizes = addresses;
-      if (mayInsert) {
-        RowScatter.computeRowSizes(
-            layout, keys.withSelection(pending, pendingCount), sizes, scratch);
-      }
-      for (int i = 0; i < pendingCount; i++) {
-        int row = Selection.get(pending, i);
-        int hash = Selection.get(hashesByRow, row);
-        int index = KeyHashes.findSlot(slots, slotMask, hash, hash);
-        for (int skipped = 0; skipped < skippedCount; skipped++) {
-          index = KeyHashes.findSlot(slots, slotMask, hash, index + 1);
-        }
-        int id = (int) LongArrays.get(slots, index);
+      RowScatter.computeRowSizes(layout, selectKeys(pending, pendingCount), sizes, scratch);
+      for (int position = 0; position < pendingCount; position++) {
+        int i = Selection.get(pending, position);
+        int hash = Selection.get(hashes.values(), i);
+        int index = slots.findSlot(hash, Selection.get(slotIndexes, i));
+        int id = slots.getId(index);
         if (id != 0) {
-          Selection.set(candidates, candidateCount++, row);
+          Selection.set(slotIndexes, i, index);
+          Selection.set(candidates, candidateCount++, i);
         } else {
-          id = tryInsert(row, hash, index, Selection.get(sizes, i));
+          id = tryInsert(i, hash, index, Selection.get(sizes, position));
         }
-        LongArrays.set(groups, row, arena.getAddress(id));
+        LongArrays.set(groups, Selection.get(selection, i), arena.getAddress(id));
       }
       pendingCount = 0;
     }
 
-    private int tryInsert(int row, int hash, int index, int rowBytes) {
+    private int tryInsert(int position, int hash, int index, int rowBytes) {
       int id = mayInsert && groupCount < groupLimit ? arena.tryAllocate(rowBytes) : 0;
       if (id == 0) {
         mayInsert = false;
         isComplete = false;
       } else {
-        LongArrays.set(slots, index, KeyHashes.createSlot(hash, id));
-        Selection.set(newRows, newCount++, row);
+        slots.set(index, hash, id);
+        Selection.set(created, createdCount++, position);
         groupCount++;
       }
       return id;
     }
 
-    void initializeNewGroups() {
-      if (newCount == 0) {
-        return;
-      }
-      CopyKernels.gather(PhysicalType.INT64, groups, newRows, newCount, addresses);
-      clearStates(addresses, newCount);
-      RowScatter.scatter(layout, keys.withSelection(newRows, newCount), addresses, scratch);
+    private void initializeCreatedGroups() {
+      Batch newKeys = selectKeys(created, createdCount);
+      CopyKernels.gather(PhysicalType.INT64, groups, newKeys.selection(), createdCount, addresses);
+      clearStates(addresses, createdCount);
+      RowScatter.scatter(layout, newKeys, addresses, scratch);
       for (int column = 0; column < keys.columnCount(); column++) {
         if (keys.column(column).type().isFloatingPoint()) {
-          normalizeFloats(column, addresses, newCount);
+          normalizeFloats(column, addresses, createdCount);
         }
       }
-      newCount = 0;
+      createdCount = 0;
     }
 
-    /** Makes the candidates whose keys differ from their groups' keys pending again. */
-    void verifyCandidates() {
-      CopyKernels.gather(PhysicalType.INT64, groups, candidates, candidateCount, addresses);
+    /** Makes the candidates whose keys differ from their groups' keys pending at the next slot. */
+    private void verifyCandidates() {
+      long rows = selectKeys(candidates, candidateCount).selection();
+      CopyKernels.gather(PhysicalType.INT64, groups, rows, candidateCount, addresses);
       if (!layout.isFixedWidth() && arena.getAllocatedBytes() > CACHED_ROW_BYTES) {
         prefetchRows(addresses, candidateCount);
       }
-      long mismatches = matcher.findMismatches(keys, candidates, addresses, candidateCount);
-      for (int i = 0; mismatches != 0 && i < candidateCount; i++) {
-        Selection.set(pending, pendingCount, Selection.get(candidates, i));
-        pendingCount += getByte(mismatches + i);
+      long mismatches = matcher.findMismatches(keys, rows, addresses, candidateCount);
+      for (int position = 0; mismatches != 0 && position < candidateCount; position++) {
+        if (getByte(mismatches + position) != 0) {
+          int i = Selection.get(candidates, position);
+          Selection.set(slotIndexes, i, Selection.get(slotIndexes, i) + 1);
+          Selection.set(pending, pendingCount++, i);
+        }
       }
-      candidateCount = 0;
+    }
+
+    /** Returns the keys at {@code positions}, valid until the next call. */
+    private Batch selectKeys(long positions, int count) {
+      if (!keys.hasSelection()) {
+        return keys.withSelection(positions, count);
+      }
+      CopyKernels.gather(PhysicalType.INT32, selection, positions, count, vectorRows);
+      return keys.withSelection(vectorRows, count);
     }
   }
 }

@@ -78,7 +78,7 @@ public final class HashAggregateOperator implements Operator {
   /** Returns the position after the last change of the cluster columns' hash, or 0. */
   private int findLastCluster(Batch batch) {
     long mark = context.scratch().mark();
-    long hashes = KeyHashes.compute(batch.project(clusterColumns), context.scratch());
+    long hashes = KeyHashes.compute(batch.project(clusterColumns), context.scratch()).values();
     int start = batch.rowCount() - 1;
     while (start > 0 && Selection.get(hashes, start - 1) == Selection.get(hashes, start)) {
       start--;

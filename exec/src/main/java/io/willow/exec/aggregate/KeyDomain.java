@@ -38,7 +38,7 @@ final class KeyDomain {
    */
   long fit(Vector vector, Batch batch) {
     // A range is preferred, because it outlives the dictionary of one row group.
-    if (isInteger(vector) && tryExtendRange(vector, batch)) {
+    if (KeyMatcher.isInteger(vector.physicalType()) && tryExtendRange(vector, batch)) {
       return size;
     }
     if (!vector.isDictionary()) {
@@ -116,12 +116,5 @@ final class KeyDomain {
     kind = Long.compareUnsigned(maximum - minimum, maxSize) < 0 ? Kind.RANGE : Kind.NONE;
     size = (int) (maximum - minimum) + 2;
     return kind == Kind.RANGE;
-  }
-
-  private static boolean isInteger(Vector vector) {
-    return switch (vector.physicalType()) {
-      case BOOLEAN, INT32, INT64 -> true;
-      default -> false;
-    };
   }
 }

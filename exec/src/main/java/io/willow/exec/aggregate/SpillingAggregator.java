@@ -73,7 +73,8 @@ final class SpillingAggregator implements AutoCloseable {
     Scratch scratch = context.scratch();
     long mark = scratch.mark();
     Vector[] keys = Arrays.copyOf(intermediates.columns(), aggregation.keyTypes().size());
-    partitions.append(intermediates, KeyHashes.compute(intermediates.withColumns(keys), scratch));
+    partitions.append(
+        intermediates, KeyHashes.compute(intermediates.withColumns(keys), scratch).values());
     scratch.release(mark);
   }
 

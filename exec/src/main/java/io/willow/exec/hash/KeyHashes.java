@@ -3,6 +3,9 @@ package io.willow.exec.hash;
 import io.willow.columnar.Batch;
 import io.willow.columnar.Hashing;
 import io.willow.columnar.Selection;
+import io.willow.columnar.Validity;
+import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
 import io.willow.memory.Scratch;
 import io.willow.plan.HashMinimums;
@@ -11,28 +14,67 @@ import java.util.Arrays;
 /**
  * The 32-bit key hashes of hash tables. Slots are chosen by the low bits and spill partitions by
  * the high bits, so the rows of one partition still spread over all slots.
+ *
+ * @param values an int32 array with one hash per selected row
+ * @param isExact whether the keys are single integers of 32 bits, on which the hash is a bijection.
+ *     Exact hashes are equal only if their keys are, so the keys need not be compared
  */
-public final class KeyHashes {
+public record KeyHashes(long values, boolean isExact) {
   /** The number of times that rows can be partitioned before the hash bits run out. */
   public static final int LEVEL_COUNT = 8;
 
   private static final int PARTITION_BITS =
       Integer.numberOfTrailingZeros(HashMinimums.PARTITION_COUNT);
 
-  private KeyHashes() {}
-
-  /** Returns an int32 array with the hash of all columns of each selected row of {@code keys}. */
-  public static long compute(Batch keys, Scratch scratch) {
+  /** Hashes all columns of each selected row of {@code keys}. */
+  public static KeyHashes compute(Batch keys, Scratch scratch) {
     int count = keys.rowCount();
-    int[] columns = new int[keys.columnCount()];
-    Arrays.setAll(columns, column -> column);
     long hashes = scratch.allocate(4L * count);
     long mark = scratch.mark();
-    long wideHashes = LongArrays.allocate(count, scratch);
-    Hashing.hashColumns(keys, columns, wideHashes, scratch);
-    narrow(wideHashes, count, hashes);
+    boolean isExact = false;
+    if (keys.columnCount() == 1 && KeyMatcher.isInteger(keys.column(0).physicalType())) {
+      Vector key = keys.column(0);
+      isExact = foldIntegers(key, Vectors.valueIndexes(key, keys, scratch), count, hashes);
+      mixBits(hashes, count);
+    } else {
+      int[] columns = new int[keys.columnCount()];
+      Arrays.setAll(columns, column -> column);
+      long wideHashes = LongArrays.allocate(count, scratch);
+      Hashing.hashColumns(keys, columns, wideHashes, scratch);
+      narrow(wideHashes, count, hashes);
+    }
     scratch.release(mark);
-    return hashes;
+    return new KeyHashes(hashes, isExact);
+  }
+
+  /**
+   * Maps NULL to 0 and the integers above {@link Integer#MIN_VALUE} to the other 32-bit values.
+   * Returns false if it had to fold any further integer onto those.
+   */
+  private static boolean foldIntegers(Vector key, long indexes, int count, long hashes) {
+    int width = key.physicalType().byteWidth();
+    long values = key.values();
+    long validity = key.validity();
+    long anyBits = 0;
+    for (int i = 0; i < count; i++) {
+      int index = Selection.get(indexes, i);
+      long isValid = validity == 0 ? 1 : Validity.getBit(validity, index);
+      long value = KeyMatcher.readInteger(values + (long) width * index, width);
+      long biased = (value - Integer.MIN_VALUE) & -isValid;
+      anyBits |= biased | (biased - isValid);
+      Selection.set(hashes, i, (int) (biased + (((biased >>> 32) * 0x9E3779B97F4A7C15L) >>> 32)));
+    }
+    return anyBits >>> 32 == 0;
+  }
+
+  /** A bijection, in a loop that the compiler vectorizes. */
+  private static void mixBits(long hashes, int count) {
+    for (int i = 0; i < count; i++) {
+      int hash = Selection.get(hashes, i);
+      hash = (hash ^ (hash >>> 16)) * 0x9E3779B1;
+      hash = (hash ^ (hash >>> 15)) * 0xBB67AE85;
+      Selection.set(hashes, i, hash ^ (hash >>> 16));
+    }
   }
 
   private static void narrow(long wideHashes, int count, long hashes) {
@@ -44,34 +86,5 @@ public final class KeyHashes {
   /** Returns the partition of {@code hash} in partitioning pass {@code level}, counted from 0. */
   public static int getPartition(int hash, int level) {
     return (hash << (PARTITION_BITS * level)) >>> (Integer.SIZE - PARTITION_BITS);
-  }
-
-  /** Returns a slot: {@code hash} above a {@link RowArena} id. An empty slot is 0. */
-  public static long createSlot(int hash, int id) {
-    return ((long) hash << 32) | Integer.toUnsignedLong(id);
-  }
-
-  /** Returns 1 if {@code slot} is occupied and has {@code hash}, otherwise 0, without a branch. */
-  public static int isMatchingSlot(long slot, int hash) {
-    long hashDifference = (slot >>> 32) ^ Integer.toUnsignedLong(hash);
-    return (int) (((hashDifference - 1) & -(slot & 0xFFFFFFFFL)) >>> 63);
-  }
-
-  /** Copies each hash's first slot to {@code target}, with as many misses in flight as possible. */
-  public static void loadHomeSlots(long slots, int slotMask, long hashes, int count, long target) {
-    for (int i = 0; i < count; i++) {
-      LongArrays.set(target, i, LongArrays.get(slots, Selection.get(hashes, i) & slotMask));
-    }
-  }
-
-  /** Returns the index of the first slot from {@code start} on that is empty or has the hash. */
-  public static int findSlot(long slots, int slotMask, int hash, int start) {
-    int index = start & slotMask;
-    long slot = LongArrays.get(slots, index);
-    while (slot != 0 && (int) (slot >>> 32) != hash) {
-      index = (index + 1) & slotMask;
-      slot = LongArrays.get(slots, index);
-    }
-    return index;
   }
 }

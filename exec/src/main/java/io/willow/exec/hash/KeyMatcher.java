@@ -8,6 +8,7 @@ import static io.willow.memory.NativeMemory.getLong;
 import static io.willow.memory.NativeMemory.putByte;
 
 import io.willow.columnar.Batch;
+import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
@@ -108,6 +109,11 @@ public final class KeyMatcher {
       }
     }
     return hasMismatch;
+  }
+
+  /** Returns whether {@link #readInteger} can read values of {@code type}. */
+  public static boolean isInteger(PhysicalType type) {
+    return type == PhysicalType.BOOLEAN || type == PhysicalType.INT32 || type == PhysicalType.INT64;
   }
 
   /** Reads a signed integer of {@code width} bytes by a whole-word load, without a branch. */

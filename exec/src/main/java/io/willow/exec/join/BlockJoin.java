@@ -82,7 +82,8 @@ final class BlockJoin implements TableLease, AutoCloseable {
     int count = reader.read(rows, maxCount);
     int appendedCount = 0;
     if (count > 0) {
-      int firstRowBytes = Integer.BYTES + layout.getRowBytes(LongArrays.get(rows, 0));
+      int firstRowBytes =
+          schema.getTableLayout().getHeaderBytes() + layout.getRowBytes(LongArrays.get(rows, 0));
       long bytes =
           Page.roundUpSize(Math.max(pageBytes, firstRowBytes))
               + JoinTable.getIndexBytes(table.getRowCount() + count);
@@ -105,7 +106,9 @@ final class BlockJoin implements TableLease, AutoCloseable {
   private int countRowsOnOnePage(long rows, int count) {
     long freeBytes = memory.context().pageBytes();
     for (int i = 0; i < count; i++) {
-      freeBytes -= Integer.BYTES + schema.getBuildLayout().getRowBytes(LongArrays.get(rows, i));
+      freeBytes -=
+          schema.getTableLayout().getHeaderBytes()
+              + schema.getBuildLayout().getRowBytes(LongArrays.get(rows, i));
       if (freeBytes < 0) {
         return Math.max(i, 1);
       }

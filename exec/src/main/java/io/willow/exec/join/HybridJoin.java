@@ -107,7 +107,7 @@ final class HybridJoin implements TableLease, AutoCloseable {
 
   private void spillBuildRows(Batch batch) {
     long mark = scratch.mark();
-    buildPartitions.append(batch, KeyHashes.compute(schema.getBuildKeys(batch), scratch));
+    buildPartitions.append(batch, KeyHashes.compute(schema.getBuildKeys(batch), scratch).values());
     scratch.release(mark);
   }
 
@@ -162,7 +162,7 @@ final class HybridJoin implements TableLease, AutoCloseable {
   /** Estimates the memory for adding {@code build} to the table and indexing it. */
   private long estimateTableBytes(RowSpool build) {
     return build.getAllocatedBytes()
-        + Integer.BYTES * build.getRowCount()
+        + schema.getTableLayout().getHeaderBytes() * build.getRowCount()
         + memory.context().pageBytes()
         + JoinTable.getIndexBytes(table.getRowCount() + build.getRowCount());
   }
@@ -199,7 +199,7 @@ final class HybridJoin implements TableLease, AutoCloseable {
   /** Spills the rows that can match a spilled build partition, and returns the others. */
   private Batch spillProbeRows(Batch batch, int spilledPartitions) {
     Batch matchable = schema.selectMatchable(batch, schema.getProbeKeys(batch), scratch);
-    long hashes = KeyHashes.compute(schema.getProbeKeys(matchable), scratch);
+    long hashes = KeyHashes.compute(schema.getProbeKeys(matchable), scratch).values();
     long flags = scratch.allocateZeroed(batch.rowLimit());
     long spilledRows = scratch.allocate(4L * matchable.rowCount());
     int spilledCount = 0;

@@ -57,8 +57,7 @@ record JoinContext(JoinSchema schema, JoinOutput output, Prober prober, HashMemo
     if (table == null) {
       return keys;
     }
-    long rows = scratch().allocate(4L * keys.rowCount());
-    long ids = scratch().allocate(4L * keys.rowCount());
-    return keys.withSelection(rows, table.findChains(keys, rows, ids, scratch()));
+    JoinTable.Chains chains = table.findChains(keys, scratch());
+    return keys.withSelection(chains.keyRows(), chains.count());
   }
 }

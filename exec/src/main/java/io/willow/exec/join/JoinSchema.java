@@ -2,9 +2,9 @@ package io.willow.exec.join;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
-import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Vectors;
 import io.willow.columnar.row.RowLayout;
+import io.willow.exec.hash.KeyMatcher;
 import io.willow.format.StatisticsPruner;
 import io.willow.memory.Scratch;
 import io.willow.plan.JoinType;
@@ -40,7 +40,7 @@ final class JoinSchema {
     }
     this.probeLayout = new RowLayout(node.probe().types());
     this.buildLayout = new RowLayout(buildTypes);
-    this.tableLayout = new RowLayout(buildTypes, Integer.BYTES);
+    this.tableLayout = TableColumns.createLayout(buildTypes);
   }
 
   JoinType getType() {
@@ -57,7 +57,7 @@ final class JoinSchema {
     return buildLayout;
   }
 
-  /** Returns the layout of build rows in a table, whose header is the id of the next row. */
+  /** Returns the layout of build rows in a table. */
   RowLayout getTableLayout() {
     return tableLayout;
   }
@@ -80,11 +80,9 @@ final class JoinSchema {
 
   /** Returns whether the only key is an integer that is never NULL in a table. */
   boolean hasIntegerKey() {
-    if (buildKeys.length != 1 || nullSafeKeys.getFirst()) {
-      return false;
-    }
-    PhysicalType keyType = buildLayout.getPhysicalType(buildKeys[0]);
-    return keyType == PhysicalType.INT32 || keyType == PhysicalType.INT64;
+    return buildKeys.length == 1
+        && !nullSafeKeys.getFirst()
+        && KeyMatcher.isInteger(buildLayout.getPhysicalType(buildKeys[0]));
   }
 
   /** Narrows {@code batch}, whose key columns are {@code keys}, to the rows that can match. */

@@ -16,6 +16,7 @@ import io.willow.exec.BatchSink;
 import io.willow.exec.accumulator.Arguments;
 import io.willow.exec.hash.ArenaCursor;
 import io.willow.exec.hash.HashMemory;
+import io.willow.exec.hash.HashSlots;
 import io.willow.exec.hash.KeyHashes;
 import io.willow.exec.hash.RowArena;
 import io.willow.memory.NativeMemory;
@@ -40,6 +41,14 @@ import org.jspecify.annotations.Nullable;
  * <p>An indexed table may be read by several threads.
  */
 final class JoinTable implements AutoCloseable {
+  /**
+   * The rows of a batch that lead to a chain, in order.
+   *
+   * @param ids the id of each chain's head
+   * @param isExact whether every row of a chain has the key that led to it
+   */
+  record Chains(long keyRows, long ids, int count, boolean isExact) {}
+
   /** A direct index saves hashing and comparing, which is worth this much more memory. */
   private static final int MAX_DIRECT_INDEX_RATIO = 2;
 
@@ -50,6 +59,7 @@ final class JoinTable implements AutoCloseable {
   private final RowLayout layout;
   private final Reservation reservation;
   private final RowArena arena;
+  private final TableColumns columns;
   private @Nullable Page index;
   private long rowCount;
   private long minKey = Long.MAX_VALUE;
@@ -57,11 +67,13 @@ final class JoinTable implements AutoCloseable {
   private boolean isPinned = true;
   private boolean isDirect;
   private boolean hasChains;
+  private boolean hasInexactHashes;
 
   JoinTable(JoinSchema schema, Reservation reservation, int pageBytes) {
     this.schema = schema;
     this.layout = schema.getTableLayout();
     this.reservation = reservation;
+    this.columns = new TableColumns(layout, reservation);
     this.arena = new RowArena(reservation, pageBytes);
   }
 
@@ -113,7 +125,7 @@ final class JoinTable implements AutoCloseable {
    * Builds the index, with safe points. Returns false if its memory is refused, or as soon as
    * {@code isRevoked} is true.
    *
-   * @param isCompact whether the index must not exceed {@link #getIndexBytes}
+   * @param isCompact whether indexing must take no more memory than {@link #getIndexBytes}
    */
   boolean tryBuildIndex(HashMemory memory, boolean isCompact, BooleanSupplier isRevoked) {
     arena.seal();
@@ -124,6 +136,9 @@ final class JoinTable implements AutoCloseable {
       return false;
     }
     NativeMemory.fill(page.address(), page.usedBytes(), (byte) 0);
+    if (!isCompact) {
+      columns.createDictionaries();
+    }
     Scratch scratch = memory.context().scratch();
     ArenaCursor cursor = new ArenaCursor(arena, layout, null);
     while (memory.scanBlock(
@@ -166,11 +181,13 @@ final class JoinTable implements AutoCloseable {
     if (isDirect) {
       hasChains |= linkByKey(rows, Arguments.toLongs(batch, 0, scratch), count, idOffset);
     } else {
-      long hashes = KeyHashes.compute(batch, scratch);
-      // Brings the slots into the cache; linking reads them again, because it also changes them.
-      loadHomeSlots(hashes, count, scratch);
-      hasChains |= linkByHash(rows, hashes, count, idOffset);
+      KeyHashes hashes = KeyHashes.compute(batch, scratch);
+      long starts = scratch.allocate(4L * count);
+      getSlots().findSlots(hashes.values(), count, starts, scratch.allocate(4L * count), scratch);
+      hasChains |= linkByHash(rows, hashes.values(), starts, count, idOffset);
+      hasInexactHashes |= !hashes.isExact();
     }
+    columns.encodeRows(rows, count, scratch);
   }
 
   private boolean linkByKey(long rows, long keys, int count, long idOffset) {
@@ -187,42 +204,38 @@ final class JoinTable implements AutoCloseable {
     return anyNext != 0;
   }
 
-  private boolean linkByHash(long rows, long hashes, int count, long idOffset) {
-    long slots = requireNonNull(index).address();
-    int slotMask = getSlotMask();
+  /** Continues from the slots in {@code starts}, which earlier rows of the batch may have taken. */
+  private boolean linkByHash(long rows, long hashes, long starts, int count, long idOffset) {
+    HashSlots slots = getSlots();
     int anyNext = 0;
     for (int i = 0; i < count; i++) {
       long row = LongArrays.get(rows, i);
       int hash = Selection.get(hashes, i);
-      int slot = KeyHashes.findSlot(slots, slotMask, hash, hash);
-      int next = (int) LongArrays.get(slots, slot);
+      int slot = slots.findSlot(hash, Selection.get(starts, i));
+      int next = slots.getId(slot);
       putInt(row, next);
-      LongArrays.set(slots, slot, KeyHashes.createSlot(hash, (int) (row + idOffset)));
+      slots.set(slot, hash, (int) (row + idOffset));
       anyNext |= next;
     }
     return anyNext != 0;
   }
 
-  /**
-   * Lists the selected rows of {@code keys} that lead to a chain, in order, and returns their
-   * count.
-   *
-   * @param keyRows receives the vector rows
-   * @param ids receives the id of each chain's head
-   */
-  int findChains(Batch keys, long keyRows, long ids, Scratch scratch) {
-    if (rowCount == 0) {
-      return 0;
-    }
+  Chains findChains(Batch keys, Scratch scratch) {
+    int count = rowCount == 0 ? 0 : keys.rowCount();
+    long keyRows = scratch.allocate(4L * count);
+    long ids = scratch.allocate(4L * count);
     long mark = scratch.mark();
-    int count = keys.rowCount();
+    boolean isExact = true;
     if (isDirect) {
       findHeadsByKey(Arguments.toLongs(keys, 0, scratch), count, ids);
-    } else {
-      findHeadsByHash(KeyHashes.compute(keys, scratch), count, ids, scratch);
+    } else if (count > 0) {
+      KeyHashes hashes = KeyHashes.compute(keys, scratch);
+      getSlots().findSlots(hashes.values(), count, scratch.allocate(4L * count), ids, scratch);
+      isExact = hashes.isExact() && !hasInexactHashes;
     }
     scratch.release(mark);
-    return removeEndedChains(Selection.toArray(keys.selection()), ids, count, keyRows);
+    int chainCount = removeEndedChains(Selection.toArray(keys.selection()), ids, count, keyRows);
+    return new Chains(keyRows, ids, chainCount, isExact);
   }
 
   /**
@@ -250,46 +263,12 @@ final class JoinTable implements AutoCloseable {
     }
   }
 
-  private void findHeadsByHash(long hashes, int count, long ids, Scratch scratch) {
-    long collisions = scratch.allocate(4L * count);
-    int collisionCount =
-        readHomeSlots(loadHomeSlots(hashes, count, scratch), hashes, count, ids, collisions);
-    long slots = requireNonNull(index).address();
-    int slotMask = getSlotMask();
-    for (int collision = 0; collision < collisionCount; collision++) {
-      int i = Selection.get(collisions, collision);
-      int hash = Selection.get(hashes, i);
-      int slot = KeyHashes.findSlot(slots, slotMask, hash, hash + 1);
-      Selection.set(ids, i, (int) LongArrays.get(slots, slot));
-    }
+  private HashSlots getSlots() {
+    return HashSlots.of(requireNonNull(index));
   }
 
-  /** Takes each id from its home slot, and lists the rows whose home slot has another hash. */
-  private static int readHomeSlots(long homes, long hashes, int count, long ids, long collisions) {
-    int collisionCount = 0;
-    for (int i = 0; i < count; i++) {
-      long slot = LongArrays.get(homes, i);
-      Selection.set(ids, i, (int) slot);
-      Selection.set(collisions, collisionCount, i);
-      collisionCount +=
-          (int) ((slot | -slot) >>> 63) - KeyHashes.isMatchingSlot(slot, Selection.get(hashes, i));
-    }
-    return collisionCount;
-  }
-
-  private long loadHomeSlots(long hashes, int count, Scratch scratch) {
-    long homes = LongArrays.allocate(count, scratch);
-    KeyHashes.loadHomeSlots(requireNonNull(index).address(), getSlotMask(), hashes, count, homes);
-    return homes;
-  }
-
-  private int getSlotMask() {
-    return requireNonNull(index).sizeBytes() / Long.BYTES - 1;
-  }
-
-  /** Returns whether every row of a chain has the key that led to it. */
-  boolean isDirect() {
-    return isDirect;
+  TableColumns getColumns() {
+    return columns;
   }
 
   /** Returns whether any chain has more than one row. */
@@ -303,7 +282,7 @@ final class JoinTable implements AutoCloseable {
       return List.of();
     }
     DataType type = layout.getTypes().get(schema.getBuildKeyColumns()[0]);
-    return type.isDecimal()
+    return type.isDecimal() || type.equals(DataType.BOOLEAN)
         ? List.of()
         : List.of(new Expression.Literal(minKey, type), new Expression.Literal(maxKey, type));
   }
@@ -320,6 +299,7 @@ final class JoinTable implements AutoCloseable {
   void unpin() {
     if (isPinned) {
       isPinned = false;
+      columns.close();
       arena.unpin();
       reservation.unpin(requireNonNull(index));
       reservation.releaseUnused();
@@ -361,6 +341,7 @@ final class JoinTable implements AutoCloseable {
   }
 
   private void freeIndex() {
+    columns.close();
     if (index != null) {
       reservation.free(index);
       index = null;
@@ -376,6 +357,7 @@ final class JoinTable implements AutoCloseable {
     minKey = Long.MAX_VALUE;
     maxKey = Long.MIN_VALUE;
     hasChains = false;
+    hasInexactHashes = false;
     isDirect = false;
     isPinned = true;
   }

@@ -50,7 +50,7 @@ final class Prober {
     this.memory = memory;
     this.scratch = memory.context().scratch();
     this.matcher = new KeyMatcher(schema.getTableLayout(), schema.getBuildKeyColumns(), scratch);
-    this.residual = node.residual() == null ? null : new Residual(node.residual(), output, scratch);
+    this.residual = node.residual() == null ? null : new Residual(node.residual(), scratch);
     // Which pairs are skipped depends on the order of the rows, so it must not decide on an error.
     boolean maySkipPairs = !schema.emitsPairs() && !schema.canResidualFail();
     this.stopsAtFirstMatch = maySkipPairs && schema.tracksProbeMatches();
@@ -89,6 +89,8 @@ final class Prober {
     private final long chainIds;
     private final long pairProbeRows;
     private final long pairBuildRows;
+    private final boolean isExact;
+    private TableColumns columns;
     private int chainCount;
     private int pairCount;
 
@@ -98,11 +100,14 @@ final class Prober {
       this.table = table;
       this.arena = table.getArena();
       this.matchFlags = matchFlags;
-      this.chainRows = scratch.allocate(4L * probe.rowCount());
-      this.chainIds = scratch.allocate(4L * probe.rowCount());
+      JoinTable.Chains chains = table.findChains(keys, scratch);
+      this.chainRows = chains.keyRows();
+      this.chainIds = chains.ids();
+      this.isExact = chains.isExact();
+      this.columns = table.getColumns();
       this.pairProbeRows = scratch.allocate(4L * maxPairCount);
       this.pairBuildRows = LongArrays.allocate(maxPairCount, scratch);
-      this.chainCount = table.findChains(keys, chainRows, chainIds, scratch);
+      this.chainCount = chains.count();
     }
 
     void run(TableLease lease) {
@@ -166,6 +171,8 @@ final class Prober {
     }
 
     private void sweepPages() {
+      // The dictionaries go with the pins, which for a shared table another thread releases.
+      columns = new TableColumns(schema.getTableLayout(), memory.table());
       while (chainCount > 0) {
         int pageNumber = findLastPageNumber();
         Page page = arena.getPage(pageNumber);
@@ -205,11 +212,11 @@ final class Prober {
 
     private void finishRound(boolean isAscending) {
       long mark = scratch.mark();
-      if (!table.isDirect()) {
+      if (!isExact) {
         removeMismatches(matcher.findMismatches(keys, pairProbeRows, pairBuildRows, pairCount));
       }
       if (residual != null && pairCount > 0) {
-        keepPairs(residual.filter(probe, pairProbeRows, pairBuildRows, pairCount));
+        keepPairs(residual.filter(getPairs()));
       }
       if (schema.tracksProbeMatches()) {
         flagProbeRows();
@@ -218,7 +225,7 @@ final class Prober {
         flagBuildRows();
       }
       if (schema.emitsPairs() && pairCount > 0) {
-        output.emitPairs(probe, pairProbeRows, pairBuildRows, pairCount, isAscending);
+        output.emitPairs(getPairs(), isAscending);
       }
       scratch.release(mark);
       if (stopsAtFirstMatch && table.hasChains()) {
@@ -228,6 +235,10 @@ final class Prober {
       chainCount =
           isLastRound ? 0 : JoinTable.removeEndedChains(chainRows, chainIds, chainCount, chainRows);
       memory.context().task().safePoint();
+    }
+
+    private Pairs getPairs() {
+      return new Pairs(probe, pairProbeRows, columns, pairBuildRows, pairCount);
     }
 
     private void removeMismatches(long mismatches) {

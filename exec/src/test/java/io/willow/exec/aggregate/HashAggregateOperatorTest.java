@@ -171,6 +171,16 @@ class HashAggregateOperatorTest {
   }
 
   @Test
+  void distinguishesNullFromIntegerWithSameHash() {
+    List<DataType> types = List.of(INTEGER);
+    List<List<?>> rows =
+        generateRows(10, row -> Collections.singletonList(row < 4 ? null : Integer.MIN_VALUE));
+    AggregateCase input =
+        new AggregateCase(types, rows, 1, List.of(createCall(COUNT, types, NO_FILTER)));
+    assertSameRows(run(TaskHarness.ample(), input::createSingleStep), input.computeExpectedRows());
+  }
+
+  @Test
   void partialStepCombinesHotKeyAmongUniqueKeys() {
     AggregateCase input = createCase(200_000, row -> row % 10 == 0 ? 0L : row);
     List<List<?>> output =

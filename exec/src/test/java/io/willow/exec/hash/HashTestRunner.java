@@ -1,15 +1,21 @@
 package io.willow.exec.hash;
 
+import static io.willow.memory.NativeMemory.getInt;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
-import io.willow.columnar.Hashing;
+import io.willow.columnar.Values;
+import io.willow.columnar.Vector;
+import io.willow.columnar.testing.TestBatches;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.sort.SortTestData;
+import io.willow.memory.Scratch;
 import io.willow.memory.testing.TaskHarness;
 import io.willow.plan.HashMinimums;
 import io.willow.plan.PlanNode;
+import java.lang.foreign.Arena;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,11 +119,16 @@ public final class HashTestRunner {
 
   /** Returns two BIGINT keys that are far apart and have the same {@link KeyHashes} hash. */
   public static List<Long> findCollidingKeys() {
-    Map<Long, Long> keysByHash = new HashMap<>();
-    for (long key = 0; ; key += 1_000_003) {
-      Long other = keysByHash.put(Hashing.hashLong(key) >>> 32, key);
-      if (other != null) {
-        return List.of(other, key);
+    try (Arena arena = Arena.ofConfined()) {
+      Scratch scratch = TestBatches.newScratch(arena, 4096);
+      Map<Integer, Long> keysByHash = new HashMap<>();
+      for (Random random = new Random(1); ; scratch.release(0)) {
+        long key = random.nextLong();
+        Batch keys = new Batch(new Vector[] {Values.constant(DataType.BIGINT, key, scratch)}, 1);
+        Long other = keysByHash.put(getInt(KeyHashes.compute(keys, scratch).values()), key);
+        if (other != null) {
+          return List.of(other, key);
+        }
       }
     }
   }

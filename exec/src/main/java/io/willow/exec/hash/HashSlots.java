@@ -1,0 +1,126 @@
+package io.willow.exec.hash;
+
+import io.willow.columnar.Selection;
+import io.willow.columnar.row.LongArrays;
+import io.willow.memory.Page;
+import io.willow.memory.Scratch;
+
+/**
+ * A pinned page of slots for linear probing. A slot is a 32-bit hash above a {@link RowArena} id,
+ * or 0 if it is empty, so probing and rehashing never read a row.
+ *
+ * @param mask the number of slots minus one
+ */
+public record HashSlots(long address, int mask) {
+  public static HashSlots of(Page page) {
+    return new HashSlots(page.address(), page.sizeBytes() / Long.BYTES - 1);
+  }
+
+  public int getCount() {
+    return mask + 1;
+  }
+
+  public int getId(int index) {
+    return (int) LongArrays.get(address, index);
+  }
+
+  public void set(int index, int hash, int id) {
+    LongArrays.set(address, index, ((long) hash << 32) | Integer.toUnsignedLong(id));
+  }
+
+  /** Returns the index of the first slot from {@code start} on that is empty or has the hash. */
+  public int findSlot(int hash, int start) {
+    int index = start & mask;
+    while (isCollision(LongArrays.get(address, index), hash) != 0) {
+      index = (index + 1) & mask;
+    }
+    return index;
+  }
+
+  /**
+   * Does {@link #findSlot} for {@code count} hashes from their first slots, and stores the slots'
+   * indexes and ids. Each pass moves all unresolved hashes one slot on without a branch, so nothing
+   * is mispredicted and the cache misses of different hashes overlap.
+   */
+  public void findSlots(long hashes, int count, long indexes, long ids, Scratch scratch) {
+    long mark = scratch.mark();
+    long firstSlots = LongArrays.allocate(count, scratch);
+    long unresolved = scratch.allocate(4L * count);
+    loadFirstSlots(hashes, count, indexes, firstSlots);
+    int unresolvedCount = checkFirstSlots(hashes, count, firstSlots, ids, unresolved);
+    for (int distance = 1; unresolvedCount > 0; distance++) {
+      unresolvedCount = checkNextSlots(hashes, distance, unresolved, unresolvedCount, indexes, ids);
+    }
+    scratch.release(mark);
+  }
+
+  private void loadFirstSlots(long hashes, int count, long indexes, long slots) {
+    long start = address;
+    int indexMask = mask;
+    for (int i = 0; i < count; i++) {
+      int index = Selection.get(hashes, i) & indexMask;
+      Selection.set(indexes, i, index);
+      LongArrays.set(slots, i, LongArrays.get(start, index));
+    }
+  }
+
+  private static int checkFirstSlots(
+      long hashes, int count, long slots, long ids, long unresolved) {
+    int unresolvedCount = 0;
+    for (int i = 0; i < count; i++) {
+      long slot = LongArrays.get(slots, i);
+      Selection.set(ids, i, (int) slot);
+      Selection.set(unresolved, unresolvedCount, i);
+      unresolvedCount += isCollision(slot, Selection.get(hashes, i));
+    }
+    return unresolvedCount;
+  }
+
+  private int checkNextSlots(
+      long hashes, int distance, long unresolved, int count, long indexes, long ids) {
+    long start = address;
+    int indexMask = mask;
+    int unresolvedCount = 0;
+    for (int position = 0; position < count; position++) {
+      int i = Selection.get(unresolved, position);
+      int hash = Selection.get(hashes, i);
+      int index = (hash + distance) & indexMask;
+      long slot = LongArrays.get(start, index);
+      Selection.set(indexes, i, index);
+      Selection.set(ids, i, (int) slot);
+      Selection.set(unresolved, unresolvedCount, i);
+      unresolvedCount += isCollision(slot, hash);
+    }
+    return unresolvedCount;
+  }
+
+  /** Returns 1 if {@code slot} is occupied by another hash, otherwise 0. */
+  private static int isCollision(long slot, int hash) {
+    long hashDifference = (slot >>> 32) ^ Integer.toUnsignedLong(hash);
+    return (int) ((-hashDifference & -(slot & 0xFFFFFFFFL)) >>> 63);
+  }
+
+  /** Moves all entries to the empty {@code target}, and leaves these slots undefined. */
+  public void moveTo(HashSlots target) {
+    int count = compact();
+    for (int i = 0; i < count; i++) {
+      long slot = LongArrays.get(address, i);
+      int index = (int) (slot >>> 32) & target.mask;
+      while (LongArrays.get(target.address, index) != 0) {
+        index = (index + 1) & target.mask;
+      }
+      LongArrays.set(target.address, index, slot);
+    }
+  }
+
+  /** Moves the occupied slots to the front without a branch, and returns their count. */
+  private int compact() {
+    int count = 0;
+    for (int index = 0; index < getCount(); index++) {
+      long slot = LongArrays.get(address, index);
+      LongArrays.set(address, count, slot);
+      count += (int) ((slot | -slot) >>> 63);
+    }
+    return count;
+  }
+}

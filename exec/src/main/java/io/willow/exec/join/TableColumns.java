@@ -1,0 +1,82 @@
+package io.willow.exec.join;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Vector;
+import io.willow.columnar.row.RowGather;
+import io.willow.columnar.row.RowLayout;
+import io.willow.memory.Page;
+import io.willow.memory.Reservation;
+import io.willow.memory.Scratch;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers the columns of a join table's rows, as dictionary vectors where it can. */
+final class TableColumns implements AutoCloseable {
+  /** Bounds the memory of dictionaries for tables with very many string columns. */
+  private static final int MAX_DICTIONARY_COUNT = 16;
+
+  private final RowLayout layout;
+  private final Reservation reservation;
+  private final @Nullable ColumnDictionary[] dictionaries;
+
+  TableColumns(RowLayout layout, Reservation reservation) {
+    this.layout = layout;
+    this.reservation = reservation;
+    this.dictionaries = new ColumnDictionary[layout.getColumnCount()];
+  }
+
+  /** Returns a layout whose header is the id of the next row and a code per string column. */
+  static RowLayout createLayout(List<DataType> types) {
+    return new RowLayout(types, Integer.BYTES + listEncodableColumns(types).length);
+  }
+
+  private static int[] listEncodableColumns(List<DataType> types) {
+    return IntStream.range(0, types.size())
+        .filter(column -> types.get(column).physicalType() == PhysicalType.VIEW)
+        .limit(MAX_DICTIONARY_COUNT)
+        .toArray();
+  }
+
+  /** Creates the dictionaries for which memory is granted. All rows must then be encoded. */
+  void createDictionaries() {
+    int codeOffset = Integer.BYTES;
+    for (int column : listEncodableColumns(layout.getTypes())) {
+      Page page = reservation.tryAllocate(ColumnDictionary.PAGE_BYTES);
+      if (page != null) {
+        dictionaries[column] = new ColumnDictionary(layout, column, codeOffset++, page);
+      }
+    }
+  }
+
+  void encodeRows(long rows, int count, Scratch scratch) {
+    for (int column = 0; column < dictionaries.length; column++) {
+      ColumnDictionary dictionary = dictionaries[column];
+      if (dictionary != null && !dictionary.tryEncode(rows, count, scratch)) {
+        dropDictionary(column);
+      }
+    }
+  }
+
+  Vector gatherColumn(int column, long rows, int count, Scratch scratch) {
+    ColumnDictionary dictionary = dictionaries[column];
+    return dictionary == null
+        ? RowGather.gatherColumn(layout, column, rows, count, scratch)
+        : dictionary.gather(rows, count, scratch);
+  }
+
+  private void dropDictionary(int column) {
+    ColumnDictionary dictionary = dictionaries[column];
+    if (dictionary != null) {
+      reservation.free(dictionary.getPage());
+      dictionaries[column] = null;
+    }
+  }
+
+  /** Drops all dictionaries. Columns can still be gathered. */
+  @Override
+  public void close() {
+    IntStream.range(0, dictionaries.length).forEach(this::dropDictionary);
+  }
+}

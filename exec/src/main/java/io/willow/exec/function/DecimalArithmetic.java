@@ -5,7 +5,10 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Decimals;
 import io.willow.columnar.Int128;
 import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
+import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import io.willow.plan.ScalarFunction;
 import java.math.BigDecimal;
@@ -13,8 +16,8 @@ import java.math.RoundingMode;
 
 /**
  * A binary operator with a decimal result and decimal or integer operands of any scale. The exact
- * result is rounded once, half away from zero. Rows are computed in 128 bits without allocation;
- * only a row whose intermediate result needs more uses {@link BigDecimal}.
+ * result is rounded once, half away from zero. Rows are computed in 64 or 128 bits without
+ * allocation; only a row whose intermediate result needs more uses {@link BigDecimal}.
  */
 final class DecimalArithmetic implements Kernel {
   private final ScalarFunction operator;
@@ -72,8 +75,9 @@ final class DecimalArithmetic implements Kernel {
 
   @Override
   public void apply(Batch arguments, Vector result, Scratch scratch) {
-    for (int index = 0; index < arguments.rowCount(); index++) {
-      int row = arguments.rowAt(index);
+    Batch wideRows = hasNarrowLoop() ? computeNarrowRows(arguments, result, scratch) : arguments;
+    for (int index = 0; index < wideRows.rowCount(); index++) {
+      int row = wideRows.rowAt(index);
       long target = result.valueAddress(row);
       loadOperands(arguments, row);
       if (!tryCompute() || !Decimals.tryStore(resultType, target, left)) {
@@ -81,6 +85,70 @@ final class DecimalArithmetic implements Kernel {
         computeUnbounded(row, target);
       }
     }
+  }
+
+  private boolean hasNarrowLoop() {
+    return operator != ScalarFunction.DIVIDE
+        && operator != ScalarFunction.MODULO
+        && resultExponent == 0
+        && Math.max(leftExponent, rightExponent) <= DataType.MAX_SHORT_DECIMAL_PRECISION;
+  }
+
+  /** Values are usually far narrower than their types. Returns the rows that need over 64 bits. */
+  private Batch computeNarrowRows(Batch arguments, Vector result, Scratch scratch) {
+    long wideRows = scratch.allocate(4L * arguments.rowCount());
+    long leftIndexes = Vectors.valueIndexes(arguments.column(0), arguments, scratch);
+    long rightIndexes = Vectors.valueIndexes(arguments.column(1), arguments, scratch);
+    return arguments.withSelection(
+        wideRows, runNarrowLoop(arguments, leftIndexes, rightIndexes, result.values(), wideRows));
+  }
+
+  private int runNarrowLoop(
+      Batch arguments, long leftIndexes, long rightIndexes, long results, long wideRows) {
+    long leftValues = arguments.column(0).values();
+    long rightValues = arguments.column(1).values();
+    int leftWidth = arguments.column(0).physicalType().byteWidth();
+    int rightWidth = arguments.column(1).physicalType().byteWidth();
+    boolean multiplies = operator == ScalarFunction.MULTIPLY;
+    long leftFactor = Decimals.getPowerOfTen(leftExponent);
+    long rightFactor =
+        (operator == ScalarFunction.SUBTRACT ? -1 : 1) * Decimals.getPowerOfTen(rightExponent);
+    boolean isShort = resultType.physicalType() == PhysicalType.INT64;
+    long limit = isShort ? Decimals.getPowerOfTen(resultType.precision()) : Long.MAX_VALUE;
+    long rows = Selection.toArray(arguments.selection());
+    int wideCount = 0;
+    for (int i = 0, count = arguments.rowCount(); i < count; i++) {
+      long first = readSaturated(leftValues, leftWidth, Selection.get(leftIndexes, i));
+      long second = readSaturated(rightValues, rightWidth, Selection.get(rightIndexes, i));
+      long value = multiplies ? first * second : first * leftFactor + second * rightFactor;
+      boolean exact =
+          multiplies
+              ? hasNarrowProduct(first, second)
+              : (hasNarrowProduct(first, leftFactor) && hasNarrowProduct(second, rightFactor));
+      int row = Selection.get(rows, i);
+      if (!exact || Math.abs(value) >= limit) {
+        Selection.set(wideRows, wideCount++, row);
+      } else if (isShort) {
+        NativeMemory.putLong(results + 8L * row, value);
+      } else {
+        NativeMemory.putLong(results + 16L * row, value);
+        NativeMemory.putLong(results + 16L * row + 8, value >> 63);
+      }
+    }
+    return wideCount;
+  }
+
+  /** Returns Long.MAX_VALUE, whose only narrow product is the one with 0, for a wider value. */
+  private static long readSaturated(long values, int width, int index) {
+    long address = values + (long) width * index;
+    long low = width == 4 ? NativeMemory.getInt(address) : NativeMemory.getLong(address);
+    return (width == 16 && NativeMemory.getLong(address + 8) != low >> 63) ? Long.MAX_VALUE : low;
+  }
+
+  /** Returns whether the product has at most 62 bits, so that two such products can be added. */
+  private static boolean hasNarrowProduct(long first, long second) {
+    long product = first * second;
+    return Math.multiplyHigh(first, second) == product >> 63 && product >> 61 == product >> 63;
   }
 
   private void loadOperands(Batch arguments, int row) {

@@ -101,7 +101,7 @@ final class GroupTable implements AutoCloseable {
 
   /** Frees the slots and returns a cursor over the groups. Close the table before reusing it. */
   ArenaCursor openCursor() {
-    previousSlotBytes = Page.roundUpSize(2L * Long.BYTES * groupCount);
+    previousSlotBytes = Page.roundUpToPowerOfTwo(2L * Long.BYTES * groupCount);
     freeSlots();
     arena.seal();
     return new ArenaCursor(arena, layout, null);

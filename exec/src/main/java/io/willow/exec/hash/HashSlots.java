@@ -12,6 +12,12 @@ import io.willow.memory.Scratch;
  * @param mask the number of slots minus one
  */
 public record HashSlots(long address, int mask) {
+  public HashSlots {
+    if (Integer.bitCount(mask + 1) != 1) {
+      throw new IllegalArgumentException("The slot count must be a power of two, but mask=" + mask);
+    }
+  }
+
   public static HashSlots of(Page page) {
     return new HashSlots(page.address(), page.sizeBytes() / Long.BYTES - 1);
   }

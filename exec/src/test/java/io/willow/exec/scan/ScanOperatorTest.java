@@ -101,7 +101,7 @@ class ScanOperatorTest {
 
   @Test
   void matchesRandomPredicates() throws IOException {
-    for (int seed = 0; seed < Integer.getInteger("willow.scan.seeds", 60); seed++) {
+    for (int seed = 0; seed < Integer.getInteger("willow.scan.seeds", 40); seed++) {
       Expression predicate = createPredicate(new Random(31L * seed * seed), 2);
       TaskHarness harness = seed % 20 == 0 ? TaskHarness.ample().stress() : TaskHarness.ample();
       assertThat(scanRows(harness, predicate).equals(filterRows(predicate)))

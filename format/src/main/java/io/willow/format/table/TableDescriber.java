@@ -26,7 +26,7 @@ import java.util.stream.Gatherers;
 /** Derives the format, schema and partitions of the files at one location. */
 final class TableDescriber {
   /** The text that is sampled from all files together, and at least from each. */
-  private static final long SAMPLE_CHARS = 16 << 20;
+  private static final long SAMPLE_CHARS = 4 << 20;
 
   private static final long MIN_FILE_SAMPLE_CHARS = 48 << 10;
 

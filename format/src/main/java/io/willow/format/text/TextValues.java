@@ -1,6 +1,7 @@
 package io.willow.format.text;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.TypeKind;
 import io.willow.plan.FileFormat.Notation;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -24,6 +25,7 @@ final class TextValues {
   private static final List<String> MONTHS =
       List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
 
+  private static final String ISO_LAYOUT = "0000-00-00T00:00:00.000000000";
   private static final String NUMBER =
       "[-+\u2212]?(?=%2$s?\\d)(?:\\d*|[1-9]\\d{0,2}(?:[%1$s'\u00A0\u202F]\\d{3})+)"
           + "(?:%2$s\\d*)?(?:[eE][-+]?\\d{1,3})?";
@@ -46,7 +48,7 @@ final class TextValues {
 
   /** Returns an object of {@link io.willow.columnar.Values}, or null if there is no such value. */
   static @Nullable Object tryParse(DataType type, String text, Notation notation) {
-    if (type.equals(DataType.VARCHAR)) {
+    if (type.kind() == TypeKind.VARCHAR) {
       return text;
     }
     String value = text.strip();
@@ -69,14 +71,18 @@ final class TextValues {
   }
 
   private static @Nullable Object parseNumber(DataType type, String text, Notation notation) {
-    String number = isPlainNumber(text, notation) ? text : normalizeNumber(text, notation);
+    boolean isPlain = isPlainNumber(text, notation);
+    String number = isPlain ? text : normalizeNumber(text, notation);
     if (number == null) {
       return type.isFloatingPoint() ? parseNonFinite(text) : null;
     }
     return switch (type.kind()) {
       case DOUBLE -> (Object) Double.parseDouble(number);
       case INTEGER -> new BigDecimal(number).intValueExact();
-      case BIGINT -> new BigDecimal(number).longValueExact();
+      case BIGINT ->
+          isPlain && number.indexOf('.') < 0
+              ? Long.parseLong(number)
+              : new BigDecimal(number).longValueExact();
       default -> {
         BigDecimal decimal = new BigDecimal(number).setScale(type.scale());
         yield decimal.precision() <= type.precision() ? decimal : null;
@@ -123,16 +129,57 @@ final class TextValues {
   }
 
   private static @Nullable Object parseDateTime(DataType type, String text, Notation notation) {
+    if (hasIsoLayout(text)) {
+      return parseIso(type, text);
+    }
     Matcher matcher = DATE_TIME.matcher(text);
     if (!matcher.matches() || (matcher.group(1).length() != 4 && matcher.group(3).length() != 4)) {
       return null;
     }
     LocalDate date = parseDate(matcher.group(1), matcher.group(2), matcher.group(3), notation);
     boolean hasTime = matcher.group("hour") != null;
-    if (type.equals(DataType.DATE)) {
+    if (type.kind() == TypeKind.DATE) {
       return hasTime ? null : date;
     }
     return hasTime ? parseTime(date, matcher) : date.atStartOfDay();
+  }
+
+  /** Recognizes the common case, an ISO date or local time, without a pattern. */
+  private static boolean hasIsoLayout(String text) {
+    int length = text.length();
+    if (length != 10 && length != 19 && (length < 21 || length > ISO_LAYOUT.length())) {
+      return false;
+    }
+    for (int index = 0; index < length; index++) {
+      char character = text.charAt(index);
+      char normalized = character >= '0' && character <= '9' ? '0' : character;
+      if (normalized != ISO_LAYOUT.charAt(index) && !(index == 10 && character == ' ')) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static @Nullable Object parseIso(DataType type, String text) {
+    LocalDate date =
+        LocalDate.of(parseDigits(text, 0, 4), parseDigits(text, 5, 2), parseDigits(text, 8, 2));
+    if (text.length() == 10) {
+      return type.kind() == TypeKind.DATE ? date : date.atStartOfDay();
+    }
+    int nanos = text.length() > 20 ? parseFraction(text.substring(20)) : 0;
+    return type.kind() == TypeKind.DATE
+        ? null
+        : date.atTime(
+            parseDigits(text, 11, 2), parseDigits(text, 14, 2), parseDigits(text, 17, 2), nanos);
+  }
+
+  private static int parseDigits(String text, int start, int count) {
+    return Integer.parseInt(text, start, start + count, 10);
+  }
+
+  /** Returns nanoseconds, truncated to microseconds. */
+  private static int parseFraction(String digits) {
+    return 1000 * parseDigits(digits + "00000", 0, 6);
   }
 
   private static LocalDate parseDate(String first, String second, String third, Notation notation) {
@@ -170,7 +217,7 @@ final class TextValues {
             hour,
             Integer.parseInt(matcher.group("minute")),
             second == null ? 0 : Integer.parseInt(second),
-            fraction == null ? 0 : 1000 * Integer.parseInt(fraction + "00000", 0, 6, 10));
+            fraction == null ? 0 : parseFraction(fraction));
     return zone == null
         ? time
         : LocalDateTime.ofInstant(

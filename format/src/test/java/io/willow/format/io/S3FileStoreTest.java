@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.willow.plan.DataFile;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -34,10 +35,7 @@ class S3FileStoreTest {
   void startServer() throws IOException {
     server =
         HttpServer.create(
-            new InetSocketAddress(java.net.InetAddress.ofLiteral("127.0.0.1"), 0),
-            0,
-            "/",
-            this::sendReply);
+            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", this::sendReply);
     server.start();
     Properties configuration = new Properties();
     configuration.setProperty("allowed.paths", "s3://bucket/logs");

@@ -159,7 +159,7 @@ class TextFilesTest {
 
   @Test
   void failsWhenAnUnsampledRecordSpansSplits() throws IOException {
-    String lines = "a,b\n" + ("x".repeat(1000) + ",y\n").repeat(17_000);
+    String lines = "a,b\n" + ("x".repeat(1000) + ",y\n").repeat(4500);
     Table table = openTable(writeFile("a.csv", lines + "x,\"y\nx,y\"\n"));
     Table splitTable = splitTable(table, lines.getBytes(UTF_8).length + 1, 100);
 
@@ -168,7 +168,7 @@ class TextFilesTest {
 
   @Test
   void reportsAKeyThatTheSampleLacks() throws IOException {
-    String lines = ("{\"a\": \"" + "x".repeat(1000) + "\"}\n").repeat(17_000);
+    String lines = ("{\"a\": \"" + "x".repeat(1000) + "\"}\n").repeat(4500);
     Path file = writeFile("a.json", lines + "{\"late\": 1}\n");
 
     assertThatThrownBy(() -> openTable(file).readRows()).hasMessageContaining("key 'late'");

@@ -34,10 +34,11 @@ final class RowGroupScanner {
   /** Up to this size, a page is no larger than the state for streaming it. */
   private static final int SMALL_WHOLE_PAGE_BYTES = 2 << 20;
 
-  private static final int MIN_SPOOL_ROWS = 128 << 10;
+  /** A spool of about this size usually stays in the pool. */
+  private static final int TARGET_SPOOL_BYTES = 12 << 20;
 
   /** Each range decodes its way to its first row, so their number is bounded. */
-  private static final int MAX_SPOOL_RANGES = 16;
+  private static final int MAX_SPOOL_RANGES = 32;
 
   /** This many columns get the file's preferred read size; more columns share that memory. */
   private static final int FULL_READ_AHEAD_COLUMNS = 16;
@@ -76,7 +77,10 @@ final class RowGroupScanner {
       if (!tryScanDirectly(FAST_WHOLE_PAGE_BYTES)
           && !(hasLargeChunk() && tryScanDirectly(SMALL_WHOLE_PAGE_BYTES))) {
         long remainingRows = rowGroup.rowCount() - assembler.nextRow();
-        long rangeRows = Math.max(MIN_SPOOL_ROWS, rowGroup.rowCount() / MAX_SPOOL_RANGES);
+        long decodedBytes =
+            mapping.getNodes().stream().mapToLong(rowGroup::estimateDecodedBytes).sum();
+        int rangeCount = Math.clamp(decodedBytes / TARGET_SPOOL_BYTES, 1, MAX_SPOOL_RANGES);
+        long rangeRows = Math.ceilDiv(rowGroup.rowCount(), rangeCount);
         scanThroughSpool(Math.min(remainingRows, rangeRows));
       }
     }
@@ -114,7 +118,8 @@ final class RowGroupScanner {
 
   private void scanThroughSpool(long rowCount) {
     long endRow = assembler.nextRow() + rowCount;
-    int pageBytes = context.task().pageBytes();
+    // Refilling a window may load a whole page, so wide tables get small pages.
+    int pageBytes = Math.min(2 * getWindowBytes(), context.task().pageBytes());
     try (Reservation spoolReservation = context.task().newReservation("scan spool", pageBytes);
         PagedBytes spool = new PagedBytes(spoolReservation, pageBytes);
         BufferAllocator windows = new BufferAllocator(reservation, null)) {
@@ -159,15 +164,17 @@ final class RowGroupScanner {
         remainingRows -= count;
         context.task().safePoint();
       }
-      int windowBytes =
-          Math.clamp(
-              Long.highestOneBit(reservation.minimumBytes() / (2L * columnCount)),
-              Page.MIN_BYTES,
-              context.task().pageBytes());
-      return () -> spooled.openReader(windows, windowBytes, maxBatchBytes);
+
+      return () -> spooled.openReader(windows, getWindowBytes(), maxBatchBytes);
     } finally {
       scratch.release(columnMark);
     }
+  }
+
+  /** Divides the minimum reservation among the windows of the spooled columns. */
+  private int getWindowBytes() {
+    long bytes = Long.highestOneBit(reservation.minimumBytes() / (2L * columnCount));
+    return Math.clamp(bytes, Page.MIN_BYTES, context.task().pageBytes());
   }
 
   private ReadContext newReadContext(

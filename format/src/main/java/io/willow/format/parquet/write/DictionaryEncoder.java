@@ -10,7 +10,7 @@ import io.willow.memory.NativeMemory;
 
 /** Builds the string dictionary of a column chunk, and buffers one page of indices into it. */
 final class DictionaryEncoder {
-  private static final int MAX_DICTIONARY_BYTES = Integer.getInteger("dict", 1 << 20);
+  private static final int MAX_DICTIONARY_BYTES = 1 << 20;
 
   /** From this size on, a dictionary stops growing unless a quarter of the values repeat. */
   private static final int PROBATION_SIZE = 8192;

@@ -26,7 +26,7 @@ final class PageSpool implements AutoCloseable {
   /** Values, two kinds of levels, and the worst expansion by their encodings. */
   private static final int MAX_BODY_BYTES = MAX_VALUE_BYTES + 2 * MAX_ENTRIES + (8 << 10);
 
-  private static final int COMPRESSION_LEVEL = Integer.getInteger("level", 1);
+  private static final int COMPRESSION_LEVEL = 1;
 
   /** A page in the spool. Its header follows its body, because it contains the body's size. */
   record SpooledPage(long offset, int bodyBytes, int headerBytes, int uncompressedBodyBytes) {}

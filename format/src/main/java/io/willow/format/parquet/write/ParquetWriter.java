@@ -30,11 +30,14 @@ import org.jspecify.annotations.Nullable;
  * column, which are revocable; the compressed pages of the current row group are unpinned.
  */
 public final class ParquetWriter implements AutoCloseable {
-  private static final int MAX_ROW_GROUP_ROWS = Integer.getInteger("rg", 256 << 10);
+  private static final int MAX_ROW_GROUP_ROWS = 256 << 10;
   private static final int MAX_ROW_GROUP_BYTES = 16 << 20;
 
   /** Bounds the heap for a row group's page list. */
   private static final int MAX_ROW_GROUP_PAGES = 16 << 10;
+
+  /** Above this, the buffers of a wide table leave most of the task's share to its input. */
+  private static final int UNCHECKED_COLUMN_BYTES = 24 << 20;
 
   private static final int TARGET_FILE_BYTES = 128 << 20;
   private static final int OUTPUT_BUFFER_BYTES = 256 << 10;
@@ -111,6 +114,11 @@ public final class ParquetWriter implements AutoCloseable {
     for (int column = 0; column < columns.size(); column++) {
       columns.get(column).writeRows(batch.column(column), batch, scratch);
       scratch.release(mark);
+    }
+    long pinnedBytes = columnReservation.pinnedBytes();
+    if (pinnedBytes > UNCHECKED_COLUMN_BYTES && pinnedBytes > task.estimateGrantableBytes() / 3) {
+      releaseColumnMemory();
+      columnReservation.releaseUnused();
     }
     rowGroupRowCount += batch.rowCount();
     if (rowGroupRowCount >= MAX_ROW_GROUP_ROWS

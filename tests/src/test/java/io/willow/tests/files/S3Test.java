@@ -1,0 +1,110 @@
+package io.willow.tests.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.format.io.ExternalStorage;
+import io.willow.plan.DataFile;
+import io.willow.tests.DuckDbOracle;
+import io.willow.tests.TestCluster;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Properties;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs against a real server, whose executable the property {@code willow.seaweedfs} names. */
+@EnabledIfSystemProperty(named = "willow.seaweedfs", matches = ".+")
+class S3Test {
+  private static final String ROOT = "s3://" + SeaweedServer.BUCKET;
+
+  @TempDir static Path directory;
+  @AutoClose static SeaweedServer server;
+  @AutoClose static TestCluster cluster;
+  private static ExternalStorage storage;
+
+  @BeforeAll
+  static void startServices() throws IOException {
+    server = new SeaweedServer(System.getProperty("willow.seaweedfs"), directory);
+    server.createBucket();
+    storage = newStorage(SeaweedServer.SECRET_KEY);
+    cluster =
+        TestCluster.start(
+            "--workers=2",
+            "--coordinators=1",
+            "--worker-memory=256m",
+            "--allow-path=" + ROOT,
+            "--set=s3.endpoint=" + server.getEndpoint(),
+            "--set=s3.access-key=" + SeaweedServer.ACCESS_KEY,
+            "--set=s3.secret-key=" + SeaweedServer.SECRET_KEY);
+  }
+
+  private static ExternalStorage newStorage(String secretKey) {
+    Properties configuration = new Properties();
+    configuration.setProperty("allowed.paths", ROOT);
+    configuration.setProperty("s3.endpoint", server.getEndpoint());
+    configuration.setProperty("s3.access-key", SeaweedServer.ACCESS_KEY);
+    configuration.setProperty("s3.secret-key", secretKey);
+    return new ExternalStorage(configuration);
+  }
+
+  @Test
+  void exportsAttachesAndImports() throws Exception {
+    try (DuckDbOracle oracle = new DuckDbOracle(cluster)) {
+      oracle.createTable("source", "SELECT i, sha256(i::VARCHAR) AS s FROM range(400000) t(i)");
+      cluster.runJobs("CREATE TABLE stored AS SELECT * FROM source ORDER BY i LIMIT 400000");
+
+      cluster.runCommand("table", "export", "stored", ROOT + "/export");
+      cluster.runCommand("table", "attach", "attached", ROOT + "/export");
+      cluster.runCommand("table", "import", "imported", ROOT + "/export/");
+
+      assertThat(cluster.queryRows("SELECT count(s) FROM attached"))
+          .containsExactly(List.of("400000"));
+      oracle.assertTableMatches("imported", "SELECT * FROM source");
+      assertThat(storage.listFiles(ROOT + "/export"))
+          .as("a multipart upload")
+          .anyMatch(file -> file.length() > 8 << 20);
+    }
+  }
+
+  @Test
+  void attachesMoreObjectsThanOneListingPageHolds() throws IOException {
+    for (int index = 0; index < 1100; index++) {
+      writeObject("/many/city=Köln a+b&c/day=" + index % 2 + "/" + index + ".csv", "n\n" + index);
+    }
+    cluster.runCommand("table", "attach", "many", ROOT + "/many");
+
+    assertThat(
+            cluster.queryRows(
+                "SELECT city, count(*), sum(n) FROM many WHERE day = 1 GROUP BY city"))
+        .containsExactly(List.of("Köln a+b&c", "550", "302500"));
+  }
+
+  @Test
+  void detectsAReplacedObject() throws IOException {
+    writeObject("/single.csv", "a\n1");
+    DataFile file = storage.listFiles(ROOT + "/single.csv").getFirst();
+    writeObject("/single.csv", "a\n2");
+
+    assertThatThrownBy(() -> storage.open(file).read(0, ByteBuffer.allocate(3)))
+        .hasMessageContaining("changed");
+  }
+
+  @Test
+  void reportsAWrongSecretKey() {
+    assertThatThrownBy(() -> newStorage("wrong").listFiles(ROOT))
+        .hasMessageContaining("s3.secret-key");
+  }
+
+  private static void writeObject(String path, String text) throws IOException {
+    byte[] bytes = text.getBytes(UTF_8);
+    storage.writeFile(ROOT + path, new ByteArrayInputStream(bytes), bytes.length);
+  }
+}

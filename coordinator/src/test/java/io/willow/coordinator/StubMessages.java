@@ -51,6 +51,6 @@ public final class StubMessages {
         partitionBytes,
         8,
         blocks,
-        new TaskStatistics("", null, 0, 0, 1 << 20, 100_000_000, 0, 0, 0, 0, 0, 0));
+        new TaskStatistics("", null, 0, 0, 1 << 20, 100_000_000, 0, 0, 0, 0, 0, 0, 0));
   }
 }

@@ -24,12 +24,12 @@ public final class Transport implements AutoCloseable {
   private final Authenticator authenticator;
   private final @Nullable SSLContext tlsContext;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
-  private final Thread timeoutThread;
+  private volatile boolean isClosed;
 
   public Transport(String token, @Nullable SSLContext tlsContext) {
     this.authenticator = new Authenticator(token);
     this.tlsContext = tlsContext;
-    this.timeoutThread = Thread.ofVirtual().name("rpc-timeouts").start(this::enforceTimeouts);
+    Thread.ofVirtual().name("rpc-timeouts").start(this::enforceTimeouts);
   }
 
   public static Transport create(NodeConfig config) throws IOException {
@@ -68,6 +68,9 @@ public final class Transport implements AutoCloseable {
   Connection registerConnection(SocketChannel socket, String peerName) throws IOException {
     Connection connection = new Connection(socket, peerName, DEFAULT_TIMEOUT, connections::remove);
     connections.add(connection);
+    if (isClosed) {
+      connection.close();
+    }
     return connection;
   }
 
@@ -87,7 +90,7 @@ public final class Transport implements AutoCloseable {
   }
 
   private void enforceTimeouts() {
-    while (!Thread.currentThread().isInterrupted()) {
+    while (!isClosed) {
       LockSupport.parkNanos(TIMEOUT_CHECK_INTERVAL.toNanos());
       long nowNanos = System.nanoTime();
       for (Connection connection : connections) {
@@ -99,7 +102,7 @@ public final class Transport implements AutoCloseable {
   /** Closes every connection. */
   @Override
   public void close() {
-    timeoutThread.interrupt();
+    isClosed = true;
     connections.forEach(Connection::close);
   }
 }

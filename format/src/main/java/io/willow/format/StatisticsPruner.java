@@ -25,7 +25,7 @@ public final class StatisticsPruner {
     static final Outcomes TRUE = new Outcomes(true, false, false);
 
     Outcomes not() {
-      return new Outcomes(mayBeFalse, mayBeTrue, mayBeNull);
+      return new Outcomes(/* mayBeTrue= */ mayBeFalse, /* mayBeFalse= */ mayBeTrue, mayBeNull);
     }
 
     Outcomes and(Outcomes other) {

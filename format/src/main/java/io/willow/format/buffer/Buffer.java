@@ -26,7 +26,7 @@ public final class Buffer {
   /** Returns the address of at least {@code bytes}. Growing discards the content. */
   public long ensureCapacity(long bytes) {
     if (bytes > capacity || address == 0) {
-      long newBytes = Math.max(bytes, capacity * 2);
+      long newBytes = Math.max(bytes, capacity + capacity / 4);
       free();
       ensureCapacity(newBytes, 0);
     }

@@ -50,7 +50,8 @@ final class TextInput extends Reader {
       String charset =
           Objects.requireNonNullElse(
               content.getBOMCharsetName(), options.get("encoding").orElse("UTF-8"));
-      boolean isAsciiCompatible = new String(new byte[] {'\n'}, charset).equals("\n");
+      boolean isAsciiCompatible =
+          new String(new byte[] {'\n'}, Charset.forName(charset)).equals("\n");
       return new TextEncoding(
           isGzipped, charset, !isGzipped && isAsciiCompatible && !options.has("split"));
     } catch (IOException e) {

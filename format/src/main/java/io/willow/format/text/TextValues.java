@@ -58,7 +58,7 @@ final class TextValues {
     try {
       return switch (type.kind()) {
         case BOOLEAN ->
-            value.equalsIgnoreCase("true") || value.equalsIgnoreCase("false")
+            (value.equalsIgnoreCase("true") || value.equalsIgnoreCase("false"))
                 ? Boolean.valueOf(value)
                 : null;
         case INTEGER, BIGINT, DECIMAL, DOUBLE -> parseNumber(type, value, notation);

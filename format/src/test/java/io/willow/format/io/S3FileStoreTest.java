@@ -105,7 +105,8 @@ class S3FileStoreTest {
         <NextContinuationToken>next</NextContinuationToken>
         <Contents><Key>%s</Key><Size>6</Size><ETag>&quot;v1&quot;</ETag></Contents>
         </ListBucketResult>
-        """;
-    return new Reply(200, body.formatted(isTruncated, key), 0);
+        """
+            .formatted(isTruncated, key);
+    return new Reply(200, body, 0);
   }
 }

@@ -14,6 +14,11 @@ from runner import parse_positive_integer
 BENCH_DIRECTORY = Path(__file__).parent
 
 
+def check_outputs(workload_directory: Path, output_directory: Path) -> bool:
+    options = ["--workload", str(workload_directory), "--outputs", str(output_directory), "--check-order"]
+    return subprocess.call([sys.executable, BENCH_DIRECTORY / "check.py", *options], stdout=sys.stderr) == 0
+
+
 def measure_engine(engine: str, workload_directory: Path, memory_cap_mib: int | None) -> dict[str, object]:
     name, *options = shlex.split(engine)
     with tempfile.TemporaryDirectory(prefix="outputs-") as output_directory:
@@ -21,10 +26,9 @@ def measure_engine(engine: str, workload_directory: Path, memory_cap_mib: int | 
         with cap_memory(memory_cap_mib) as prefix:
             command = [*prefix, sys.executable, str(BENCH_DIRECTORY / f"run_{name}.py"), *common_options, *options]
             run = subprocess.run(command, stdout=subprocess.PIPE, text=True)
-        check_command = [sys.executable, str(BENCH_DIRECTORY / "check.py"), *common_options, "--check-order"]
-        check = subprocess.run(check_command, stdout=sys.stderr)
+        outputs_match = check_outputs(workload_directory, Path(output_directory))
     summary = json.loads(run.stdout.splitlines()[-1]) if run.stdout else {}
-    return {"command": engine, "exit_code": run.returncode, "outputs_match": check.returncode == 0, **summary}
+    return {"command": engine, "exit_code": run.returncode, "outputs_match": outputs_match, **summary}
 
 
 def main() -> int:

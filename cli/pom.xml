@@ -28,5 +28,10 @@
       <artifactId>fastcsv</artifactId>
       <version>4.1.0</version>
     </dependency>
+    <dependency>
+      <groupId>io.willow</groupId>
+      <artifactId>willow-scheduler</artifactId>
+      <version>${project.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -324,6 +324,10 @@ components:
         cpu_seconds: { type: number }
         mean_task_seconds: { type: number }
         max_task_seconds: { type: number }
+        input_stage_ids: { type: array, items: { type: integer } }
+        max_task_cpu_seconds: { type: number }
+        mean_peak_task_bytes: { type: integer, format: int64 }
+        mean_prediction_error_bytes: { type: integer, format: int64 }
         peak_task_bytes: { type: integer, format: int64 }
         spilled_bytes: { type: integer, format: int64 }
         pause_count: { type: integer, format: int64 }

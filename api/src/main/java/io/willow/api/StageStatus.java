@@ -1,5 +1,6 @@
 package io.willow.api;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 
@@ -12,6 +13,7 @@ import java.util.Map;
 public record StageStatus(
     int id,
     String plan,
+    List<Integer> inputStageIds,
     int taskCount,
     int runningTaskCount,
     int finishedTaskCount,
@@ -20,7 +22,10 @@ public record StageStatus(
     double cpuSeconds,
     double meanTaskSeconds,
     double maxTaskSeconds,
+    double maxTaskCpuSeconds,
     long peakTaskBytes,
+    long meanPeakTaskBytes,
+    long meanPredictionErrorBytes,
     long spilledBytes,
     long pauseCount,
     Map<String, Integer> waitReasons) {
@@ -28,6 +33,7 @@ public record StageStatus(
     return new StageStatus(
         id,
         plan,
+        inputStageIds,
         taskCount,
         runningTaskCount,
         finishedTaskCount,
@@ -36,7 +42,10 @@ public record StageStatus(
         cpuSeconds,
         meanTaskSeconds,
         maxTaskSeconds,
+        maxTaskCpuSeconds,
         peakTaskBytes,
+        meanPeakTaskBytes,
+        meanPredictionErrorBytes,
         spilledBytes,
         pauseCount,
         reasons);

@@ -1,9 +1,12 @@
 package io.willow.cli;
 
+import com.google.gson.JsonElement;
+import com.google.gson.JsonObject;
 import io.willow.api.JobState;
 import io.willow.api.Json;
 import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
+import io.willow.client.WillowClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -59,6 +62,11 @@ final class RunCommand implements Callable<Integer> {
   @Option(names = "--report", paramLabel = "FILE", description = "Write a JSON report.")
   @Nullable Path reportFile;
 
+  @Option(
+      names = "--report-stages",
+      description = "Add each job's stages to the report, for 'simulate'.")
+  boolean reportsStages;
+
   @Override
   public Integer call() throws IOException {
     if (maxJobs < 0) {
@@ -73,8 +81,19 @@ final class RunCommand implements Callable<Integer> {
     cluster.createClient(Duration.ofMinutes(1)).submitRun(request);
     RunReport report = RunProgress.awaitRun(cluster.createClient(RETRY_TIMEOUT), runId);
     if (reportFile != null) {
+      JsonObject json = Json.GSON.toJsonTree(report).getAsJsonObject();
+      if (reportsStages) {
+        WillowClient client = cluster.createClient();
+        for (JsonElement job : json.getAsJsonArray("jobs")) {
+          job.getAsJsonObject()
+              .add(
+                  "stages",
+                  Json.GSON.toJsonTree(
+                      client.getJob(job.getAsJsonObject().get("id").getAsString()).stages()));
+        }
+      }
       Files.writeString(
-          reportFile, Json.GSON.newBuilder().setPrettyPrinting().create().toJson(report) + "\n");
+          reportFile, Json.GSON.newBuilder().setPrettyPrinting().create().toJson(json) + "\n");
     }
     return RunProgress.countJobs(report, JobState.COMMITTED) == report.jobs().size() ? 0 : 1;
   }

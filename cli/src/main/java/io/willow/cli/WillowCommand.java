@@ -2,6 +2,7 @@ package io.willow.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.gson.JsonParseException;
 import io.willow.api.ApiException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -44,6 +45,8 @@ public final class WillowCommand {
                 RunCommand.class,
                 "sql",
                 SqlCommand.class,
+                "simulate",
+                SimulateCommand.class,
                 "demo",
                 DemoCommand.class,
                 "completion",
@@ -72,7 +75,11 @@ public final class WillowCommand {
         switch (failure) {
           case NoSuchFileException missing -> "no such file or directory: " + missing.getFile();
           case AccessDeniedException denied -> "permission denied: " + denied.getFile();
-          case ApiException _, IOException _, UncheckedIOException _, IllegalArgumentException _ ->
+          case ApiException _,
+              JsonParseException _,
+              IOException _,
+              UncheckedIOException _,
+              IllegalArgumentException _ ->
               failure.getMessage();
           default -> throw failure;
         };

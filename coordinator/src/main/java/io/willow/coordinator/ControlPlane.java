@@ -23,6 +23,7 @@ import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
+import io.willow.scheduler.DemandPredictor;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -78,7 +79,11 @@ public final class ControlPlane {
   private boolean isRegistering;
 
   /** See {@link JobDispatcher} for {@code unshardedJobCount}. */
-  public ControlPlane(Members.Coordinator self, Environment environment, int unshardedJobCount) {
+  public ControlPlane(
+      Members.Coordinator self,
+      Environment environment,
+      int unshardedJobCount,
+      DemandPredictor predictor) {
     this.self = self;
     this.environment = environment;
     this.unshardedJobCount = unshardedJobCount;
@@ -91,7 +96,8 @@ public final class ControlPlane {
             loop,
             state,
             new Proposer(self.sessionId(), loop, environment.log()),
-            new WorkerRegistry(loop, environment.random(), state.members(), router));
+            new WorkerRegistry(loop, environment.random(), state.members(), router),
+            predictor);
     drivers =
         new DriverManager(context, environment.preparer(), environment.observer()::onProgress);
   }

@@ -35,6 +35,7 @@ import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.MessageChannel;
 import io.willow.rpc.transport.TlsContexts;
 import io.willow.rpc.transport.Transport;
+import io.willow.scheduler.DemandPredictor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -119,7 +120,10 @@ public final class CoordinatorNode implements AutoCloseable {
             self,
             new ControlPlane.Environment(
                 loop, new SplittableRandom(), bridge, preparer, new ServiceObserver()),
-            Math.toIntExact(config.getLong("coordinator.unsharded-jobs", DEFAULT_UNSHARDED_JOBS)));
+            Math.toIntExact(config.getLong("coordinator.unsharded-jobs", DEFAULT_UNSHARDED_JOBS)),
+            new DemandPredictor(
+                config.memoryPolicy().equals("peak"),
+                config.getLong("scheduler.prediction-percent", 100) / 100.0));
     access = new ControlAccess(loop, controlPlane);
     inspector = new TaskInspector(access);
   }

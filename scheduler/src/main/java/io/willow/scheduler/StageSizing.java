@@ -51,8 +51,12 @@ public final class StageSizing {
 
   /** Merges adjacent partitions into tasks, which preserves the order of range partitions. */
   public List<TaskSlice> mergePartitions(long[] partitionBytes) {
-    long taskBytes = chooseTaskBytes(Arrays.stream(partitionBytes).sum(), maxShuffleTaskBytes);
+    long taskBytes = chooseShuffleTaskBytes(Arrays.stream(partitionBytes).sum());
     return groupAdjacent(partitionBytes, taskBytes, TaskSlice.Partitions::new);
+  }
+
+  long chooseShuffleTaskBytes(long totalBytes) {
+    return chooseTaskBytes(totalBytes, maxShuffleTaskBytes);
   }
 
   private long chooseTaskBytes(long totalBytes, long maxTaskBytes) {

@@ -17,6 +17,9 @@ public final class TaskPlacement {
   /** The assumed slowdown of a task that reads its input from another worker. */
   private static final double REMOTE_READ_FACTOR = 1.2;
 
+  /** The assumed extra time of a task that spills all of its state. */
+  private static final double SPILL_SLOWDOWN = 1;
+
   private final RandomGenerator random;
   private final List<WorkerSlots> freeWorkers = new ArrayList<>();
 
@@ -30,7 +33,8 @@ public final class TaskPlacement {
 
   /** Returns the best sampled worker that is {@code eligible}, or null. */
   public @Nullable WorkerSlots chooseWorker(
-      long cpuNanos, List<WorkerSlots> preferred, Predicate<WorkerSlots> eligible) {
+      TaskDemand demand, List<WorkerSlots> preferred, Predicate<WorkerSlots> eligible) {
+    long cpuNanos = demand.cpuNanos();
     List<WorkerSlots> candidates = new ArrayList<>(preferred);
     // A partial Fisher-Yates shuffle samples without replacement.
     for (int index = 0; index < Math.min(SAMPLE_SIZE, freeWorkers.size()); index++) {
@@ -44,7 +48,10 @@ public final class TaskPlacement {
       double queueNanos =
           (worker.cpuNanos + (double) worker.foreignTaskCount * cpuNanos) / worker.coreCount;
       double finishNanos =
-          queueNanos + cpuNanos * (index < preferred.size() ? 1 : REMOTE_READ_FACTOR);
+          queueNanos
+              + cpuNanos
+                  * (index < preferred.size() ? 1 : REMOTE_READ_FACTOR)
+                  * (1 + SPILL_SLOWDOWN * worker.predictSpillFraction(demand));
       if (worker.freeIndex >= 0 && finishNanos < bestNanos && eligible.test(worker)) {
         best = worker;
         bestNanos = finishNanos;
@@ -58,15 +65,17 @@ public final class TaskPlacement {
     updateFreeWorkers(worker);
   }
 
-  public void addTask(WorkerSlots worker, long cpuNanos) {
+  public void addTask(WorkerSlots worker, TaskDemand demand) {
     worker.taskCount++;
-    worker.cpuNanos += cpuNanos;
+    worker.cpuNanos += demand.cpuNanos();
+    worker.byteNanos += demand.getByteNanos();
     updateFreeWorkers(worker);
   }
 
-  public void removeTask(WorkerSlots worker, long cpuNanos) {
+  public void removeTask(WorkerSlots worker, TaskDemand demand) {
     worker.taskCount--;
-    worker.cpuNanos -= cpuNanos;
+    worker.cpuNanos -= demand.cpuNanos();
+    worker.byteNanos -= demand.getByteNanos();
     updateFreeWorkers(worker);
   }
 

@@ -10,4 +10,18 @@ public sealed interface TaskSlice {
 
   /** The partitions {@code [first, end)} of each of the stage's partitioned exchanges. */
   record Partitions(int first, int end, long inputBytes) implements TaskSlice {}
+
+  /**
+   * Like {@link Partitions}, but of one exchange only the map tasks {@code [firstMap, endMap)}.
+   * With {@code broadcastsOthers}, the tasks of a worker share one copy of every other exchange.
+   */
+  record Maps(
+      int firstPartition,
+      int endPartition,
+      int exchangeIndex,
+      int firstMap,
+      int endMap,
+      boolean broadcastsOthers,
+      long inputBytes)
+      implements TaskSlice {}
 }

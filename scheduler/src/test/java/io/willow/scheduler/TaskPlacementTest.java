@@ -8,6 +8,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class TaskPlacementTest {
+  private static final TaskDemand DEMAND = new TaskDemand(1_000, 0);
+
   private final TaskPlacement placement = new TaskPlacement(new SplittableRandom(1));
 
   @Test
@@ -16,7 +18,7 @@ class TaskPlacementTest {
     placement.setAccepting(workers.getFirst(), false);
     while (placement.hasFreeSlot()) {
       placement.addTask(
-          placement.chooseWorker(1_000, List.of(workers.getFirst()), _ -> true), 1_000);
+          placement.chooseWorker(DEMAND, List.of(workers.getFirst()), _ -> true), DEMAND);
     }
 
     assertThat(workers.getFirst().getTaskCount()).isZero();
@@ -26,14 +28,29 @@ class TaskPlacementTest {
   @Test
   void prefersLocalWorkerOnlyWhileItsQueueIsShort() {
     WorkerSlots local = addWorkers(100).getFirst();
-    assertThat(placement.chooseWorker(1_000, List.of(local), _ -> true)).isSameAs(local);
-    placement.addTask(local, 1_000);
-    assertThat(placement.chooseWorker(1_000, List.of(local), _ -> true)).isNotSameAs(local);
+    assertThat(placement.chooseWorker(DEMAND, List.of(local), _ -> true)).isSameAs(local);
+    placement.addTask(local, DEMAND);
+    assertThat(placement.chooseWorker(DEMAND, List.of(local), _ -> true)).isNotSameAs(local);
+  }
+
+  @Test
+  void placesLargeTaskBesideSmallOnesDespiteALongerQueue() {
+    WorkerSlots full = new WorkerSlots("full", 2, 4, 1_000);
+    WorkerSlots empty = new WorkerSlots("empty", 2, 4, 1_000);
+    List.of(full, empty).forEach(worker -> placement.setAccepting(worker, true));
+    placement.addTask(full, new TaskDemand(2_000, 900));
+    placement.addTask(empty, new TaskDemand(2_200, 10));
+    assertThat(placement.chooseWorker(new TaskDemand(1_000, 900), List.of(), _ -> true))
+        .isSameAs(empty);
+    assertThat(placement.chooseWorker(new TaskDemand(1_000, 10), List.of(), _ -> true))
+        .isSameAs(full);
   }
 
   private List<WorkerSlots> addWorkers(int count) {
     List<WorkerSlots> workers =
-        IntStream.range(0, count).mapToObj(index -> new WorkerSlots("w" + index, 1, 4)).toList();
+        IntStream.range(0, count)
+            .mapToObj(index -> new WorkerSlots("w" + index, 1, 4, 1_000))
+            .toList();
     workers.forEach(worker -> placement.setAccepting(worker, true));
     return workers;
   }

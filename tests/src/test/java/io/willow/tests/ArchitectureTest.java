@@ -32,7 +32,7 @@ class ArchitectureTest {
           Map.entry("api", ""),
           Map.entry("coordinator", "memory columnar plan format rpc sql scheduler api"),
           Map.entry("client", "api"),
-          Map.entry("cli", "api client scheduler"));
+          Map.entry("cli", "api client scheduler memory"));
 
   @Test
   void modulesDependOnlyOnLowerLayers() {

@@ -155,11 +155,21 @@ public final class JobDriver {
     if (assignment.planFingerprint() == preparedJob.fingerprint()) {
       assignment.layouts().forEach((stageId, layout) -> graph.getStage(stageId).setLayout(layout));
     }
+    long stragglerBytes =
+        graph.getStages().stream()
+            .mapToLong(
+                stage ->
+                    context
+                        .predictor()
+                        .predictStragglerBytes(
+                            context.state().profiles().getProfile(stage.profileKey),
+                            context.workers().getCapacity().coreCount()))
+            .sum();
     rank =
         JobRank.computeRank(
             run.submittedAtMillis(),
             run.spec().priority(),
-            graph.getScanBytes() + job.spec().downstreamBytes());
+            graph.getScanBytes() + stragglerBytes + job.spec().downstreamBytes());
     JobExecution execution =
         new JobExecution(
             context, job.id(), assignment.epoch(), rank, graph, () -> applyEvent(() -> {}));
@@ -236,6 +246,7 @@ public final class JobDriver {
       return;
     }
     if (current.graph().isComplete() && !isQuery()) {
+      context.proposer().propose(new Command.SaveProfiles(current.graph().collectProfiles()));
       List<WrittenBlock> blocks =
           current.graph().getFinalOutputs().stream()
               .flatMap(output -> output.blocks().stream())

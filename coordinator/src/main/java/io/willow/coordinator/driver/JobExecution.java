@@ -14,6 +14,7 @@ import io.willow.rpc.control.TaskResources;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.ClusterCapacity;
+import io.willow.scheduler.TaskDemand;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.WorkerSlots;
 import java.util.List;
@@ -111,11 +112,11 @@ final class JobExecution {
       context.checkBlockExists(unavailable);
       return "Every worker with a copy of file " + unavailable + " is down";
     }
-    long cpuNanos = stage.statistics.predictCpuNanos(task.slice);
+    TaskDemand demand = predictDemand(stage, task);
     WorkerSlots slots =
         placement.chooseWorker(
-            cpuNanos,
-            taskInputs.findPreferredWorkers(inputs),
+            demand,
+            taskInputs.findPreferredWorkers(stage, task.slice, inputs),
             candidate ->
                 isEligible(getSession(candidate), stage) && filter.test(getSession(candidate)));
     if (slots == null) {
@@ -150,11 +151,23 @@ final class JobExecution {
         worker,
         stage,
         new TaskAssignment(
-            id, inputs, new TaskResources(rank, maxRowBytes, 0, cpuNanos), replicaCandidates));
+            id,
+            inputs,
+            new TaskResources(rank, maxRowBytes, demand.peakBytes(), demand.cpuNanos()),
+            replicaCandidates));
     startedTaskCount++;
     taskRetryCount += task.startCount++ > 0 ? 1 : 0;
     addAttempt(stage, task, id, worker);
     return null;
+  }
+
+  private TaskDemand predictDemand(StageExecution stage, Task task) {
+    return context
+        .predictor()
+        .predictDemand(
+            stage.statistics.profile,
+            context.state().profiles().getProfile(stage.profileKey),
+            task.slice.inputBytes());
   }
 
   private WorkerSession getSession(WorkerSlots slots) {
@@ -166,15 +179,15 @@ final class JobExecution {
   }
 
   private void addAttempt(StageExecution stage, Task task, TaskAttemptId id, WorkerSession worker) {
-    long cpuNanos = stage.statistics.predictCpuNanos(task.slice);
-    task.attempts.add(new Task.Attempt(id, worker, context.loop().getElapsedMillis(), cpuNanos));
-    placement.addTask(worker.getSlots(), cpuNanos);
+    TaskDemand demand = predictDemand(stage, task);
+    task.attempts.add(new Task.Attempt(id, worker, context.loop().getElapsedMillis(), demand));
+    placement.addTask(worker.getSlots(), demand);
     stage.updatePending(task);
   }
 
   void removeAttempt(StageExecution stage, Task task, Task.Attempt attempt) {
     task.attempts.remove(attempt);
-    placement.removeTask(attempt.worker().getSlots(), attempt.predictedCpuNanos());
+    placement.removeTask(attempt.worker().getSlots(), attempt.demand());
     stage.updatePending(task);
   }
 
@@ -223,7 +236,8 @@ final class JobExecution {
     cancelAttempts(stage, task);
     if (!task.isCounted) {
       task.isCounted = true;
-      stage.statistics.addTask(task.slice, result);
+      stage.statistics.addTask(
+          task.slice, attempt == null ? 0 : attempt.demand().peakBytes(), result);
     }
     if (stage.isComplete()) {
       stage.producers.forEach(this::releaseIfConsumed);
@@ -245,7 +259,7 @@ final class JobExecution {
     ClusterCapacity capacity = context.workers().getCapacity();
     if (stage.consumers.stream().allMatch(StageExecution::isComplete)
         && stage.statistics.outputBytes > capacity.poolBytes() * RETAINED_POOL_FRACTION
-        && stage.statistics.cpuNanos < MAX_RECOMPUTE_NANOS * capacity.coreCount()) {
+        && stage.statistics.profile.cpuNanos() < MAX_RECOMPUTE_NANOS * capacity.coreCount()) {
       releaseStage(stage);
     }
   }

@@ -2,6 +2,7 @@ package io.willow.coordinator.driver;
 
 import io.willow.plan.ScanSplit;
 import io.willow.rpc.control.WorkerInfo;
+import io.willow.scheduler.AdaptiveSlicing;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.LongStream;
@@ -33,7 +34,8 @@ public record PreparedStage(
   public record Scan(int nodeId, List<ScanSplit> splits) {}
 
   /** A leaf that reads the output of stage {@code stageId}. */
-  public record Exchange(int nodeId, int stageId, boolean isBroadcast) {}
+  public record Exchange(
+      int nodeId, int stageId, boolean isBroadcast, AdaptiveSlicing.Divisibility divisibility) {}
 
   boolean fitsWorker(WorkerInfo worker) {
     return minimumBytes.applyAsLong(worker.pageBytes()) <= worker.maxMinimumBytes();

@@ -1,8 +1,10 @@
 package io.willow.coordinator.driver;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.StageStatus;
+import io.willow.coordinator.planning.Fingerprints;
 import io.willow.coordinator.state.StageLayout;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.MapLocations;
@@ -14,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks of one stage and which of them have an output. It sends no messages. */
@@ -24,7 +28,13 @@ final class StageExecution {
       Comparator.<Task>comparingLong(task -> -task.slice.inputBytes())
           .thenComparingInt(task -> task.index);
 
+  /** Matches the literals in a plan's text, and the digits in table names, but no column index. */
+  private static final Pattern LITERAL = Pattern.compile("'[^']*'|(?<![#\\d])\\d+");
+
   final PreparedStage plan;
+
+  /** Equal for this stage on another night, whose statement differs only in its literals. */
+  final long profileKey;
 
   /** The producer of each of {@code plan.exchanges()}. */
   final List<StageExecution> producers;
@@ -44,6 +54,15 @@ final class StageExecution {
   StageExecution(PreparedStage plan, List<StageExecution> producers) {
     this.plan = plan;
     this.producers = producers;
+    // A daily and a monthly job may share a statement, but not their largest task.
+    int sizeClass = Long.numberOfLeadingZeros(plan.getSplitBytes().sum());
+    profileKey =
+        Fingerprints.computeFingerprint(
+            Stream.of(
+                (LITERAL.matcher(plan.description()).replaceAll("")
+                        + producers.stream().map(producer -> producer.profileKey).toList()
+                        + sizeClass)
+                    .getBytes(UTF_8)));
   }
 
   void setLayout(StageLayout newLayout) {
@@ -146,15 +165,19 @@ final class StageExecution {
     return new StageStatus(
         plan.id(),
         plan.description(),
+        producers.stream().map(producer -> producer.plan.id()).toList(),
         tasks.size(),
         (int) tasks.stream().filter(task -> !task.attempts.isEmpty()).count(),
-        statistics.taskCount,
+        statistics.profile.taskCount(),
         statistics.outputRows,
         statistics.outputBytes,
-        statistics.cpuNanos / 1e9,
-        statistics.activeNanos / 1e9 / Math.max(1, statistics.taskCount),
+        statistics.profile.cpuNanos() / 1e9,
+        statistics.activeNanos / 1e9 / Math.max(1, statistics.profile.taskCount()),
         statistics.maxActiveNanos / 1e9,
-        statistics.peakTaskBytes,
+        statistics.profile.maxCpuNanos() / 1e9,
+        statistics.profile.maxPeakBytes(),
+        statistics.profile.totalPeakBytes() / Math.max(1, statistics.profile.taskCount()),
+        statistics.predictionErrorBytes / Math.max(1, statistics.profile.taskCount()),
         0,
         statistics.pauseCount,
         waitReasons);

@@ -3,15 +3,18 @@ package io.willow.coordinator.driver;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.rpc.TaskAttemptId;
+import io.willow.scheduler.AdaptiveSlicing;
+import io.willow.scheduler.StageProfile;
 import io.willow.scheduler.StageShape;
 import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.TaskSlice;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,7 +93,7 @@ final class StageGraph {
   StageShape chooseShape(StageExecution stage, StageSizing sizing) {
     List<TaskSlice> slices =
         new ArrayList<>(sizing.groupSplits(stage.plan.getSplitBytes().toArray()));
-    slices.addAll(sizing.mergePartitions(sumInputPartitions(stage)));
+    slices.addAll(AdaptiveSlicing.sliceInputs(listPartitionedInputs(stage), sizing));
     if (slices.isEmpty()) {
       // Constant rows and global aggregates produce output without any input.
       slices.add(new TaskSlice.Splits(0, 0, 0));
@@ -111,25 +114,33 @@ final class StageGraph {
     return stage.plan.output() == PreparedStage.Output.PARTITIONED;
   }
 
-  private static long[] sumInputPartitions(StageExecution stage) {
-    long[] totals = new long[0];
-    for (int index = 0; index < stage.producers.size(); index++) {
-      if (!stage.plan.exchanges().get(index).isBroadcast()) {
-        StageExecution producer = stage.producers.get(index);
-        totals = Arrays.copyOf(totals, Math.max(totals.length, producer.getPartitionCount()));
-        long[] sizes = producer.statistics.partitionBytes;
-        for (int partition = 0; partition < sizes.length; partition++) {
-          totals[partition] += sizes[partition];
-        }
-      }
-    }
-    return totals;
+  private static List<AdaptiveSlicing.Input> listPartitionedInputs(StageExecution stage) {
+    return IntStream.range(0, stage.producers.size())
+        .filter(index -> !stage.plan.exchanges().get(index).isBroadcast())
+        .mapToObj(
+            index ->
+                new AdaptiveSlicing.Input(
+                    index,
+                    stage.plan.exchanges().get(index).divisibility(),
+                    stage.producers.get(index).getTasks().size(),
+                    stage.producers.get(index).statistics.partitionBytes))
+        .toList();
+  }
+
+  Map<Long, StageProfile> collectProfiles() {
+    Map<Long, StageProfile> profiles = new LinkedHashMap<>();
+    stages.values().stream()
+        .filter(stage -> stage.statistics.profile.taskCount() > 0)
+        .forEach(stage -> profiles.put(stage.profileKey, stage.statistics.profile));
+    return profiles;
   }
 
   double getProgress() {
     return stages.values().stream()
         .mapToDouble(
-            stage -> (double) stage.statistics.taskCount / Math.max(1, stage.getTasks().size()))
+            stage ->
+                (double) stage.statistics.profile.taskCount()
+                    / Math.max(1, stage.getTasks().size()))
         .average()
         .orElse(0);
   }

@@ -2,32 +2,26 @@ package io.willow.coordinator.driver;
 
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WrittenBlock;
+import io.willow.scheduler.StageProfile;
+import io.willow.scheduler.TaskDemand;
 import io.willow.scheduler.TaskSlice;
 import java.util.Arrays;
 
 /** Totals over the first successful attempt of each task of a stage. */
 final class StageStatistics {
-  /** The assumed cost until a task of the stage has finished. */
-  private static final double DEFAULT_NANOS_PER_BYTE = 4;
-
-  /** The fixed cost of a task, expressed as input size. */
-  private static final long TASK_OVERHEAD_BYTES = 256 << 10;
-
   /** Summed over map tasks, so that the driver's state grows with maps + reducers. */
   long[] partitionBytes = new long[0];
 
-  int taskCount;
-  long inputBytes;
+  StageProfile profile = StageProfile.EMPTY;
+  long predictionErrorBytes;
   long outputRows;
   long outputBytes;
   long maxRowBytes;
-  long cpuNanos;
   long activeNanos;
   long maxActiveNanos;
-  long peakTaskBytes;
   long pauseCount;
 
-  void addTask(TaskSlice slice, WorkerEvent.TaskSucceeded result) {
+  void addTask(TaskSlice slice, long predictedPeakBytes, WorkerEvent.TaskSucceeded result) {
     long[] sizes = result.partitionBytes();
     if (partitionBytes.length < sizes.length) {
       partitionBytes = Arrays.copyOf(partitionBytes, sizes.length);
@@ -41,29 +35,22 @@ final class StageStatistics {
     }
     var task = result.statistics();
     long taskActiveNanos = task.cpuNanos() + task.diskWaitNanos() + task.inputWaitNanos();
-    taskCount++;
-    inputBytes += slice.inputBytes() + TASK_OVERHEAD_BYTES;
+    // A reducer that had to shrink would have held about its whole input.
+    long peakBytes =
+        task.shrinkCount() > 0 && slice instanceof TaskSlice.Partitions
+            ? Math.max(task.peakBytes(), slice.inputBytes())
+            : task.peakBytes();
+    profile = profile.addTask(slice.inputBytes(), new TaskDemand(task.cpuNanos(), peakBytes));
+    predictionErrorBytes += Math.abs(predictedPeakBytes - peakBytes);
     outputRows += result.rowCount();
     maxRowBytes = Math.max(maxRowBytes, result.maxRowBytes());
-    cpuNanos += task.cpuNanos();
     activeNanos += taskActiveNanos;
     maxActiveNanos = Math.max(maxActiveNanos, taskActiveNanos);
-    peakTaskBytes = Math.max(peakTaskBytes, task.peakBytes());
     pauseCount += task.pauseCount();
-  }
-
-  long predictCpuNanos(TaskSlice slice) {
-    return scaleToSlice(cpuNanos, slice);
   }
 
   /** Predicts the time on a core or waiting for I/O, which excludes queueing and pauses. */
   long predictActiveNanos(TaskSlice slice) {
-    return scaleToSlice(activeNanos, slice);
-  }
-
-  private long scaleToSlice(long totalNanos, TaskSlice slice) {
-    double nanosPerByte =
-        taskCount == 0 ? DEFAULT_NANOS_PER_BYTE : (double) totalNanos / inputBytes;
-    return Math.max(1, (long) (nanosPerByte * (slice.inputBytes() + TASK_OVERHEAD_BYTES)));
+    return profile.scaleNanos(activeNanos, slice.inputBytes());
   }
 }

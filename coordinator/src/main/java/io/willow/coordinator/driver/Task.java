@@ -3,6 +3,7 @@ package io.willow.coordinator.driver;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WrittenBlock;
+import io.willow.scheduler.TaskDemand;
 import io.willow.scheduler.TaskSlice;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,8 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A driver's record of one task. It has an output, or running attempts, or is waiting to start. */
 final class Task {
   /** An attempt that has been sent to a worker and has not ended. */
-  record Attempt(
-      TaskAttemptId id, WorkerSession worker, long startedAtMillis, long predictedCpuNanos) {}
+  record Attempt(TaskAttemptId id, WorkerSession worker, long startedAtMillis, TaskDemand demand) {}
 
   /** The one successful attempt that consumers read or the commit names. */
   record Output(TaskAttemptId id, WorkerSession worker, List<WrittenBlock> blocks) {

@@ -46,17 +46,38 @@ final class TaskInputs {
     for (int index = 0; index < stage.producers.size(); index++) {
       PreparedStage.Exchange exchange = stage.plan.exchanges().get(index);
       inputs.put(
-          exchange.nodeId(), createShuffleInput(exchange, stage.producers.get(index), slice));
+          exchange.nodeId(),
+          createShuffleInput(index, exchange, stage.producers.get(index), slice));
     }
     return inputs;
   }
 
   private static TaskInput createShuffleInput(
-      PreparedStage.Exchange exchange, StageExecution producer, TaskSlice slice) {
+      int exchangeIndex,
+      PreparedStage.Exchange exchange,
+      StageExecution producer,
+      TaskSlice slice) {
     int partitionCount = producer.getPartitionCount();
     int mapCount = producer.getTasks().size();
     if (exchange.isBroadcast()) {
       return new TaskInput.Shuffle(exchange.stageId(), 0, partitionCount, 0, mapCount, true);
+    }
+    if (slice instanceof TaskSlice.Maps maps) {
+      return maps.exchangeIndex() == exchangeIndex
+          ? new TaskInput.Shuffle(
+              exchange.stageId(),
+              maps.firstPartition(),
+              maps.endPartition(),
+              maps.firstMap(),
+              maps.endMap(),
+              false)
+          : new TaskInput.Shuffle(
+              exchange.stageId(),
+              maps.firstPartition(),
+              maps.endPartition(),
+              0,
+              mapCount,
+              maps.broadcastsOthers());
     }
     if (slice instanceof TaskSlice.Partitions range && range.first() < partitionCount) {
       return new TaskInput.Shuffle(
@@ -91,8 +112,16 @@ final class TaskInputs {
         .orElse(null);
   }
 
-  /** Returns the workers that store the task's first input block. */
-  List<WorkerSlots> findPreferredWorkers(Map<Integer, TaskInput> inputs) {
+  /** Returns the workers that store the task's first input block or map output. */
+  List<WorkerSlots> findPreferredWorkers(
+      StageExecution stage, TaskSlice slice, Map<Integer, TaskInput> inputs) {
+    if (slice instanceof TaskSlice.Maps maps) {
+      return List.of(
+          requireNonNull(
+                  stage.producers.get(maps.exchangeIndex()).getTasks().get(maps.firstMap()).output)
+              .worker()
+              .getSlots());
+    }
     return getReplicas(inputs)
         .limit(1)
         .flatMap(entry -> entry.getValue().stream())

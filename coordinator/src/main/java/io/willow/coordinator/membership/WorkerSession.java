@@ -20,7 +20,7 @@ public final class WorkerSession {
   WorkerSession(WorkerInfo info, WorkerChannel channel, long nowMillis) {
     this.info = info;
     this.channel = channel;
-    slots = new WorkerSlots(info.id(), info.cores(), info.taskSlots());
+    slots = new WorkerSlots(info.id(), info.cores(), info.taskSlots(), info.poolBytes());
     monitor = new HeartbeatMonitor(nowMillis);
   }
 

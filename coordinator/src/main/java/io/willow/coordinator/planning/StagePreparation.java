@@ -13,6 +13,7 @@ import io.willow.plan.ScanSplit;
 import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
 import io.willow.rpc.codec.RecordCodec;
+import io.willow.scheduler.AdaptiveSlicing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -77,7 +78,10 @@ final class StagePreparation {
             .map(
                 exchange ->
                     new PreparedStage.Exchange(
-                        exchange.id(), exchange.stageId(), exchange.broadcast()))
+                        exchange.id(),
+                        exchange.stageId(),
+                        exchange.broadcast(),
+                        AdaptiveSlicing.findDivisibility(stage.root(), exchange)))
             .toList(),
         pageBytes ->
             minimumsByPageSize.computeIfAbsent(

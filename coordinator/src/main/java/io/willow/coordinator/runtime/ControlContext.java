@@ -7,12 +7,18 @@ import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
+import io.willow.scheduler.DemandPredictor;
 import java.util.List;
 import java.util.Objects;
 
 /** What the control components of one coordinator process share. Confined to its event loop. */
 public record ControlContext(
-    long sessionId, EventLoop loop, ClusterState state, Proposer proposer, WorkerRegistry workers) {
+    long sessionId,
+    EventLoop loop,
+    ClusterState state,
+    Proposer proposer,
+    WorkerRegistry workers,
+    DemandPredictor predictor) {
   /** Returns the available workers that have a copy of the block. */
   public List<WorkerSession> findReplicas(BlockId blockId) {
     return state.catalog().getReplicas(blockId).stream()

@@ -1,6 +1,8 @@
 package io.willow.coordinator.state;
 
 import io.willow.api.JobState;
+import io.willow.scheduler.ProfileStore;
+import io.willow.scheduler.StageProfile;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -18,10 +20,12 @@ public final class ClusterState {
       Map<Long, Long> appliedSequences,
       Members.Snapshot members,
       Catalog.Snapshot catalog,
-      JobTable.Snapshot jobs) {}
+      JobTable.Snapshot jobs,
+      Map<Long, StageProfile> profiles) {}
 
   private final SequencedMap<Long, Long> appliedSequences = new LinkedHashMap<>();
   private final Members members = new Members();
+  private final ProfileStore profiles = new ProfileStore();
   private final Catalog catalog;
   private final JobTable jobs;
   private final StateListener listener;
@@ -38,6 +42,10 @@ public final class ClusterState {
 
   public Catalog catalog() {
     return catalog;
+  }
+
+  public ProfileStore profiles() {
+    return profiles;
   }
 
   public JobTable jobs() {
@@ -67,7 +75,8 @@ public final class ClusterState {
         new LinkedHashMap<>(appliedSequences),
         members.createSnapshot(),
         catalog.createSnapshot(),
-        jobs.createSnapshot());
+        jobs.createSnapshot(),
+        profiles.createSnapshot());
   }
 
   /** Replaces the whole state without notifying the listener. */
@@ -77,6 +86,7 @@ public final class ClusterState {
     members.restoreSnapshot(snapshot.members());
     catalog.restoreSnapshot(snapshot.catalog());
     jobs.restoreSnapshot(snapshot.jobs());
+    profiles.restoreSnapshot(snapshot.profiles());
   }
 
   private void applyCommand(Command command, long timeMillis) {
@@ -96,6 +106,7 @@ public final class ClusterState {
       case Command.AssignDriver assign -> jobs.assignDriver(assign, timeMillis);
       case Command.FixLayout fix -> jobs.fixLayout(fix);
       case Command.EndJob end -> endJob(end, timeMillis);
+      case Command.SaveProfiles save -> profiles.putProfiles(save.profiles());
       case Command.CancelJob cancel ->
           jobs.endJob(
               cancel.jobId(), JobOutcome.ofError(JobState.CANCELLED, cancel.reason()), timeMillis);

@@ -3,7 +3,9 @@ package io.willow.coordinator.state;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
+import io.willow.scheduler.StageProfile;
 import java.util.List;
+import java.util.Map;
 
 /** A change of the {@link ClusterState}. A command whose precondition fails has no effect. */
 public sealed interface Command {
@@ -31,6 +33,9 @@ public sealed interface Command {
   record EndJob(
       long jobId, long epoch, JobOutcome outcome, CatalogChange change, List<WrittenBlock> blocks)
       implements Command {}
+
+  /** Saves what the stages of a finished job needed, by stage fingerprint. */
+  record SaveProfiles(Map<Long, StageProfile> profiles) implements Command {}
 
   record CancelJob(long jobId, String reason) implements Command {}
 

@@ -10,6 +10,7 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.plan.DataFile;
 import io.willow.plan.ScanSplit;
+import io.willow.scheduler.AdaptiveSlicing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -77,13 +78,14 @@ final class ModelJobs {
                 2,
                 PreparedStage.Output.PARTITIONED,
                 List.of(),
-                new PreparedStage.Exchange(0, 1, false),
-                new PreparedStage.Exchange(1, BROADCAST_STAGE, true)),
+                new PreparedStage.Exchange(0, 1, false, AdaptiveSlicing.Divisibility.NONE),
+                new PreparedStage.Exchange(
+                    1, BROADCAST_STAGE, true, AdaptiveSlicing.Divisibility.NONE)),
             createStage(
                 WRITE_STAGE,
                 PreparedStage.Output.TABLE,
                 List.of(),
-                new PreparedStage.Exchange(0, 2, false)));
+                new PreparedStage.Exchange(0, 2, false, AdaptiveSlicing.Divisibility.NONE)));
     CatalogChange change =
         getOperation(job) == Operation.APPEND && request.tables().containsKey(job.spec().target())
             ? new CatalogChange.Append()

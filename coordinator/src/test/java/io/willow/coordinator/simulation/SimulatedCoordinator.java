@@ -7,6 +7,7 @@ import io.willow.coordinator.runtime.ReplicatedLog;
 import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.StateCodec;
+import io.willow.scheduler.DemandPredictor;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the production {@link ControlPlane} as a replica of the {@link SimulatedConsensus}. */
@@ -34,7 +35,8 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog 
         new ControlPlane(
             new Members.Coordinator(id, cluster.random.nextLong(1, Long.MAX_VALUE), 0, ""),
             environment,
-            1);
+            1,
+            DemandPredictor.DEFAULT);
     controlPlane.start();
     process.repeat(200, this::catchUp);
   }

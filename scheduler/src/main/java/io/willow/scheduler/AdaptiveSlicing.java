@@ -1,0 +1,135 @@
+package io.willow.scheduler;
+
+import io.willow.plan.JoinType;
+import io.willow.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Uses exact shuffle sizes to switch a join to a broadcast, or to split its hot partitions. */
+public final class AdaptiveSlicing {
+  private static final long MAX_BROADCAST_BYTES = 8L << 20;
+  private static final int MIN_BROADCAST_RATIO = 16;
+
+  /** How a stage's result stays the same if the rows of one exchange are divided arbitrarily. */
+  public enum Divisibility {
+    NONE,
+    /** Every part is joined with the whole partition of each other exchange. */
+    SPLITTABLE,
+    /** Also with one shared copy of all partitions of the others: the exchange is only probed. */
+    PROBE
+  }
+
+  /** One partitioned exchange; {@code exchangeIndex} counts all exchanges of the stage. */
+  public record Input(
+      int exchangeIndex, Divisibility divisibility, int mapCount, long[] partitionBytes) {
+    long sumBytes(int first, int end) {
+      return Arrays.stream(
+              partitionBytes,
+              Math.min(first, partitionBytes.length),
+              Math.min(end, partitionBytes.length))
+          .sum();
+    }
+  }
+
+  private AdaptiveSlicing() {}
+
+  public static List<TaskSlice> sliceInputs(List<Input> inputs, StageSizing sizing) {
+    long[] totals =
+        new long[inputs.stream().mapToInt(input -> input.partitionBytes.length).max().orElse(0)];
+    Arrays.setAll(
+        totals,
+        partition ->
+            inputs.stream().mapToLong(input -> input.sumBytes(partition, partition + 1)).sum());
+    long totalBytes = Arrays.stream(totals).sum();
+    long taskBytes = sizing.chooseShuffleTaskBytes(totalBytes);
+    for (Input input : inputs) {
+      long inputBytes = input.sumBytes(0, totals.length);
+      // One task per map reads its input from the worker that wrote it, whatever the key skew.
+      if (input.divisibility == Divisibility.PROBE
+          && totals.length > 1
+          && totalBytes - inputBytes
+              <= Math.min(MAX_BROADCAST_BYTES, inputBytes / MIN_BROADCAST_RATIO)
+          && inputBytes / input.mapCount >= taskBytes / 8
+          && inputBytes / input.mapCount <= taskBytes * 2) {
+        return splitByMaps(
+            input, new TaskSlice.Partitions(0, totals.length, inputBytes), input.mapCount, 0, true);
+      }
+    }
+    List<TaskSlice> slices = new ArrayList<>();
+    for (TaskSlice slice : sizing.mergePartitions(totals)) {
+      slices.addAll(
+          totals.length > 1
+              ? splitIfHot((TaskSlice.Partitions) slice, inputs, taskBytes)
+              : List.of(slice));
+    }
+    return slices;
+  }
+
+  private static List<TaskSlice> splitIfHot(
+      TaskSlice.Partitions slice, List<Input> inputs, long taskBytes) {
+    Input largest =
+        Collections.max(
+            inputs, Comparator.comparingLong(input -> input.sumBytes(slice.first(), slice.end())));
+    long splitBytes = largest.sumBytes(slice.first(), slice.end());
+    long repeatedBytes = slice.inputBytes() - splitBytes;
+    // Every part reads the other inputs again, which at most doubles the work.
+    int partCount =
+        (int) Math.min(largest.mapCount, splitBytes / Math.max(taskBytes, repeatedBytes));
+    return largest.divisibility == Divisibility.NONE || partCount < 2
+        ? List.of(slice)
+        : splitByMaps(
+            largest,
+            new TaskSlice.Partitions(slice.first(), slice.end(), splitBytes),
+            partCount,
+            repeatedBytes,
+            false);
+  }
+
+  private static List<TaskSlice> splitByMaps(
+      Input input,
+      TaskSlice.Partitions partitions,
+      int partCount,
+      long repeatedBytes,
+      boolean broadcastsOthers) {
+    return IntStream.range(0, partCount)
+        .<TaskSlice>mapToObj(
+            part ->
+                new TaskSlice.Maps(
+                    partitions.first(),
+                    partitions.end(),
+                    input.exchangeIndex,
+                    part * input.mapCount / partCount,
+                    (part + 1) * input.mapCount / partCount,
+                    broadcastsOthers,
+                    partitions.inputBytes() / partCount + repeatedBytes))
+        .toList();
+  }
+
+  /** Returns the divisibility of {@code exchange} within the operator tree {@code node}. */
+  public static Divisibility findDivisibility(PlanNode node, PlanNode.Exchange exchange) {
+    return switch (node) {
+      case PlanNode.Exchange leaf when leaf.equals(exchange) -> Divisibility.PROBE;
+      case PlanNode.Filter _, PlanNode.Project _, PlanNode.Expand _, PlanNode.Explode _ ->
+          findDivisibility(node.inputs().getFirst(), exchange);
+      case PlanNode.Aggregate aggregate when aggregate.step() == PlanNode.Aggregate.Step.PARTIAL ->
+          findDivisibility(aggregate.input(), exchange);
+      case PlanNode.PartitionTopN top when top.partial() -> findDivisibility(top.input(), exchange);
+      case PlanNode.Join join -> {
+        boolean splitsBuild =
+            join.joinType() != JoinType.MARK
+                && join.joinType().swapInputs().allowsBroadcast()
+                && findDivisibility(join.build(), exchange) != Divisibility.NONE;
+        yield splitsBuild
+            ? Divisibility.SPLITTABLE
+            : join.joinType().allowsBroadcast()
+                ? findDivisibility(join.probe(), exchange)
+                : Divisibility.NONE;
+      }
+      default -> Divisibility.NONE;
+    };
+  }
+}

@@ -1,0 +1,55 @@
+package io.willow.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.scheduler.AdaptiveSlicing.Divisibility;
+import io.willow.scheduler.AdaptiveSlicing.Input;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AdaptiveSlicingTest {
+  private static final long MEGABYTE = 1 << 20;
+  private static final StageSizing SIZING =
+      new StageSizing(new ClusterCapacity(4, 16, 8_192 * MEGABYTE));
+  private static final long[] SKEWED = {40 * MEGABYTE, 900 * MEGABYTE, 40 * MEGABYTE};
+  private static final Input LARGE_BUILD =
+      new Input(1, Divisibility.NONE, 4, new long[] {20 * MEGABYTE, 20 * MEGABYTE, 20 * MEGABYTE});
+
+  @Test
+  void hotPartitionIsSplitSoThatEachMapIsReadOnce() {
+    List<TaskSlice> slices =
+        AdaptiveSlicing.sliceInputs(
+            List.of(new Input(0, Divisibility.PROBE, 37, SKEWED), LARGE_BUILD), SIZING);
+    assertThat(slices).allMatch(slice -> slice.inputBytes() < 300 * MEGABYTE);
+    assertThat(
+            slices.stream()
+                .flatMap(
+                    slice ->
+                        slice instanceof TaskSlice.Maps maps
+                            ? IntStream.range(maps.firstMap(), maps.endMap()).boxed()
+                            : Stream.empty()))
+        .containsExactlyElementsOf(IntStream.range(0, 37).boxed().toList());
+  }
+
+  @Test
+  void indivisibleExchangeKeepsWholePartitions() {
+    assertThat(
+            AdaptiveSlicing.sliceInputs(
+                List.of(new Input(0, Divisibility.NONE, 37, SKEWED), LARGE_BUILD), SIZING))
+        .hasOnlyElementsOfType(TaskSlice.Partitions.class);
+  }
+
+  @Test
+  void smallBuildInputIsBroadcast() {
+    assertThat(
+            AdaptiveSlicing.sliceInputs(
+                List.of(
+                    new Input(0, Divisibility.PROBE, 20, SKEWED),
+                    new Input(1, Divisibility.NONE, 4, new long[] {10, 10, 10})),
+                SIZING))
+        .hasSize(20)
+        .allMatch(slice -> slice instanceof TaskSlice.Maps maps && maps.broadcastsOthers());
+  }
+}

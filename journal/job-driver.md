@@ -1,0 +1,53 @@
+# The job driver and its simulation
+
+## Problem
+
+Retry, lost shuffle output, frozen workers, reconnects and driver failover could each be a code path
+of its own, and their combinations cannot be covered with real processes.
+
+## Decisions
+
+These were made by reasoning; the alternatives were not built.
+
+- **Demand-driven execution.** A task runs when it has no output and a consumer needs it. Recovery is
+  then only "forget the output", and the first execution uses the same code.
+- **One resynchronization.** An unavailable worker is forgotten entirely. When it returns, and when a
+  new driver starts, `AdoptJob` reports what it holds. No message is acknowledged or resent.
+- **Layouts are logged, but tasks do not wait for the log.** Waiting would add a synced round trip to
+  each stage. A process's entries apply in order, so a logged layout implies logged producers, and
+  output under an unlogged layout is discarded at adoption.
+- **Table lock queues instead of stored dependency edges.** Locks granted in job id order give
+  dependencies within and across runs, serialize INSERTs, and cannot deadlock. A commit then needs no
+  conflict check.
+- **Garbage collection uses only monotonic facts** (the job has ended; the file is unreferenced), so a
+  deposed leader cannot delete a live file. Trimming surplus copies has no such rule and is not done.
+
+## What the simulation found
+
+- A leak: a replaced driver closed without telling its workers, and if the job then ended before the
+  new driver reached them, they kept its shuffle output forever (first at seed 2). A replaced driver
+  now releases the job when it ends.
+- A task can reach a worker after another coordinator has released its ended job (seed 221). The real
+  worker already tolerated that; the model did not. It now checks that the job has ended.
+
+Review, not the simulation, found that block ids built from job id and epoch would repeat after a
+catalog is restored from a backup, so that a stale file could pass as a replica. Attempt numbers now
+include the coordinator process's random session id.
+
+After the fixes 30,000 seeds pass.
+
+## Can it fail?
+
+One-line changes of the production source at commit d747119, each run on 10,000 seeds:
+
+| Change | Failing seeds | First symptom |
+|---|---|---|
+| None | 0 | |
+| Adopt output without comparing layouts | 53 | A fault failed a job |
+| Commit without the epoch and cancellation check | 430 | A job that did not commit changed a table |
+| A writer overtakes an earlier reader | 2,868 | Wrong rows were committed |
+| Attempt numbers without the epoch | 8,063 | An attempt id was reused |
+| Collect the files of running jobs | 9,529 | A live block was deleted |
+
+The first is rare enough that the 300 seeds in CI only just cover it. `ProtocolBug` keeps three
+violations, injected in the model, as permanent tests of the invariants.

@@ -1,7 +1,9 @@
 package io.willow.plan;
 
 import io.willow.columnar.DataType;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A scalar expression over the columns of one input. */
@@ -12,7 +14,20 @@ public sealed interface Expression {
   record ColumnReference(int index, DataType type) implements Expression {}
 
   /** A constant, as a Java object that {@link io.willow.columnar.Values} can write. */
-  record Literal(@Nullable Object value, DataType type) implements Expression {}
+  record Literal(@Nullable Object value, DataType type) implements Expression {
+    /** Compares byte arrays by content. */
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Literal literal
+          && type.equals(literal.type)
+          && Objects.deepEquals(value, literal.value);
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.deepHashCode(new Object[] {value, type});
+    }
+  }
 
   /** A call of a scalar function. */
   record Call(ScalarFunction function, List<Expression> arguments, DataType type)

@@ -66,6 +66,24 @@ final class Arithmetic {
         function, List.of(createCast(left, type), createCast(right, type)), type);
   }
 
+  static Expression createNullOnOverflow(
+      ScalarFunction function, Expression left, Expression right) {
+    Expression operation = createOperation(function, left, right);
+    DataType type = operation.type();
+    if (type.isInteger()) {
+      List<Expression> operands = List.of(createCast(left, type), createCast(right, type));
+      return new Call(
+          ScalarFunction.TRY_CAST,
+          List.of(
+              new Call(function, operands, DataType.decimal(DataType.MAX_DECIMAL_PRECISION, 0))),
+          type);
+    }
+    if (!type.isNumeric() || type.precision() == DataType.MAX_DECIMAL_PRECISION) {
+      throw Errors.createUnsupported("TRY_" + function + " with a result of type " + type);
+    }
+    return operation;
+  }
+
   static Expression createIntegerDivision(Expression left, Expression right) {
     DataType commonType = Expressions.findCommonType(List.of(left, right));
     if (commonType.isDecimal()) {

@@ -117,6 +117,13 @@ final class ExpressionBinder {
         value -> environment.allocator().assignColumn(value, pendingAssignments));
   }
 
+  /** Returns a new column with the values of {@code column}. */
+  ColumnReference copyColumn(ColumnReference column) {
+    ColumnReference copy = environment.allocator().createColumn(column.type());
+    pendingAssignments.put(copy, pendingAssignments.getOrDefault(column, column));
+    return copy;
+  }
+
   Expression bindExpression(SqlNode node) {
     return environment.locateErrors(node, () -> applyGrouping(bindOperand(node)));
   }

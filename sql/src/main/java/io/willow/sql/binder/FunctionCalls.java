@@ -79,6 +79,12 @@ final class FunctionCalls {
                 arguments.getFirst(),
                 createCall(ScalarFunction.NULLIF, arguments.getLast(), createInteger(0)));
       }
+      case "try_add", "try_subtract", "try_multiply" -> {
+        Errors.checkArgumentCount(name, arguments, 2, 2);
+        ScalarFunction function =
+            ScalarFunction.valueOf(name.substring("try_".length()).toUpperCase(Locale.ROOT));
+        yield Arithmetic.createNullOnOverflow(function, arguments.getFirst(), arguments.getLast());
+      }
       case "now", "current_timestamp", "current_date" -> {
         Errors.checkArgumentCount(name, arguments, 0, 0);
         LocalDateTime time =
@@ -131,9 +137,11 @@ final class FunctionCalls {
               selectAlternating(arguments, 1));
       case "map" -> {
         DataType type =
-            DataType.map(
-                Expressions.findCommonType(selectAlternating(arguments, 0)),
-                Expressions.findCommonType(selectAlternating(arguments, 1)));
+            arguments.isEmpty()
+                ? DataType.map(DataType.VARCHAR, DataType.VARCHAR)
+                : DataType.map(
+                    Expressions.findCommonType(selectAlternating(arguments, 0)),
+                    Expressions.findCommonType(selectAlternating(arguments, 1)));
         yield new Call(
             ScalarFunction.MAKE_MAP,
             IntStream.range(0, arguments.size())

@@ -64,16 +64,7 @@ record Operators(ExpressionBinder binder) {
                   Lists.map(
                       Lists.concat(List.of(call.<SqlNode>operand(0)), call.<SqlNodeList>operand(1)),
                       binder::bindOperand)));
-      case LIKE, RLIKE -> {
-        SqlLikeOperator like = (SqlLikeOperator) call.getOperator();
-        yield negateIf(
-            like.isNegated(),
-            createCall(
-                call.getKind() == SqlKind.RLIKE
-                    ? ScalarFunction.REGEXP_LIKE
-                    : like.isCaseSensitive() ? ScalarFunction.LIKE : ScalarFunction.ILIKE,
-                bindOperands(call)));
-      }
+      case LIKE, RLIKE -> bindPatternMatch(call);
       case PLUS ->
           bindMarkedOperator(
               call,
@@ -168,6 +159,24 @@ record Operators(ExpressionBinder binder) {
   private Expression bindArithmetic(ScalarFunction function, SqlCall call) {
     return Arithmetic.createOperation(
         function, binder.bindOperand(call.operand(0)), binder.bindOperand(call.operand(1)));
+  }
+
+  private Expression bindPatternMatch(SqlCall call) {
+    SqlLikeOperator like = (SqlLikeOperator) call.getOperator();
+    ScalarFunction function =
+        call.getKind() == SqlKind.RLIKE
+            ? ScalarFunction.REGEXP_LIKE
+            : like.isCaseSensitive() ? ScalarFunction.LIKE : ScalarFunction.ILIKE;
+    boolean matchesAll = isMarker(call.operand(1), "$all");
+    if (!matchesAll && !isMarker(call.operand(1), "$any")) {
+      return negateIf(like.isNegated(), createCall(function, bindOperands(call)));
+    }
+    Expression value = binder.bindOperand(call.operand(0));
+    return createCall(
+        matchesAll ? ScalarFunction.AND : ScalarFunction.OR,
+        Lists.map(
+            bindOperands(call.operand(1)),
+            pattern -> negateIf(like.isNegated(), createCall(function, value, pattern))));
   }
 
   private Expression bindCase(SqlCase call) {

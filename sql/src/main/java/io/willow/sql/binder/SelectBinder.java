@@ -1,5 +1,6 @@
 package io.willow.sql.binder;
 
+import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
@@ -7,7 +8,10 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.SortKey;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -36,16 +40,11 @@ final class SelectBinder {
     new AggregationBinder(binder).bindAggregation(select, order);
     applyFilter(select.getHaving());
     List<NamedColumn> outputs = new ArrayList<>();
+    Map<ColumnReference, Map<String, ColumnReference>> namesByColumn = new HashMap<>();
     for (SqlNode item : listItems(select)) {
       for (NamedColumn output :
           binder.environment.locateErrors(item, () -> bindItem(item, outputs.size()))) {
-        outputs.add(
-            new NamedColumn(
-                "",
-                output.name(),
-                output.value().equals(Expressions.UNTYPED_NULL)
-                    ? output.value()
-                    : binder.assignColumn(output.value())));
+        outputs.add(new NamedColumn("", output.name(), assignOutput(output, namesByColumn)));
       }
     }
     applyFilter(select.getQualify());
@@ -65,6 +64,19 @@ final class SelectBinder {
       keys = from.order();
     }
     return new BoundQuery(relation, outputs, keys);
+  }
+
+  /** Each further name of a value gets its own column, since grouping sets can tell them apart. */
+  private Expression assignOutput(
+      NamedColumn output, Map<ColumnReference, Map<String, ColumnReference>> namesByColumn) {
+    if (output.value().equals(Expressions.UNTYPED_NULL)) {
+      return output.value();
+    }
+    ColumnReference column = binder.assignColumn(output.value());
+    Map<String, ColumnReference> names =
+        namesByColumn.computeIfAbsent(column, _ -> new TreeMap<>(String.CASE_INSENSITIVE_ORDER));
+    return names.computeIfAbsent(
+        output.name(), _ -> names.isEmpty() ? column : binder.copyColumn(column));
   }
 
   /** Returns the select list without the EXCEPT clauses of its stars. */

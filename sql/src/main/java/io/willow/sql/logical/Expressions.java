@@ -63,7 +63,7 @@ public final class Expressions {
             arguments.stream()
                 .map(
                     argument ->
-                        argument.equals(UNTYPED_NULL) ? null : requireValue(argument).type())
+                        takesTypeFrom(argument, arguments) ? null : requireValue(argument).type())
                 .toList());
     List<Expression> castArguments =
         IntStream.range(0, arguments.size())
@@ -79,7 +79,26 @@ public final class Expressions {
     return ConstantFolder.foldCall(new Call(function, arguments, type));
   }
 
+  /** Returns whether {@code value} is NULL, or an untyped collection next to a typed one. */
+  private static boolean takesTypeFrom(Expression value, List<? extends Expression> siblings) {
+    return value.equals(UNTYPED_NULL)
+        || (isUntypedCollection(value)
+            && siblings.stream()
+                .anyMatch(
+                    sibling ->
+                        sibling.type().kind() == value.type().kind()
+                            && !isUntypedCollection(sibling)));
+  }
+
+  /** Recognizes {@code array()} and {@code map()}. */
+  private static boolean isUntypedCollection(Expression value) {
+    return value instanceof Call call && call.arguments().isEmpty() && call.type().isNested();
+  }
+
   public static Expression createCast(Expression expression, DataType type) {
+    if (isUntypedCollection(expression) && expression.type().kind() == type.kind()) {
+      return new Literal(new byte[0], type);
+    }
     return expression.type().equals(type)
         ? expression
         : ConstantFolder.foldCall(
@@ -98,7 +117,7 @@ public final class Expressions {
 
   public static DataType findCommonType(List<? extends Expression> expressions) {
     return expressions.stream()
-        .filter(expression -> !expression.equals(UNTYPED_NULL))
+        .filter(expression -> !takesTypeFrom(expression, expressions))
         .map(expression -> requireValue(expression).type())
         .reduce(
             (left, right) ->

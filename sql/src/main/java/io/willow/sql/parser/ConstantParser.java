@@ -1,5 +1,7 @@
 package io.willow.sql.parser;
 
+import static java.util.stream.Collectors.joining;
+
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.plan.Expression;
@@ -9,14 +11,18 @@ import io.willow.sql.logical.Interval;
 import io.willow.sql.parser.Token.Kind;
 import java.math.BigDecimal;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses literals and named parameters with Spark SQL's types. */
 record ConstantParser(TokenStream tokens, Map<String, String> parameters) {
+  private static final List<String> RANGE_UNITS =
+      List.of("YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND");
   private static final Pattern NUMBER =
       Pattern.compile("(?i)([\\d.]+(e[+-]?\\d{1,3})?)(|[lsydf]|bd)");
 
@@ -26,7 +32,11 @@ record ConstantParser(TokenStream tokens, Map<String, String> parameters) {
     Token next = tokens.peekToken(1);
     try {
       if (token.kind() == Kind.STRING) {
-        return new Literal(tokens.readToken().text(), DataType.VARCHAR);
+        StringBuilder text = new StringBuilder();
+        while (tokens.peekToken(0).kind() == Kind.STRING) {
+          text.append(tokens.readToken().text());
+        }
+        return new Literal(text.toString(), DataType.VARCHAR);
       }
       if (token.kind() == Kind.NUMBER) {
         return parseNumber(tokens.readToken().text());
@@ -106,8 +116,31 @@ record ConstantParser(TokenStream tokens, Map<String, String> parameters) {
         && Interval.isUnit(tokens.peekToken(amountDistance + 1).getKeyword());
   }
 
+  /** Rewrites, for example, {@code '1 2:30' DAY TO MINUTE} as {@code 1 DAY 2 HOUR 30 MINUTE}. */
+  private String readIntervalRange() {
+    String text = tokens.readToken().text().strip();
+    int firstUnit = RANGE_UNITS.indexOf(tokens.readToken().getKeyword());
+    tokens.expectKeyword("TO");
+    int lastUnit = RANGE_UNITS.indexOf(tokens.readToken().getKeyword());
+    String[] amounts = text.replaceFirst("^[+-]", "").split("[- :]");
+    if (firstUnit < 0 || amounts.length != lastUnit - firstUnit + 1) {
+      throw new IllegalArgumentException("'" + text + "' does not match the interval's units");
+    }
+    return IntStream.range(0, amounts.length)
+        .mapToObj(
+            index ->
+                (text.startsWith("-") ? "-" : "")
+                    + amounts[index]
+                    + " "
+                    + RANGE_UNITS.get(firstUnit + index))
+        .collect(joining(" "));
+  }
+
   private Literal readInterval() {
     tokens.expectKeyword("INTERVAL");
+    if (tokens.peekToken(2).isAnyOf("TO")) {
+      return new Literal(Interval.parse(readIntervalRange()), Interval.TYPE);
+    }
     StringBuilder text = new StringBuilder(isIntervalPartAt(0) ? "" : tokens.readToken().text());
     while (isIntervalPartAt(0)) {
       text.append(tokens.acceptKeywords("-") ? " -" : " ")

@@ -8,6 +8,7 @@ import io.willow.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.avatica.util.Quoting;
 import org.apache.calcite.sql.parser.SqlParseException;
@@ -37,6 +38,9 @@ final class DialectTranslator {
           .withQuoting(Quoting.BACK_TICK)
           .withUnquotedCasing(Casing.UNCHANGED)
           .withIdentifierMaxLength(1 << 16);
+
+  private static final Pattern MARKER =
+      Pattern.compile("\\$(all|any|as|cast|concat|constant|div|except|lambda|CUBE|ROLLUP)|<<");
 
   private final TokenStream tokens;
   private final ConstantParser constantParser;
@@ -99,6 +103,10 @@ final class DialectTranslator {
         continue;
       }
       Token token = tokens.readToken();
+      if (token.isName() && MARKER.matcher(token.text()).matches()) {
+        throw tokens.createError(
+            ErrorCode.SYNTAX_ERROR, token, "The name " + token.text() + " is reserved");
+      }
       if (token.isAnyOf("(")) {
         translateParentheses(tokens.peekToken(-2).getKeyword(), depth);
       } else if (token.isAnyOf("ORDER")
@@ -211,6 +219,10 @@ final class DialectTranslator {
       translateParentheses("", depth);
     } else if (token.isAnyOf("FOR") && Set.of("PIVOT", "UNPIVOT", "NULLS").contains(function)) {
       emitText("FOR");
+    } else if (token.isAnyOf("ALL", "ANY", "SOME")
+        && previous.isAnyOf("LIKE", "ILIKE")
+        && next.isAnyOf("(")) {
+      emitText(token.isAnyOf("ALL") ? "`$all`" : "`$any`");
     } else if (token.isAnyOf("ALL") && previous.isAnyOf("BY")) {
       emitText("`$all`");
     } else if (token.isAnyOf("WITH")

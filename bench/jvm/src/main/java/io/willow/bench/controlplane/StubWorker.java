@@ -32,7 +32,7 @@ final class StubWorker {
   private static final long MAP_OUTPUT_BYTES = 1 << 20;
   private static final int CORE_COUNT = 4;
   private static final TaskStatistics TASK_STATISTICS =
-      new TaskStatistics("", TaskState.FINISHED, 0, 0, 1 << 20, 1_000_000, 0, 0, 0, 0, 0, 0);
+      new TaskStatistics("", TaskState.FINISHED, 0, 0, 1 << 20, 1_000_000, 0, 0, 0, 0, 0, 0, 0);
 
   private final StubFleet fleet;
   private final WorkerInfo info;

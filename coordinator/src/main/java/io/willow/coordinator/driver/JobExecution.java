@@ -89,7 +89,10 @@ final class JobExecution {
   }
 
   JobOutcome.Counters getCounters() {
-    return new JobOutcome.Counters(startedTaskCount, taskRetryCount, 0);
+    return new JobOutcome.Counters(
+        startedTaskCount,
+        taskRetryCount,
+        graph.getStages().stream().mapToLong(stage -> stage.statistics.spilledBytes).sum());
   }
 
   /** Starts the stage's next pending task, or delays it if no worker can run it now. */

@@ -21,6 +21,9 @@ final class StageStatistics {
   long maxActiveNanos;
   long pauseCount;
 
+  /** Spilled while the tasks ran; output that is written out later is not included. */
+  long spilledBytes;
+
   void addTask(TaskSlice slice, long predictedPeakBytes, WorkerEvent.TaskSucceeded result) {
     long[] sizes = result.partitionBytes();
     if (partitionBytes.length < sizes.length) {
@@ -47,6 +50,7 @@ final class StageStatistics {
     activeNanos += taskActiveNanos;
     maxActiveNanos = Math.max(maxActiveNanos, taskActiveNanos);
     pauseCount += task.pauseCount();
+    spilledBytes += task.spilledBytes();
   }
 
   /** Predicts the time on a core or waiting for I/O, which excludes queueing and pauses. */

@@ -178,7 +178,7 @@ final class StageExecution {
         statistics.profile.maxPeakBytes(),
         statistics.profile.totalPeakBytes() / Math.max(1, statistics.profile.taskCount()),
         statistics.predictionErrorBytes / Math.max(1, statistics.profile.taskCount()),
-        0,
+        statistics.spilledBytes,
         statistics.pauseCount,
         waitReasons);
   }

@@ -27,6 +27,8 @@ final class BlockEncoder {
   private int rowCount;
   private long rowBytes;
   private boolean hasCodes;
+  private long minValue;
+  private long maxValue;
 
   BlockEncoder(
       BufferedRowLayout layout, RowBuffer buffer, StageDictionary dictionary, Scratch scratch) {
@@ -137,22 +139,29 @@ final class BlockEncoder {
   }
 
   private long encodeIntegers(int offset, int width, long validity, long target) {
-    gatherValues(rows, rowCount, offset, width, values);
-    if (validity != 0) {
-      replaceNulls(validity);
+    gatherValues(offset, width);
+    if (validity == 0) {
+      return PackedIntegers.encode(values, rowCount, minValue, maxValue, target);
     }
+    replaceNulls(validity);
     return PackedIntegers.encode(values, rowCount, target);
   }
 
   /** Loads the {@code width} bytes at {@code offset} of each row, sign-extended. */
-  private static void gatherValues(long rows, int count, int offset, int width, long values) {
+  private void gatherValues(int offset, int width) {
     // The load ends with the value and starts within the row, whose header has 8 bytes.
     int loadOffset = offset + width - 8;
     int shift = Long.SIZE - 8 * width;
-    for (int i = 0; i < count; i++) {
-      NativeMemory.putLong(
-          values + 8L * i, NativeMemory.getLong(LongArrays.get(rows, i) + loadOffset) >> shift);
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int i = 0; i < rowCount; i++) {
+      long value = NativeMemory.getLong(LongArrays.get(rows, i) + loadOffset) >> shift;
+      LongArrays.set(values, i, value);
+      min = Math.min(min, value);
+      max = Math.max(max, value);
     }
+    minValue = min;
+    maxValue = max;
   }
 
   /** Overwrites the undefined values of NULLs, so that they do not widen the encoding. */

@@ -21,6 +21,11 @@ final class PackedIntegers {
       min = Math.min(min, value);
       max = Math.max(max, value);
     }
+    return encode(values, count, min, max, target);
+  }
+
+  /** Encodes values whose minimum and maximum the caller has computed. */
+  static long encode(long values, int count, long min, long max, long target) {
     int width = (Long.SIZE + 7 - Long.numberOfLeadingZeros(max - min)) >>> 3;
     NativeMemory.putByte(target, (byte) width);
     NativeMemory.putLong(target + 1, min);

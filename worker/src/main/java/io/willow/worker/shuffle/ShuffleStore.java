@@ -19,7 +19,7 @@ import java.util.concurrent.Semaphore;
 /** Holds and serves the outputs of a worker's finished attempts. Thread-safe. */
 public final class ShuffleStore implements AutoCloseable {
   /** Below this size a segment costs more to locate and send than to copy in a merge. */
-  private static final int MIN_RESIDENT_SEGMENT_BYTES = 8 << 10;
+  private static final int MIN_RESIDENT_SEGMENT_BYTES = 2 << 10;
 
   private final String workerId;
   private final MemoryManager memory;

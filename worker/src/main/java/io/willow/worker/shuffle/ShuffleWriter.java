@@ -17,7 +17,10 @@ public final class ShuffleWriter implements OutputWriter {
   /** Above this size the buffer's cache misses cost more than longer segments save. */
   private static final long MAX_BUFFER_BYTES = 16 << 20;
 
-  private static final long MIN_BUFFER_BYTES = 1 << 20;
+  /** With few partitions the buffer stays in the L2 cache. See journal/shuffle.md. */
+  private static final long MIN_BUFFER_BYTES = 384 << 10;
+
+  private static final long BUFFER_BYTES_PER_PARTITION = 16 << 10;
 
   private final TaskContext task;
   private final Partitioner partitioner;
@@ -43,7 +46,7 @@ public final class ShuffleWriter implements OutputWriter {
     this.partitioner = partitionCount == 1 ? Partitioner.SINGLE : partitioner;
     this.partitionCount = partitionCount;
     this.targetBufferBytes =
-        Math.clamp(partitionCount * (64L << 10), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+        Math.clamp(partitionCount * BUFFER_BYTES_PER_PARTITION, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
     this.layout = new BufferedRowLayout(types);
     this.runs = new RunList(task, partitionCount, store);
     this.reservation =

@@ -45,6 +45,8 @@ public sealed interface DataRequest {
    * Reads the partitions {@code [firstPartition, endPartition)} of all listed map outputs.
    *
    * @param attempts the attempt of each task in {@code taskIndexes}
+   * @param hasAllMaps whether these are all of the stage's outputs on the worker, which the readers
+   *     of other partitions request too
    * @param skipBytes the length of the response's prefix that an earlier request has delivered
    */
   record FetchShuffle(
@@ -54,6 +56,7 @@ public sealed interface DataRequest {
       int endPartition,
       int[] taskIndexes,
       long[] attempts,
+      boolean hasAllMaps,
       long skipBytes)
       implements DataRequest {
     public FetchShuffle {
@@ -78,7 +81,14 @@ public sealed interface DataRequest {
 
     public FetchShuffle withSkipBytes(long newSkipBytes) {
       return new FetchShuffle(
-          jobId, stageId, firstPartition, endPartition, taskIndexes, attempts, newSkipBytes);
+          jobId,
+          stageId,
+          firstPartition,
+          endPartition,
+          taskIndexes,
+          attempts,
+          hasAllMaps,
+          newSkipBytes);
     }
   }
 }

@@ -2,6 +2,7 @@ package io.willow.worker.shuffle;
 
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Reservation;
+import io.willow.memory.TaskContext;
 import org.jspecify.annotations.Nullable;
 
 /** Output of this worker, read from its pages without a request. */
@@ -11,10 +12,11 @@ final class LocalStream implements SourceStream {
   private final SliceCursor cursor;
   private @Nullable StageDictionary dictionary;
 
-  LocalStream(ShuffleSource source, ShuffleStore store, Reservation reservation) {
+  LocalStream(ShuffleSource source, ShuffleStore store, TaskContext task, Reservation reservation) {
     this.source = source;
     this.store = store;
-    this.cursor = new SliceCursor(store, source.request(), new PagePinner(reservation, 1));
+    this.cursor =
+        new SliceCursor(store, source.request(), new PagePinner(reservation, 1), task::await);
     cursor.fillLookahead();
   }
 

@@ -12,7 +12,7 @@ final class PagePinner {
   /** {@code reservation} must cover {@code pinCount} standard pages. */
   PagePinner(Reservation reservation, int pinCount) {
     this.reservation = reservation;
-    this.permits = new Semaphore(pinCount, true);
+    this.permits = new Semaphore(pinCount);
   }
 
   /** Pins {@code page}, which may wait for the disk, and returns its address. */

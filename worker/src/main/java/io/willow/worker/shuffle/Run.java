@@ -20,6 +20,7 @@ final class Run {
   private final int dataBytes;
   private final Semaphore indexBudget;
   private final int @Nullable [] cachedIndex;
+  private volatile boolean isFreed;
 
   /** {@code indexBudget} has one permit for each index entry that may be on the heap. */
   Run(Page[] pages, int pageBytes, int[] partitionEnds, Semaphore indexBudget) {
@@ -33,6 +34,10 @@ final class Run {
   /** Returns the offset of the index, aligned so that no entry spans two pages. */
   static int getIndexOffset(int dataBytes) {
     return (dataBytes + 3) & -4;
+  }
+
+  int pageBytes() {
+    return pageBytes;
   }
 
   int dataBytes() {
@@ -81,8 +86,13 @@ final class Run {
     }
   }
 
+  boolean isFreed() {
+    return isFreed;
+  }
+
   /** Frees the pages and the cached index. Called once. */
   void free() {
+    isFreed = true;
     for (Page page : pages) {
       page.free();
     }

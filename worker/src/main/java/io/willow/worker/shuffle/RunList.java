@@ -11,11 +11,6 @@ import java.util.List;
  * partition's segments, because reading a spilled segment costs at least one whole page.
  */
 final class RunList implements AutoCloseable {
-  /** Small enough that the current page of every merged run stays in the pool. */
-  private static final int MERGE_FAN_IN = 32;
-
-  private static final int MAX_PREFETCH_PAGES = 8;
-
   private final TaskContext task;
   private final int partitionCount;
   private final ShuffleStore store;
@@ -48,15 +43,15 @@ final class RunList implements AutoCloseable {
    * Merges full groups of runs of one level, so each byte is copied a logarithmic number of times.
    */
   void mergeFullLevels() {
-    int first = runs.size() - MERGE_FAN_IN;
+    int first = runs.size() - RunMerge.FAN_IN;
     while (first >= 0 && levels.get(first).equals(levels.getLast()) && tryMergeFrom(first)) {
-      first = runs.size() - MERGE_FAN_IN;
+      first = runs.size() - RunMerge.FAN_IN;
     }
   }
 
   /** Merges the longest suffix of runs that needs it, and transfers all runs to the result. */
   List<Run> finish() {
-    int first = Math.max(0, runs.size() - 2 * MERGE_FAN_IN);
+    int first = Math.max(0, runs.size() - 2 * RunMerge.FAN_IN);
     while (first < runs.size() - 1 && !tryMergeFrom(first)) {
       first++;
     }
@@ -82,42 +77,16 @@ final class RunList implements AutoCloseable {
   }
 
   private Run mergeRuns(List<Run> sources) {
-    int[] positions = new int[sources.size()];
-    sources.forEach(source -> source.prefetchPages(0, 1));
     try (RunWriter writer = newRunWriter()) {
-      for (int partition = 0; partition < partitionCount; partition++) {
-        for (int index = 0; index < positions.length; index++) {
-          int end = sources.get(index).readStartOffset(partition + 1, pinner);
-          moveSegment(sources.get(index), positions[index], end, writer);
-          positions[index] = end;
-        }
-        writer.endPartition(partition);
-        task.safePoint();
-      }
-      return writer.finish();
+      return new RunMerge(pinner, writer, this::freeCopiedPage).mergeRuns(sources, partitionCount);
     }
   }
 
-  private void moveSegment(Run source, int start, int end, RunWriter writer) {
-    while (start < end) {
-      PageSlice slice = source.getSlice(start, end);
-      if (slice.offset() + slice.length() == task.pageBytes()) {
-        // Covers the rest of this segment and the start of the next.
-        source.prefetchPages(
-            start + slice.length(),
-            Math.min(1 + (end - start) / task.pageBytes(), MAX_PREFETCH_PAGES));
-      }
-      long address = pinner.pin(slice.page());
-      try {
-        writer.append(address + slice.offset(), slice.length());
-      } finally {
-        pinner.unpin(slice.page());
-      }
-      if (slice.offset() + slice.length() == task.pageBytes()) {
-        slice.page().free();
-      }
-      start += slice.length();
+  private void freeCopiedPage(PageSlice slice) {
+    if (slice.offset() + slice.length() == task.pageBytes()) {
+      slice.page().free();
     }
+    task.safePoint();
   }
 
   @Override

@@ -92,7 +92,7 @@ public final class ShuffleReader implements Operator {
 
   private SourceStream openStream(ShuffleSource source, Reservation reservation) {
     return source.worker().id().equals(store.workerId())
-        ? new LocalStream(source, store, reservation)
+        ? new LocalStream(source, store, context.task(), reservation)
         : new RemoteStream(source, connections, context.task(), reservation);
   }
 

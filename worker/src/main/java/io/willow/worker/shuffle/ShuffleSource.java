@@ -37,6 +37,7 @@ record ShuffleSource(WorkerAddress worker, DataRequest.FetchShuffle request) {
             input.endPartition(),
             taskIndexes,
             attempts,
+            input.endMap() - input.firstMap() == locations.mapCount(),
             0));
   }
 

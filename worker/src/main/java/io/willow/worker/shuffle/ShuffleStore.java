@@ -4,6 +4,7 @@ import io.willow.memory.MemoryManager;
 import io.willow.memory.MemoryStatistics;
 import io.willow.memory.PageLostException;
 import io.willow.memory.Reservation;
+import io.willow.memory.SpillDiskFullException;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.DataRequest;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 
@@ -27,6 +29,7 @@ public final class ShuffleStore implements AutoCloseable {
   private final PagePinner pinner;
   private final Semaphore indexBudget;
   private final DictionaryRegistry dictionaries;
+  private final MergedRuns mergedRuns;
   private final Map<TaskAttemptId, TaskOutput> outputs = new ConcurrentHashMap<>();
 
   /**
@@ -40,8 +43,15 @@ public final class ShuffleStore implements AutoCloseable {
     this.reservation =
         memory.newReservation("shuffle service", (long) servingPageCount * memory.pageBytes());
     this.pinner = new PagePinner(reservation, servingPageCount);
-    this.indexBudget = new Semaphore(indexHeapBytes / Integer.BYTES);
+    // Merged runs are read the most and created last, so they have a share of their own.
+    int indexEntryCount = indexHeapBytes / Integer.BYTES;
+    this.indexBudget = new Semaphore(indexEntryCount - indexEntryCount / 4);
+    this.mergedRuns = new MergedRuns(memory, new Semaphore(indexEntryCount / 4));
     this.dictionaries = new DictionaryRegistry(memory);
+  }
+
+  MergedRuns mergedRuns() {
+    return mergedRuns;
   }
 
   DictionaryRegistry dictionaries() {
@@ -74,6 +84,7 @@ public final class ShuffleStore implements AutoCloseable {
     TaskOutput output = outputs.remove(attemptId);
     if (output != null) {
       output.free();
+      output.runs().forEach(mergedRuns::removeGroups);
     }
   }
 
@@ -96,17 +107,21 @@ public final class ShuffleStore implements AutoCloseable {
   }
 
   /** Throws one exception for all missing outputs, so that the driver reruns them together. */
-  void checkOutputsExist(DataRequest.FetchShuffle request) {
+  List<TaskOutput> getOutputs(DataRequest.FetchShuffle request) {
+    List<TaskOutput> found = new ArrayList<>(request.outputCount());
     List<TaskAttemptId> missing = new ArrayList<>();
     for (int index = 0; index < request.outputCount(); index++) {
       TaskOutput output = outputs.get(request.getAttemptId(index));
       if (output == null || request.endPartition() > output.partitionCount()) {
         missing.add(request.getAttemptId(index));
+      } else {
+        found.add(output);
       }
     }
     if (!missing.isEmpty()) {
       throw new InputLostException(workerId, missing, false, "the output does not exist");
     }
+    return found;
   }
 
   /** Frees unreadable outputs, and returns the exception that reports them. */
@@ -129,6 +144,7 @@ public final class ShuffleStore implements AutoCloseable {
             1,
             new int[] {id.taskIndex()},
             new long[] {id.attempt()},
+            false,
             0),
         connection);
   }
@@ -137,7 +153,7 @@ public final class ShuffleStore implements AutoCloseable {
       throws IOException {
     SliceCursor cursor;
     try {
-      cursor = new SliceCursor(this, request, pinner);
+      cursor = new SliceCursor(this, request, pinner, CompletableFuture::join);
     } catch (InputLostException e) {
       ChunkStream.writeFailure(
           connection, new RemoteFailure(e.failure().message(), e.failure().attempts()));
@@ -145,7 +161,7 @@ public final class ShuffleStore implements AutoCloseable {
     }
     try {
       new SliceSender(connection).sendSlices(cursor);
-    } catch (InputLostException e) {
+    } catch (InputLostException | SpillDiskFullException e) {
       // A chunk cannot be abandoned. The reader resumes on a new connection, and learns the cause.
       throw new IOException(e);
     }
@@ -154,6 +170,7 @@ public final class ShuffleStore implements AutoCloseable {
   @Override
   public void close() {
     outputs.keySet().forEach(this::removeOutput);
+    mergedRuns.close();
     dictionaries.close();
     reservation.close();
   }

@@ -1,9 +1,17 @@
 package io.willow.worker.shuffle;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.memory.PageLostException;
 import io.willow.rpc.data.DataRequest;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over the page slices of a partition range in several task outputs, in an order that is
@@ -13,29 +21,63 @@ final class SliceCursor {
   private static final int MAX_LOOKAHEAD_SLICES = 64;
   private static final int MAX_LOOKAHEAD_BYTES = 512 << 10;
 
-  private record Entry(PageSlice slice, int outputIndex) {}
+  /** A merge costs as much as a fetch of all partitions, so only many fetches repay it. */
+  private static final int MIN_READERS_FOR_MERGING = 64;
+
+  /** A slice of the runs {@code [firstRun, endRun)}, which are several if they were merged. */
+  private record Entry(PageSlice slice, int firstRun, int endRun) {}
 
   private final ShuffleStore store;
   private final DataRequest.FetchShuffle request;
   private final PagePinner pinner;
+  private final Consumer<CompletableFuture<?>> waiter;
+  private final List<TaskOutput> outputs;
+  private final List<Run> runs = new ArrayList<>();
+  private final boolean isMerging;
   private final ArrayDeque<Entry> lookahead = new ArrayDeque<>();
   private int lookaheadBytes;
   private long skipBytes;
 
-  // The end of the lookahead: the rest of the current segment is [position, end).
-  private int outputIndex = -1;
-  private List<Run> runs = List.of();
-  private int runIndex;
+  // The end of the lookahead: the rest of the current segment is [position, end) of currentRun.
+  private @Nullable Run currentRun;
+  private int firstRun;
+  private int endRun;
   private int position;
   private int end;
 
-  /** Throws {@link InputLostException} if any requested output is missing. */
-  SliceCursor(ShuffleStore store, DataRequest.FetchShuffle request, PagePinner pinner) {
-    store.checkOutputsExist(request);
+  /**
+   * Throws {@link InputLostException} if any requested output is missing.
+   *
+   * @param waiter waits for a merge; a task gives up its core meanwhile
+   */
+  SliceCursor(
+      ShuffleStore store,
+      DataRequest.FetchShuffle request,
+      PagePinner pinner,
+      Consumer<CompletableFuture<?>> waiter) {
     this.store = store;
     this.request = request;
     this.pinner = pinner;
+    this.waiter = waiter;
     this.skipBytes = request.skipBytes();
+    this.outputs = store.getOutputs(request);
+    long estimatedBytes = 0;
+    for (TaskOutput output : outputs) {
+      for (Run run : output.runs()) {
+        runs.add(run);
+        estimatedBytes +=
+            (long) run.dataBytes()
+                * (request.endPartition() - request.firstPartition())
+                / output.partitionCount();
+      }
+    }
+    this.isMerging =
+        request.hasAllMaps()
+            && store
+                .mergedRuns()
+                .shouldMerge(runs.size(), estimatedBytes / Math.max(1, runs.size()))
+            && request.endPartition() - request.firstPartition()
+                < outputs.getFirst().partitionCount() / MIN_READERS_FOR_MERGING;
   }
 
   /** Extends the lookahead, and returns its size in bytes, which is 0 only at the end. */
@@ -47,36 +89,61 @@ final class SliceCursor {
     while (lookaheadBytes < MAX_LOOKAHEAD_BYTES
         && lookahead.size() < MAX_LOOKAHEAD_SLICES
         && findNextSegment()) {
-      PageSlice slice = runs.get(runIndex).getSlice(position, end);
+      PageSlice slice = requireNonNull(currentRun).getSlice(position, end);
       position += slice.length();
       slice.page().prefetch();
-      lookahead.add(new Entry(slice, outputIndex));
+      lookahead.add(new Entry(slice, firstRun, endRun));
       lookaheadBytes += slice.length();
     }
     return lookaheadBytes;
   }
 
   private boolean findNextSegment() {
-    while (position == end) {
-      if (runIndex + 1 < runs.size()) {
-        openSegment(runs.get(++runIndex));
-      } else if (outputIndex + 1 < request.outputCount()) {
-        runs = store.getOutput(request.getAttemptId(++outputIndex)).runs();
-        runIndex = -1;
-      } else {
-        return false;
+    while (position == end && endRun < runs.size()) {
+      firstRun = endRun;
+      endRun = isMerging ? MergedRuns.findGroupEnd(runs, firstRun) : firstRun + 1;
+      try {
+        openSegment(endRun - firstRun == 1 ? runs.get(firstRun) : awaitMergedRun());
+      } catch (PageLostException | IllegalStateException e) {
+        throw discardRuns(firstRun, endRun, e);
       }
     }
-    return true;
+    return position < end;
+  }
+
+  private Run awaitMergedRun() {
+    CompletableFuture<Run> merged =
+        store
+            .mergedRuns()
+            .getOrStartMerge(runs.subList(firstRun, endRun), outputs.getFirst().partitionCount());
+    if (!merged.isDone()) {
+      waiter.accept(merged.handle((_, _) -> true));
+    }
+    if (merged.isCompletedExceptionally()
+        && merged.exceptionNow() instanceof RuntimeException failure) {
+      throw failure;
+    }
+    return merged.join();
+  }
+
+  /**
+   * Frees the outputs that have the runs {@code [first, last)}, and returns the report of their
+   * loss.
+   */
+  private InputLostException discardRuns(int first, int last, RuntimeException cause) {
+    List<Run> lostRuns = runs.subList(first, last);
+    return store.discardOutputs(
+        IntStream.range(0, outputs.size())
+            .filter(index -> !Collections.disjoint(outputs.get(index).runs(), lostRuns))
+            .mapToObj(request::getAttemptId)
+            .toList(),
+        cause);
   }
 
   private void openSegment(Run run) {
-    try {
-      position = run.readStartOffset(request.firstPartition(), pinner);
-      end = run.readStartOffset(request.endPartition(), pinner);
-    } catch (PageLostException | IllegalStateException e) {
-      throw store.discardOutputs(List.of(request.getAttemptId(outputIndex)), e);
-    }
+    currentRun = run;
+    position = run.readStartOffset(request.firstPartition(), pinner);
+    end = run.readStartOffset(request.endPartition(), pinner);
     int skipped = (int) Math.min(skipBytes, end - position);
     position += skipped;
     skipBytes -= skipped;
@@ -98,7 +165,7 @@ final class SliceCursor {
       address = pinner.pin(slice.page());
     } catch (PageLostException | IllegalStateException e) {
       // The page failed its checksum, or the output was released during the read.
-      throw store.discardOutputs(List.of(request.getAttemptId(entry.outputIndex)), e);
+      throw discardRuns(entry.firstRun, entry.endRun, e);
     }
     int consumed;
     try {
@@ -107,7 +174,7 @@ final class SliceCursor {
       pinner.unpin(slice.page());
     }
     if (consumed < slice.length()) {
-      lookahead.addFirst(new Entry(slice.skip(consumed), entry.outputIndex));
+      lookahead.addFirst(new Entry(slice.skip(consumed), entry.firstRun, entry.endRun));
     }
     lookaheadBytes -= consumed;
     return consumed;

@@ -285,6 +285,31 @@ class ShuffleTest {
   }
 
   @Test
+  void mergesOutputsOfManyMapsWithoutMixingSubsets() throws IOException {
+    startNodes(false);
+    DataNode source = nodes.get(1);
+    long idlePageCount = source.memory.getStatistics().pages().liveCount();
+    Random random = new Random(1);
+    int mapCount = 70;
+    int partitionCount = 200;
+    List<List<Object>> rows = generateRows(random, 50 * mapCount);
+    for (int map = 0; map < mapCount; map++) {
+      writeRows(1, partitionCount, rows.subList(50 * map, 50 * (map + 1)), random);
+    }
+    long unmergedPageCount = source.memory.getStatistics().pages().liveCount();
+    for (int firstMap : new int[] {0, 3}) {
+      List<List<Object>> actual = new ArrayList<>();
+      for (int partition = 0; partition < partitionCount; partition++) {
+        actual.addAll(readRows(partition, partition + 1, firstMap, mapCount, () -> {}));
+      }
+      assertThat(countRows(actual)).isEqualTo(countRows(rows.subList(50 * firstMap, rows.size())));
+    }
+    assertThat(source.memory.getStatistics().pages().liveCount()).isGreaterThan(unmergedPageCount);
+    IntStream.range(0, mapCount).forEach(map -> source.shuffle.removeOutput(getMapId(map)));
+    assertThat(source.memory.getStatistics().pages().liveCount()).isEqualTo(idlePageCount);
+  }
+
+  @Test
   void transfersAThousandColumns() throws IOException {
     startNodes(false);
     types = Collections.nCopies(112, TYPES).stream().flatMap(List::stream).toList();

@@ -1,4 +1,4 @@
-package io.willow.bench.sort;
+package io.willow.bench.operator;
 
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;

@@ -1,4 +1,4 @@
-package io.willow.bench.sort;
+package io.willow.bench.operator;
 
 import io.willow.bench.EventColumns;
 import io.willow.columnar.sort.SortColumn;

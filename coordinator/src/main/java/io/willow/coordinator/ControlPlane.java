@@ -83,6 +83,7 @@ public final class ControlPlane {
       Members.Coordinator self,
       Environment environment,
       int unshardedJobCount,
+      long maxTaskBytes,
       DemandPredictor predictor) {
     this.self = self;
     this.environment = environment;
@@ -97,6 +98,7 @@ public final class ControlPlane {
             state,
             new Proposer(self.sessionId(), loop, environment.log()),
             new WorkerRegistry(loop, environment.random(), state.members(), router),
+            maxTaskBytes,
             predictor);
     drivers =
         new DriverManager(context, environment.preparer(), environment.observer()::onProgress);

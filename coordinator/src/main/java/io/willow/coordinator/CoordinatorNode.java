@@ -121,6 +121,7 @@ public final class CoordinatorNode implements AutoCloseable {
             new ControlPlane.Environment(
                 loop, new SplittableRandom(), bridge, preparer, new ServiceObserver()),
             Math.toIntExact(config.getLong("coordinator.unsharded-jobs", DEFAULT_UNSHARDED_JOBS)),
+            config.getLong("coordinator.max-task-bytes", Long.MAX_VALUE),
             new DemandPredictor(
                 config.memoryPolicy().equals("peak"),
                 config.getLong("scheduler.prediction-percent", 100) / 100.0));

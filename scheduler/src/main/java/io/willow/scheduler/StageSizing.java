@@ -20,9 +20,16 @@ public final class StageSizing {
   }
 
   private final int coreCount;
+  private final long taskBytesLimit;
   private final long maxShuffleTaskBytes;
 
   public StageSizing(ClusterCapacity capacity) {
+    this(capacity, Long.MAX_VALUE);
+  }
+
+  /** {@code taskBytesLimit} caps each task's input, even below the size that is efficient. */
+  public StageSizing(ClusterCapacity capacity, long taskBytesLimit) {
+    this.taskBytesLimit = Math.max(1, taskBytesLimit);
     coreCount = Math.max(1, capacity.coreCount());
     // Operator state is about twice its input, and one task per core holds state at a time.
     maxShuffleTaskBytes =
@@ -60,7 +67,8 @@ public final class StageSizing {
   }
 
   private long chooseTaskBytes(long totalBytes, long maxTaskBytes) {
-    return Math.clamp(totalBytes / coreCount, MIN_TASK_BYTES, maxTaskBytes);
+    return Math.min(
+        taskBytesLimit, Math.clamp(totalBytes / coreCount, MIN_TASK_BYTES, maxTaskBytes));
   }
 
   private static List<TaskSlice> groupAdjacent(

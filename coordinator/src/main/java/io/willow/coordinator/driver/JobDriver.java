@@ -264,7 +264,10 @@ public final class JobDriver {
       if (!stage.hasLayout()) {
         stage.setLayout(
             new StageLayout(
-                assignment.epoch(), current.graph().chooseShape(stage, new StageSizing(capacity))));
+                assignment.epoch(),
+                current
+                    .graph()
+                    .chooseShape(stage, new StageSizing(capacity, context.maxTaskBytes()))));
         // Tasks start without waiting for the log. If the layout is never committed, the next
         // driver discards their output.
         context

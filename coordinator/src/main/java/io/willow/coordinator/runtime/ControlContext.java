@@ -18,6 +18,7 @@ public record ControlContext(
     ClusterState state,
     Proposer proposer,
     WorkerRegistry workers,
+    long maxTaskBytes,
     DemandPredictor predictor) {
   /** Returns the available workers that have a copy of the block. */
   public List<WorkerSession> findReplicas(BlockId blockId) {

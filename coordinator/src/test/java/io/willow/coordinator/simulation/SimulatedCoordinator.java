@@ -36,6 +36,7 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog 
             new Members.Coordinator(id, cluster.random.nextLong(1, Long.MAX_VALUE), 0, ""),
             environment,
             1,
+            Long.MAX_VALUE,
             DemandPredictor.DEFAULT);
     controlPlane.start();
     process.repeat(200, this::catchUp);

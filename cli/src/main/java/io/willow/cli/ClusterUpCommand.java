@@ -113,7 +113,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Option(
       names = "--coordinator-heap",
       paramLabel = "SIZE",
-      description = "Largest heap of each coordinator. Default: 2g.")
+      description = "Largest heap of each coordinator. Default: 2g; use 4g above 200 workers.")
   void setCoordinatorHeap(String value) {
     overrides.setProperty("coordinator-heap", value);
   }

@@ -31,7 +31,7 @@ import java.util.concurrent.locks.LockSupport;
 /** One worker: wires its services to its data port and to the coordinators. */
 public final class Worker implements AutoCloseable {
   private static final Duration IDLE_HEARTBEAT_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration BUSY_HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+
   private static final Duration ORPHAN_REPORT_INTERVAL = Duration.ofSeconds(5);
 
   /** Below this limit the kernel's self-tuned socket buffers could exceed the worker's slack. */
@@ -49,6 +49,8 @@ public final class Worker implements AutoCloseable {
   private final Thread heartbeatThread =
       Thread.ofPlatform().name("heartbeat").unstarted(this::sendHeartbeats);
   private volatile boolean isIdle;
+  private volatile Duration busyHeartbeatInterval =
+      Duration.ofMillis(WorkerCommand.SetHeartbeatInterval.INITIAL_MILLIS);
 
   /** Starts a worker, whose heartbeat thread keeps the process alive until it is closed. */
   public Worker(NodeConfig config, MemoryConfig memoryConfig) throws IOException {
@@ -119,6 +121,8 @@ public final class Worker implements AutoCloseable {
           maintenance.startCopy(blockId, target, sender::send);
       case WorkerCommand.DeleteBlocks(List<BlockId> blockIds) ->
           maintenance.startDeletion(blockIds);
+      case WorkerCommand.SetHeartbeatInterval(int busyMillis) ->
+          busyHeartbeatInterval = Duration.ofMillis(busyMillis);
       case WorkerCommand.ScrubBlocks() -> maintenance.startScrub();
       case WorkerCommand.AbortTransfers(String workerId) ->
           environment.connections().abortTransfers(workerId);
@@ -133,7 +137,7 @@ public final class Worker implements AutoCloseable {
     long lastOrphanReportNanos = System.nanoTime();
     while (!Thread.currentThread().isInterrupted()) {
       isIdle = !tasks.hasRunningAttempts();
-      LockSupport.parkNanos((isIdle ? IDLE_HEARTBEAT_INTERVAL : BUSY_HEARTBEAT_INTERVAL).toNanos());
+      LockSupport.parkNanos((isIdle ? IDLE_HEARTBEAT_INTERVAL : busyHeartbeatInterval).toNanos());
       tasks.releaseIdleStages();
       broadcastEvent(createHeartbeat());
       if (System.nanoTime() - lastOrphanReportNanos > ORPHAN_REPORT_INTERVAL.toNanos()) {

@@ -186,15 +186,7 @@ public final class HostLauncher {
     Properties configuration = createConfiguration(address.id(), address.rpcPort());
     configuration.setProperty(
         "bootstrap", Boolean.toString(!Files.exists(directory.getBootstrapMarker())));
-    List<String> flags =
-        List.of(
-            "-XX:+UseSerialGC",
-            "-Xms96m",
-            "-Xmn48m",
-            "-Xmx" + (settings.coordinatorHeapBytes() >> 20) + "m",
-            "-Xss8m",
-            "-XX:TieredStopAtLevel=1",
-            "-XX:ReservedCodeCacheSize=128m");
+    List<String> flags = CoordinatorJvmOptions.getFlags(settings.coordinatorHeapBytes());
     getProcess(address.id())
         .start(
             "willow-coordinator", "io.willow.coordinator.CoordinatorMain", flags, configuration, 0);

@@ -358,10 +358,14 @@ final class JobExecution {
             TimeUnit.NANOSECONDS.toMillis(stage.statistics.predictActiveNanos(task.slice));
         if (nowMillis - attempt.startedAtMillis()
             > Math.max(MIN_STRAGGLER_MILLIS, STRAGGLER_FACTOR * expectedMillis)) {
-          tryStartAttempt(
-              stage,
-              task,
-              worker -> !worker.equals(attempt.worker()) && worker.getSlots().hasIdleCore());
+          String refusal =
+              tryStartAttempt(
+                  stage,
+                  task,
+                  worker -> !worker.equals(attempt.worker()) && worker.getSlots().hasIdleCore());
+          if (refusal != null) {
+            return;
+          }
         }
       }
     }

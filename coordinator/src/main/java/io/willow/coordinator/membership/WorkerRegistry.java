@@ -31,6 +31,11 @@ public final class WorkerRegistry {
   private static final long ABORT_INTERVAL_MILLIS = 1_000;
   private static final long MIN_FREE_DISK_BYTES = 64L << 20;
 
+  /** The heartbeat interval grows in steps of this many workers, which bounds the total rate. */
+  private static final int WORKERS_PER_HEARTBEAT_STEP = 100;
+
+  private static final int MAX_HEARTBEAT_MILLIS = 1_000;
+
   /** Observes availability changes. The two calls alternate for each session. */
   public interface Listener {
     void onWorkerAvailable(WorkerSession worker);
@@ -144,11 +149,23 @@ public final class WorkerRegistry {
     setAvailable(worker, true);
     if (event instanceof WorkerEvent.Heartbeat heartbeat) {
       worker.heartbeat = heartbeat;
+      adjustHeartbeatInterval(worker);
       var tasks = heartbeat.memory().tasks();
       placement.setReportedTaskCount(
           worker.getSlots(), tasks.queuedCount() + tasks.admittedCount());
     }
     return true;
+  }
+
+  private void adjustHeartbeatInterval(WorkerSession worker) {
+    int stepCount = Math.ceilDiv(sessions.size(), WORKERS_PER_HEARTBEAT_STEP);
+    int millis =
+        Math.min(
+            MAX_HEARTBEAT_MILLIS, stepCount * WorkerCommand.SetHeartbeatInterval.INITIAL_MILLIS);
+    if (millis != worker.heartbeatMillis) {
+      worker.heartbeatMillis = millis;
+      worker.send(new WorkerCommand.SetHeartbeatInterval(millis));
+    }
   }
 
   /** Places no task on {@code worker} for a while, so that one that fails fast attracts no work. */

@@ -16,6 +16,7 @@ public final class WorkerSession {
   boolean isClosed;
   boolean isAvailable;
   int backoffCount;
+  int heartbeatMillis = WorkerCommand.SetHeartbeatInterval.INITIAL_MILLIS;
 
   WorkerSession(WorkerInfo info, WorkerChannel channel, long nowMillis) {
     this.info = info;

@@ -68,6 +68,11 @@ public sealed interface WorkerCommand {
 
   record DeleteBlocks(List<BlockId> blockIds) implements WorkerCommand {}
 
+  /** Sets the time between the heartbeats of a worker that has tasks. */
+  record SetHeartbeatInterval(int busyMillis) implements WorkerCommand {
+    public static final int INITIAL_MILLIS = 100;
+  }
+
   /** Verifies every local block now, instead of at the next periodic scrub. */
   record ScrubBlocks() implements WorkerCommand {}
 

@@ -18,7 +18,8 @@ public sealed interface WorkerEvent {
   record Register(WorkerInfo worker, Map<Long, Long> jobEpochs) implements WorkerEvent {}
 
   /**
-   * Sent every second, and every 100 ms while the worker has tasks from this coordinator.
+   * Sent every second, or as {@link WorkerCommand.SetHeartbeatInterval} says while the worker has
+   * tasks.
    *
    * @param memory the worker's memory, executor and spill counters since it started
    * @param freeDiskBytes the usable space in the data directory

@@ -33,6 +33,13 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
   private static final int INTERVAL_SECONDS = 10;
   private static final int JOBS_PER_RUN = 1_000;
   private static final int MAX_QUEUED_RUNS = 20;
+  private static final String WIDE_JOB =
+      """
+      CREATE TABLE t%d AS
+      SELECT url, MAX(user_agent) AS a, MAX(event_id) AS e, MAX(user_id) AS u, SUM(score) AS s
+      FROM (SELECT * FROM events UNION ALL SELECT * FROM events UNION ALL SELECT * FROM events)
+      GROUP BY url
+      """;
 
   /** What is measured: task starts with all slots full, or commits of small two-stage jobs. */
   private enum Scenario {
@@ -106,12 +113,7 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
   }
 
   private void measureTaskStarts(WillowClient client, StubFleet fleet) throws InterruptedException {
-    String runId =
-        submitJobs(
-            client,
-            0,
-            jobCount,
-            "CREATE TABLE t%d AS SELECT url, COUNT(*) AS n FROM events GROUP BY url");
+    String runId = submitJobs(client, 0, jobCount, WIDE_JOB);
     for (int seconds = INTERVAL_SECONDS; seconds <= durationSeconds; seconds += INTERVAL_SECONDS) {
       long startNanos = System.nanoTime();
       fleet.endInterval();

@@ -38,6 +38,7 @@ final class StubWorker {
   private final WorkerInfo info;
   private final AtomicInteger taskCount = new AtomicInteger();
   private final Set<BlockId> blocks = ConcurrentHashMap.newKeySet();
+  private volatile int busyHeartbeatMillis = WorkerCommand.SetHeartbeatInterval.INITIAL_MILLIS;
 
   StubWorker(StubFleet fleet, String id, int slotCount) {
     this.fleet = fleet;
@@ -89,7 +90,7 @@ final class StubWorker {
 
     void sendHeartbeat() {
       channel.send(createHeartbeat());
-      fleet.schedule(taskCount.get() > 0 ? 100 : 1_000, this::sendHeartbeat);
+      fleet.schedule(taskCount.get() > 0 ? busyHeartbeatMillis : 1_000, this::sendHeartbeat);
     }
 
     void handleCommand(WorkerCommand command) {
@@ -105,6 +106,8 @@ final class StubWorker {
         case WorkerCommand.ListBlocks list ->
             channel.send(new WorkerEvent.BlockList(list.requestId(), List.copyOf(blocks), true));
         case WorkerCommand.DeleteBlocks delete -> delete.blockIds().forEach(blocks::remove);
+        case WorkerCommand.SetHeartbeatInterval interval ->
+            busyHeartbeatMillis = interval.busyMillis();
         default -> {}
       }
     }

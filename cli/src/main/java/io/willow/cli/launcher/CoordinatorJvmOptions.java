@@ -1,0 +1,26 @@
+package io.willow.cli.launcher;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The JVM flags of a coordinator; journal/control-plane-scale.md has the measurements. */
+final class CoordinatorJvmOptions {
+  private static final long LOW_LATENCY_HEAP_BYTES = 4L << 30;
+
+  /** For a coordinator that shares its cores and memory with a few workers. */
+  private static final List<String> SMALL_FOOTPRINT_FLAGS =
+      List.of("-XX:+UseSerialGC", "-Xms96m", "-Xmn48m", "-XX:TieredStopAtLevel=1");
+
+  /** For a large cluster, where each collection pause leaves many task slots empty. */
+  private static final List<String> LOW_LATENCY_FLAGS = List.of("-XX:+UseZGC");
+
+  private CoordinatorJvmOptions() {}
+
+  static List<String> getFlags(long heapBytes) {
+    List<String> flags =
+        new ArrayList<>(
+            List.of("-Xmx" + (heapBytes >> 20) + "m", "-Xss8m", "-XX:ReservedCodeCacheSize=128m"));
+    flags.addAll(heapBytes >= LOW_LATENCY_HEAP_BYTES ? LOW_LATENCY_FLAGS : SMALL_FOOTPRINT_FLAGS);
+    return flags;
+  }
+}

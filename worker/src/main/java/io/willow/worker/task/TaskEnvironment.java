@@ -1,4 +1,6 @@
 package io.willow.worker.task;
+import io.willow.format.buffer.PageCache;
+import org.jspecify.annotations.Nullable;
 
 import io.willow.format.io.ExternalStorage;
 import io.willow.memory.MemoryManager;
@@ -12,4 +14,4 @@ public record TaskEnvironment(
     ShuffleStore shuffle,
     BlockStore blocks,
     ConnectionPool connections,
-    ExternalStorage externalStorage) {}
+    ExternalStorage externalStorage, @Nullable PageCache pageCache) {}

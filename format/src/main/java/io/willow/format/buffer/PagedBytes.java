@@ -81,7 +81,7 @@ public final class PagedBytes implements AutoCloseable {
       long pageOffset = (offset + done) % pageBytes;
       long count = Math.min(bytes - done, pageBytes - pageOffset);
       Page page = requireNonNull(pages.get(index));
-      if (!page.isResident()) {
+      if (pageOffset == 0) {
         prefetchPages(index);
       }
       reservation.pinReadOnly(page);

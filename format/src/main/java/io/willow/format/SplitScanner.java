@@ -44,7 +44,7 @@ public final class SplitScanner {
   }
 
   private static void scanSplit(ScanContext context, FileOpener opener, ScanSplit split) {
-    try (TaskInputFile file = new TaskInputFile(context.task(), opener, split.file())) {
+    try (InputFile file = new TaskInputFile(context.task(), opener, split.file())) {
       switch (split.format()) {
         case FileFormat.Parquet _ -> ParquetScanner.scanSplit(context, split, file);
         case FileFormat.Text text -> new TextScanner(context, split, text, file).scanSplit();

@@ -1,6 +1,4 @@
 package io.willow.worker;
-import io.willow.format.buffer.PageCache;
-import org.jspecify.annotations.Nullable;
 
 import io.willow.format.io.ExternalStorage;
 import io.willow.memory.MemoryConfig;
@@ -79,7 +77,7 @@ public final class Worker implements AutoCloseable {
                 connections,
                 blockId -> broadcastEvent(new WorkerEvent.BlockCorrupt(blockId))),
             connections,
-            new ExternalStorage(config.toProperties()), createPageCache(config));
+            new ExternalStorage(config.toProperties()));
     tasks = new TaskService(environment);
     maintenance = new BlockMaintenance(environment.blocks());
     dataServer =
@@ -110,11 +108,6 @@ public final class Worker implements AutoCloseable {
               this::handleCommand));
     }
     heartbeatThread.start();
-  }
-
-  private static @Nullable PageCache createPageCache(NodeConfig config) {
-    long capacityBytes = config.getLong("worker.page-cache.bytes", 0);
-    return capacityBytes > 0 ? new PageCache(capacityBytes) : null;
   }
 
   private void handleCommand(WorkerCommand command, EventSink sender) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class Buffer {
   private final BufferAllocator allocator;
   private @Nullable Page page;
-  private boolean isCached; private long address;
+  private long address;
   private long capacity;
 
   Buffer(BufferAllocator allocator) {
@@ -58,17 +58,9 @@ public final class Buffer {
     }
   }
 
-  /** Replaces the content by a cached page. Free the buffer before writing to it again. */
-public boolean tryLoadFrom(PageCache cache, PageCache.Key key) {
- Page cachedPage = cache.findPage(key);
- free();
- if (cachedPage == null || !allocator.tryPinCachedPage(cachedPage)) { return false; }
- page = cachedPage; address = cachedPage.address(); isCached = true; return true; }
-
-/** Shares the content with other tasks. Free the buffer before writing to it again. */
-public void publishTo(PageCache cache, PageCache.Key key) { if (page != null) { isCached = true; cache.addPage(key, page); } }
-
-public void free() { if (page != null) { allocator.releasePage(page, isCached); isCached = false;
+  public void free() {
+    if (page != null) {
+      allocator.freePage(page);
       page = null;
     }
     address = 0;

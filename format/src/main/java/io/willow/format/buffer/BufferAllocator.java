@@ -47,9 +47,9 @@ public final class BufferAllocator implements AutoCloseable {
     return overflow.allocate(bytes);
   }
 
-  boolean tryPinCachedPage(Page page) { return reservation.tryEnsureAvailable(page.sizeBytes()) && reservation.pinIfResident(page); }
-
-void releasePage(Page page, boolean isCached) { if (isCached) { reservation.unpinDiscardable(page); } else { reservation.free(page); } }
+  void freePage(Page page) {
+    reservation.free(page);
+  }
 
   @Override
   public void close() {

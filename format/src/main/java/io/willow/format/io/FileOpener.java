@@ -1,6 +1,4 @@
 package io.willow.format.io;
-import io.willow.format.buffer.PageCache;
-import org.jspecify.annotations.Nullable;
 
 import io.willow.plan.DataFile;
 import java.io.IOException;
@@ -9,7 +7,4 @@ import java.io.IOException;
 @FunctionalInterface
 public interface FileOpener {
   InputFile open(DataFile file) throws IOException;
-
-/** Returns the cache for the decompressed pages of these files, if there is one. */
-default @Nullable PageCache pageCache() { return null; }
 }

@@ -1,6 +1,4 @@
 package io.willow.format.io;
-import io.willow.format.buffer.PageCache;
-import org.jspecify.annotations.Nullable;
 
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
@@ -12,15 +10,12 @@ import java.nio.ByteBuffer;
 /** An input file whose blocking calls give up the task's core. */
 public final class TaskInputFile implements InputFile {
   private final TaskContext task;
-  private final DataFile dataFile; private final @Nullable PageCache pageCache; private final InputFile delegate;
+  private final InputFile delegate;
 
   public TaskInputFile(TaskContext task, FileOpener opener, DataFile file) throws IOException {
     this.task = task;
-    delegate = task.callBlocking(() -> opener.open(file)); dataFile = file; pageCache = opener.pageCache(); }
-
-public DataFile dataFile() { return dataFile; }
-
-public @Nullable PageCache pageCache() { return pageCache; }
+    delegate = task.callBlocking(() -> opener.open(file));
+  }
 
   @Override
   public void read(long position, ByteBuffer target) throws IOException {

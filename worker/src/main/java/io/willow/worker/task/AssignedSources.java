@@ -1,6 +1,4 @@
 package io.willow.worker.task;
-import io.willow.format.buffer.PageCache;
-import org.jspecify.annotations.Nullable;
 
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
@@ -40,9 +38,8 @@ record AssignedSources(
     return getInput(scan.id(), TaskInput.Scan.class).splits();
   }
 
-  @Override public @Nullable PageCache pageCache() { return environment.pageCache(); }
-
-@Override public Operator createExchangeReader(OperatorContext context, PlanNode.Exchange exchange) {
+  @Override
+  public Operator createExchangeReader(OperatorContext context, PlanNode.Exchange exchange) {
     TaskInput.Shuffle input = getInput(exchange.id(), TaskInput.Shuffle.class);
     MapLocations locations = mapLocations.get(input.stageId());
     if (locations == null) {

@@ -1,6 +1,4 @@
 package io.willow.worker.task;
-import io.willow.format.buffer.PageCache;
-import org.jspecify.annotations.Nullable;
 
 import io.willow.format.io.ExternalStorage;
 import io.willow.memory.MemoryManager;
@@ -14,4 +12,4 @@ public record TaskEnvironment(
     ShuffleStore shuffle,
     BlockStore blocks,
     ConnectionPool connections,
-    ExternalStorage externalStorage, @Nullable PageCache pageCache) {}
+    ExternalStorage externalStorage) {}

@@ -1,5 +1,4 @@
 package io.willow.format.parquet.read;
-import io.willow.format.buffer.PageCache;
 
 import io.willow.format.MalformedDataException;
 import io.willow.format.buffer.Buffer;
@@ -7,7 +6,7 @@ import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.ByteSource;
 import io.willow.format.buffer.ByteWindow;
 import io.willow.format.codec.Decompressor;
-import io.willow.format.io.TaskInputFile;
+import io.willow.format.io.InputFile;
 import io.willow.format.parquet.RowGroupMetadata.Chunk;
 import io.willow.format.parquet.Thrift;
 import io.willow.memory.NativeMemory;
@@ -34,7 +33,7 @@ final class PageReader {
   /** Above the best ratio of any codec but Brotli; rejects a corrupt size before allocating it. */
   private static final long MAX_COMPRESSION_RATIO = 1 << 16;
 
-  private final TaskInputFile file;
+  private final InputFile file;
   private final int readAheadBytes;
   private final int maxWholePageBytes;
   private final Chunk chunk;
@@ -118,15 +117,10 @@ final class PageReader {
     }
     CompressionCodec codec = chunk.codec();
     boolean isRaw = !isCompressed || pageBytes == 0 || codec == CompressionCodec.UNCOMPRESSED;
-    PageCache cache = file.pageCache();
-if (cache != null) { pageBuffer.free(); }
-boolean isCacheable = !isRaw && prefixBytes == 0 && pageBytes >= PageCache.MIN_PAGE_BYTES;
-PageCache.Key key = new PageCache.Key(file.dataFile(), nextHeaderOffset);
-if (pageBytes > maxWholePageBytes && (isRaw || Decompressor.supportsStreaming(codec))) {
+    if (pageBytes > maxWholePageBytes && (isRaw || Decompressor.supportsStreaming(codec))) {
       return openLargeBody(prefixBytes, prefix, isRaw, pageBytes);
     }
-    if (cache != null && isCacheable && pageBuffer.tryLoadFrom(cache, key)) { skipBody(); return new ByteWindow(pageBuffer.address(), pageBytes); }
-long body = readBody(isRaw ? pageBuffer : sharedInputBuffer);
+    long body = readBody(isRaw ? pageBuffer : sharedInputBuffer);
     verifyChecksum(new ByteWindow(body, header.getCompressed_page_size()));
     if (prefixBytes > 0) {
       NativeMemory.copy(body, prefix.ensureCapacity(prefixBytes), prefixBytes);
@@ -136,8 +130,7 @@ long body = readBody(isRaw ? pageBuffer : sharedInputBuffer);
     }
     long page = pageBuffer.ensureCapacity(pageBytes);
     decompressor.decompress(codec, body + prefixBytes, (int) storedBytes, page, pageBytes);
-if (cache != null && isCacheable) { pageBuffer.publishTo(cache, key); }
-return new ByteWindow(page, pageBytes);
+    return new ByteWindow(page, pageBytes);
   }
 
   /** Returns the address of the stored body: in the read-ahead, or else read to {@code target}. */

@@ -2,7 +2,7 @@ package io.willow.format.parquet.read;
 
 import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
-import io.willow.format.io.TaskInputFile;
+import io.willow.format.io.InputFile;
 import io.willow.format.parquet.ColumnMapping;
 import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.FooterReader;
@@ -24,7 +24,7 @@ public final class ParquetScanner implements FooterReader.Visitor {
     this.split = split;
   }
 
-  public static void scanSplit(ScanContext context, ScanSplit split, TaskInputFile file)
+  public static void scanSplit(ScanContext context, ScanSplit split, InputFile file)
       throws IOException {
     ParquetScanner scanner = new ParquetScanner(context, split);
     FooterReader.readFooter(file, split.file().length(), scanner);

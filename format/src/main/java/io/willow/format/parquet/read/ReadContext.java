@@ -3,7 +3,7 @@ package io.willow.format.parquet.read;
 import io.willow.format.buffer.Buffer;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.codec.Decompressor;
-import io.willow.format.io.TaskInputFile;
+import io.willow.format.io.InputFile;
 import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.memory.Scratch;
 
@@ -14,7 +14,7 @@ import io.willow.memory.Scratch;
  * @param compressedPage holds a page between its read and its decompression
  */
 record ReadContext(
-    TaskInputFile file,
+    InputFile file,
     int readAheadBytes,
     int maxWholePageBytes,
     RowGroupMetadata rowGroup,
@@ -23,7 +23,7 @@ record ReadContext(
     Decompressor decompressor,
     Buffer compressedPage) {
   ReadContext(
-      TaskInputFile file,
+      InputFile file,
       int readAheadBytes,
       int maxWholePageBytes,
       RowGroupMetadata rowGroup,

@@ -6,7 +6,7 @@ import io.willow.format.ScanFilter.Residual;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.GrantRefusedException;
 import io.willow.format.buffer.PagedBytes;
-import io.willow.format.io.TaskInputFile;
+import io.willow.format.io.InputFile;
 import io.willow.format.parquet.ColumnMapping;
 import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.ColumnNode.Group;
@@ -46,7 +46,7 @@ final class RowGroupScanner {
   private final ScanContext context;
   private final Reservation reservation;
   private final Scratch scratch;
-  private final TaskInputFile file;
+  private final InputFile file;
   private final RowGroupMetadata rowGroup;
   private final ColumnMapping mapping;
   private final BatchAssembler assembler;
@@ -55,7 +55,7 @@ final class RowGroupScanner {
 
   RowGroupScanner(
       ScanContext context,
-      TaskInputFile file,
+      InputFile file,
       RowGroupMetadata rowGroup,
       ColumnMapping mapping,
       Residual filter) {

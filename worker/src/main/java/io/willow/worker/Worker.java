@@ -79,7 +79,11 @@ public final class Worker implements AutoCloseable {
             connections,
             new ExternalStorage(config.toProperties()));
     tasks = new TaskService(environment);
-    maintenance = new BlockMaintenance(environment.blocks());
+    long scrubIntervalSeconds =
+        config.getLong(
+            "worker.scrub.interval-seconds", BlockMaintenance.DEFAULT_SCRUB_INTERVAL.toSeconds());
+    maintenance =
+        new BlockMaintenance(environment.blocks(), Duration.ofSeconds(scrubIntervalSeconds));
     dataServer =
         transport.listen(
             config.host(),

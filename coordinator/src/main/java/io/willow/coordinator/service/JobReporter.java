@@ -42,7 +42,10 @@ final class JobReporter {
     if (access.call(control -> control.getState().jobs().findRun(runId) == null)) {
       access.commit(new Command.Barrier());
     }
-    access.waitUntil(control -> requireRun(control, runId).isFinished(), waitMillis);
+    if (!access.waitUntil(control -> requireRun(control, runId).isFinished(), waitMillis)) {
+      // Another coordinator may already have reported the run as finished.
+      access.commit(new Command.Barrier());
+    }
     Map<Long, JobProgress> progress = collectProgress();
     return access.call(control -> createReport(control, requireRun(control, runId), progress));
   }

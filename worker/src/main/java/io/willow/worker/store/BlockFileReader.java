@@ -42,7 +42,7 @@ final class BlockFileReader implements AutoCloseable {
     return dataBytes;
   }
 
-  /** Returns the block checksum, after verifying it against the chunk checksums. */
+  /** Returns the block checksum, after verifying everything that follows the data. */
   int readBlockChecksum() throws IOException {
     CRC32C checksum = new CRC32C();
     updateFromFile(
@@ -52,7 +52,16 @@ final class BlockFileReader implements AutoCloseable {
     if ((int) checksum.getValue() != blockChecksum) {
       throw new CorruptBlockException(file, "the chunk checksums fail the block checksum");
     }
+    verifyPadding();
     return blockChecksum;
+  }
+
+  /** No read depends on the padding, but damage there shows that the disk is failing. */
+  private void verifyPadding() throws IOException {
+    int length = (int) (BlockFileFormat.alignUp(dataBytes) - dataBytes);
+    if (!readFully(ByteBuffer.allocate(length), dataBytes).equals(ByteBuffer.allocate(length))) {
+      throw new CorruptBlockException(file, "the padding is not zero");
+    }
   }
 
   /** Fills {@code target} from {@code offset}, verifying every chunk. Keeps its position. */

@@ -27,7 +27,7 @@ public final class BlockMaintenance implements AutoCloseable {
   private static final int MAX_CONCURRENT_COPIES = 2;
 
   private static final int LIST_PAGE_SIZE = 2048;
-  private static final Duration SCRUB_INTERVAL = Duration.ofHours(24);
+  public static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofHours(24);
   private static final long SCRUB_BYTES_PER_SECOND = 32 << 20;
 
   private final BlockStore store;
@@ -45,9 +45,10 @@ public final class BlockMaintenance implements AutoCloseable {
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().name("block-directory").daemon().factory());
 
-  public BlockMaintenance(BlockStore store) {
+  public BlockMaintenance(BlockStore store, Duration scrubInterval) {
     this.store = store;
-    this.scrubber = Thread.ofVirtual().name("block-scrubber").start(this::scrubPeriodically);
+    this.scrubber =
+        Thread.ofVirtual().name("block-scrubber").start(() -> scrubPeriodically(scrubInterval));
   }
 
   public void startCopy(BlockId blockId, WorkerAddress target, Consumer<WorkerEvent> reply) {
@@ -110,15 +111,15 @@ public final class BlockMaintenance implements AutoCloseable {
     scrubRequests.release();
   }
 
-  private void scrubPeriodically() {
+  private void scrubPeriodically(Duration interval) {
     // The random first delay spreads the workers' scrubs, and covers workers that restart often.
-    long delayMillis = ThreadLocalRandom.current().nextLong(SCRUB_INTERVAL.toMillis());
+    long delayMillis = ThreadLocalRandom.current().nextLong(interval.toMillis());
     while (true) {
       try {
         if (scrubRequests.tryAcquire(delayMillis, TimeUnit.MILLISECONDS)) {
           scrubRequests.drainPermits();
         }
-        delayMillis = SCRUB_INTERVAL.toMillis();
+        delayMillis = interval.toMillis();
         store.directory().visitBlocks(this::scrubBlock);
       } catch (InterruptedException | InterruptedIOException _) {
         return;

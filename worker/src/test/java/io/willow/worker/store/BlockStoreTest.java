@@ -156,7 +156,8 @@ class BlockStoreTest {
   void scrubbingFindsCorruptionThatNobodyReads() throws Exception {
     writeBlock(generateBytes(600_000), () -> {});
     flipBit(getBlockFile(1), 500_000);
-    try (BlockMaintenance maintenance = new BlockMaintenance(nodes.get(1).blocks)) {
+    try (BlockMaintenance maintenance =
+        new BlockMaintenance(nodes.get(1).blocks, BlockMaintenance.DEFAULT_SCRUB_INTERVAL)) {
       maintenance.startScrub();
       assertThat(nodes.get(1).corruptBlocks.poll(1, TimeUnit.MINUTES)).isEqualTo(BLOCK_ID);
     }
@@ -177,7 +178,8 @@ class BlockStoreTest {
   void listsBlocksUntilTheyAreDeleted() throws Exception {
     writeBlock(generateBytes(100), () -> {});
     BlockingQueue<WorkerEvent> events = new LinkedBlockingQueue<>();
-    try (BlockMaintenance maintenance = new BlockMaintenance(nodes.getFirst().blocks)) {
+    try (BlockMaintenance maintenance =
+        new BlockMaintenance(nodes.getFirst().blocks, BlockMaintenance.DEFAULT_SCRUB_INTERVAL)) {
       maintenance.startListing(1, events::add);
       maintenance.startDeletion(List.of(BLOCK_ID));
       maintenance.startListing(2, events::add);

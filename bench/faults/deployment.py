@@ -1,0 +1,106 @@
+"""A cluster on this machine whose processes and disks the harness controls."""
+
+import os
+import shutil
+import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+from pathlib import Path
+
+from faults.history import wait_until
+from faults.network import Network
+from willow_cluster import ClusterClient, ClusterSettings, WillowCluster
+
+LAUNCHER = Path(__file__).parents[2] / "bin" / "willow"
+LOOPBACK_ADDRESS = "127.0.0.1"
+
+
+class Node:
+    def __init__(self, node_id: str, address: str, host: WillowCluster) -> None:
+        self.id = node_id
+        self.address = address
+        self.host = host
+        self.is_worker = node_id.startswith("worker")
+        self.data_directory = host.directory / "data" / node_id
+        self.log_directory = host.directory / "nodes" / node_id
+        self.fault_lock = threading.Lock()
+        self.pid: int | None = self.read_pid()  # None while the harness keeps the node down.
+
+    def read_pid(self) -> int:
+        return int((self.log_directory / "pid").read_text())
+
+    def send_signal(self, signal_number: int) -> None:
+        os.kill(self.read_pid(), signal_number)
+
+    def kill_process(self) -> None:
+        self.pid = None
+        self.send_signal(signal.SIGKILL)
+        threads = Path(f"/proc/{self.read_pid()}/task")
+        wait_until(lambda: not any(os.path.exists(path / "cwd") for path in threads.glob("*")), f"{self.id} to exit")
+
+    def restart_process(self) -> None:
+        self.pid = None
+        self.host.run_command("cluster", "restart-node", self.id, "--no-wait")
+        self.pid = self.read_pid()
+
+    def list_blocks(self) -> list[Path]:
+        return sorted(self.data_directory.glob("blocks/*"))
+
+
+class Deployment:
+    """Context manager. With a `network`, every node is a host of its own and uses TLS; otherwise all use loopback."""
+
+    def __init__(
+        self,
+        directory: Path,
+        settings: ClusterSettings,
+        allowed_paths: list[Path],
+        network: Network | None = None,
+        options: tuple[str, ...] = (),
+    ) -> None:
+        self.settings = settings
+        self.network = network
+        self.options = options
+        self.nodes: list[Node] = []
+        self.hosts: dict[str, WillowCluster] = {}
+        if network is None:
+            self.hosts[LOOPBACK_ADDRESS] = WillowCluster(LAUNCHER, directory / "host", settings, allowed_paths)
+        else:
+            for worker_count in [0] * settings.coordinator_count + [1] * settings.worker_count:
+                address, command_prefix = network.add_host()
+                host_settings = replace(settings, worker_count=worker_count)
+                host = WillowCluster(LAUNCHER, directory / f"host-{address}", host_settings, allowed_paths)
+                host.command_prefix = command_prefix
+                self.hosts[address] = host
+        # Clients run on the router, which reaches both sides of every partition.
+        self.cluster = ClusterClient(LAUNCHER, next(iter(self.hosts.values())).directory)
+
+    def __enter__(self) -> "Deployment":
+        if self.network is not None:
+            addresses = ",".join(list(self.hosts)[: self.settings.coordinator_count])
+            self.cluster.run_command("cluster", "init", "--coordinator-hosts", addresses)
+            for host in list(self.hosts.values())[1:]:
+                shutil.copytree(self.cluster.directory, host.directory)
+        try:
+            with ThreadPoolExecutor(len(self.hosts)) as executor:
+                self.nodes = [node for nodes in executor.map(self.start_host, self.hosts) for node in nodes]
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        for host in self.hosts.values():
+            host.stop()
+
+    def start_host(self, address: str) -> list[Node]:
+        host = self.hosts[address]
+        host.start("--host", address, *self.options)
+        return [Node(path.name, address, host) for path in sorted((host.directory / "nodes").iterdir())]
+
+    def list_workers(self) -> list[Node]:
+        return [node for node in self.nodes if node.is_worker]
+
+    def list_coordinators(self) -> list[Node]:
+        return [node for node in self.nodes if not node.is_worker]

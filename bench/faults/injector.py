@@ -1,0 +1,195 @@
+"""Draws faults from a seed and applies them. Faults overlap, but a disk is damaged only after repair."""
+
+import os
+import random
+import shutil
+import signal
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+
+from faults.deployment import Deployment, Node
+from faults.history import wait_until
+from faults.network import Network
+from faults.rest_client import RestClient
+
+# In units of the fault interval. At 10 s they straddle the heartbeat, repair and transfer timeouts.
+DURATIONS = (0.05, 0.2, 0.4, 0.6, 0.8, 1.3, 2.4)
+DISK_FAULTS = ("erased-disk", "old-disk", "flip-stored")
+WORKER_FAULTS = ("flip-stored", "flip-spilled")
+FLIPPED_BLOCK_COUNT = 20
+REPAIR_CONFIRMATION_COUNT = 10
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    node: Node
+    seconds: float
+    generator: random.Random
+
+
+@dataclass(frozen=True)
+class FlippedBit:
+    path: Path
+    offset: int
+    corrupt_byte: bytes
+
+    def is_present(self) -> bool:
+        with suppress(FileNotFoundError), self.path.open("rb") as file:
+            return os.pread(file.fileno(), 1, self.offset) == self.corrupt_byte
+        return False
+
+
+def flip_bits(path: Path, bit_count: int, generator: random.Random) -> list[FlippedBit]:
+    """Flip up to `bit_count` random bits. The node may delete or truncate `path` at any time."""
+    flips = []
+    with suppress(FileNotFoundError), path.open("r+b") as file:
+        descriptor = file.fileno()
+        for _ in range(bit_count):
+            offset = int(generator.random() * os.fstat(descriptor).st_size)
+            if original := os.pread(descriptor, 1, offset):
+                flips.append(FlippedBit(path, offset, bytes([original[0] ^ (1 << generator.randrange(8))])))
+                os.pwrite(descriptor, flips[-1].corrupt_byte, offset)
+        os.fsync(descriptor)
+    return flips
+
+
+@contextmanager
+def freeze_process(node: Node) -> Iterator[None]:
+    node.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        node.send_signal(signal.SIGCONT)
+
+
+class FaultInjector:
+    def __init__(self, deployment: Deployment, client: RestClient, seed: int) -> None:
+        self.deployment = deployment
+        self.client = client
+        self.history = client.history
+        self.generator = random.Random(seed)
+        self.threads: list[threading.Thread] = []
+        self.stored_flips: list[FlippedBit] = []
+        self.actions: dict[str, Callable[[Fault], None]] = {
+            "kill": self.kill_node,
+            "kill-many": self.kill_many_nodes,
+            "freeze": self.freeze_node,
+            "restart": lambda fault: fault.node.restart_process(),
+            "erased-disk": self.erase_disk,
+            "old-disk": self.restore_old_disk,
+            "flip-stored": self.flip_stored_bits,
+            "flip-spilled": self.flip_spilled_bits,
+        }
+        if deployment.network is not None:
+            for kind in ("partition", "one-way-partition", "partial-partition"):
+                self.actions[kind] = partial(self.partition_node, deployment.network)
+
+    def inject_faults(self, fault_count: int, interval_seconds: float, kinds: list[str] | None) -> None:
+        remaining_kinds: list[str] = []
+        for _ in range(fault_count):
+            if not remaining_kinds:
+                remaining_kinds = list(kinds or self.actions)
+                self.generator.shuffle(remaining_kinds)
+            time.sleep(interval_seconds)
+            kind = remaining_kinds.pop()
+            if kind in DISK_FAULTS:
+                self.wait_for_repair()
+            if self.history.list_events("error"):
+                break
+            fault = self.draw_fault(kind, interval_seconds)
+            self.threads.append(self.history.start_thread(partial(self.apply_fault, fault)))
+        self.wait_for_repair()
+
+    def draw_fault(self, kind: str, interval_seconds: float) -> Fault:
+        role = "worker" if kind in WORKER_FAULTS else self.generator.choice(["worker", "worker", "leader", "any"])
+        candidates = self.deployment.list_workers() if role == "worker" else self.deployment.list_coordinators()
+        node = self.generator.choice(candidates)
+        if role == "leader":
+            leader_id = self.client.find_leader_id()
+            node = next((candidate for candidate in candidates if candidate.id == leader_id), node)
+        seconds = self.generator.choice(DURATIONS) * interval_seconds
+        return Fault(kind, node, seconds, random.Random(self.generator.random()))
+
+    def apply_fault(self, fault: Fault) -> None:
+        with fault.node.fault_lock:
+            self.history.record_event("fault", kind=fault.kind, node=fault.node.id, seconds=fault.seconds)
+            self.actions[fault.kind](fault)
+            self.history.record_event("fault-end", kind=fault.kind, node=fault.node.id)
+
+    def wait_for_repair(self) -> None:
+        while self.threads:
+            self.threads.pop().join()
+        wait_until(lambda: not any(flip.is_present() for flip in self.stored_flips), "detection of flipped bits")
+        self.stored_flips.clear()
+        # Each request goes to a random coordinator, and a follower's view can lag.
+        for _ in range(REPAIR_CONFIRMATION_COUNT):
+            time.sleep(0.1)
+            wait_until(self.client.is_repaired, "all nodes to be up and all files to be repaired")
+
+    def kill_node(self, fault: Fault) -> None:
+        fault.node.kill_process()
+        time.sleep(fault.seconds)
+        fault.node.restart_process()
+
+    def kill_many_nodes(self, fault: Fault) -> None:
+        """Kill, with the fault's node, all coordinators or all nodes that no other fault holds."""
+        with ExitStack() as stack:
+            for node in fault.generator.choice([self.deployment.list_coordinators(), self.deployment.nodes]):
+                if node.fault_lock.acquire(blocking=False):
+                    stack.callback(node.fault_lock.release)
+                    node.kill_process()
+                    stack.callback(node.restart_process)
+            self.kill_node(fault)
+
+    def freeze_node(self, fault: Fault) -> None:
+        with freeze_process(fault.node):
+            time.sleep(fault.seconds)
+
+    def erase_disk(self, fault: Fault) -> None:
+        fault.node.kill_process()
+        shutil.rmtree(fault.node.data_directory)
+        time.sleep(fault.seconds)
+        fault.node.restart_process()
+
+    def restore_old_disk(self, fault: Fault) -> None:
+        node = fault.node
+        snapshot = node.host.directory / "old-disk"
+        with freeze_process(node):
+            time.sleep(0.2)  # System calls that are in progress still complete.
+            shutil.copytree(node.data_directory, snapshot, ignore=shutil.ignore_patterns("*.spill"))
+        time.sleep(fault.seconds)
+        node.kill_process()
+        shutil.rmtree(node.data_directory)
+        snapshot.rename(node.data_directory)
+        node.restart_process()
+
+    def flip_stored_bits(self, fault: Fault) -> None:
+        blocks = fault.node.list_blocks()
+        for path in fault.generator.sample(blocks, min(len(blocks), FLIPPED_BLOCK_COUNT)):
+            self.stored_flips += flip_bits(path, 1, fault.generator)
+
+    def flip_spilled_bits(self, fault: Fault) -> None:
+        """The spill file holds operator state and shuffle output. Much of it is free space, so flip many bits."""
+        for _ in range(4):
+            for path in fault.node.data_directory.glob("spill/*"):
+                flip_bits(path, 50, fault.generator)
+            time.sleep(fault.seconds / 4)
+
+    def partition_node(self, network: Network, fault: Fault) -> None:
+        peers = [address for address in self.deployment.hosts if address != fault.node.address]
+        if fault.kind == "partial-partition":
+            peers = fault.generator.sample(peers, len(peers) // 2)
+        outgoing = [(fault.node.address, peer) for peer in peers]
+        incoming = [(peer, fault.node.address) for peer in peers]
+        is_one_way = fault.kind == "one-way-partition"
+        pairs = fault.generator.choice([outgoing, incoming]) if is_one_way else outgoing + incoming
+        self.history.record_event("blocked", pairs=pairs)
+        network.set_blocked(pairs, True)
+        time.sleep(fault.seconds)
+        network.set_blocked(pairs, False)

@@ -1,0 +1,111 @@
+"""Concurrent writers and readers of one table, and the check that their history is linearizable.
+
+Each writer commits versions 1, 2, ... in turn. A version adds one batch of rows, from several files. Most
+do so by INSERT. Every fourth replaces the whole table, keeping the other writers' rows and dropping its own
+older batches. So a writer's rows are a function of its newest version, and a lost, repeated or partial
+commit shows in the next read.
+"""
+
+import random
+import threading
+import time
+from bisect import bisect_left
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from itertools import accumulate
+
+from faults.history import Event, History
+from faults.rest_client import RestClient
+
+WRITER_COUNT = 3
+REPLACE_INTERVAL = 4
+BATCH_SOURCE = "FROM events WHERE event_id % 500 = 0"
+
+
+def build_batch_query(writer: int, version: int) -> str:
+    return f"SELECT {writer} AS writer, {version} AS batch, event_id {BATCH_SOURCE}"
+
+
+def build_statement(writer: int, version: int) -> str:
+    batch = build_batch_query(writer, version)
+    if version % REPLACE_INTERVAL == 0:
+        return f"CREATE OR REPLACE TABLE ledger AS SELECT * FROM ledger WHERE writer <> {writer} UNION ALL {batch}"
+    return f"INSERT INTO ledger {batch}"
+
+
+class Ledger:
+    def __init__(self, client: RestClient, history: History, stop_event: threading.Event) -> None:
+        self.client = client
+        self.history = history
+        self.stop_event = stop_event
+
+    def create_table(self) -> None:
+        [totals] = self.client.execute_sql(f"SELECT count(*), sum(event_id) {BATCH_SOURCE}")
+        self.history.record_event("batch", totals=totals)
+        batches = " UNION ALL ".join(build_batch_query(writer, 0) for writer in range(WRITER_COUNT))
+        self.client.execute_sql(f"CREATE TABLE ledger AS {batches}")
+
+    def submit_version(self, writer: int, version: int) -> None:
+        request_id, sql = f"ledger-{writer}-{version}", build_statement(writer, version)
+        if writer == 0:
+            self.client.execute_sql(sql, request_id)
+            return
+        self.client.send_request("runs", {"id": request_id, "priority": 10, "jobs": [{"name": "ledger", "sql": sql}]})
+        # The submission is acknowledged: from here on, "not found" is a final error that fails the test.
+        [job] = self.client.wait_for_run(request_id)["jobs"]
+        if job["state"] != "committed":
+            raise RuntimeError(f"run {request_id} did not commit: {job}")
+
+    def run_writer(self, writer: int, generator: random.Random) -> None:
+        version = 0
+        with ThreadPoolExecutor() as executor:
+            while not self.stop_event.wait(generator.uniform(0, 0.5)):
+                version += 1
+                start_time = time.time()
+                # The second request repeats an id: the concurrent one, or any earlier one.
+                versions = [version, generator.choice([version, generator.randint(1, version)])]
+                first, second = (executor.submit(self.submit_version, writer, each) for each in versions)
+                first.result()
+                self.history.record_event("write", start_time=start_time, writer=writer, version=version)
+                second.result()
+
+    def read_table(self) -> None:
+        start_time = time.time()
+        rows = self.client.execute_sql("SELECT writer, batch, count(*), sum(event_id) FROM ledger GROUP BY 1, 2")
+        self.history.record_event("read", start_time=start_time, rows=sorted(rows))
+
+    def run_reader(self) -> None:
+        while not self.stop_event.wait(0.2):
+            self.read_table()
+
+
+def get_version(read: Event, writer: int) -> int:
+    return max((int(row[1]) for row in read["rows"] if row[0] == writer), default=0)
+
+
+def check_ledger(history: History) -> Iterator[str]:
+    """Yield a message for each read that no linearizable table could have returned."""
+    reads = history.list_events("read")
+    if not reads:
+        yield "the ledger was never read"
+        return
+    totals = history.list_events("batch")[0]["totals"]
+    for writer in range(WRITER_COUNT):
+        writes = [write for write in history.list_events("write") if write["writer"] == writer]
+        start_times = {write["version"]: write["start_time"] for write in writes}
+        observations = [(0.0, 0), *((write["time"], write["version"]) for write in writes)]
+        observations = sorted(observations + [(read["time"], get_version(read, writer)) for read in reads])
+        newest_versions = list(accumulate((version for _, version in observations), max))
+        for read in reads:
+            version = get_version(read, writer)
+            prefix = f"P2: the read at {read['time']:.3f} saw version {version} of writer {writer}"
+            batches = range(version - version % REPLACE_INTERVAL, version + 1)
+            expected = [[writer, batch, *totals] for batch in batches]
+            actual = [row for row in read["rows"] if row[0] == writer]
+            if actual != expected:
+                yield f"{prefix} with rows {actual}, expected {expected}"
+            minimum_version = newest_versions[bisect_left(observations, (read["start_time"], 0)) - 1]
+            if version < minimum_version:
+                yield f"{prefix}, but version {minimum_version} was acknowledged or read before it started"
+            if start_times.get(version, 0) > read["time"]:
+                yield f"{prefix} before it was submitted"

@@ -1,0 +1,131 @@
+"""Run clients against a cluster while faults hit it, and check the recorded history against P1 to P4."""
+
+import argparse
+import json
+import random
+import signal
+import sys
+import threading
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from faults.deployment import LAUNCHER, Deployment
+from faults.history import History, wait_until
+from faults.injector import FaultInjector
+from faults.ledger import WRITER_COUNT, Ledger, check_ledger
+from faults.network import Network
+from faults.nightly_client import NightlyClient, check_rounds
+from faults.ports import PortChecker
+from faults.resources import check_resources, count_checksum_failures, sample_resources, wait_for_exact_storage
+from faults.rest_client import RestClient
+from willow_cluster import ClusterClient, ClusterSettings
+
+READER_COUNT = 2
+# A flipped bit in a copy that nobody reads must be found before the next disk is lost.
+SCRUB_OPTIONS = ("--set", "worker.scrub.interval-seconds=5")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workload", type=Path, required=True, metavar="DIR")
+    parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="a new directory for data and logs")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--faults", type=int, default=11, help="the number of faults")
+    parser.add_argument("--interval", type=float, default=10, help="seconds between faults")
+    parser.add_argument("--kinds", nargs="+", help="draw only these kinds of fault")
+    parser.add_argument("--workers", type=int, default=4)
+    parser.add_argument("--worker-memory-mib", type=int, default=256)
+    parser.add_argument("--worker-cores", type=int, default=2)
+    parser.add_argument("--concurrent-rounds", type=int, default=2, help="copies of the workload that run at once")
+    parser.add_argument("--check-storage", action="store_true", help="wait for garbage collection and count the files")
+    mode = parser.add_mutually_exclusive_group()
+    mode.add_argument("--namespaces", action="store_true", help="one host per node, with TLS and partitions (root)")
+    mode.add_argument(
+        "--cluster",
+        type=Path,
+        metavar="DIR",
+        help="use this running, empty cluster; the caller injects faults and then creates the file OUT/stop",
+    )
+    return parser.parse_args()
+
+
+def run_clients(
+    arguments: argparse.Namespace, cluster: ClusterClient, client: RestClient, inject_faults: Callable[[], None]
+) -> None:
+    history, stop_event = client.history, threading.Event()
+    cluster.attach_tables(arguments.workload)
+    nightly = NightlyClient(cluster, client, arguments.workload, arguments.out / "exports", arguments.cluster is None)
+    undisturbed_round, _ = nightly.run_round()
+    nightly.record_outputs(undisturbed_round)
+    ledger = Ledger(client, history, stop_event)
+    ledger.create_table()
+
+    actions: list[Callable[[], None]] = [ledger.run_reader] * READER_COUNT
+    actions += [partial(nightly.run_rounds, stop_event)] * arguments.concurrent_rounds
+    for writer in range(WRITER_COUNT):
+        actions.append(partial(ledger.run_writer, writer, random.Random(f"{arguments.seed}-{writer}")))
+    threads = [history.start_thread(action) for action in actions]
+    history.run_recording_errors(inject_faults)
+    stop_event.set()
+    for thread in threads:
+        thread.join()
+    # P3: what was committed before the first fault has survived all of them.
+    ledger.read_table()
+    nightly.record_outputs(undisturbed_round)
+
+
+def run_on_local_cluster(arguments: argparse.Namespace, settings: ClusterSettings, history: History) -> None:
+    network = Network() if arguments.namespaces else None
+    allowed_paths = [arguments.workload, arguments.out / "exports"]
+    with Deployment(arguments.out, settings, allowed_paths, network, SCRUB_OPTIONS) as deployment:
+        client = RestClient(deployment.cluster.directory, history)
+        injector = FaultInjector(deployment, client, arguments.seed)
+        stop_event = threading.Event()
+        sampler = history.start_thread(partial(sample_resources, deployment, client, stop_event))
+        try:
+            PortChecker(deployment, client).check_ports()
+            inject_faults = partial(injector.inject_faults, arguments.faults, arguments.interval, arguments.kinds)
+            run_clients(arguments, deployment.cluster, client, inject_faults)
+            if arguments.check_storage:
+                wait_for_exact_storage(deployment, client)
+        finally:
+            stop_event.set()
+            sampler.join()
+        history.record_event("checksum-failures", counts=count_checksum_failures(deployment))
+
+
+def summarize_history(history: History) -> dict[str, object]:
+    reports = [event["report"] for event in history.list_events("report")]
+    return {
+        "faults": Counter(fault["kind"] for fault in history.list_events("fault")),
+        **{f"{name}_count": len(history.list_events(name)) for name in ("write", "read", "output", "port")},
+        "round_seconds": [round(report["seconds"]) for report in reports],
+        **{name: sum(report[name] for report in reports) for name in ("spilled_bytes", "task_retry_count")},
+    }
+
+
+def main() -> None:
+    arguments = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the nodes.
+    arguments.out = arguments.out.resolve()
+    (arguments.out / "exports").mkdir(parents=True)
+    history = History(arguments.out / "history.jsonl")
+    settings = ClusterSettings(arguments.workers, arguments.worker_memory_mib, arguments.worker_cores)
+    if arguments.cluster is None:
+        history.run_recording_errors(partial(run_on_local_cluster, arguments, settings, history))
+    else:
+        cluster = ClusterClient(LAUNCHER, arguments.cluster)
+        client = RestClient(arguments.cluster, history)
+        wait_for_stop = partial(wait_until, (arguments.out / "stop").exists, "the stop file", float("inf"))
+        history.run_recording_errors(partial(run_clients, arguments, cluster, client, wait_for_stop))
+    violations = [event["message"] for event in history.list_events("error")]
+    violations += [*check_resources(history), *check_rounds(history), *check_ledger(history)]
+    print(json.dumps({"seed": arguments.seed, "violation_count": len(violations), **summarize_history(history)}))
+    if violations:
+        sys.exit("\n".join(violations[:20]))
+
+
+if __name__ == "__main__":
+    main()

@@ -57,11 +57,9 @@ class Deployment:
         settings: ClusterSettings,
         allowed_paths: list[Path],
         network: Network | None = None,
-        options: tuple[str, ...] = (),
     ) -> None:
         self.settings = settings
         self.network = network
-        self.options = options
         self.nodes: list[Node] = []
         self.hosts: dict[str, WillowCluster] = {}
         if network is None:
@@ -69,7 +67,8 @@ class Deployment:
         else:
             for worker_count in [0] * settings.coordinator_count + [1] * settings.worker_count:
                 address, command_prefix = network.add_host()
-                host_settings = replace(settings, worker_count=worker_count)
+                options = (*settings.extra_options, "--host", address)
+                host_settings = replace(settings, worker_count=worker_count, extra_options=options)
                 host = WillowCluster(LAUNCHER, directory / f"host-{address}", host_settings, allowed_paths)
                 host.command_prefix = command_prefix
                 self.hosts[address] = host
@@ -96,7 +95,7 @@ class Deployment:
 
     def start_host(self, address: str) -> list[Node]:
         host = self.hosts[address]
-        host.start("--host", address, *self.options)
+        host.start()
         return [Node(path.name, address, host) for path in sorted((host.directory / "nodes").iterdir())]
 
     def list_workers(self) -> list[Node]:

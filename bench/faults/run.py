@@ -79,7 +79,7 @@ def run_clients(
 def run_on_local_cluster(arguments: argparse.Namespace, settings: ClusterSettings, history: History) -> None:
     network = Network() if arguments.namespaces else None
     allowed_paths = [arguments.workload, arguments.out / "exports"]
-    with Deployment(arguments.out, settings, allowed_paths, network, SCRUB_OPTIONS) as deployment:
+    with Deployment(arguments.out, settings, allowed_paths, network) as deployment:
         client = RestClient(deployment.cluster.directory, history)
         injector = FaultInjector(deployment, client, arguments.seed)
         stop_event = threading.Event()
@@ -112,7 +112,9 @@ def main() -> None:
     arguments.out = arguments.out.resolve()
     (arguments.out / "exports").mkdir(parents=True)
     history = History(arguments.out / "history.jsonl")
-    settings = ClusterSettings(arguments.workers, arguments.worker_memory_mib, arguments.worker_cores)
+    settings = ClusterSettings(
+        arguments.workers, arguments.worker_memory_mib, arguments.worker_cores, extra_options=SCRUB_OPTIONS
+    )
     if arguments.cluster is None:
         history.run_recording_errors(partial(run_on_local_cluster, arguments, settings, history))
     else:

@@ -194,7 +194,8 @@ public final class HostLauncher {
 
   private void startWorker(String id, int port) throws IOException, InterruptedException {
     WorkerJvmOptions options =
-        new WorkerJvmOptions(settings.workerMemoryBytes(), settings.workerCores());
+        new WorkerJvmOptions(
+            settings.workerMemoryBytes(), settings.workerCores(), directory.usesTls());
     Properties configuration = createConfiguration(id, port);
     configuration.setProperty("worker.memory.bytes", Long.toString(settings.workerMemoryBytes()));
     configuration.putIfAbsent("worker.pool.bytes", Long.toString(options.getPoolBytes()));

@@ -3,8 +3,15 @@ package io.willow.cli.launcher;
 import java.util.List;
 
 /** Divides a worker's memory limit between the JVM and the pool, and caps each part of the JVM. */
-public record WorkerJvmOptions(long limitBytes, int cores) {
+public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
   private static final long MEGABYTE = 1L << 20;
+
+  /** The classes and compiled code of TLS. See journal/fault-testing.md. */
+  private static final long TLS_OVERHEAD_BYTES = 24 * MEGABYTE;
+
+  public WorkerJvmOptions(long limitBytes, int cores) {
+    this(limitBytes, cores, false);
+  }
 
   /** The heap holds plans, page handles and task stacks, so it grows slowly with the pool. */
   long getHeapBytes() {
@@ -13,7 +20,8 @@ public record WorkerJvmOptions(long limitBytes, int cores) {
 
   /** Covers metaspace, code cache, compiler arenas, thread stacks, mapped JDK files and slack. */
   long getNativeOverheadBytes() {
-    return Math.min(80 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128);
+    return Math.min(80 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128)
+        + (usesTls ? TLS_OVERHEAD_BYTES : 0);
   }
 
   public long getPoolBytes() {

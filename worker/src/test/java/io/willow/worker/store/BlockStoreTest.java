@@ -134,7 +134,7 @@ class BlockStoreTest {
 
   @Test
   void survivesAndRepairsAFlippedBitInAnyPartOfTheFile() throws IOException {
-    byte[] content = generateBytes(25 * 4096); // Aligned, so that the file has no padding.
+    byte[] content = generateBytes(25 * 4096 - 3); // The file has three bytes of padding.
     writeBlock(content, () -> {});
     int fileBytes = (int) Files.size(getBlockFile(0));
     for (int offset :

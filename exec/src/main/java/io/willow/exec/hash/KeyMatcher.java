@@ -84,7 +84,7 @@ public final class KeyMatcher {
       int index = Selection.get(indexes, i);
       long isValid = validity == 0 ? 1 : Validity.getBit(validity, index);
       long value = getLong(values + (long) width * index) & -isValid;
-      long isRowValid = (~getByte(row + nullOffset) >>> nullShift) & 1;
+      long isRowValid = (~getByte(row + nullOffset) >>> nullShift) & 1L;
       if ((((value ^ getLong(row + offset)) & mask) | (isValid ^ isRowValid)) != 0) {
         putByte(flags + i, (byte) 1);
         hasMismatch = true;

@@ -32,13 +32,13 @@ public final class StubMessages {
         POOL_BYTES / 2);
   }
 
-  public static WorkerEvent.Heartbeat createHeartbeat() {
+  public static WorkerEvent.Heartbeat createHeartbeat(long spillBytes, long spillBudgetBytes) {
     MemoryStatistics memory =
         new MemoryStatistics(
             new MemoryStatistics.Grants(POOL_BYTES, 0, 0, 0, 0, 0, 0),
             new MemoryStatistics.Tasks(0, 0, 0, 0, 0, 0, 0, 0, 0),
             null,
-            new MemoryStatistics.Spill(0, 0, 0, 0, 1L << 40),
+            new MemoryStatistics.Spill(0, 0, 0, spillBytes, spillBudgetBytes),
             null);
     return new WorkerEvent.Heartbeat(memory, 1L << 40, 0, Forecast.IDLE);
   }

@@ -23,7 +23,7 @@ public final class AdmissionQueue {
   private static final int MIN_JOB_LIMIT = 128;
 
   /** Bounds the coordinator heap that plans and splits occupy. */
-  private static final int MAX_JOB_LIMIT = 1_024;
+  private static final int MAX_JOB_LIMIT = 4_096;
 
   private static final Comparator<Candidate> ORDER =
       Comparator.comparingLong(Candidate::rank).thenComparingLong(Candidate::jobId);

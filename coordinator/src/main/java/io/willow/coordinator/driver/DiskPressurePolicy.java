@@ -19,7 +19,10 @@ final class DiskPressurePolicy {
   /** The time that released data takes to show up as free space in heartbeats. */
   private static final long SETTLE_MILLIS = 2_000;
 
-  private static final long MAX_RETRY_MILLIS = 300_000;
+  private static final long MAX_RETRY_MILLIS = 120_000;
+
+  /** A task that fails more often probably fills any disk by itself. */
+  private static final int MAX_RELOCATIONS = 3;
 
   private record Suspension(long neededBytes, long retryAtMillis) {}
 
@@ -36,7 +39,8 @@ final class DiskPressurePolicy {
     lastDecisionMillis = context.loop().getElapsedMillis() - SETTLE_MILLIS;
   }
 
-  void onDiskFull() {
+  /** {@code failureCount} is how often the task that met the full disk has failed. */
+  void onDiskFull(int failureCount) {
     long nowMillis = context.loop().getElapsedMillis();
     JobDriver victim =
         drivers.stream().filter(JobDriver::isActive).max(DriverManager.RANK_ORDER).orElse(null);
@@ -44,13 +48,16 @@ final class DiskPressurePolicy {
       return;
     }
     // While most of the cluster's space is free, moving work away from the full disk suffices.
-    if (sumOverWorkers(DiskPressurePolicy::getFreeBytes)
-        > sumOverWorkers(heartbeat -> heartbeat.memory().spill().usedBytes())) {
+    if (failureCount <= MAX_RELOCATIONS
+        && sumOverWorkers(DiskPressurePolicy::getFreeBytes)
+            > sumOverWorkers(heartbeat -> heartbeat.memory().spill().usedBytes())) {
       return;
     }
     lastDecisionMillis = nowMillis;
-    int count = suspensionCounts.merge(victim.getJobId(), 1, Integer::sum);
-    long delayMillis = Math.min(MAX_RETRY_MILLIS, SETTLE_MILLIS << Math.min(count - 1, 10));
+    // Only a job that did not fit alone backs off further.
+    boolean wasAlone = drivers.stream().filter(JobDriver::isActive).count() == 1;
+    int count = suspensionCounts.merge(victim.getJobId(), wasAlone ? 1 : 0, Integer::sum);
+    long delayMillis = Math.min(MAX_RETRY_MILLIS, SETTLE_MILLIS << Math.min(count, 10));
     suspended.put(victim, new Suspension(victim.suspend(), nowMillis + delayMillis));
   }
 
@@ -66,11 +73,19 @@ final class DiskPressurePolicy {
             driver.setWaitReason(
                 "The spill disks filled up: the job needs more than %,d bytes and %,d are free. Add disk space or workers if it stays queued"
                     .formatted(suspension.neededBytes(), freeBytes)));
-    Suspension first = suspended.firstEntry().getValue();
-    boolean mayFit =
-        freeBytes > 2 * first.neededBytes() || drivers.stream().noneMatch(JobDriver::isActive);
-    if (mayFit && nowMillis >= first.retryAtMillis()) {
-      suspended.pollFirstEntry().getKey().resume();
+    JobDriver first =
+        suspended.entrySet().stream()
+            .filter(entry -> nowMillis >= entry.getValue().retryAtMillis())
+            .findFirst()
+            .filter(
+                entry ->
+                    freeBytes > 2 * entry.getValue().neededBytes()
+                        || drivers.stream().noneMatch(JobDriver::isActive))
+            .map(Map.Entry::getKey)
+            .orElse(null);
+    if (first != null) {
+      suspended.remove(first);
+      first.resume();
     }
   }
 

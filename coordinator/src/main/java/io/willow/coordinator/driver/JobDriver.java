@@ -15,6 +15,7 @@ import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.StageLayout;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
@@ -338,6 +339,11 @@ public final class JobDriver {
   /** Returns whether the job is running and has started a task. */
   boolean isActive() {
     return phase == Phase.RUNNING && getCounters().startedTaskCount() > 0;
+  }
+
+  int getFailureCount(TaskAttemptId attemptId) {
+    Task task = prepared == null ? null : prepared.graph().findTask(attemptId);
+    return task == null ? 0 : task.failureCount;
   }
 
   /** Gives up all intermediate data, and returns the size of the outputs measured so far. */

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -163,6 +164,35 @@ class ClusterSimulationTest {
     cluster.submitRun(REPLACE_TABLE);
     cluster.waitForJobs();
     assertThat(worker.disk).isEmpty();
+  }
+
+  /** One job holds up to 48 rows at once, and the five disks together hold 80. */
+  @Test
+  void fullSpillDisksDelayJobsThatFitAlone() {
+    for (long seed = 0; seed < 20; seed++) {
+      SimulatedCluster cluster = new SimulatedCluster(seed, ProtocolBug.NONE);
+      cluster.workers.forEach(worker -> worker.spillBudgetBytes = 16 * SimulatedWorker.ROW_BYTES);
+      cluster.submitRun(
+          IntStream.range(0, 9)
+              .mapToObj(
+                  index ->
+                      ModelJobs.createSpec(ModelJobs.Operation.REPLACE, "t" + index, List.of()))
+              .toList());
+      cluster.waitForJobs();
+      assertThat(cluster.checker.state.catalog().listTables()).hasSize(9);
+    }
+  }
+
+  @Test
+  void jobLargerThanAllSpillDisksWaitsAndReportsShortfall() {
+    SimulatedCluster cluster = startReplacement();
+    cluster.workers.forEach(worker -> worker.spillBudgetBytes = 4 * SimulatedWorker.ROW_BYTES);
+    cluster.time.runFor(100_000);
+    assertThat(cluster.consensus.leader.controlPlane.getDrivers().findProgress(2).waitReason())
+        .contains("spill disks filled up");
+
+    cluster.workers.forEach(worker -> worker.spillBudgetBytes = 1L << 40);
+    cluster.checkConvergence();
   }
 
   /** Commits a table with job 1 and submits job 2, which replaces it. */

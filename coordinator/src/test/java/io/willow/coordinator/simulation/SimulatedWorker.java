@@ -26,8 +26,7 @@ import java.util.function.Predicate;
 
 /** A model of the worker's side of the control protocol, which computes {@link ModelJobs}. */
 final class SimulatedWorker extends SimulatedNode {
-  private static final long ROW_BYTES = 2 << 20;
-  private static final WorkerEvent.Heartbeat HEARTBEAT = StubMessages.createHeartbeat();
+  static final long ROW_BYTES = 2 << 20;
 
   private static final class HeldJob {
     final Map<Integer, WorkerCommand.DefineStage> stages = new TreeMap<>();
@@ -55,6 +54,7 @@ final class SimulatedWorker extends SimulatedNode {
   private final Map<Long, HeldJob> jobs = new TreeMap<>();
   private final Map<String, SimulatedChannel> channels = new TreeMap<>();
   int slowdownFactor = 1;
+  long spillBudgetBytes = 1L << 40;
 
   SimulatedWorker(SimulatedCluster cluster, String id, String failureDomain) {
     super(cluster, id);
@@ -80,6 +80,14 @@ final class SimulatedWorker extends SimulatedNode {
     channels.clear();
   }
 
+  private long getSpillBytes() {
+    return ROW_BYTES
+        * jobs.values().stream()
+            .flatMap(job -> job.outputs.values().stream())
+            .mapToLong(output -> output.rows().size())
+            .sum();
+  }
+
   boolean holdsJobState() {
     return !jobs.isEmpty();
   }
@@ -89,7 +97,10 @@ final class SimulatedWorker extends SimulatedNode {
     for (SimulatedCoordinator coordinator : cluster.coordinators) {
       SimulatedChannel channel = channels.get(coordinator.id);
       if (channel != null && !channel.isClosed()) {
-        channel.send(orphans.isEmpty() ? HEARTBEAT : new WorkerEvent.OrphanedJobs(orphans));
+        channel.send(
+            orphans.isEmpty()
+                ? StubMessages.createHeartbeat(getSpillBytes(), spillBudgetBytes)
+                : new WorkerEvent.OrphanedJobs(orphans));
       } else if (canCall(coordinator)) {
         channel = new SimulatedChannel(this, coordinator);
         channels.put(coordinator.id, channel);
@@ -223,6 +234,9 @@ final class SimulatedWorker extends SimulatedNode {
       }
     }
     List<Long> rows = ModelJobs.transformRows(attempt.jobId(), inputRows, broadcastRows);
+    if (getSpillBytes() + rows.size() * ROW_BYTES > spillBudgetBytes) {
+      throw new TaskFailureException(new TaskFailure.DiskFull("spill budget exceeded"));
+    }
     long[] partitionBytes = new long[partitionCount];
     rows.forEach(row -> partitionBytes[Math.floorMod(row, partitionCount)] += ROW_BYTES);
     List<WrittenBlock> blocks =

@@ -36,8 +36,9 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
   private static final String WIDE_JOB =
       """
       CREATE TABLE t%d AS
+      WITH doubled AS (SELECT * FROM events UNION ALL SELECT * FROM events)
       SELECT url, MAX(user_agent) AS a, MAX(event_id) AS e, MAX(user_id) AS u, SUM(score) AS s
-      FROM (SELECT * FROM events UNION ALL SELECT * FROM events UNION ALL SELECT * FROM events)
+      FROM (SELECT * FROM doubled UNION ALL SELECT * FROM doubled UNION ALL SELECT * FROM doubled)
       GROUP BY url
       """;
 

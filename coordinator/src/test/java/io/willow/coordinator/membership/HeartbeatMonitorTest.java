@@ -1,0 +1,28 @@
+package io.willow.coordinator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class HeartbeatMonitorTest {
+  @Test
+  void timeoutGrowsWithRecentDelaysAndDecaysAfterwards() {
+    HeartbeatMonitor monitor = new HeartbeatMonitor(0);
+    assertThat(monitor.isOverdue(3_000)).isTrue();
+
+    monitor.recordMessage(2_000);
+    assertThat(monitor.isOverdue(6_000)).isFalse();
+
+    for (long millis = 2_500; millis <= 120_000; millis += 500) {
+      monitor.recordMessage(millis);
+    }
+    assertThat(monitor.isOverdue(123_000)).isTrue();
+  }
+
+  @Test
+  void timeoutIsBoundedAfterLongFreeze() {
+    HeartbeatMonitor monitor = new HeartbeatMonitor(0);
+    monitor.recordMessage(600_000);
+    assertThat(monitor.isOverdue(600_001 + HeartbeatMonitor.MAX_TIMEOUT_MILLIS)).isTrue();
+  }
+}

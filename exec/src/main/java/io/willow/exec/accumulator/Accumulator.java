@@ -40,4 +40,9 @@ public interface Accumulator {
   default Vector @Nullable [] convertToIntermediate(Batch arguments) {
     return null;
   }
+
+  /** Returns whether a state never refers to a {@link StateHeap}, to scratch or to its input. */
+  default boolean isSelfContained() {
+    return true;
+  }
 }

@@ -3,14 +3,17 @@ package io.willow.exec.accumulator;
 import static io.willow.memory.NativeMemory.getByte;
 import static io.willow.memory.NativeMemory.getFloat;
 import static io.willow.memory.NativeMemory.getInt;
+import static io.willow.memory.NativeMemory.getLong;
 import static io.willow.memory.NativeMemory.putByte;
 import static io.willow.memory.NativeMemory.putDouble;
 import static io.willow.memory.NativeMemory.putInt;
 import static io.willow.memory.NativeMemory.putLong;
 
 import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Selection;
+import io.willow.columnar.StringView;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.memory.Scratch;
@@ -64,6 +67,29 @@ public final class Arguments {
       putDouble(doubles + 8L * i, getFloat(values + 4L * i));
     }
     return doubles;
+  }
+
+  /** Returns a BINARY vector of each row's arguments as doubles; empty if one of them is NULL. */
+  static Vector packDoubles(Batch arguments, Scratch scratch) {
+    long views = scratch.allocateZeroed((long) StringView.BYTES * arguments.rowLimit());
+    Batch batch = selectNonNull(arguments, scratch);
+    int rowBytes = Double.BYTES * batch.columnCount();
+    long packed = scratch.allocate((long) rowBytes * batch.rowCount());
+    for (int column = 0; column < batch.columnCount(); column++) {
+      interleave(
+          toDoubles(batch, column, scratch), batch.rowCount(), packed + 8L * column, rowBytes);
+    }
+    for (int i = 0; i < batch.rowCount(); i++) {
+      StringView.set(
+          views + (long) StringView.BYTES * batch.rowAt(i), packed + (long) rowBytes * i, rowBytes);
+    }
+    return Vector.flat(DataType.BINARY, views, 0);
+  }
+
+  private static void interleave(long words, int count, long target, int stride) {
+    for (int i = 0; i < count; i++) {
+      putLong(target + (long) stride * i, getLong(words + 8L * i));
+    }
   }
 
   /** The inverse of {@link #toLongs} for one row of the flat vector {@code target}. */

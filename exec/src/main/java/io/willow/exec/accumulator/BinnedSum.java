@@ -60,7 +60,7 @@ final class BinnedSum {
     if (!(Math.abs(scaled) < BIN_RANGE)) {
       scaled = raiseAndScale(state, binCount, value);
     }
-    for (int index = 0; index < binCount; index++) {
+    for (int index = 0; index < binCount && (index < 2 || scaled != 0); index++) {
       long digit = (long) scaled;
       addToBin(state + (long) BIN_BYTES * index, digit >> 63, digit);
       scaled = (scaled - (double) digit) * BIN_RANGE;

@@ -222,4 +222,9 @@ final class CollectingAccumulator implements Accumulator {
   private static boolean isLess(long left, long right) {
     return NativeMemory.compare(left + 4, getInt(left) - 4L, right + 4, getInt(right) - 4L) < 0;
   }
+
+  @Override
+  public boolean isSelfContained() {
+    return false;
+  }
 }

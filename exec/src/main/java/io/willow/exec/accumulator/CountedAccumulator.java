@@ -106,4 +106,9 @@ abstract class CountedAccumulator implements Accumulator {
     System.arraycopy(rest, 0, all, 1, rest.length);
     return all;
   }
+
+  @Override
+  public boolean isSelfContained() {
+    return inner.isSelfContained();
+  }
 }

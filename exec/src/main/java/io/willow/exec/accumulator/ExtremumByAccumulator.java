@@ -72,4 +72,9 @@ final class ExtremumByAccumulator implements Accumulator {
     }
     return result;
   }
+
+  @Override
+  public boolean isSelfContained() {
+    return false;
+  }
 }

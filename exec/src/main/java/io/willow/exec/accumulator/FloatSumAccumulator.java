@@ -15,7 +15,7 @@ import io.willow.memory.Scratch;
 /**
  * The sum of FLOAT or DOUBLE values, as a {@link BinnedSum} of two bins.
  *
- * <p>The intermediate column is BINARY: the state, or the 8 bytes of a single double.
+ * <p>The intermediate column is BINARY: the state, the 8 bytes of a single double, or no bytes.
  */
 final class FloatSumAccumulator implements SumAccumulator {
   private static final int BIN_COUNT = 2;
@@ -49,16 +49,15 @@ final class FloatSumAccumulator implements SumAccumulator {
 
   @Override
   public void merge(Batch intermediates, States states) {
-    Batch batch = Arguments.selectNonNull(intermediates, scratch);
-    long views = Arguments.toArray(batch, 0, scratch);
-    long rows = Selection.toArray(batch.selection());
-    int count = batch.rowCount();
+    long views = Arguments.toArray(intermediates, 0, scratch);
+    long rows = Selection.toArray(intermediates.selection());
+    int count = intermediates.rowCount();
     for (int i = 0; i < count; i++) {
       long state = states.getAddress(Selection.get(rows, i));
       long view = views + (long) StringView.BYTES * i;
       if (StringView.length(view) == Double.BYTES) {
         BinnedSum.add(state, BIN_COUNT, getDouble(StringView.dataAddress(view)));
-      } else {
+      } else if (StringView.length(view) > 0) {
         BinnedSum.merge(state, BIN_COUNT, StringView.dataAddress(view));
       }
     }
@@ -66,7 +65,7 @@ final class FloatSumAccumulator implements SumAccumulator {
 
   @Override
   public Vector[] emitIntermediate(States states, int count) {
-    return new Vector[] {states.toBinary(count, STATE_BYTES, scratch)};
+    return new Vector[] {states.toBinary(count, STATE_BYTES, BinnedSum::isEmpty, scratch)};
   }
 
   @Override
@@ -90,16 +89,6 @@ final class FloatSumAccumulator implements SumAccumulator {
 
   @Override
   public Vector[] convertToIntermediate(Batch arguments) {
-    Vector input = arguments.column(0);
-    Vector result = Vector.allocateNullable(DataType.BINARY, arguments.rowLimit(), scratch);
-    long values = Arguments.toDoubles(arguments, 0, scratch);
-    for (int i = 0; i < arguments.rowCount(); i++) {
-      int row = arguments.rowAt(i);
-      StringView.set(result.valueAddress(row), values + 8L * i, Double.BYTES);
-      if (input.isNull(row)) {
-        Validity.setNull(result.validity(), row);
-      }
-    }
-    return new Vector[] {input.mayHaveNulls() ? result : result.withoutNulls()};
+    return new Vector[] {Arguments.packDoubles(arguments, scratch)};
   }
 }

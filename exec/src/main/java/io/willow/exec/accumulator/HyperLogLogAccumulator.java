@@ -78,7 +78,7 @@ final class HyperLogLogAccumulator implements Accumulator {
 
   @Override
   public Vector[] emitIntermediate(States states, int count) {
-    Vector result = states.toBinary(count, REGISTER_COUNT, scratch);
+    Vector result = states.toBinary(count, REGISTER_COUNT, _ -> false, scratch);
     ByteWriter writer = new ByteWriter(scratch);
     for (int row = 0; row < count; row++) {
       writeEntries(states.getAddress(row), writer);

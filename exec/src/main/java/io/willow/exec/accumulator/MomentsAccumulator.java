@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * sums instead, and avoids their cancellation by precision: products are split exactly into two
  * doubles, each {@link BinnedSum} keeps at least 186 bits, and the final subtraction is exact.
  *
- * <p>The state, which is also the BINARY intermediate, is the row count followed by the sums.
+ * <p>The state is the row count followed by the sums. The BINARY intermediate is the state, the
+ * arguments of a single row, or no bytes.
  */
 final class MomentsAccumulator implements Accumulator {
   private static final int BIN_COUNT = 4;
@@ -53,17 +54,20 @@ final class MomentsAccumulator implements Accumulator {
     long xValues = Arguments.toDoubles(batch, 0, scratch);
     long yValues = isBivariate ? Arguments.toDoubles(batch, 1, scratch) : 0;
     for (int i = 0; i < batch.rowCount(); i++) {
-      long state = states.getAddress(batch.rowAt(i));
-      double x = getDouble(xValues + 8L * i);
-      putLong(state, getLong(state) + 1);
-      addProduct(state + X, x, 1);
-      addProduct(state + XX, x, x);
-      if (isBivariate) {
-        double y = getDouble(yValues + 8L * i);
-        addProduct(state + Y, y, 1);
-        addProduct(state + YY, y, y);
-        addProduct(state + XY, x, y);
-      }
+      addRow(states.getAddress(batch.rowAt(i)), xValues + 8L * i, yValues + 8L * i);
+    }
+  }
+
+  private void addRow(long state, long xAddress, long yAddress) {
+    double x = getDouble(xAddress);
+    putLong(state, getLong(state) + 1);
+    addProduct(state + X, x, 1);
+    addProduct(state + XX, x, x);
+    if (isBivariate) {
+      double y = getDouble(yAddress);
+      addProduct(state + Y, y, 1);
+      addProduct(state + YY, y, y);
+      addProduct(state + XY, x, y);
     }
   }
 
@@ -81,17 +85,33 @@ final class MomentsAccumulator implements Accumulator {
     for (int i = 0; i < intermediates.rowCount(); i++) {
       int row = intermediates.rowAt(i);
       long state = states.getAddress(row);
-      long other = StringView.dataAddress(intermediates.column(0).valueAddress(row));
-      putLong(state, getLong(state) + getLong(other));
-      for (int offset = X; offset < stateBytes(); offset += SUM_BYTES) {
-        BinnedSum.merge(state + offset, BIN_COUNT, other + offset);
+      long view = intermediates.column(0).valueAddress(row);
+      long bytes = StringView.dataAddress(view);
+      if (StringView.length(view) == stateBytes()) {
+        mergeState(state, bytes);
+      } else if (StringView.length(view) > 0) {
+        addRow(state, bytes, bytes + Double.BYTES);
       }
     }
   }
 
+  private void mergeState(long state, long other) {
+    putLong(state, getLong(state) + getLong(other));
+    for (int offset = X; offset < stateBytes(); offset += SUM_BYTES) {
+      BinnedSum.merge(state + offset, BIN_COUNT, other + offset);
+    }
+  }
+
+  @Override
+  public Vector[] convertToIntermediate(Batch arguments) {
+    return new Vector[] {Arguments.packDoubles(arguments, scratch)};
+  }
+
   @Override
   public Vector[] emitIntermediate(States states, int count) {
-    return new Vector[] {states.toBinary(count, stateBytes(), scratch)};
+    return new Vector[] {
+      states.toBinary(count, stateBytes(), state -> getLong(state) == 0, scratch)
+    };
   }
 
   @Override

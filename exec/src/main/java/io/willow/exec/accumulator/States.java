@@ -7,6 +7,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Vector;
 import io.willow.memory.Scratch;
+import java.util.function.LongPredicate;
 
 /**
  * Locates one accumulator's state for each row.
@@ -34,12 +35,14 @@ public record States(long bases, int offset) {
     return new States(bases, offset + bytes);
   }
 
-  /** Returns a BINARY vector of views of the first {@code count} states. */
-  Vector toBinary(int count, int stateBytes, Scratch scratch) {
+  /** Returns a BINARY vector of views of the first {@code count} states; empty for empty ones. */
+  Vector toBinary(int count, int stateBytes, LongPredicate isEmpty, Scratch scratch) {
     Vector result = Vector.allocate(DataType.BINARY, count, scratch);
     long views = result.values();
     for (int row = 0; row < count; row++) {
-      StringView.set(views + (long) StringView.BYTES * row, getAddress(row), stateBytes);
+      long state = getAddress(row);
+      StringView.set(
+          views + (long) StringView.BYTES * row, state, isEmpty.test(state) ? 0 : stateBytes);
     }
     return result;
   }

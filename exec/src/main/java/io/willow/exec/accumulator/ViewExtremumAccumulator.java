@@ -77,4 +77,9 @@ final class ViewExtremumAccumulator extends SelfMergingAccumulator {
   void writeValue(long state, Vector result, int row) {
     StringView.copy(state, result.valueAddress(row));
   }
+
+  @Override
+  public boolean isSelfContained() {
+    return false;
+  }
 }

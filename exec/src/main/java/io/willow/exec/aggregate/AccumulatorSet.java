@@ -53,18 +53,19 @@ final class AccumulatorSet {
   /** Adds input rows to {@code groups}, an array of addresses that is indexed by vector row. */
   void update(Batch input, long groups) {
     for (Member member : members) {
-      update(member, input, new States(groups, member.stateOffset));
+      Batch arguments = selectArguments(member, input);
+      if (arguments.rowCount() > 0) {
+        member.accumulator.update(arguments, new States(groups, member.stateOffset));
+      }
     }
   }
 
-  private void update(Member member, Batch input, States states) {
+  private Batch selectArguments(Member member, Batch input) {
     Batch selected =
         member.filterColumn == AggregateCall.NO_FILTER
             ? input
             : Arguments.selectEqual(input.column(member.filterColumn), true, input, scratch);
-    if (selected.rowCount() > 0) {
-      member.accumulator.update(selected.project(member.argumentColumns), states);
-    }
+    return selected.project(member.argumentColumns);
   }
 
   /** Like {@link #update}, for rows of keys and intermediate columns. */
@@ -94,18 +95,29 @@ final class AccumulatorSet {
   Batch convertToIntermediate(Batch keys, Batch input) {
     List<Vector> columns = new ArrayList<>(Arrays.asList(keys.columns()));
     for (Member member : members) {
-      Accumulator accumulator = member.accumulator;
-      Vector[] converted =
-          member.filterColumn == AggregateCall.NO_FILTER
-              ? accumulator.convertToIntermediate(input.project(member.argumentColumns))
-              : null;
-      if (converted == null) {
-        States states = States.allocate(input.rowLimit(), accumulator.stateBytes(), scratch);
-        update(member, input, states);
-        converted = accumulator.emitIntermediate(states, input.rowLimit());
-      }
-      Collections.addAll(columns, converted);
+      Collections.addAll(columns, convertColumns(member, input));
     }
     return input.withColumns(columns.toArray(Vector[]::new));
+  }
+
+  private Vector[] convertColumns(Member member, Batch input) {
+    Accumulator accumulator = member.accumulator;
+    Batch arguments = selectArguments(member, input);
+    if (arguments.rowCount() == 0) {
+      Vector[] empty =
+          accumulator.emitIntermediate(States.allocate(1, accumulator.stateBytes(), scratch), 1);
+      Arrays.setAll(empty, column -> empty[column].repeatRow(0, scratch));
+      return empty;
+    }
+    Vector[] converted =
+        arguments.rowCount() == input.rowCount()
+            ? accumulator.convertToIntermediate(arguments)
+            : null;
+    if (converted != null) {
+      return converted;
+    }
+    States states = States.allocate(input.rowLimit(), accumulator.stateBytes(), scratch);
+    accumulator.update(arguments, states);
+    return accumulator.emitIntermediate(states, input.rowLimit());
   }
 }

@@ -18,6 +18,7 @@ import io.willow.exec.hash.ArenaCursor;
 import io.willow.exec.hash.HashMemory;
 import io.willow.exec.hash.HashSlots;
 import io.willow.exec.hash.KeyHashes;
+import io.willow.exec.hash.KeyMatcher;
 import io.willow.exec.hash.RowArena;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
@@ -35,8 +36,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The index leads to the head of a chain of rows, linked by the id in each row's header. Ids
  * descend along a chain. For an integer key in a narrow range, the index is an array of ids by key,
  * and a chain has one key. Otherwise it is linear probing on 32-bit hashes, and a chain has one
- * hash, so indexing compares no keys. Neither rows nor index hold addresses, so both can be evicted
- * and pinned again.
+ * hash. Neither rows nor index hold addresses, so both can be evicted and pinned again.
  *
  * <p>An indexed table may be read by several threads.
  */
@@ -67,6 +67,7 @@ final class JoinTable implements AutoCloseable {
   private boolean isPinned = true;
   private boolean isDirect;
   private boolean hasChains;
+  private boolean hasMixedChains;
   private boolean hasInexactHashes;
 
   JoinTable(JoinSchema schema, Reservation reservation, int pageBytes) {
@@ -186,8 +187,27 @@ final class JoinTable implements AutoCloseable {
       getSlots().findSlots(hashes.values(), count, starts, scratch.allocate(4L * count), scratch);
       hasChains |= linkByHash(rows, hashes.values(), starts, count, idOffset);
       hasInexactHashes |= !hashes.isExact();
+      if (hasChains && hasInexactHashes && !hasMixedChains) {
+        hasMixedChains = differsFromNextRows(batch, rows, scratch);
+      }
     }
     columns.encodeRows(rows, count, scratch);
+  }
+
+  /** Returns whether any of the rows, whose keys are {@code keys}, precedes another key. */
+  private boolean differsFromNextRows(Batch keys, long rows, Scratch scratch) {
+    long linkedRows = scratch.allocate(4L * keys.rowCount());
+    long nextRows = LongArrays.allocate(keys.rowCount(), scratch);
+    int count = 0;
+    for (int i = 0; i < keys.rowCount(); i++) {
+      int next = getInt(LongArrays.get(rows, i));
+      Selection.set(linkedRows, count, i);
+      LongArrays.set(nextRows, count, arena.getAddress(next));
+      count += (next | -next) >>> 31;
+    }
+    return new KeyMatcher(layout, schema.getBuildKeyColumns(), scratch)
+            .findMismatches(keys, linkedRows, nextRows, count)
+        != 0;
   }
 
   private boolean linkByKey(long rows, long keys, int count, long idOffset) {
@@ -276,6 +296,11 @@ final class JoinTable implements AutoCloseable {
     return hasChains;
   }
 
+  /** Returns whether any chain has more than one key. */
+  boolean hasMixedChains() {
+    return hasMixedChains;
+  }
+
   /** Returns the least and the greatest key, or nothing unless they are plain integers. */
   List<Expression.Literal> getKeyRange() {
     if (minKey > maxKey) {
@@ -357,6 +382,7 @@ final class JoinTable implements AutoCloseable {
     minKey = Long.MAX_VALUE;
     maxKey = Long.MIN_VALUE;
     hasChains = false;
+    hasMixedChains = false;
     hasInexactHashes = false;
     isDirect = false;
     isPinned = true;

@@ -89,7 +89,7 @@ final class Prober {
     private final long chainIds;
     private final long pairProbeRows;
     private final long pairBuildRows;
-    private final boolean isExact;
+    private boolean isExact;
     private TableColumns columns;
     private int chainCount;
     private int pairCount;
@@ -110,7 +110,20 @@ final class Prober {
       this.chainCount = chains.count();
     }
 
+    /** Compares each key with the head of its chain only, which stands for the whole chain. */
+    private void verifyHeads() {
+      long heads = LongArrays.allocate(chainCount, scratch);
+      for (int i = 0; i < chainCount; i++) {
+        LongArrays.set(heads, i, arena.getAddress(Selection.get(chainIds, i)));
+      }
+      long mismatches = matcher.findMismatches(keys, chainRows, heads, chainCount);
+      isExact = mismatches == 0;
+    }
+
     void run(TableLease lease) {
+      if (!isExact && table.hasChains() && !table.hasMixedChains()) {
+        verifyHeads();
+      }
       for (int round = 0; chainCount > 0; round++) {
         if (round >= MAX_POSTPONED_ROUNDS && lease.isRevoked()) {
           lease.unpinTable();

@@ -2,7 +2,6 @@ package io.willow.exec.window;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.PhysicalType;
-import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowLayout;
@@ -28,8 +27,6 @@ import io.willow.plan.AggregateCall;
  * which suits MIN and MAX, and keeps floating-point sums independent of the rows before the frame.
  */
 final class FrameAggregateEvaluator implements WindowEvaluator {
-  /** Up to this frame size, one vectorized update per frame position beats the two stacks. */
-  private static final int MAX_NARROW_FRAME_ROWS = 16;
 
   private final TaskContext task;
   private final Scratch scratch;
@@ -37,6 +34,7 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
   private final Accumulator accumulator;
   private final FrameLocator frames;
   private final ArgumentSpool arguments;
+  private final DoublingFrameAggregator narrowFrames;
   private final FrameState back;
   private final RowSpool front;
   private final RowSpoolReader frontReader;
@@ -52,6 +50,7 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
     this.accumulator = Accumulators.create(call, StateHeap.NONE, scratch);
     this.frames = frames;
     this.arguments = new ArgumentSpool(storage, input.getTypes());
+    this.narrowFrames = new DoublingFrameAggregator(accumulator, input, arguments, scratch);
     this.back =
         arguments.isFixedWidth() && call.type().physicalType() != PhysicalType.VIEW
             ? new FrameState.Direct(storage, accumulator)
@@ -80,9 +79,11 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
       maxFrameRows =
           Math.max(maxFrameRows, LongArrays.get(ends, row) - LongArrays.get(starts, row));
     }
+    // Doubling reads a frame's rows again for each batch, so small batches limit the frame size.
+    boolean isNarrow = maxFrameRows <= Math.min(narrowFrames.getMaxFrameRows(), 4L * count);
     States states =
-        maxFrameRows <= MAX_NARROW_FRAME_ROWS && arguments.isFixedWidth()
-            ? aggregateNarrowFrames(starts, ends, count, (int) maxFrameRows)
+        isNarrow && arguments.isFixedWidth() && accumulator.isSelfContained()
+            ? narrowFrames.aggregateFrames(starts, ends, count)
             : aggregateWithStacks(batch, starts, ends);
     return accumulator.emitResult(states, count);
   }
@@ -90,32 +91,6 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
   @Override
   public long getScratchBytesPerRow() {
     return 4L * (Scratch.ALIGNMENT + accumulator.stateBytes()) + 2L * arguments.getMaxRowBytes();
-  }
-
-  private States aggregateNarrowFrames(long starts, long ends, int count, int maxFrameRows) {
-    States states = States.allocate(count, accumulator.stateBytes(), scratch);
-    for (int framePosition = 0; framePosition < maxFrameRows; framePosition++) {
-      long mark = scratch.mark();
-      accumulator.update(
-          input.applyFilter(gatherFramePosition(starts, ends, count, framePosition)), states);
-      scratch.release(mark);
-    }
-    return states;
-  }
-
-  /** Returns the arguments at {@code framePosition}, selecting the frames that have it. */
-  private Batch gatherFramePosition(long starts, long ends, int count, int framePosition) {
-    long rowIndexes = LongArrays.allocate(count, scratch);
-    long selection = scratch.allocate(4L * count);
-    int selectedCount = 0;
-    for (int row = 0; row < count; row++) {
-      long rowIndex = LongArrays.get(starts, row) + framePosition;
-      boolean inFrame = rowIndex < LongArrays.get(ends, row);
-      LongArrays.set(rowIndexes, row, inFrame ? rowIndex : -1);
-      Selection.set(selection, selectedCount, row);
-      selectedCount += inFrame ? 1 : 0;
-    }
-    return arguments.copyRows(rowIndexes, count).withSelection(selection, selectedCount);
   }
 
   private States aggregateWithStacks(WindowBatch batch, long starts, long ends) {

@@ -177,6 +177,9 @@ class HashJoinOperatorTest {
     IntFunction<Long> key = row -> keys.get(row % 2);
     assertCorrectUnderPressure(
         JoinCase.create(JoinType.FULL_OUTER, false, 3, key, 500, key), new Random(1));
+    assertCorrectUnderPressure(
+        JoinCase.create(JoinType.FULL_OUTER, false, 3, key, 500, _ -> keys.getFirst()),
+        new Random(1));
   }
 
   @Test

@@ -51,24 +51,25 @@ public final class Decompressor {
   public void decompress(
       CompressionCodec codec, long source, int sourceBytes, long target, int targetBytes) {
     ByteWindow input = new ByteWindow(source, sourceBytes);
-    switch (codec) {
-      case ZSTD ->
-          checkLength(
-              Zstd.decompress(getZstdContext(), source, sourceBytes, target, targetBytes),
-              targetBytes);
-      case SNAPPY ->
-          decompressBlock(new SnappyNativeDecompressor(), source, sourceBytes, target, targetBytes);
-      case LZ4_RAW ->
-          decompressBlock(new Lz4NativeDecompressor(), source, sourceBytes, target, targetBytes);
-      case LZ4 -> decompressLegacyLz4(source, sourceBytes, target, targetBytes);
-      case GZIP ->
-          new InputStreamSource(Decompressor::openGzip, input, targetBytes)
-              .readFully(target, targetBytes);
-      case BROTLI ->
-          new InputStreamSource(BrotliInputStream::new, input, targetBytes)
-              .readFully(target, targetBytes);
-      default -> throw new MalformedDataException("the " + codec + " codec is not supported");
-    }
+    long actualBytes =
+        switch (codec) {
+          case ZSTD -> Zstd.decompress(getZstdContext(), source, sourceBytes, target, targetBytes);
+          case SNAPPY ->
+              decompressBlock(
+                  new SnappyNativeDecompressor(), source, sourceBytes, target, targetBytes);
+          case LZ4_RAW ->
+              decompressBlock(
+                  new Lz4NativeDecompressor(), source, sourceBytes, target, targetBytes);
+          case LZ4 -> decompressLegacyLz4(input, target, targetBytes);
+          case GZIP, BROTLI -> {
+            InputStreamSource.StreamCodec streamCodec =
+                codec == CompressionCodec.GZIP ? Decompressor::openGzip : BrotliInputStream::new;
+            new InputStreamSource(streamCodec, input, targetBytes).readFully(target, targetBytes);
+            yield targetBytes;
+          }
+          default -> throw new MalformedDataException("the " + codec + " codec is not supported");
+        };
+    checkLength(actualBytes, targetBytes);
   }
 
   private long getZstdContext() {
@@ -83,50 +84,41 @@ public final class Decompressor {
     return new GZIPInputStream(compressed, InputStreamSource.TRANSFER_BYTES);
   }
 
-  private static void decompressBlock(
+  /** Returns the decompressed length. */
+  private static int decompressBlock(
       io.airlift.compress.v3.Decompressor codec,
       long source,
       int sourceBytes,
       long target,
-      int targetBytes) {
+      int capacity) {
     try {
-      checkLength(
-          codec.decompress(
-              NativeMemory.asSegment(source, sourceBytes),
-              NativeMemory.asSegment(target, targetBytes)),
-          targetBytes);
+      return codec.decompress(
+          NativeMemory.asSegment(source, sourceBytes), NativeMemory.asSegment(target, capacity));
     } catch (MalformedInputException | IllegalArgumentException e) {
       throw new MalformedDataException("cannot decompress a page: " + e.getMessage(), e);
     }
   }
 
-  /** Under this codec id, parquet-java writes Hadoop's framing and old Arrow a raw block. */
-  private void decompressLegacyLz4(long source, int sourceBytes, long target, int targetBytes) {
-    if (!hasHadoopFraming(new ByteWindow(source, sourceBytes), targetBytes)) {
-      decompress(CompressionCodec.LZ4_RAW, source, sourceBytes, target, targetBytes);
-      return;
+  /**
+   * Under this codec id, old Arrow writes a raw block and parquet-java writes Hadoop's frames: the
+   * decompressed length, then one or more blocks with their lengths, all big-endian.
+   */
+  private static int decompressLegacyLz4(ByteWindow input, long target, int capacity) {
+    Lz4NativeDecompressor codec = new Lz4NativeDecompressor();
+    // A raw block starts with a literal count in the high four bits; a frame's length does not.
+    if ((NativeMemory.getByte(input.peek(1)) & 0xF0) != 0) {
+      return decompressBlock(
+          codec, input.position(), (int) input.remainingBytes(), target, capacity);
     }
-    ByteWindow input = new ByteWindow(source, sourceBytes);
-    for (long position = target; input.remainingBytes() > 0; ) {
-      int frameBytes = Integer.reverseBytes(input.readInt());
-      int blockBytes = Integer.reverseBytes(input.readInt());
-      decompress(
-          CompressionCodec.LZ4_RAW, input.take(blockBytes), blockBytes, position, frameBytes);
-      position += frameBytes;
-    }
-  }
-
-  private static boolean hasHadoopFraming(ByteWindow input, int targetBytes) {
-    long totalBytes = 0;
-    while (input.remainingBytes() >= 2 * Integer.BYTES) {
-      totalBytes += Integer.toUnsignedLong(Integer.reverseBytes(input.readInt()));
-      long blockBytes = Integer.toUnsignedLong(Integer.reverseBytes(input.readInt()));
-      if (blockBytes > input.remainingBytes()) {
-        return false;
+    int done = 0;
+    while (input.remainingBytes() > 0) {
+      long frameEnd = (long) done + Integer.reverseBytes(input.readInt());
+      while (done < frameEnd) {
+        int bytes = Integer.reverseBytes(input.readInt());
+        done += decompressBlock(codec, input.take(bytes), bytes, target + done, capacity - done);
       }
-      input.take(blockBytes);
     }
-    return input.remainingBytes() == 0 && totalBytes == targetBytes;
+    return done;
   }
 
   static void checkLength(long actualBytes, long expectedBytes) {

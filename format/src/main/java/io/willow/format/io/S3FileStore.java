@@ -177,7 +177,13 @@ final class S3FileStore implements FileStore {
               .header("If-Match", file.version());
       try (ResponseInputStream response = send(file.location(), request::responseInputStream)) {
         int status = response.statusCode();
-        if (status == HTTP_PRECON_FAILED || status == HTTP_NOT_FOUND) {
+        // Not every server evaluates If-Match.
+        boolean hasOtherVersion =
+            response
+                .header("ETag")
+                .filter(tag -> !tag.contains(file.version().replace("\"", "")))
+                .isPresent();
+        if (status == HTTP_PRECON_FAILED || status == HTTP_NOT_FOUND || hasOtherVersion) {
           throw new WillowException(
               ErrorCode.FILE_CHANGED,
               file.location() + " changed or was deleted while the job was running");

@@ -4,12 +4,16 @@ import static org.apache.parquet.format.FieldRepetitionType.OPTIONAL;
 import static org.apache.parquet.format.FieldRepetitionType.REPEATED;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
+import io.willow.columnar.WillowException;
 import io.willow.format.MalformedDataException;
 import io.willow.format.parquet.ColumnNode.Group;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.SchemaElement;
 
@@ -81,6 +85,18 @@ public final class SchemaReader {
       List<ColumnNode> children = convertFields(tree, definition, repetition);
       List<Field> fields =
           children.stream().map(child -> new Field(child.name(), child.type())).toList();
+      Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+      for (Field field : fields) {
+        if (!names.add(field.name())) {
+          throw new WillowException(
+              ErrorCode.SCHEMA_MISMATCH,
+              "Struct "
+                  + name
+                  + " has two fields named "
+                  + field.name()
+                  + "; names are case-insensitive");
+        }
+      }
       return new Group(name, DataType.struct(fields), definition, repetition, children);
     }
     if (isMap && entry.children.size() == 2) {

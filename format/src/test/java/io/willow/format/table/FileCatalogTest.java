@@ -1,6 +1,7 @@
 package io.willow.format.table;
 
 import static io.willow.format.TestTables.openTable;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -56,6 +57,14 @@ class FileCatalogTest {
 
     assertThatThrownBy(() -> openTable(directory))
         .hasMessageContainingAll("INTEGER", "first", "VARCHAR", "second");
+  }
+
+  @Test
+  void refusesStructFieldsThatDifferOnlyInCase() throws Exception {
+    Path file = writeFile("a", "SELECT {'left': 1, 'rite': 'x'} AS s");
+    Files.writeString(file, Files.readString(file, ISO_8859_1).replace("rite", "LEFT"), ISO_8859_1);
+
+    assertThatThrownBy(() -> openTable(file)).hasMessageContaining("two fields named LEFT");
   }
 
   @Test

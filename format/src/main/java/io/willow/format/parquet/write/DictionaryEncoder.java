@@ -10,21 +10,27 @@ import io.willow.memory.NativeMemory;
 
 /** Builds the string dictionary of a column chunk, and buffers one page of indices into it. */
 final class DictionaryEncoder {
-  private static final int MAX_DICTIONARY_BYTES = 1 << 20;
+  private static final int FIELD_BITS = 20;
+  private static final int FIELD_MASK = (1 << FIELD_BITS) - 1;
+  private static final int HASH_SHIFT = 2 * FIELD_BITS;
+  private static final int MAX_DICTIONARY_BYTES = 1 << FIELD_BITS;
 
   /** From this size on, a dictionary stops growing unless a quarter of the values repeat. */
-  private static final int PROBATION_SIZE = 8192;
+  private static final int MIN_CHECKED_SIZE = 8192;
 
   private static final int MIN_SLOT_COUNT = 512;
 
   /** The entries, PLAIN-encoded, which is the body of the dictionary page. */
   private final Buffer strings;
 
-  /** Per entry, two ints: its offset in {@code strings} and its hash. */
-  private final Buffer entries;
+  /** An open-addressing table of longs: 0, or a hash, an offset in strings and an index plus 1. */
+  private Buffer slots;
 
-  /** An open-addressing table of ints: an entry's index plus one, or 0. */
-  private final Buffer slots;
+  private Buffer spareSlots;
+
+  /** Keeps the JIT compiler from removing the loads that only prefetch. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedBits;
 
   /** Per entry of the input's dictionary, an int: its index here plus one, or 0. */
   private final Buffer translations;
@@ -39,7 +45,7 @@ final class DictionaryEncoder {
 
   DictionaryEncoder(BufferAllocator allocator) {
     strings = allocator.newBuffer();
-    entries = allocator.newBuffer();
+    spareSlots = allocator.newBuffer();
     slots = allocator.newBuffer();
     translations = allocator.newBuffer();
     indices = allocator.newBuffer();
@@ -81,7 +87,8 @@ final class DictionaryEncoder {
       int inputIndex = Selection.get(indexes, position);
       int index = Selection.get(cache, inputIndex) - 1;
       if (index < 0) {
-        index = findOrInsert(views + (long) StringView.BYTES * inputIndex);
+        long view = views + (long) StringView.BYTES * inputIndex;
+        index = findOrInsert(view, hashView(view));
         if (index < 0) {
           return position;
         }
@@ -92,9 +99,13 @@ final class DictionaryEncoder {
     return count;
   }
 
+  /** Works in passes without unpredictable branches, so that the cache misses of rows overlap. */
   private int encodeValues(long views, long indexes, int count, long target) {
+    hashValues(views, indexes, count, target);
+    prefetchedBits |= prefetchCandidates(target, count);
     for (int position = 0; position < count; position++) {
-      int index = findOrInsert(views + (long) StringView.BYTES * Selection.get(indexes, position));
+      long view = views + (long) StringView.BYTES * Selection.get(indexes, position);
+      int index = findOrInsert(view, Selection.get(target, position));
       if (index < 0) {
         return position;
       }
@@ -103,58 +114,88 @@ final class DictionaryEncoder {
     return count;
   }
 
+  private static void hashValues(long views, long indexes, int count, long hashes) {
+    for (int position = 0; position < count; position++) {
+      long view = views + (long) StringView.BYTES * Selection.get(indexes, position);
+      Selection.set(hashes, position, hashView(view));
+    }
+  }
+
+  private static int hashView(long view) {
+    return (int) (Hashing.hashView(view) >>> HASH_SHIFT);
+  }
+
+  private int prefetchCandidates(long hashes, int count) {
+    int bits = 0;
+    for (int position = 0; position < count; position++) {
+      long string = getString(loadSlot(Selection.get(hashes, position)));
+      bits |= NativeMemory.getByte(string) | NativeMemory.getByte(string + 63);
+    }
+    return bits;
+  }
+
+  private long loadSlot(int slot) {
+    return NativeMemory.getLong(slots.address() + 8L * (slot & (slotCount - 1)));
+  }
+
+  private long getString(long entry) {
+    return strings.address() + ((entry >>> FIELD_BITS) & FIELD_MASK);
+  }
+
   /** Returns the string's index, or -1 if it is new and the dictionary cannot grow. */
-  private int findOrInsert(long view) {
-    int hash = (int) Hashing.hashView(view);
-    for (int slot = hash & (slotCount - 1); ; slot = (slot + 1) & (slotCount - 1)) {
-      int index = Selection.get(slots.address(), slot) - 1;
-      if (index < 0) {
-        return insert(view, hash);
-      }
-      long entry = entries.address() + 8L * index;
-      if (NativeMemory.getInt(entry + 4) == hash) {
-        long string = strings.address() + NativeMemory.getInt(entry);
-        int length = StringView.length(view);
-        if (NativeMemory.getInt(string) == length
-            && NativeMemory.equals(string + 4, StringView.dataAddress(view), length)) {
-          return index;
-        }
+  private int findOrInsert(long view, int hash) {
+    int length = StringView.length(view);
+    for (int slot = hash; loadSlot(slot) != 0; slot++) {
+      long entry = loadSlot(slot);
+      if (entry >>> HASH_SHIFT == hash
+          && NativeMemory.getInt(getString(entry)) == length
+          && NativeMemory.equals(getString(entry) + 4, StringView.dataAddress(view), length)) {
+        return (int) (entry & FIELD_MASK) - 1;
       }
     }
+    return insert(view, hash);
   }
 
   private int insert(long view, int hash) {
     long requiredBytes = stringBytes + Integer.BYTES + StringView.length(view);
     if (requiredBytes > MAX_DICTIONARY_BYTES
-        || (size >= PROBATION_SIZE && 4L * size > 3 * totalValueCount)
+        || (size >= MIN_CHECKED_SIZE && 4L * size > 3 * totalValueCount)
         || !strings.tryEnsureCapacity(requiredBytes, stringBytes)
-        || !entries.tryEnsureCapacity(8L * (size + 1), 8L * size)
         || (4 * size >= slotCount && !tryResizeTable(2 * slotCount))) {
       return -1;
     }
-    NativeMemory.putLong(entries.address() + 8L * size, ((long) hash << 32) | stringBytes);
+    linkEntry(((long) hash << HASH_SHIFT) | (stringBytes << FIELD_BITS) | (size + 1));
     stringBytes += PlainStringEncoder.encodeString(view, strings.address() + stringBytes);
-    linkEntry(size);
     return size++;
   }
 
-  private void linkEntry(int index) {
-    int slot = NativeMemory.getInt(entries.address() + 8L * index + 4) & (slotCount - 1);
-    while (Selection.get(slots.address(), slot) != 0) {
-      slot = (slot + 1) & (slotCount - 1);
+  private void linkEntry(long entry) {
+    int slot = (int) (entry >>> HASH_SHIFT);
+    while (loadSlot(slot) != 0) {
+      slot++;
     }
-    Selection.set(slots.address(), slot, index + 1);
+    NativeMemory.putLong(slots.address() + 8L * (slot & (slotCount - 1)), entry);
   }
 
   private boolean tryResizeTable(int newSlotCount) {
-    if (!slots.tryEnsureCapacity(4L * newSlotCount, 0)) {
+    // An empty slot points at the start of strings, which must therefore exist.
+    if (!strings.tryEnsureCapacity(stringBytes, stringBytes)
+        || !spareSlots.tryEnsureCapacity(8L * newSlotCount, 0)) {
       return false;
     }
+    Buffer oldSlots = slots;
+    int oldSlotCount = slotCount;
+    slots = spareSlots;
+    spareSlots = oldSlots;
     slotCount = newSlotCount;
-    NativeMemory.fill(slots.address(), 4L * slotCount, (byte) 0);
-    for (int index = 0; index < size; index++) {
-      linkEntry(index);
+    NativeMemory.fill(slots.address(), 8L * slotCount, (byte) 0);
+    for (int slot = 0; slot < oldSlotCount; slot++) {
+      long entry = NativeMemory.getLong(oldSlots.address() + 8L * slot);
+      if (entry != 0) {
+        linkEntry(entry);
+      }
     }
+    oldSlots.free();
     return true;
   }
 
@@ -183,16 +224,19 @@ final class DictionaryEncoder {
     return stringBytes;
   }
 
-  /** Frees the buffers and empties the dictionary. */
-  void reset() {
+  /** Frees the buffers of an empty dictionary. */
+  void freeBuffers() {
     strings.free();
-    entries.free();
     slots.free();
     translations.free();
     indices.free();
+    slotCount = 0;
+  }
+
+  void clear() {
+    NativeMemory.fill(slots.address(), 8L * slotCount, (byte) 0);
     stringBytes = 0;
     size = 0;
-    slotCount = 0;
     translatedDictionaryId = Vector.TRANSIENT_DICTIONARY;
     totalValueCount = 0;
   }

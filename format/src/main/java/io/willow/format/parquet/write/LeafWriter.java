@@ -46,6 +46,10 @@ final class LeafWriter {
   private long chunkEntryCount;
   private long chunkNullCount;
 
+  /** Keeps the loads of {@link #prefetchStrings} alive. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedBits;
+
   /** Creates a writer; {@code memoryReclaimer} calls {@link #releaseMemory} on every column. */
   LeafWriter(Leaf leaf, PageSpool spool, BufferAllocator allocator, Runnable memoryReclaimer) {
     this.leaf = leaf;
@@ -72,6 +76,9 @@ final class LeafWriter {
    */
   void writeEntries(
       Vector vector, long indexes, int valueCount, long definitions, long repetitions, int count) {
+    if (vector.isFlat() && vector.physicalType() == PhysicalType.VIEW) {
+      prefetchedBits |= prefetchStrings(vector.values(), indexes, valueCount);
+    }
     int doneValues = 0;
     for (int done = 0; done < count; ) {
       reserveLevels(count - done);
@@ -101,6 +108,17 @@ final class LeafWriter {
         handleFullPage();
       }
     }
+  }
+
+  /** After a sort or a join, strings are scattered. This loop lets their cache misses overlap. */
+  private static int prefetchStrings(long views, long indexes, int count) {
+    int bits = 0;
+    for (int position = 0; position < count; position++) {
+      long view = views + (long) StringView.BYTES * Selection.get(indexes, position);
+      long data = StringView.dataAddress(view);
+      bits |= NativeMemory.getByte(data) | NativeMemory.getByte(data + StringView.length(view) - 1);
+    }
+    return bits;
   }
 
   private static long getView(Vector vector, long indexes) {
@@ -235,13 +253,14 @@ final class LeafWriter {
       pages.addFirst(spool.finishPage(header));
       encodings.add(Encoding.PLAIN);
     }
-    dictionary.reset();
+    dictionary.clear();
     isDictionaryOpen = false;
   }
 
   /** Moves everything to the spool and frees the buffers. The chunk can continue afterwards. */
   void releaseMemory() {
     closeDictionary();
+    dictionary.freeBuffers();
     encoder.freeBuffer();
     definitionLevels.free();
     repetitionLevels.free();
@@ -250,7 +269,7 @@ final class LeafWriter {
 
   /** Writes the chunk to {@code file}, and starts the next one. */
   ColumnChunk finishChunk(FileSink file, List<String> path) {
-    releaseMemory();
+    closeDictionary();
     ColumnMetaData metadata = new ColumnMetaData();
     long start = file.position();
     metadata.setData_page_offset(start);

@@ -10,15 +10,18 @@ import io.willow.memory.Reservation;
 import io.willow.memory.testing.TaskHarness;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
+import org.apache.parquet.format.CompressionCodec;
 import org.junit.jupiter.api.Test;
 
-class SnappyStreamTest {
+class DecompressorTest {
   private static final int LITERAL_BYTES = 1 << 20;
   private static final int COPY_BYTES = 64;
 
   @Test
-  void followsAReferenceBeyondTheUsualHistory() {
+  void followsASnappyReferenceBeyondTheUsualHistory() {
     byte[] expected = new byte[LITERAL_BYTES + COPY_BYTES];
     new Random(1).nextBytes(expected);
     System.arraycopy(expected, 0, expected, LITERAL_BYTES, COPY_BYTES);
@@ -27,10 +30,20 @@ class SnappyStreamTest {
     block.put((byte) (63 << 2)).putInt(LITERAL_BYTES - 1).put(expected, 0, LITERAL_BYTES);
     block.put((byte) (((COPY_BYTES - 1) << 2) | 3)).putInt(LITERAL_BYTES);
 
-    assertThat(decompress(block.array(), expected.length)).isEqualTo(expected);
+    assertThat(decompress(CompressionCodec.SNAPPY, block.array(), expected.length))
+        .isEqualTo(expected);
   }
 
-  private static byte[] decompress(byte[] block, int length) {
+  @Test
+  void readsLegacyLz4WithAndWithoutHadoopFrames() {
+    for (String hex :
+        List.of("40 61626364", "00000003 00000003 206162 00000002 1063 00000001 00000002 1064")) {
+      byte[] page = HexFormat.of().parseHex(hex.replace(" ", ""));
+      assertThat(decompress(CompressionCodec.LZ4, page, 4)).asHexString().isEqualTo("61626364");
+    }
+  }
+
+  private static byte[] decompress(CompressionCodec codec, byte[] block, int length) {
     return TaskHarness.ample()
         .call(
             task -> {
@@ -40,10 +53,18 @@ class SnappyStreamTest {
                 long source = allocator.newBuffer().ensureCapacity(block.length);
                 long target = allocator.newBuffer().ensureCapacity(length);
                 NativeMemory.copyFromArray(block, 0, source, block.length);
-                ByteSource stream =
-                    new SnappyStream(
-                        () -> new ByteWindow(source, block.length), length, allocator.newBuffer());
-                stream.readFully(target, length);
+                if (Decompressor.supportsStreaming(codec)) {
+                  ByteSource stream =
+                      Decompressor.openStream(
+                          codec,
+                          () -> new ByteWindow(source, block.length),
+                          length,
+                          allocator.newBuffer());
+                  stream.readFully(target, length);
+                } else {
+                  new Decompressor(allocator)
+                      .decompress(codec, source, block.length, target, length);
+                }
                 return NativeMemory.toByteArray(target, length);
               }
             });

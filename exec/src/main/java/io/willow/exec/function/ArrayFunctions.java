@@ -235,7 +235,8 @@ final class ArrayFunctions {
     int elementsPerFlag = call.type(0).children().size();
     elements.retain(
         index ->
-            !flags.isNull(index / elementsPerFlag)
+            index / elementsPerFlag < flags.size()
+                && !flags.isNull(index / elementsPerFlag)
                 && NativeMemory.getByte(flags.address(index / elementsPerFlag) + 1) != 0);
   }
 

@@ -3,6 +3,9 @@ package io.willow.exec.function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.willow.memory.NativeMemory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
@@ -60,8 +63,8 @@ final class EncodingFunctions {
           call ->
               call.setString(convertBase(call.getString(0).trim(), call.getInt(1), call.getInt(2)));
       case UNHEX -> EncodingFunctions::decodeHex;
-      case BASE64 -> call -> call.setBytes(Base64.getMimeEncoder().encode(call.getBytes(0)));
-      case UNBASE64 -> call -> call.setBytes(Base64.getMimeDecoder().decode(call.getBytes(0)));
+      case BASE64 -> call -> transferBase64(call, true);
+      case UNBASE64 -> call -> transferBase64(call, false);
       case URL_ENCODE -> call -> call.setString(URLEncoder.encode(call.getString(0), UTF_8));
       case URL_DECODE -> call -> call.setString(URLDecoder.decode(call.getString(0), UTF_8));
       case PARSE_URL -> call -> call.setString(extractUrlPart(call));
@@ -76,6 +79,17 @@ final class EncodingFunctions {
     call.writer().truncate(0);
     // Version 4, variant 2.
     call.setString(new UUID((high & ~0xF000L) | 0x4000, (low >>> 2) | Long.MIN_VALUE).toString());
+  }
+
+  private static void transferBase64(Invocation call, boolean encodes) {
+    InputStream source = new OffHeapInput(call.data(0), call.length(0));
+    OutputStream target = new OffHeapOutput(call.writer());
+    try (OutputStream output = encodes ? Base64.getMimeEncoder().wrap(target) : target) {
+      (encodes ? source : Base64.getMimeDecoder().wrap(source)).transferTo(output);
+    } catch (IOException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+    call.setWritten();
   }
 
   private static ByteBuffer getInput(Invocation call) {

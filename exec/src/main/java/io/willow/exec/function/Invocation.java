@@ -3,22 +3,35 @@ package io.willow.exec.function;
 import io.willow.columnar.Batch;
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.NestedEncoding;
+import io.willow.columnar.PhysicalType;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
+import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RowFunction}'s cursor over a batch. An {@code index} parameter names an argument. */
-final class Invocation {
+final class Invocation implements AutoCloseable {
+  /** The largest value that is decoded to a String, which takes several times its size in heap. */
+  static final int MAX_STRING_BYTES = 1 << 20;
+
+  private static final int MAX_UNLOCKED_COPY_BYTES = 64 << 10;
+
+  /** A small worker's heap has room for the copies of one large value at a time. */
+  private static final ReentrantLock LARGE_COPY_LOCK = new ReentrantLock();
+
   private final Vector[] arguments;
   private final Vector result;
   private final Scratch scratch;
   private final ValueBuffer buffer;
   private final @Nullable Elements[] elements;
   private int row;
+  private boolean holdsLargeCopyLock;
 
   Invocation(Batch arguments, Vector result, Scratch scratch) {
     this.arguments = arguments.columns();
@@ -88,11 +101,39 @@ final class Invocation {
     return StringView.length(address(index));
   }
 
+  /** Must precede a heap copy of an argument. A kernel never waits while it holds the lock. */
+  void reserveHeapCopy(int index) {
+    if (length(index) > MAX_UNLOCKED_COPY_BYTES && !holdsLargeCopyLock) {
+      LARGE_COPY_LOCK.lock();
+      holdsLargeCopyLock = true;
+    }
+  }
+
+  @Override
+  public void close() {
+    if (holdsLargeCopyLock) {
+      LARGE_COPY_LOCK.unlock();
+    }
+  }
+
+  /** Returns a non-null argument as an object of {@link Values}. */
+  Object getObject(int index) {
+    if (arguments[index].physicalType() == PhysicalType.VIEW) {
+      if (length(index) > MAX_STRING_BYTES) {
+        throw new RowException(
+            ErrorCode.LIMIT_EXCEEDED, row, "An argument exceeds " + MAX_STRING_BYTES + " bytes");
+      }
+      reserveHeapCopy(index);
+    }
+    return Values.read(type(index), address(index));
+  }
+
   String getString(int index) {
-    return StringView.toString(address(index));
+    return (String) getObject(index);
   }
 
   byte[] getBytes(int index) {
+    reserveHeapCopy(index);
     return StringView.toBytes(address(index));
   }
 
@@ -167,11 +208,6 @@ final class Invocation {
   /** Sets the result to bytes {@code start} to {@code end} of an argument, without a copy. */
   void setSlice(int index, int start, int end) {
     StringView.set(resultAddress(), data(index) + start, end - start);
-  }
-
-  void setBytes(byte[] bytes) {
-    writer().writeBytes(bytes);
-    setWritten();
   }
 
   void setString(@Nullable String text) {

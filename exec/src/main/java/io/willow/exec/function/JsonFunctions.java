@@ -5,13 +5,13 @@ import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.NestedEncoding;
-import io.willow.memory.NativeMemory;
 import java.io.IOException;
-import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
 
 /** Functions of JSON text. Malformed JSON yields NULL. */
@@ -25,7 +25,10 @@ final class JsonFunctions {
           .enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8)
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
           .streamReadConstraints(
-              StreamReadConstraints.builder().maxNestingDepth(MAX_NESTING_DEPTH).build())
+              StreamReadConstraints.builder()
+                  .maxNestingDepth(MAX_NESTING_DEPTH)
+                  .maxStringLength(Invocation.MAX_STRING_BYTES)
+                  .build())
           .build();
 
   /** Sets the result from a parser that is at the first token of argument 0. */
@@ -59,6 +62,7 @@ final class JsonFunctions {
 
   private static RowFunction readDocument(DocumentReader reader) {
     return call -> {
+      call.reserveHeapCopy(0);
       try (JsonParser parser =
           FACTORY.createParser(new OffHeapInput(call.data(0), call.length(0)))) {
         if (parser.nextToken() == null) {
@@ -66,6 +70,8 @@ final class JsonFunctions {
         } else {
           reader.read(call, parser);
         }
+      } catch (StreamConstraintsException e) {
+        throw new RowException(ErrorCode.LIMIT_EXCEEDED, call.row(), e.getOriginalMessage());
       } catch (IOException e) {
         call.setNull();
       }
@@ -98,32 +104,5 @@ final class JsonFunctions {
       parser.skipChildren();
     }
     call.setWritten();
-  }
-
-  /** Lets the parser read a document of any size through its own small buffer. */
-  private static final class OffHeapInput extends InputStream {
-    private final long end;
-    private long position;
-
-    OffHeapInput(long data, int length) {
-      position = data;
-      end = data + length;
-    }
-
-    @Override
-    public int read() {
-      return position == end ? -1 : NativeMemory.getByte(position++) & 0xFF;
-    }
-
-    @Override
-    public int read(byte[] target, int offset, int maxLength) {
-      if (position == end) {
-        return -1;
-      }
-      int length = (int) Math.min(maxLength, end - position);
-      NativeMemory.copyToArray(position, target, offset, length);
-      position += length;
-      return length;
-    }
   }
 }

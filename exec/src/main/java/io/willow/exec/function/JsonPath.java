@@ -6,7 +6,6 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.willow.columnar.ByteWriter;
 import io.willow.memory.NativeMemory;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -103,24 +102,6 @@ final class JsonPath {
     try (JsonGenerator generator =
         JsonFunctions.FACTORY.createGenerator(new OffHeapOutput(writer))) {
       generator.copyCurrentStructure(parser);
-    }
-  }
-
-  private static final class OffHeapOutput extends OutputStream {
-    private final ByteWriter writer;
-
-    OffHeapOutput(ByteWriter writer) {
-      this.writer = writer;
-    }
-
-    @Override
-    public void write(int value) {
-      writer.writeByte(value);
-    }
-
-    @Override
-    public void write(byte[] source, int offset, int length) {
-      NativeMemory.copyFromArray(source, offset, writer.reserve(length), length);
     }
   }
 }

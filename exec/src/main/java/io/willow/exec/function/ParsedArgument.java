@@ -1,6 +1,5 @@
 package io.willow.exec.function;
 
-import io.willow.columnar.StringView;
 import io.willow.columnar.Vector;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +29,7 @@ final class ParsedArgument<T> {
     if (parsed != null && vector == lastConstant) {
       return parsed;
     }
-    String text = vector == null ? defaultText : StringView.toString(call.address(index));
+    String text = vector == null ? defaultText : call.getString(index);
     if (parsed == null || !text.equals(lastText)) {
       parsed = parser.apply(text);
       lastText = text;

@@ -18,7 +18,7 @@ interface RowFunction extends Kernel {
   @Override
   default void apply(Batch arguments, Vector result, Scratch scratch) {
     Invocation call = new Invocation(arguments, result, scratch);
-    try {
+    try (call) {
       for (int index = 0; index < arguments.rowCount(); index++) {
         call.moveTo(arguments.rowAt(index));
         compute(call);

@@ -2,14 +2,13 @@ package io.willow.exec.function;
 
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
-import io.willow.columnar.Values;
 import io.willow.memory.NativeMemory;
 import java.text.NumberFormat;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
-import java.util.PrimitiveIterator;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +17,7 @@ final class StringFunctions {
   /** The edit distance takes quadratic time, and a row has no safe point. */
   private static final int MAX_EDIT_DISTANCE_BYTES = 16 << 10;
 
+  private static final int CHUNK_BYTES = 16 << 10;
   private static final int MAX_FORMAT_WIDTH = 9999;
 
   /** A width or precision of five digits, which could make the formatter exhaust the heap. */
@@ -29,7 +29,7 @@ final class StringFunctions {
     return switch (bound.function()) {
       case UPPER -> call -> changeCase(call, true);
       case LOWER -> call -> changeCase(call, false);
-      case INITCAP -> StringFunctions::capitalizeWords;
+      case INITCAP -> call -> mapChunks(call, StringFunctions::capitalizeWords);
       // Encoded arrays concatenate like strings.
       case CONCAT -> StringFunctions::concatenate;
       case CONCAT_WS -> RowFunction.nullAware(StringFunctions::concatenateWithSeparator);
@@ -60,8 +60,9 @@ final class StringFunctions {
     long data = call.data(0);
     int length = call.length(0);
     if (!Utf8.isAscii(data, length)) {
-      String text = call.getString(0);
-      call.setString(toUpper ? text.toUpperCase(Locale.ROOT) : text.toLowerCase(Locale.ROOT));
+      mapChunks(
+          call,
+          (text, _) -> toUpper ? text.toUpperCase(Locale.ROOT) : text.toLowerCase(Locale.ROOT));
       return;
     }
     long target = call.writer().reserve(length);
@@ -85,17 +86,29 @@ final class StringFunctions {
     return word ^ ((fromFirst & ~pastLast & 0x8080808080808080L) >>> 2);
   }
 
-  private static void capitalizeWords(Invocation call) {
-    int previous = ' ';
-    PrimitiveIterator.OfInt characters =
-        call.getString(0).toLowerCase(Locale.ROOT).codePoints().iterator();
-    while (characters.hasNext()) {
-      int character = characters.nextInt();
-      Utf8.writeCodePoint(
-          previous == ' ' ? Character.toTitleCase(character) : character, call.writer());
-      previous = character;
+  /** Maps a string piecewise, to bound heap use. The flag says whether the piece starts a word. */
+  private static void mapChunks(Invocation call, BiFunction<String, Boolean, String> mapper) {
+    long data = call.data(0);
+    int length = call.length(0);
+    int start = 0;
+    while (start < length) {
+      int end = Utf8.findNextCharacter(data, length, Math.min(start + CHUNK_BYTES, length - 1));
+      boolean startsWord = start == 0 || NativeMemory.getByte(data + start - 1) == ' ';
+      call.writer()
+          .writeUtf8(mapper.apply(ValueText.decode(data + start, end - start), startsWord));
+      start = end;
     }
     call.setWritten();
+  }
+
+  private static String capitalizeWords(String text, boolean startsWord) {
+    int[] characters = text.toLowerCase(Locale.ROOT).codePoints().toArray();
+    for (int index = 0; index < characters.length; index++) {
+      if (index == 0 ? startsWord : characters[index - 1] == ' ') {
+        characters[index] = Character.toTitleCase(characters[index]);
+      }
+    }
+    return new String(characters, 0, characters.length);
   }
 
   private static void concatenate(Invocation call) {
@@ -288,8 +301,7 @@ final class StringFunctions {
       }
       format.setMinimumFractionDigits(digitCount);
       format.setMaximumFractionDigits(digitCount);
-      call.setString(
-          digitCount < 0 ? null : format.format(Values.read(call.type(0), call.address(0))));
+      call.setString(digitCount < 0 ? null : format.format(call.getObject(0)));
     };
   }
 
@@ -309,7 +321,7 @@ final class StringFunctions {
   private static String formatArguments(Invocation call, String format) {
     @Nullable Object[] values = new Object[call.argumentCount() - 1];
     for (int index = 0; index < values.length; index++) {
-      values[index] = Values.read(call.argument(index + 1), call.row());
+      values[index] = call.isNull(index + 1) ? null : call.getObject(index + 1);
     }
     return String.format(Locale.US, format, values);
   }

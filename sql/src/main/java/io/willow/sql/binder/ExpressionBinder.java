@@ -79,6 +79,9 @@ final class ExpressionBinder {
    * Replaces the relation by one that is derived from {@link #getRelation} and keeps its columns.
    */
   void setRelation(Relation extended) {
+    if (lambdas.isInsideLambda()) {
+      throw Errors.createUnsupported("A subquery, window or random function inside a lambda");
+    }
     relation = extended;
   }
 

@@ -54,6 +54,10 @@ final class HigherOrderFunctions {
         .anyMatch(operand -> Operators.isMarker(operand, "$lambda"));
   }
 
+  boolean isInsideLambda() {
+    return !parameterScopes.isEmpty();
+  }
+
   Optional<Expression> findParameter(List<String> names) {
     return parameterScopes.stream().flatMap(scope -> scope.findColumn(names).stream()).findFirst();
   }

@@ -62,7 +62,7 @@ record Operators(ExpressionBinder binder) {
               createCall(
                   ScalarFunction.IN,
                   Lists.map(
-                      Lists.concat(List.of(call.<SqlNode>operand(0)), call.<SqlNodeList>operand(1)),
+                      Lists.concat(List.of(call.<SqlNode>operand(0)), requireList(call.operand(1))),
                       binder::bindOperand)));
       case LIKE, RLIKE -> bindPatternMatch(call);
       case PLUS ->
@@ -177,6 +177,13 @@ record Operators(ExpressionBinder binder) {
         Lists.map(
             bindOperands(call.operand(1)),
             pattern -> negateIf(like.isNegated(), createCall(function, value, pattern))));
+  }
+
+  private static List<SqlNode> requireList(SqlNode node) {
+    if (!(node instanceof SqlNodeList list)) {
+      throw Errors.createInvalid("IN needs a list or a subquery");
+    }
+    return list;
   }
 
   private Expression bindCase(SqlCase call) {

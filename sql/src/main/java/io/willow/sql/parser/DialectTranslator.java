@@ -176,8 +176,8 @@ final class DialectTranslator {
     switch (token.getKeyword()) {
       case "==" -> emitText("=");
       case "!" -> emitText("NOT");
-      // The binder tells this from a minus by its source token.
-      case "~" -> emitText("-");
+      // The binder tells this from a minus by its source token. Calcite refuses an infix use.
+      case "~" -> emitText(endsWithOperand() ? "~" : "-");
       case "DIV" -> emitText("/ `$div` /");
       case "||" -> emitText("+ `$concat` +");
       case "|", "^", "&", "<<", ">>", ">>>" ->
@@ -316,6 +316,10 @@ final class DialectTranslator {
       distance--;
     }
     return tokens.peekToken(distance).isAnyOf("~");
+  }
+
+  private boolean endsWithOperand() {
+    return "`)]0123456789".indexOf(output.charAt(output.length() - 2)) >= 0;
   }
 
   private void emitText(String text) {

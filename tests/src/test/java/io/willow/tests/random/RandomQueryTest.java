@@ -78,7 +78,14 @@ class RandomQueryTest {
     Optional<String> difference;
     try {
       List<List<String>> expected = oracle.queryRows(query.sql());
-      difference = ResultComparator.findDifference(query, expected, runQuery(seed, query, cluster));
+      List<List<String>> actual = runQuery(seed, query, cluster);
+      difference = ResultComparator.findDifference(query, expected, actual);
+      if (difference.isPresent()) {
+        // DuckDB's optimizer changes a few results; see journal/random-queries.md.
+        System.out.printf("Rechecking seed %d without DuckDB's optimizer%n", seed);
+        difference =
+            ResultComparator.findDifference(query, queryUnoptimized(query, oracle), actual);
+      }
       nonEmptyCount.addAndGet(difference.isEmpty() && !expected.isEmpty() ? 1 : 0);
     } catch (SQLException e) {
       // Mostly an overflow. Whether one occurs depends on the plan, so there is nothing to compare.

@@ -65,7 +65,7 @@ final class ResultComparator {
 
   private static String normalizeValue(ValueType type, String value) {
     return switch (type) {
-      case DECIMAL -> new BigDecimal(value).stripTrailingZeros().toPlainString();
+      case INTEGER, DECIMAL -> new BigDecimal(value).stripTrailingZeros().toPlainString();
       case DOUBLE -> Double.toString(Double.parseDouble(value) + 0.0);
       case TIMESTAMP -> value.replaceFirst("\\.0$", "");
       case STRING -> "'" + value + "'";

@@ -4,6 +4,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.LogEntry;
+import io.willow.coordinator.state.StateCodec;
 import io.willow.rpc.codec.RecordCodec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Proposer {
   private static final long RETRY_MILLIS = 1_000;
+  private static final int MAX_RETRY_FACTOR = 3;
 
   /** The size at which a batch is closed. A single larger command gets an entry of its own. */
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
@@ -32,7 +34,8 @@ public final class Proposer {
   private List<Proposal> batch = List.of();
   private @Nullable LogEntry entryInFlight;
   private long lastSequence;
-  private long sentAtMillis;
+  private long resendAtMillis;
+  private int sendCount;
 
   public Proposer(long sessionId, EventLoop loop, ReplicatedLog log) {
     this.sessionId = sessionId;
@@ -51,12 +54,8 @@ public final class Proposer {
    */
   public void propose(Command command, Runnable onApplied) {
     int encodedBytes = CODEC.encode(command).length;
-    if (encodedBytes > LogEntry.MAX_COMMAND_BYTES) {
-      throw new WillowException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "%s needs %,d bytes in the log, but the limit is %,d. Divide the work into smaller runs or jobs"
-              .formatted(
-                  command.getClass().getSimpleName(), encodedBytes, LogEntry.MAX_COMMAND_BYTES));
+    if (encodedBytes > TARGET_ENTRY_BYTES) {
+      checkFitsEntry(command);
     }
     if (queued.isEmpty()) {
       loop.execute(this::sendNextEntry);
@@ -64,11 +63,25 @@ public final class Proposer {
     queued.add(new Proposal(command, encodedBytes, onApplied));
   }
 
+  private void checkFitsEntry(Command command) {
+    int storedBytes =
+        StateCodec.ENTRY.encode(new LogEntry(sessionId, 0, 0, List.of(command))).length;
+    if (storedBytes > LogEntry.MAX_COMMAND_BYTES) {
+      String message =
+          "%s needs %,d compressed bytes in the log, but the limit is %,d"
+              .formatted(
+                  command.getClass().getSimpleName(), storedBytes, LogEntry.MAX_COMMAND_BYTES);
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED, message + ". Divide the work into smaller runs or jobs");
+    }
+  }
+
   private void sendNextEntry() {
     if (entryInFlight != null || queued.isEmpty()) {
       return;
     }
     batch = new ArrayList<>();
+    sendCount = 0;
     int entryBytes = 0;
     do {
       batch.add(queued.remove());
@@ -96,13 +109,15 @@ public final class Proposer {
 
   public void resendEntry() {
     if (entryInFlight != null) {
-      sentAtMillis = loop.getElapsedMillis();
       log.append(entryInFlight);
+      // Backing off keeps a slow disk from filling with duplicates of a large entry.
+      resendAtMillis =
+          loop.getElapsedMillis() + RETRY_MILLIS * Math.min(++sendCount, MAX_RETRY_FACTOR);
     }
   }
 
   public void resendIfOverdue() {
-    if (loop.getElapsedMillis() - sentAtMillis >= RETRY_MILLIS) {
+    if (loop.getElapsedMillis() >= resendAtMillis) {
       resendEntry();
     }
   }

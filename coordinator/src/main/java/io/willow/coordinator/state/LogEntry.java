@@ -9,6 +9,6 @@ import java.util.List;
  * @param timeMillis the proposer's wall clock, the only time that the state machine sees
  */
 public record LogEntry(long sessionId, long sequence, long timeMillis, List<Command> commands) {
-  /** The size limit of one encoded command. An entry must fit in one network frame. */
+  /** The size limit of one compressed command. An entry must fit in one network frame. */
   public static final int MAX_COMMAND_BYTES = 7_000_000;
 }

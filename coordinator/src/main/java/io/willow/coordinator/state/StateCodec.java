@@ -1,10 +1,17 @@
 package io.willow.coordinator.state;
 
 import io.willow.rpc.codec.RecordCodec;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 
-/** The stored form of log entries and snapshots: a format version, then the encoded record. */
+/** The stored form of log entries and snapshots: a format version, then the gzipped record. */
 public final class StateCodec<T> {
   public static final StateCodec<LogEntry> ENTRY = new StateCodec<>(LogEntry.class);
   public static final StateCodec<ClusterState.Snapshot> SNAPSHOT =
@@ -20,11 +27,14 @@ public final class StateCodec<T> {
   }
 
   public byte[] encode(T value) {
-    byte[] body = codec.encode(value);
-    return ByteBuffer.allocate(Integer.BYTES + body.length)
-        .putInt(FORMAT_VERSION)
-        .put(body)
-        .array();
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    bytes.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(FORMAT_VERSION).array());
+    try (OutputStream body = new GZIPOutputStream(bytes)) {
+      body.write(codec.encode(value));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return bytes.toByteArray();
   }
 
   public T decode(byte[] bytes) {
@@ -34,6 +44,12 @@ public final class StateCodec<T> {
           "The replicated state has format version %d, but this release reads version %d"
               .formatted(version, FORMAT_VERSION));
     }
-    return codec.decode(Arrays.copyOfRange(bytes, Integer.BYTES, bytes.length));
+    try (InputStream body =
+        new GZIPInputStream(
+            new ByteArrayInputStream(bytes, Integer.BYTES, bytes.length - Integer.BYTES))) {
+      return codec.decode(body.readAllBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException("The replicated state is corrupt", e);
+    }
   }
 }

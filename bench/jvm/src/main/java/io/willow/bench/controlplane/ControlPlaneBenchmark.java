@@ -152,7 +152,8 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
                 client,
                 submitted,
                 Math.min(JOBS_PER_RUN, jobCount - submitted),
-                "CREATE TABLE s%d AS SELECT category, COUNT(*) AS n FROM pages GROUP BY category"));
+                "CREATE OR REPLACE TABLE s%d AS SELECT category, COUNT(*) AS n FROM pages GROUP BY"
+                    + " category"));
         submitted += JOBS_PER_RUN;
         continue;
       }

@@ -103,6 +103,14 @@ class RandomQueryTest {
     }
   }
 
+  private static List<List<String>> queryUnoptimized(Query query, DuckDbOracle oracle) {
+    try {
+      return oracle.queryRows("PRAGMA disable_optimizer; " + query.sql());
+    } catch (SQLException e) {
+      throw new IllegalStateException("The results differ, and the recheck failed", e);
+    }
+  }
+
   /**
    * One query in ten goes through a committed table, to cover the writer and Willow's own files.
    */

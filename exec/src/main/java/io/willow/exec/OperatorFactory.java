@@ -1,6 +1,8 @@
 package io.willow.exec;
 
 import io.willow.exec.aggregate.HashAggregateOperator;
+import io.willow.exec.join.BloomBuildOperator;
+import io.willow.exec.join.BloomFilterOperator;
 import io.willow.exec.join.HashJoinOperator;
 import io.willow.exec.join.SharedJoinTable;
 import io.willow.exec.scan.ScanOperator;
@@ -56,6 +58,15 @@ public final class OperatorFactory {
               createOperator(join.build()),
               join,
               findSharedTable(join));
+      case PlanNode.BloomBuild build ->
+          new BloomBuildOperator(context, createInput(build), build.wordCount());
+      case PlanNode.BloomFilter filter ->
+          new BloomFilterOperator(
+              context,
+              createOperator(filter.input()),
+              filter.key(),
+              createOperator(filter.words()),
+              filter.wordCount());
       case PlanNode.Sort sort ->
           new SortOperator(context, createInput(sort), sort.types(), sort.keys());
       case PlanNode.TopN top ->

@@ -48,6 +48,8 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes) {
           PlanNode.Union _ ->
           0;
       case PlanNode.Aggregate aggregate -> hash.getAggregationBytes(aggregate.step());
+      case PlanNode.BloomBuild build -> (long) build.wordCount() * Long.BYTES;
+      case PlanNode.BloomFilter filter -> (long) filter.wordCount() * Long.BYTES;
       case PlanNode.Join _ -> hash.getJoinBytes();
     };
   }

@@ -52,6 +52,10 @@ public sealed interface PlanNode {
               node.nullSafeKeys,
               node.residual,
               node.outputColumns);
+      case BloomBuild node -> new BloomBuild(rewrite.apply(node.input), node.wordCount);
+      case BloomFilter node ->
+          new BloomFilter(
+              rewrite.apply(node.input), node.key, rewrite.apply(node.words), node.wordCount);
       case Union node -> new Union(node.inputs.stream().map(rewrite).toList());
     };
   }
@@ -174,6 +178,30 @@ public sealed interface PlanNode {
               .flatMap(List::stream)
               .toList();
       return outputColumns.stream().map(types::get).toList();
+    }
+  }
+
+  /**
+   * Builds a Bloom filter of the input's only column, and emits the index and the bits of each
+   * non-zero 64-bit word. {@code wordCount} is a power of two.
+   */
+  record BloomBuild(PlanNode input, int wordCount) implements Unary {
+    @Override
+    public List<DataType> types() {
+      return List.of(DataType.BIGINT, DataType.BIGINT);
+    }
+  }
+
+  /** Keeps the rows whose {@code key} may be in the filter that a {@link BloomBuild} emitted. */
+  record BloomFilter(PlanNode input, int key, PlanNode words, int wordCount) implements PlanNode {
+    @Override
+    public List<PlanNode> inputs() {
+      return List.of(input, words);
+    }
+
+    @Override
+    public List<DataType> types() {
+      return input.types();
     }
   }
 

@@ -66,6 +66,8 @@ public final class PlanPrinter {
               + (join.residual() == null ? "" : " residual=" + formatExpression(join.residual()))
               + " output="
               + join.outputColumns();
+      case PlanNode.BloomBuild build -> build.wordCount() + " words";
+      case PlanNode.BloomFilter filter -> "#" + filter.key();
       case PlanNode.Sort sort -> formatKeys(sort.keys());
       case PlanNode.TopN top ->
           formatKeys(top.keys()) + " limit=" + top.limit() + " offset=" + top.offset();

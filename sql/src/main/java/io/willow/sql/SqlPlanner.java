@@ -35,6 +35,7 @@ import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.physical.PhysicalPlanner;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -177,7 +178,7 @@ public final class SqlPlanner {
                     ErrorCode.INVALID_QUERY,
                     name + " is not a partition column of " + insert.target());
               }
-              values.put(index, value);
+              values.put(index, convertPartitionValue(value, schema.field(index)));
             });
     List<@Nullable String> staticPartition = new ArrayList<>();
     if (values.size() == table.partitionColumns().size()) {
@@ -230,6 +231,32 @@ public final class SqlPlanner {
         staticPartition);
   }
 
+  /** The rows and the partition that they replace must get exactly the same value. */
+  private static Expression convertPartitionValue(Expression constant, Field column) {
+    String text = formatConstant(constant);
+    Expression source =
+        text == null
+            ? Expressions.UNTYPED_NULL
+            : switch (column.type().kind()) {
+              case BOOLEAN ->
+                  text.matches("(?i)true|false")
+                      ? new Literal(Boolean.valueOf(text), DataType.BOOLEAN)
+                      : constant;
+              case DECIMAL ->
+                  text.matches("-?\\d{1,19}\\.\\d{1,19}")
+                      ? new Literal(new BigDecimal(text).setScale(19), DataType.decimal(38, 19))
+                      : constant;
+              case VARCHAR -> Expressions.createString(text);
+              default -> constant;
+            };
+    if (createCast(source, column.type()) instanceof Literal value) {
+      return value;
+    }
+    throw new WillowException(
+        ErrorCode.INVALID_QUERY,
+        "'" + text + "' is not an exact value of the partition column " + column);
+  }
+
   private static @Nullable String formatConstant(Expression constant) {
     return constant instanceof Call cast
         ? formatConstant(cast.arguments().getFirst())
@@ -267,9 +294,13 @@ public final class SqlPlanner {
   private List<Stage> planStages(
       Relation relation, List<Expression> values, List<SortKey> order, StageOutput output) {
     Estimator estimator = new Estimator(context);
-    return new PhysicalPlanner(
-            new Optimizer(allocator, estimator).optimize(relation), allocator, estimator)
-        .planStages(values, order, output);
+    return PhysicalPlanner.planStages(
+        new Optimizer(allocator, estimator).optimize(relation, findColumns(values.stream())),
+        values,
+        order,
+        output,
+        allocator,
+        estimator);
   }
 
   private static Schema getSchema(BoundQuery query) {

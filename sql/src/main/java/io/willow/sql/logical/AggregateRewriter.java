@@ -3,7 +3,6 @@ package io.willow.sql.logical;
 import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.DataType;
-import io.willow.columnar.PhysicalType;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
@@ -24,12 +23,31 @@ import org.jspecify.annotations.Nullable;
 
 /** Expresses grouping sets and DISTINCT aggregates through expansion and plain aggregation. */
 public record AggregateRewriter(ColumnAllocator allocator) {
+  /** With this many sets, expanding groups instead of rows is worth a further aggregation. */
+  private static final int MIN_SETS_TO_AGGREGATE_FIRST = 3;
+
   /**
    * Aggregates once per set, each a subset of the aggregate's keys.
    *
    * @param outputKeys a column for each key, NULL where a set lacks it, and then the set's index
    */
   public Relation expandGroupingSets(
+      Aggregate aggregate, List<List<ColumnReference>> sets, List<ColumnReference> outputKeys) {
+    if (sets.size() < MIN_SETS_TO_AGGREGATE_FIRST
+        || aggregate.keys().isEmpty()
+        || !aggregate.measures().values().stream().allMatch(Measure::isCombinable)) {
+      return aggregateCopies(aggregate, sets, outputKeys);
+    }
+    MeasureSplit split = MeasureSplit.create(aggregate.measures(), allocator);
+    Relation finestGroups = new Aggregate(aggregate.input(), aggregate.keys(), split.lower());
+    return Project.create(
+        aggregateCopies(
+            new Aggregate(finestGroups, aggregate.keys(), split.upper()), sets, outputKeys),
+        outputKeys,
+        split.results());
+  }
+
+  private Relation aggregateCopies(
       Aggregate aggregate, List<List<ColumnReference>> sets, List<ColumnReference> outputKeys) {
     Set<ColumnReference> arguments =
         Expressions.findColumns(
@@ -103,7 +121,7 @@ public record AggregateRewriter(ColumnAllocator allocator) {
     if (copies.isEmpty()) {
       return aggregate;
     }
-    if (measures.stream().anyMatch(measure -> !measure.distinct() && !isCombinable(measure))) {
+    if (measures.stream().anyMatch(measure -> !measure.distinct() && !measure.isCombinable())) {
       copies.addFirst(List.of());
     }
     Map<ColumnReference, ColumnReference> distinctColumns = new LinkedHashMap<>();
@@ -150,11 +168,7 @@ public record AggregateRewriter(ColumnAllocator allocator) {
                         false,
                         measure.orderings()));
                 AggregateFunction combiner =
-                    !isCombinable(measure)
-                        ? AggregateFunction.MIN
-                        : measure.function() == AggregateFunction.COUNT
-                            ? AggregateFunction.SUM
-                            : measure.function();
+                    measure.isCombinable() ? measure.getCombiner() : AggregateFunction.MIN;
                 upper =
                     new Measure(
                         combiner,
@@ -194,19 +208,6 @@ public record AggregateRewriter(ColumnAllocator allocator) {
         new Aggregate(Project.appendColumns(lower, upperFilters), aggregate.keys(), upperMeasures),
         aggregate.keys(),
         results);
-  }
-
-  /** A sum of partial sums could round twice or overflow early, unless the values are narrow. */
-  private static boolean isCombinable(Measure measure) {
-    return switch (measure.function()) {
-      case COUNT, MIN, MAX -> true;
-      case SUM -> {
-        DataType type = measure.arguments().getFirst().type();
-        yield type.physicalType() == PhysicalType.INT32
-            || (type.isDecimal() && type.physicalType() == PhysicalType.INT64);
-      }
-      default -> false;
-    };
   }
 
   private @Nullable ColumnReference createFilter(

@@ -10,6 +10,8 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 final class ConstantFolder {
   private static final Pattern ISO_TIMESTAMP =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:\\d\\d:\\d\\d(\\.\\d{1,6})?)?");
+
+  private static final Pattern SHORT_DATE = Pattern.compile("\\d{4}-\\d\\d?-\\d\\d?");
+  private static final DateTimeFormatter SHORT_DATE_FORMAT =
+      DateTimeFormatter.ofPattern("uuuu-M-d").withResolverStyle(ResolverStyle.STRICT);
 
   private ConstantFolder() {}
 
@@ -77,6 +83,8 @@ final class ConstantFolder {
       case LocalDate date -> date.atStartOfDay();
       case String text when ISO_TIMESTAMP.matcher(text).matches() ->
           LocalDateTime.parse(text.contains(":") ? text.replace(' ', 'T') : text + "T00:00");
+      case String text when SHORT_DATE.matcher(text).matches() ->
+          LocalDate.parse(text, SHORT_DATE_FORMAT).atStartOfDay();
       case String text when text.matches("-?\\d{1,18}") -> new BigDecimal(text);
       case null, default -> value;
     };

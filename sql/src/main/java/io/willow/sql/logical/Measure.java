@@ -1,6 +1,7 @@
 package io.willow.sql.logical;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
@@ -28,6 +29,29 @@ public record Measure(
 
   public Stream<ColumnReference> streamColumns() {
     return Stream.concat(arguments.stream(), Stream.ofNullable(filter));
+  }
+
+  /**
+   * Returns whether {@link #getCombiner} gives the exact result from the results of parts. A sum of
+   * partial sums could round twice or overflow early, unless the values are narrow.
+   */
+  public boolean isCombinable() {
+    return !distinct
+        && switch (function) {
+          case COUNT, COUNT_IF, MIN, MAX, BOOL_AND, BOOL_OR -> true;
+          case SUM -> {
+            DataType type = arguments.getFirst().type();
+            yield type.physicalType() == PhysicalType.INT32
+                || (type.isDecimal() && type.physicalType() == PhysicalType.INT64);
+          }
+          default -> false;
+        };
+  }
+
+  public AggregateFunction getCombiner() {
+    return function == AggregateFunction.COUNT || function == AggregateFunction.COUNT_IF
+        ? AggregateFunction.SUM
+        : function;
   }
 
   /** Returns the call over an input with the columns {@code layout}. */

@@ -61,6 +61,9 @@ public sealed interface Relation {
               rewrite.apply(node.right),
               node.conjuncts,
               node.mark);
+      case KeyFilter node ->
+          new KeyFilter(
+              rewrite.apply(node.input), node.key, rewrite.apply(node.source), node.sourceKey);
       case Union node -> new Union(node.inputs.stream().map(rewrite).toList(), node.columns);
     };
   }
@@ -199,6 +202,25 @@ public sealed interface Relation {
     @Override
     public Stream<Expression> streamExpressions() {
       return conjuncts.stream();
+    }
+  }
+
+  /** May discard any row whose {@code key} equals no {@code sourceKey} of {@code source}. */
+  record KeyFilter(Relation input, ColumnReference key, Relation source, ColumnReference sourceKey)
+      implements Relation {
+    @Override
+    public List<Relation> inputs() {
+      return List.of(input, source);
+    }
+
+    @Override
+    public List<ColumnReference> columns() {
+      return input.columns();
+    }
+
+    @Override
+    public Stream<ColumnReference> streamExpressions() {
+      return Stream.of(key, sourceKey);
     }
   }
 

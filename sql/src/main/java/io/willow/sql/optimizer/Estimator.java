@@ -10,6 +10,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.PlanNode;
 import io.willow.sql.PlanningContext;
+import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
@@ -67,9 +68,20 @@ public final class Estimator {
     return estimateRelation(relation).estimateExpression(expression).domain().nullFraction();
   }
 
-  /** Estimates the fraction of the left rows whose join key occurs on the right. */
-  double estimateMatchedFraction(Join join) {
-    return createJoinEstimator(join).estimateMatchedFraction();
+  /** Estimates the fraction of its input rows that a key filter keeps. */
+  double estimateMatchedFraction(Relation.KeyFilter filter) {
+    return new JoinEstimator(
+            estimateRelation(filter.input()),
+            estimateRelation(filter.source()),
+            List.of(new Equality(filter.key(), filter.sourceKey(), false)),
+            1)
+        .estimateMatchedFraction();
+  }
+
+  /** Returns the fraction of a table that remains after partition and row group pruning. */
+  double estimateScannedFraction(Relation.Scan scan, List<Expression> conjuncts) {
+    return scannedFractions.computeIfAbsent(
+        scan.toPlanNode(List.of(), conjuncts, false), context::estimateScannedFraction);
   }
 
   private RelationEstimate estimateRelation(Relation relation) {
@@ -118,12 +130,37 @@ public final class Estimator {
               column ->
                   findMostDiverse(
                       inputs.stream().flatMap(input -> input.findColumn(column).stream())));
+      case Relation.KeyFilter filter -> estimateKeyFilter(filter, inputs.getFirst());
       case Join join -> createJoinEstimator(join).estimateResult(join.type());
     };
   }
 
+  /** Narrowing the key's domain keeps the join above from counting the same selectivity again. */
+  private RelationEstimate estimateKeyFilter(Relation.KeyFilter filter, RelationEstimate input) {
+    double fraction = estimateMatchedFraction(filter);
+    return new RelationEstimate(
+        input.getRowCount() * fraction,
+        column ->
+            input
+                .findColumn(column)
+                .map(
+                    estimate ->
+                        column.equals(filter.key())
+                            ? estimate.restrictDomain(fraction)
+                            : estimate));
+  }
+
   private JoinEstimator createJoinEstimator(Join join) {
-    return new JoinEstimator(join, estimateRelation(join.left()), estimateRelation(join.right()));
+    List<ColumnReference> leftColumns = join.left().columns();
+    List<Equality> keys =
+        join.conjuncts().stream()
+            .flatMap(conjunct -> Equality.match(conjunct, leftColumns).stream())
+            .toList();
+    return new JoinEstimator(
+        estimateRelation(join.left()),
+        estimateRelation(join.right()),
+        keys,
+        keys.size() < join.conjuncts().size() ? Selectivity.DEFAULT : 1);
   }
 
   private Optional<ColumnEstimate> findScanColumn(Relation.Scan scan, ColumnReference column) {
@@ -177,12 +214,7 @@ public final class Estimator {
       // Pruning gives an upper bound, which is tight on a column by which the files are clustered.
       if (filter.input() instanceof Relation.Scan scan
           && conjuncts.stream().allMatch(Predicates::isLiteralComparison)) {
-        selectivity =
-            Math.min(
-                selectivity,
-                scannedFractions.computeIfAbsent(
-                    scan.toPlanNode(List.of(), conjuncts, false),
-                    context::estimateScannedFraction));
+        selectivity = Math.min(selectivity, estimateScannedFraction(scan, conjuncts));
       }
       if (Predicates.rejectsNulls(createConjunction(conjuncts), group.getKey())) {
         restrictions.put(group.getKey(), selectivity);

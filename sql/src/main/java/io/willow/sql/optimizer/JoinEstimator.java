@@ -4,34 +4,20 @@ import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinType;
 import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.logical.Relation.Join;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 
 /**
  * Estimates a join's result. The smaller key domain is taken to be part of the larger, and each
  * input to hold an independent sample of that common domain.
  */
-final class JoinEstimator {
+record JoinEstimator(
+    RelationEstimate left,
+    RelationEstimate right,
+    List<Equality> keys,
+    double residualSelectivity) {
   /** Distinct counts are too rough to predict that an anti join rejects nearly every row. */
   private static final double MIN_UNMATCHED_FRACTION = 0.3;
-
-  private final RelationEstimate left;
-  private final RelationEstimate right;
-  private final List<Equality> keys = new ArrayList<>();
-  private final double residualSelectivity;
-
-  JoinEstimator(Join join, RelationEstimate left, RelationEstimate right) {
-    this.left = left;
-    this.right = right;
-    List<ColumnReference> leftColumns = join.left().columns();
-    join.conjuncts()
-        .forEach(conjunct -> Equality.match(conjunct, leftColumns).ifPresent(keys::add));
-    this.residualSelectivity = keys.size() < join.conjuncts().size() ? Selectivity.DEFAULT : 1;
-  }
 
   RelationEstimate estimateResult(JoinType type) {
     double leftRows = left.getRowCount();
@@ -60,9 +46,16 @@ final class JoinEstimator {
         1, right.estimateDistinctCount(Lists.map(keys, Equality::right)) / estimateKeyDomainSize());
   }
 
-  /** The keys between two tables form a composite key, with at most one value per row of either. */
+  /**
+   * The columns of a composite key are correlated, so it has at most one value per row of the
+   * smaller source. Where they are independent this overestimates the result, which is the safer
+   * error: an underestimate leads to a large broadcast.
+   */
   private double estimateKeyDomainSize() {
-    Map<List<Double>, Double> sizesBySources = new LinkedHashMap<>();
+    double product = 1;
+    double largestSize = 1;
+    double leftSourceRows = 1;
+    double rightSourceRows = 1;
     for (Equality key : keys) {
       ColumnEstimate leftKey = left.estimateExpression(key.left());
       ColumnEstimate rightKey = right.estimateExpression(key.right());
@@ -70,13 +63,12 @@ final class JoinEstimator {
           Math.max(
               Math.min(leftKey.getDomainSize(), rightKey.getDomainSize()),
               Math.max(leftKey.distinctCount(), rightKey.distinctCount()));
-      double maxSize = Math.min(leftKey.sourceRowCount(), rightKey.sourceRowCount());
-      sizesBySources.merge(
-          List.of(leftKey.sourceRowCount(), rightKey.sourceRowCount()),
-          size,
-          (first, second) -> Math.max(Math.max(first, second), Math.min(maxSize, first * second)));
+      product *= size;
+      largestSize = Math.max(largestSize, size);
+      leftSourceRows = Math.max(leftSourceRows, leftKey.sourceRowCount());
+      rightSourceRows = Math.max(rightSourceRows, rightKey.sourceRowCount());
     }
-    return sizesBySources.values().stream().reduce(1.0, (first, second) -> first * second);
+    return Math.max(largestSize, Math.min(product, Math.min(leftSourceRows, rightSourceRows)));
   }
 
   private Optional<ColumnEstimate> findColumn(ColumnReference column) {

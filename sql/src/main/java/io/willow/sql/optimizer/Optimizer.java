@@ -22,15 +22,22 @@ import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
-/** Pushes predicates toward the scans, simplifies outer joins and orders inner joins. */
+/**
+ * Pushes predicates toward the scans while ordering joins, and then reduces the inputs of joins.
+ */
 public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
   /** Inlining nested projections can grow a predicate exponentially. */
   private static final int MAX_PREDICATE_GROWTH = 200;
 
-  public Relation optimize(Relation relation) {
-    return pushPredicates(relation, List.of());
+  /** {@code outputs} are the columns of {@code relation} that the statement reads. */
+  public Relation optimize(Relation relation, Set<ColumnReference> outputs) {
+    Relation ordered = pushPredicates(relation, List.of());
+    Relation aggregated = new AggregatePusher(allocator, estimator).pushAggregates(ordered);
+    Relation narrowed = new ProjectionPusher(allocator, estimator).pushProjections(aggregated);
+    return new SemiJoinReducer(estimator).reduceJoins(narrowed, outputs);
   }
 
   /** Returns the optimized form of {@code relation} filtered by {@code predicates}. */
@@ -67,7 +74,7 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
       case Relation.Explode _, Relation.Expand _ ->
           pushThrough(relation, relation.inputs().getFirst().columns(), predicates);
       case Relation.Union union -> union.mapInputs(input -> pushPredicates(input, predicates));
-      case Relation.Scan _, Relation.Values _, Relation.Limit _ ->
+      case Relation.Scan _, Relation.Values _, Relation.Limit _, Relation.KeyFilter _ ->
           pushThrough(relation, List.of(), predicates);
       case Join join -> pushIntoJoin(join, predicates);
     };

@@ -31,7 +31,12 @@ final class Predicates {
           ScalarFunction.DIVIDE,
           ScalarFunction.CAST,
           ScalarFunction.NOT,
-          ScalarFunction.LIKE);
+          ScalarFunction.LIKE,
+          ScalarFunction.LENGTH,
+          ScalarFunction.OCTET_LENGTH,
+          ScalarFunction.STARTS_WITH,
+          ScalarFunction.ENDS_WITH,
+          ScalarFunction.CONTAINS);
 
   private Predicates() {}
 
@@ -130,8 +135,8 @@ final class Predicates {
     };
   }
 
-  private static boolean propagatesNulls(
-      Expression expression, Collection<ColumnReference> columns) {
+  /** Returns whether {@code expression} is NULL when all of {@code columns} are. */
+  static boolean propagatesNulls(Expression expression, Collection<ColumnReference> columns) {
     return expression instanceof Call call
         ? (STRICT_FUNCTIONS.contains(call.function())
                 || Expressions.COMPARISONS.contains(call.function()))

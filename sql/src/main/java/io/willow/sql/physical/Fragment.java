@@ -44,6 +44,16 @@ record Fragment(
             order);
   }
 
+  /** Removes those duplicate rows that a task can find cheaply. */
+  Fragment addPartialDistinct() {
+    return withNode(
+        columns.isEmpty()
+            ? new PlanNode.Limit(node, 1, 0)
+            : new PlanNode.Aggregate(
+                node, getIndexes(columns), List.of(), PlanNode.Aggregate.Step.PARTIAL),
+        List.of());
+  }
+
   Fragment addSort(List<SortKey> keys) {
     return Collections.indexOfSubList(order, keys) == 0 && !order.isEmpty()
         ? this

@@ -4,12 +4,8 @@ import static io.willow.sql.logical.Expressions.findColumns;
 
 import io.willow.columnar.sort.SortColumn;
 import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
 import io.willow.plan.PlanNode;
-import io.willow.plan.ScalarFunction;
-import io.willow.plan.WindowCall;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
@@ -18,19 +14,19 @@ import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
-import io.willow.sql.logical.SortKey;
 import io.willow.sql.optimizer.Estimator;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** Chooses operators and exchanges for a logical plan, and prunes the columns that are not read. */
 record FragmentPlanner(
-    ColumnAllocator allocator, Estimator estimator, StageBuilder stages, boolean samplesScans) {
-  /** Above this rank, a partial top-N below the shuffle removes too few rows to pay. */
-  private static final int MAX_PARTIAL_RANK = 1_000;
+    ColumnAllocator allocator,
+    Estimator estimator,
+    StageBuilder stages,
+    TieBreakColumns tieBreaks,
+    boolean samplesScans) {
 
   /** Returns a fragment with those columns of {@code relation} that are in {@code required}. */
   Fragment planRelation(Relation relation, Set<ColumnReference> required) {
@@ -45,11 +41,7 @@ record FragmentPlanner(
           case Filter(Relation.Scan scan, List<Expression> conjuncts) ->
               planScan(scan, conjuncts, required);
           case Filter(Relation.Window window, List<Expression> conjuncts) ->
-              planWindow(
-                      window,
-                      findRankLimit(window, conjuncts),
-                      addColumns(required, conjuncts.stream()))
-                  .addFilter(conjuncts);
+              new WindowPlanner(this, window).planFilteredWindow(conjuncts, required);
           case Filter filter -> planInput(filter, required).addFilter(filter.conjuncts());
           case Project project -> {
             List<ColumnReference> outputs = Lists.filter(project.columns(), required::contains);
@@ -60,8 +52,10 @@ record FragmentPlanner(
           case Relation.Expand expand -> planExpand(expand, required);
           case Aggregate aggregate ->
               new AggregatePlanner(this, aggregate, required).planAggregate();
+          case Relation.KeyFilter filter -> new KeyFilterPlanner(this, filter).planFilter(required);
           case Join join -> new JoinPlanner(this, join, required).planJoin();
-          case Relation.Window window -> planWindow(window, OptionalLong.empty(), required);
+          case Relation.Window window ->
+              new WindowPlanner(this, window).planFilteredWindow(List.of(), required);
           case Relation.Limit limit -> planLimit(limit, required, false);
           case Relation.Explode explode -> {
             Fragment input = planInput(explode, required);
@@ -121,7 +115,7 @@ record FragmentPlanner(
 
   /** {@code stopsEarly} keeps rows by arrival, which only a query that commits nothing may do. */
   Fragment planLimit(Relation.Limit limit, Set<ColumnReference> required, boolean stopsEarly) {
-    Fragment input = planInput(limit, required);
+    Fragment input = tieBreaks.planInput(this, limit, required);
     List<SortColumn> keys = input.getSortColumns(limit.keys());
     boolean isUnordered = stopsEarly || input.columns().isEmpty();
     if (!input.distribution().isSingle()) {
@@ -169,83 +163,5 @@ record FragmentPlanner(
                     projection -> Expressions.resolveIndexes(projection, input.columns()))),
             outputs,
             input.distribution());
-  }
-
-  private Fragment planWindow(
-      Relation.Window window, OptionalLong rankLimit, Set<ColumnReference> required) {
-    if (!required.contains(window.output())) {
-      return planRelation(window.input(), required);
-    }
-    Fragment input = planInput(window, required);
-    List<SortKey> keys =
-        Lists.concat(
-            Lists.map(window.partitionKeys(), SortKey::createAscending), window.orderKeys());
-    if (!input.distribution().colocates(window.partitionKeys())) {
-      input =
-          stages.partitionRows(
-              rankLimit.orElse(Long.MAX_VALUE) <= MAX_PARTIAL_RANK
-                  ? addRankLimit(input, window, keys, rankLimit.getAsLong(), true)
-                  : input,
-              window.partitionKeys());
-    }
-    if (!input.columns().isEmpty()) {
-      input =
-          rankLimit.isPresent()
-              ? addRankLimit(input, window, keys, rankLimit.getAsLong(), false)
-              : input.addSort(keys);
-    }
-    List<Integer> partitionKeys = input.getIndexes(window.partitionKeys());
-    List<SortColumn> orderKeys = input.getSortColumns(window.orderKeys());
-    List<Integer> operands = input.getIndexes(window.operands());
-    List<WindowCall> calls = List.of(window.call().mapColumns(operands::get));
-    PlanNode node =
-        input.node() instanceof PlanNode.Window below
-                && below.partitionKeys().equals(partitionKeys)
-                && below.orderKeys().equals(orderKeys)
-                && operands.stream().allMatch(index -> index < below.input().types().size())
-            ? new PlanNode.Window(
-                below.input(), partitionKeys, orderKeys, Lists.concat(below.calls(), calls))
-            : new PlanNode.Window(input.node(), partitionKeys, orderKeys, calls);
-    return new Fragment(
-        node,
-        Lists.concat(input.columns(), List.of(window.output())),
-        input.distribution(),
-        input.order());
-  }
-
-  private static Fragment addRankLimit(
-      Fragment input, Relation.Window window, List<SortKey> keys, long limit, boolean partial) {
-    return input.withNode(
-        new PlanNode.PartitionTopN(
-            input.node(),
-            input.getSortColumns(keys),
-            window.partitionKeys().size(),
-            window.call().function(),
-            limit,
-            partial),
-        partial ? List.of() : keys);
-  }
-
-  private static OptionalLong findRankLimit(Relation.Window window, List<Expression> conjuncts) {
-    if (Set.of(
-            WindowCall.Function.ROW_NUMBER,
-            WindowCall.Function.RANK,
-            WindowCall.Function.DENSE_RANK)
-        .contains(window.call().function())) {
-      for (Expression conjunct : conjuncts) {
-        if (conjunct instanceof Call call
-            && Set.of(
-                    ScalarFunction.EQUAL,
-                    ScalarFunction.LESS_THAN,
-                    ScalarFunction.LESS_THAN_OR_EQUAL)
-                .contains(call.function())
-            && call.arguments().getFirst().equals(window.output())
-            && call.arguments().getLast() instanceof Literal literal
-            && literal.value() instanceof Long limit) {
-          return OptionalLong.of(Math.max(1, limit));
-        }
-      }
-    }
-    return OptionalLong.empty();
   }
 }

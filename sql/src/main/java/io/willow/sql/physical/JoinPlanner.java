@@ -1,17 +1,21 @@
 package io.willow.sql.physical;
 
+import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createConjunction;
 
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinType;
 import io.willow.plan.PlanNode;
+import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.optimizer.BroadcastPolicy;
+import io.willow.sql.optimizer.JoinInput;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,13 +26,8 @@ import java.util.stream.Stream;
 
 /** Chooses the build side of a join, and whether to broadcast it or to partition both inputs. */
 final class JoinPlanner {
-  /** Every worker builds a broadcast table, so it should fit the pool of the smallest worker. */
-  private static final long MAX_BROADCAST_BYTES = 24L << 20;
-
-  private static final long ALWAYS_BROADCAST_BYTES = 1L << 20;
-
-  /** A broadcast pays if it avoids shuffling an input that is this many times larger. */
-  private static final int MIN_BROADCAST_RATIO = 4;
+  /** NULL keys match nothing and would all go to one partition. */
+  private static final double MIN_FILTERED_NULL_FRACTION = 0.002;
 
   private final StageBuilder stages;
   private final Join join;
@@ -38,13 +37,18 @@ final class JoinPlanner {
   private final Input left;
   private final Input right;
 
-  private record Input(Fragment fragment, List<ColumnReference> keys, double estimatedBytes) {
+  /** {@code nullFilters} are optional: the join would discard the rows that they reject. */
+  private record Input(
+      Fragment fragment,
+      List<ColumnReference> keys,
+      List<Expression> nullFilters,
+      double estimatedBytes) {
     List<Integer> findHashKeyIndexes() {
       return fragment.distribution().findHashKeyIndexes(keys);
     }
 
     Input withFragment(Fragment replacement) {
-      return new Input(replacement, keys, estimatedBytes);
+      return new Input(replacement, keys, nullFilters, estimatedBytes);
     }
   }
 
@@ -56,12 +60,15 @@ final class JoinPlanner {
       Equality.match(conjunct, join.left().columns())
           .ifPresentOrElse(equalities::add, () -> residuals.add(conjunct));
     }
-    this.left = planInput(planner, join.left(), Lists.map(equalities, Equality::left));
-    this.right = planInput(planner, join.right(), Lists.map(equalities, Equality::right));
+    this.left =
+        planInput(planner, new JoinInput(join, true), Lists.map(equalities, Equality::left));
+    this.right =
+        planInput(planner, new JoinInput(join, false), Lists.map(equalities, Equality::right));
   }
 
   private Input planInput(
-      FragmentPlanner planner, Relation relation, List<Expression> keyExpressions) {
+      FragmentPlanner planner, JoinInput input, List<Expression> keyExpressions) {
+    Relation relation = input.getRelation();
     Map<ColumnReference, Expression> computedKeys = new LinkedHashMap<>();
     List<ColumnReference> keys =
         Lists.map(keyExpressions, key -> planner.allocator().assignColumn(key, computedKeys));
@@ -69,8 +76,23 @@ final class JoinPlanner {
         planner.planRelation(
             Project.appendColumns(relation, computedKeys),
             FragmentPlanner.addColumns(required, Stream.concat(keys.stream(), residuals.stream())));
+    List<Expression> nullFilters =
+        IntStream.range(0, keys.size())
+            .filter(
+                index ->
+                    input.discardsUnmatchedRows()
+                        && !equalities.get(index).nullSafe()
+                        && planner
+                                .estimator()
+                                .estimateNullFraction(relation, keyExpressions.get(index))
+                            >= MIN_FILTERED_NULL_FRACTION)
+            .mapToObj(index -> createCall(ScalarFunction.IS_NOT_NULL, keys.get(index)))
+            .toList();
     return new Input(
-        fragment, keys, planner.estimator().estimateBytes(relation, fragment.columns()));
+        fragment,
+        keys,
+        nullFilters,
+        planner.estimator().estimateBytes(relation, fragment.columns()));
   }
 
   Fragment planJoin() {
@@ -92,16 +114,7 @@ final class JoinPlanner {
         || fragment.distribution().colocates(input.keys)) {
       return input;
     }
-    return input.withFragment(
-        fragment.withNode(
-            fragment.columns().isEmpty()
-                ? new PlanNode.Limit(fragment.node(), 1, 0)
-                : new PlanNode.Aggregate(
-                    fragment.node(),
-                    fragment.getIndexes(fragment.columns()),
-                    List.of(),
-                    PlanNode.Aggregate.Step.PARTIAL),
-            List.of()));
+    return input.withFragment(fragment.addPartialDistinct());
   }
 
   private Fragment distributeInputs(JoinType type, Input probe, Input build) {
@@ -112,18 +125,11 @@ final class JoinPlanner {
     if (bothSingle || (!probeHashKeys.isEmpty() && probeHashKeys.equals(buildHashKeys))) {
       return createJoin(type, probe, build);
     }
-    double broadcastLimit =
-        Math.clamp(
-            probe.estimatedBytes / MIN_BROADCAST_RATIO,
-            ALWAYS_BROADCAST_BYTES,
-            probeHashKeys.isEmpty() ? MAX_BROADCAST_BYTES : ALWAYS_BROADCAST_BYTES);
+    double avoidedShuffleBytes = probeHashKeys.isEmpty() ? probe.estimatedBytes : 0;
     if (type.allowsBroadcast()
-        && (equalities.isEmpty() || build.estimatedBytes <= broadcastLimit)) {
-      return createJoin(
-          type,
-          probe,
-          build.withFragment(
-              build.fragment.withNode(stages.broadcastRows(build.fragment), List.of())));
+        && (equalities.isEmpty()
+            || BroadcastPolicy.shouldBroadcast(build.estimatedBytes, avoidedShuffleBytes))) {
+      return createBroadcastJoin(type, probe, build);
     }
     List<Integer> keyIndexes =
         !probeHashKeys.isEmpty()
@@ -134,11 +140,21 @@ final class JoinPlanner {
     return createJoin(type, partitionInput(probe, keyIndexes), partitionInput(build, keyIndexes));
   }
 
+  private Fragment createBroadcastJoin(JoinType type, Input probe, Input build) {
+    return createJoin(
+        type,
+        probe,
+        build.withFragment(
+            build.fragment.withNode(stages.broadcastRows(build.fragment.node()), List.of())));
+  }
+
   private Input partitionInput(Input input, List<Integer> keyIndexes) {
     return !keyIndexes.isEmpty() && input.findHashKeyIndexes().equals(keyIndexes)
         ? input
         : input.withFragment(
-            stages.partitionRows(input.fragment, Lists.map(keyIndexes, input.keys::get)));
+            stages.partitionRows(
+                input.fragment.addFilter(input.nullFilters),
+                Lists.map(keyIndexes, input.keys::get)));
   }
 
   private Fragment createJoin(JoinType type, Input probe, Input build) {

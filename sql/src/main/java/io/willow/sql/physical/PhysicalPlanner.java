@@ -32,13 +32,35 @@ public final class PhysicalPlanner {
   private final FragmentPlanner planner;
   private final Relation relation;
 
-  public PhysicalPlanner(Relation relation, ColumnAllocator allocator, Estimator estimator) {
-    this.planner = new FragmentPlanner(allocator, estimator, stages, false);
+  private PhysicalPlanner(
+      Relation relation,
+      ColumnAllocator allocator,
+      Estimator estimator,
+      TieBreakColumns tieBreaks) {
+    this.planner = new FragmentPlanner(allocator, estimator, stages, tieBreaks, false);
     this.relation = relation;
   }
 
   /** Sends {@code values}, which are expressions over the relation, to {@code output} in order. */
-  public List<Stage> planStages(List<Expression> values, List<SortKey> order, StageOutput output) {
+  public static List<Stage> planStages(
+      Relation relation,
+      List<Expression> values,
+      List<SortKey> order,
+      StageOutput output,
+      ColumnAllocator allocator,
+      Estimator estimator) {
+    TieBreakColumns tieBreaks = new TieBreakColumns();
+    List<Stage> stages;
+    // Each further pass has more tie-break columns, of which there are finitely many.
+    do {
+      stages =
+          new PhysicalPlanner(relation, allocator, estimator, tieBreaks)
+              .planOutput(values, order, output);
+    } while (!tieBreaks.finishPass());
+    return stages;
+  }
+
+  private List<Stage> planOutput(List<Expression> values, List<SortKey> order, StageOutput output) {
     Set<ColumnReference> required =
         findColumns(Stream.concat(values.stream(), order.stream().map(SortKey::column)));
     Fragment fragment =
@@ -77,7 +99,8 @@ public final class PhysicalPlanner {
         isScan ? fragment : stages.partitionRows(fragment, List.copyOf(sampleColumns));
     Fragment sample =
         isScan
-            ? new FragmentPlanner(planner.allocator(), planner.estimator(), stages, true)
+            ? new FragmentPlanner(
+                    planner.allocator(), planner.estimator(), stages, planner.tieBreaks(), true)
                 .planRelation(relation, sampleColumns)
             : source.retainColumns(sampleColumns);
     List<SortColumn> sampleKeys = sample.getSortColumns(keys);
@@ -85,11 +108,7 @@ public final class PhysicalPlanner {
         stages.gatherRows(
             sample.withNode(new PlanNode.KeySample(sample.node(), sampleKeys, true), List.of()));
     PlanNode.Exchange bounds =
-        stages.broadcastRows(
-            new Fragment(
-                new PlanNode.KeySample(gathered.node(), sampleKeys, false),
-                Lists.map(keys, SortKey::column),
-                Distribution.SINGLE));
+        stages.broadcastRows(new PlanNode.KeySample(gathered.node(), sampleKeys, false));
     return stages.exchangeRows(
         source,
         new StageOutput.Range(source.getSortColumns(keys), bounds),

@@ -18,7 +18,7 @@ final class StageBuilder {
   private final Map<Stage, Integer> stageIds = new HashMap<>();
 
   List<Stage> finishPlan(Fragment fragment, StageOutput output) {
-    addStage(fragment, output);
+    addStage(fragment.node(), output);
     return List.copyOf(stages);
   }
 
@@ -40,22 +40,20 @@ final class StageBuilder {
 
   Fragment exchangeRows(Fragment fragment, StageOutput output, Distribution distribution) {
     return new Fragment(
-        new PlanNode.Exchange(0, addStage(fragment, output), fragment.node().types(), false),
+        new PlanNode.Exchange(0, addStage(fragment.node(), output), fragment.node().types(), false),
         fragment.columns(),
         distribution);
   }
 
-  PlanNode.Exchange broadcastRows(Fragment fragment) {
-    return new PlanNode.Exchange(
-        0, addStage(fragment, new StageOutput.Single()), fragment.node().types(), true);
+  PlanNode.Exchange broadcastRows(PlanNode root) {
+    return new PlanNode.Exchange(0, addStage(root, new StageOutput.Single()), root.types(), true);
   }
 
-  private int addStage(Fragment fragment, StageOutput output) {
+  private int addStage(PlanNode root, StageOutput output) {
     return stageIds.computeIfAbsent(
-        new Stage(0, fragment.node(), output),
+        new Stage(0, root, output),
         _ -> {
-          stages.add(
-              new Stage(stages.size(), numberLeaves(fragment.node(), new AtomicInteger()), output));
+          stages.add(new Stage(stages.size(), numberLeaves(root, new AtomicInteger()), output));
           return stages.size() - 1;
         });
   }

@@ -1,0 +1,41 @@
+package io.willow.exec.join;
+
+import io.willow.columnar.Batch;
+import io.willow.exec.BatchSink;
+import io.willow.exec.Operator;
+import io.willow.exec.OperatorContext;
+import io.willow.exec.RuntimeFilter;
+import io.willow.memory.Scratch;
+import java.util.List;
+
+/**
+ * Runs a {@link io.willow.plan.PlanNode.BloomFilter}. The filter is part of the task's minimum and
+ * always applies, so memory pressure never decides which rows reach an expression that can fail.
+ */
+public record BloomFilterOperator(
+    OperatorContext context, Operator input, int keyColumn, Operator words, int wordCount)
+    implements Operator {
+  @Override
+  public void addRuntimeFilter(RuntimeFilter filter) {
+    input.addRuntimeFilter(filter);
+  }
+
+  @Override
+  public void produce(BatchSink sink) {
+    Scratch scratch = context.scratch();
+    try (BloomWords filter = new BloomWords(context, wordCount)) {
+      words.produce(filter::addWords);
+      input.addRuntimeFilter(
+          new RuntimeFilter(List.of(keyColumn), keys -> filter.selectRows(keys, 0), List.of()));
+      input.produce(
+          batch -> {
+            long mark = scratch.mark();
+            Batch selected = filter.selectRows(batch, keyColumn);
+            if (selected.rowCount() > 0) {
+              sink.push(selected);
+            }
+            scratch.release(mark);
+          });
+    }
+  }
+}

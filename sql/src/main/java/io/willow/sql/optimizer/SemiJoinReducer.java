@@ -1,0 +1,206 @@
+package io.willow.sql.optimizer;
+
+import static io.willow.sql.logical.Expressions.findColumns;
+
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.JoinType;
+import io.willow.sql.logical.Equality;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Aggregate;
+import io.willow.sql.logical.Relation.Filter;
+import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Project;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Discards rows that a join will reject before they are shuffled or aggregated, by a Bloom filter
+ * of the keys of the opposite input. Within one stage, runtime filters do the same.
+ */
+record SemiJoinReducer(Estimator estimator) {
+  private static final double MAX_MATCHED_FRACTION = 0.35;
+  private static final double MIN_TARGET_ROWS = 500_000;
+
+  /**
+   * The keys are computed a second time, which has to be cheap beside the rows that they remove.
+   */
+  private static final double MAX_SCANNED_ROWS_PER_TARGET_ROW = 0.6;
+
+  private static final double MIN_TARGET_ROWS_PER_KEY = 8;
+
+  /** The largest Bloom filter has four bits for each of this many keys. */
+  private static final double MAX_KEY_COUNT = 1 << 22;
+
+  /** {@code relation} has every value that {@code key} has, other than NULL, at the join. */
+  private record KeySource(Relation relation, ColumnReference key) {}
+
+  /** {@code required} includes the columns of {@code relation} that are read above it. */
+  Relation reduceJoins(Relation relation, Set<ColumnReference> required) {
+    Set<ColumnReference> read =
+        findColumns(
+            relation instanceof Project project
+                ? required.stream()
+                    .flatMap(column -> Stream.ofNullable(project.assignments().get(column)))
+                : Stream.concat(required.stream(), relation.streamExpressions()));
+    Relation reduced = relation;
+    for (boolean isLeft : List.of(true, false)) {
+      if (reduced instanceof Join join
+          && reduceInput(new JoinInput(join, isLeft), read) instanceof Join result) {
+        reduced = result;
+        break;
+      }
+    }
+    return reduced.mapInputs(input -> reduceJoins(input, read));
+  }
+
+  private @Nullable Join reduceInput(JoinInput input, Set<ColumnReference> read) {
+    Relation target = input.getRelation();
+    Relation opposite = input.getOpposite().getRelation();
+    if (!input.discardsUnmatchedRows()) {
+      return null;
+    }
+    boolean isShuffled =
+        (input.join().type() != JoinType.INNER && !input.isLeft())
+            || !BroadcastPolicy.shouldBroadcast(
+                estimateBytes(opposite, read), estimateBytes(target, read));
+    for (Expression conjunct : input.join().conjuncts()) {
+      if (Equality.match(conjunct, target.columns()).orElse(null)
+              instanceof
+              Equality(ColumnReference key, ColumnReference oppositeKey, boolean nullSafe)
+          && !nullSafe) {
+        Relation reduced =
+            pushFilter(target, key, listKeySources(opposite, oppositeKey).toList(), isShuffled);
+        if (reduced != null) {
+          return input.replaceRelation(reduced);
+        }
+      }
+    }
+    return null;
+  }
+
+  private double estimateBytes(Relation relation, Set<ColumnReference> read) {
+    return estimator.estimateBytes(relation, Lists.filter(relation.columns(), read::contains));
+  }
+
+  /** Lists the relation and the descendants from which it copies {@code key}. */
+  private static Stream<KeySource> listKeySources(Relation relation, ColumnReference key) {
+    Stream<KeySource> self = Stream.of(new KeySource(relation, key));
+    if (relation instanceof Relation.Union
+        || !(findInputKey(relation, key) instanceof ColumnReference inputKey)) {
+      return self;
+    }
+    return Stream.concat(
+        self,
+        listEqualKeys(relation, inputKey).stream()
+            .flatMap(
+                equalKey ->
+                    relation.inputs().stream()
+                        .filter(input -> input.columns().contains(equalKey))
+                        .limit(1)
+                        .flatMap(input -> listKeySources(input, equalKey))));
+  }
+
+  /**
+   * Returns {@code key} and the column of the other input that a join makes equal to it, if any.
+   */
+  private static List<ColumnReference> listEqualKeys(Relation relation, ColumnReference key) {
+    if (relation instanceof Join join && new JoinInput(join, true).discardsUnmatchedRows()) {
+      for (Expression conjunct : join.conjuncts()) {
+        if (Predicates.isColumnEquality(conjunct)
+            && findColumns(conjunct).contains(key)
+            && Equality.match(conjunct, join.left().columns()).isPresent()) {
+          return List.copyOf(findColumns(conjunct));
+        }
+      }
+    }
+    return List.of(key);
+  }
+
+  /**
+   * Returns the input column on which a filter has the same effect as one on {@code key}, if any.
+   */
+  private static @Nullable Expression findInputKey(Relation relation, ColumnReference key) {
+    return switch (relation) {
+      case Project project -> project.assignments().get(key);
+      case Aggregate aggregate -> aggregate.keys().contains(key) ? key : null;
+      case Relation.Window window -> window.partitionKeys().contains(key) ? key : null;
+      case Filter _, Join _, Relation.Union _ -> key;
+      default -> null;
+    };
+  }
+
+  /**
+   * Filters at the lowest point where it pays, or returns null if there is none.
+   *
+   * @param isShuffled whether the relation's rows cross an exchange on their way to the join
+   */
+  private @Nullable Relation pushFilter(
+      Relation relation, ColumnReference key, List<KeySource> sources, boolean isShuffled) {
+    boolean isScan = relation instanceof Filter filter && filter.input() instanceof Relation.Scan;
+    if (!isScan && findInputKey(relation, key) instanceof ColumnReference inputKey) {
+      boolean shufflesInput =
+          isShuffled || relation instanceof Aggregate || relation instanceof Relation.Window;
+      IdentityHashMap<Relation, Relation> replacements = new IdentityHashMap<>();
+      for (Relation input : listFilterableInputs(relation)) {
+        if (input.columns().contains(inputKey)
+            && pushFilter(input, inputKey, sources, shufflesInput) instanceof Relation filtered) {
+          replacements.put(input, filtered);
+        }
+      }
+      if (!replacements.isEmpty()) {
+        return relation.mapInputs(input -> replacements.getOrDefault(input, input));
+      }
+    }
+    return isShuffled ? addFilter(relation, key, sources) : null;
+  }
+
+  /** A filter stays above a join that is itself selective, where it sees fewer rows. */
+  private List<Relation> listFilterableInputs(Relation relation) {
+    if (!(relation instanceof Join join)) {
+      return relation.inputs();
+    }
+    return JoinInput.listInputs(join).stream()
+        .filter(input -> !input.isNullPadded() && (input.isLeft() || join.type() == JoinType.INNER))
+        .map(JoinInput::getRelation)
+        .filter(
+            input ->
+                estimator.estimateRows(join) > MAX_MATCHED_FRACTION * estimator.estimateRows(input))
+        .toList();
+  }
+
+  private @Nullable Relation addFilter(
+      Relation target, ColumnReference key, List<KeySource> sources) {
+    double targetRows = estimator.estimateRows(target);
+    if (targetRows < MIN_TARGET_ROWS) {
+      return null;
+    }
+    double maxKeyCount = Math.min(targetRows / MIN_TARGET_ROWS_PER_KEY, MAX_KEY_COUNT);
+    return sources.stream()
+        .filter(
+            source ->
+                estimator.estimateDistinctCount(source.relation, List.of(source.key)) <= maxKeyCount
+                    && countScannedRows(source.relation)
+                        <= MAX_SCANNED_ROWS_PER_TARGET_ROW * targetRows)
+        .map(source -> new Relation.KeyFilter(target, key, source.relation, source.key))
+        .filter(filter -> estimator.estimateMatchedFraction(filter) <= MAX_MATCHED_FRACTION)
+        .min(
+            Comparator.comparingDouble(
+                filter -> estimator.estimateRows(filter) + countScannedRows(filter.source())))
+        .orElse(null);
+  }
+
+  private double countScannedRows(Relation relation) {
+    return switch (relation) {
+      case Relation.Scan _ -> estimator.estimateRows(relation);
+      case Filter(Relation.Scan scan, List<Expression> conjuncts) ->
+          estimator.estimateRows(scan) * estimator.estimateScannedFraction(scan, conjuncts);
+      default -> relation.inputs().stream().mapToDouble(this::countScannedRows).sum();
+    };
+  }
+}

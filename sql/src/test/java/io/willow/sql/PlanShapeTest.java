@@ -1,0 +1,142 @@
+package io.willow.sql;
+
+import static io.willow.sql.TestCatalog.planQuery;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.JobPlan;
+import io.willow.plan.PlanNode;
+import io.willow.plan.PlanPrinter;
+import io.willow.plan.Stage;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Checks the optimizer's choices. The cluster tests check that the chosen plans are correct. */
+class PlanShapeTest {
+  @Test
+  void predicatesReachBothScansOfAJoin() {
+    JobPlan plan =
+        planQuery(
+            "SELECT url FROM events e JOIN users u ON e.user_id = u.user_id WHERE u.user_id < 9");
+    assertThat(findNodes(plan, PlanNode.Scan.class))
+        .isNotEmpty()
+        .allMatch(scan -> scan.filters().size() == 1 && scan.columns().size() <= 2);
+  }
+
+  @Test
+  void theMostSelectiveDimensionJoinsFirst() {
+    JobPlan plan =
+        planQuery(
+            "SELECT url, email FROM users JOIN events USING (user_id) JOIN pages USING (page_id)"
+                + " WHERE category < 20");
+    PlanNode.Exchange build =
+        (PlanNode.Exchange)
+            getScanStage(plan, "events").findNodes(PlanNode.Join.class).getLast().build();
+    assertThat(build.broadcast()).isTrue();
+    assertThat(build.stageId()).isEqualTo(getScanStage(plan, "pages").id());
+  }
+
+  @Test
+  void aLongJoinChainHasNoCrossJoin() {
+    String tables =
+        IntStream.range(0, 40)
+            .mapToObj(index -> "pages p" + index * 7 % 40)
+            .collect(Collectors.joining(", "));
+    String conditions =
+        IntStream.range(1, 40)
+            .mapToObj(index -> "p" + index + ".category = p" + (index - 1) + ".page_id")
+            .collect(Collectors.joining(" AND "));
+    assertThat(
+            findNodes(
+                planQuery("SELECT count(*) FROM " + tables + " WHERE " + conditions),
+                PlanNode.Join.class))
+        .isNotEmpty()
+        .noneMatch(join -> join.probeKeys().isEmpty());
+  }
+
+  @Test
+  void coPartitionedOperatorsShareAStageAndASort() {
+    JobPlan plan =
+        planQuery(
+            """
+            SELECT user_id, total, count(*) FROM (
+              SELECT user_id, sum(previous) OVER (PARTITION BY user_id ORDER BY event_id) AS total FROM (
+                SELECT *, lag(duration) OVER (PARTITION BY user_id ORDER BY event_id) AS previous FROM events))
+            GROUP BY user_id, total
+            """);
+    assertThat(plan.stages()).hasSize(2);
+    assertThat(findNodes(plan, PlanNode.Sort.class)).hasSize(1);
+  }
+
+  @Test
+  void aRepeatedSubqueryIsScannedOnce() {
+    JobPlan plan =
+        planQuery(
+            "WITH c AS (SELECT page_id, count(*) AS n FROM events GROUP BY page_id) SELECT * FROM c"
+                + " WHERE n = (SELECT max(n) FROM c)");
+    assertThat(findNodes(plan, PlanNode.Scan.class)).hasSize(1);
+  }
+
+  @Test
+  void aRankFilterReplacesTheWindow() {
+    JobPlan plan =
+        planQuery(
+            "SELECT url FROM (SELECT url, row_number() OVER (PARTITION BY user_id ORDER BY score)"
+                + " AS n FROM events) WHERE n = 1");
+    assertThat(findNodes(plan, PlanNode.PartitionTopN.class))
+        .extracting(PlanNode.PartitionTopN::partial)
+        .containsExactly(true, false);
+    assertThat(findNodes(plan, PlanNode.Window.class)).isEmpty();
+  }
+
+  @Test
+  void onlyExactMeasuresAreAggregatedBelowAJoin() {
+    String from = " FROM users LEFT JOIN events USING (user_id) GROUP BY tier";
+    assertThat(describeEventsStage("SELECT tier, count(*), sum(duration)" + from))
+        .contains("Aggregate");
+    assertThat(describeEventsStage("SELECT tier, sum(score)" + from)).doesNotContain("Aggregate");
+    assertThat(describeEventsStage("SELECT tier, sum(duration * duration)" + from))
+        .doesNotContain("Aggregate");
+  }
+
+  @Test
+  void stringsAreReducedBeforeTheShuffleUnlessThatCanFail() {
+    String from = " FROM users LEFT JOIN events USING (user_id)";
+    assertThat(getScanStage(planQuery("SELECT length(url)" + from), "events").root().types())
+        .doesNotContain(DataType.VARCHAR);
+    assertThat(getScanStage(planQuery("SELECT CAST(url AS INT)" + from), "events").root().types())
+        .contains(DataType.VARCHAR);
+  }
+
+  @Test
+  void onlyInputsWhoseUnmatchedRowsAreDiscardedAreFiltered() {
+    String users = " JOIN (SELECT * FROM users WHERE tier = 1) USING (user_id)";
+    assertThat(describeEventsStage("SELECT url, email FROM events" + users))
+        .contains("BloomFilter");
+    assertThat(describeEventsStage("SELECT url, email FROM events JOIN users USING (user_id)"))
+        .contains("IS_NOT_NULL")
+        .doesNotContain("BloomFilter");
+    assertThat(describeEventsStage("SELECT url, email FROM events LEFT" + users))
+        .doesNotContain("BloomFilter", "IS_NOT_NULL");
+  }
+
+  private static String describeEventsStage(String query) {
+    return PlanPrinter.formatStage(getScanStage(planQuery(query), "events"));
+  }
+
+  private static Stage getScanStage(JobPlan plan, String table) {
+    return plan.stages().stream()
+        .filter(
+            stage ->
+                stage.findNodes(PlanNode.Scan.class).stream()
+                    .anyMatch(scan -> scan.table().equals(table)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static <T extends PlanNode> List<T> findNodes(JobPlan plan, Class<T> type) {
+    return plan.stages().stream().flatMap(stage -> stage.findNodes(type).stream()).toList();
+  }
+}

@@ -1,0 +1,70 @@
+package io.willow.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Compares the queries of rewritten-queries.sql with DuckDB, on tables that are large enough for
+ * the cost-based rewrites. A query's {@code plan:} comment is a pattern that its plan must contain.
+ */
+class QueryRewriteTest {
+  private static final String PLAN_PREFIX = "-- plan: ";
+  private static final TestCluster CLUSTER = TestCluster.getShared();
+  @AutoClose private static DuckDbOracle oracle;
+
+  @BeforeAll
+  static void createTables() throws SQLException {
+    oracle = new DuckDbOracle(CLUSTER);
+    oracle.createTable(
+        "clicks",
+        """
+        SELECT i AS click_id,
+          CASE WHEN i % 31 = 0 THEN NULL WHEN i % 7 = 0 THEN 5 ELSE CAST(hash(i) % 100000 AS BIGINT) END AS account_id,
+          CASE WHEN i % 13 > 0 THEN CAST(hash(i + 1) % 1000 AS INT) END AS duration,
+          CAST(hash(i + 2) % 9999 / 100 AS DECIMAL(9, 2)) AS price,
+          CASE WHEN i % 17 > 0 THEN '/page/' || hash(i + 3) % 5000 END AS url
+        FROM range(600000) AS indexes(i)
+        """);
+    oracle.createTable(
+        "accounts",
+        """
+        SELECT CASE WHEN i % 101 > 0 THEN i % 110000 + i % 2 END AS account_id, CAST(i % 5 AS INT) AS tier,
+          CASE WHEN i % 11 > 0 THEN CAST(hash(i) % 40 AS INT) END AS zone_id, md5(CAST(i AS VARCHAR)) || md5('x') AS email
+        FROM range(120000) AS indexes(i)
+        """);
+    oracle.createTable(
+        "zones",
+        """
+        SELECT CASE WHEN i > 0 THEN CAST(i + 3 AS INT) END AS zone_id, CAST(i * 7 % 4 AS INT) AS region
+        FROM range(45) AS indexes(i)
+        """);
+  }
+
+  static Stream<String> readQueries() throws IOException {
+    return Stream.of(
+        Files.readString(TestCluster.HOME.resolve("tests/src/test/resources/rewritten-queries.sql"))
+            .split(";\n"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("readQueries")
+  void matchesDuckDb(String query) throws SQLException {
+    query
+        .lines()
+        .filter(line -> line.startsWith(PLAN_PREFIX))
+        .forEach(
+            line ->
+                assertThat(CLUSTER.queryRows("EXPLAIN " + query).toString())
+                    .as(query)
+                    .containsPattern(line.substring(PLAN_PREFIX.length())));
+    oracle.assertQueryMatches(query);
+  }
+}

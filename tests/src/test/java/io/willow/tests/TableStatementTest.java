@@ -1,0 +1,106 @@
+package io.willow.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.api.JobState;
+import io.willow.api.RunRequest;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** INSERT, partitioned tables, views and parameters, as a nightly job uses them. */
+class TableStatementTest {
+  private final TestCluster cluster = TestCluster.getShared();
+
+  @Test
+  void insertAppendsAndOverwriteReplaces() {
+    executeAll(
+        "CREATE TABLE ledger (id BIGINT, note STRING)",
+        "INSERT INTO ledger VALUES (1, 'a')",
+        "INSERT INTO ledger (id) SELECT id + 1 FROM ledger");
+    assertThat(queryText("SELECT * FROM ledger ORDER BY id")).isEqualTo("[[1, a], [2, null]]");
+    executeAll("INSERT OVERWRITE TABLE ledger SELECT id * 10, 'b' FROM ledger WHERE id = 2");
+    assertThat(queryText("SELECT * FROM ledger")).isEqualTo("[[20, b]]");
+  }
+
+  @Test
+  void overwritingPartitionsIsSafeToRerun() {
+    executeAll(
+        "CREATE TABLE daily (n INT) PARTITIONED BY (day DATE)",
+        "INSERT INTO daily VALUES (1, DATE '2026-03-01'), (2, DATE '2026-03-02'), (3, DATE"
+            + " '2026-03-03'), (4, NULL)");
+    for (int run = 0; run < 2; run++) {
+      executeAll(
+          "INSERT OVERWRITE daily PARTITION (day = '2026-03-01') VALUES (10)",
+          "INSERT OVERWRITE daily PARTITION (day) VALUES (20, DATE '2026-03-02'), (50, DATE"
+              + " '2026-03-05')",
+          "INSERT OVERWRITE daily PARTITION (day = '2026-3-3') SELECT n FROM daily WHERE FALSE");
+      assertThat(queryText("SELECT * FROM daily ORDER BY day"))
+          .isEqualTo("[[4, null], [10, 2026-03-01], [20, 2026-03-02], [50, 2026-03-05]]");
+    }
+    assertThat(queryText("SELECT sum(n) FROM daily WHERE day > '2026-03-01'")).isEqualTo("[[70]]");
+    assertThat(queryText("SELECT n FROM daily WHERE day IS NULL")).isEqualTo("[[4]]");
+  }
+
+  @Test
+  void aStaticPartitionIsFoundByValueAndNotBySpelling() {
+    executeAll(
+        "CREATE TABLE hourly (n INT) PARTITIONED BY (site STRING, hour INT, rate DECIMAL(4, 2))",
+        "INSERT INTO hourly VALUES (1, 'a/b=c', 7, 1.5), (2, 'a/b=c', 8, 1.5)",
+        "INSERT OVERWRITE hourly PARTITION (site = 'a/b=c', hour = '07', rate = 1.5) SELECT n FROM"
+            + " hourly WHERE FALSE");
+    assertThat(queryText("SELECT * FROM hourly")).isEqualTo("[[2, a/b=c, 8, 1.50]]");
+  }
+
+  @Test
+  void aFailedOverwriteChangesNothing() {
+    executeAll("CREATE TABLE divisors AS SELECT * FROM (VALUES (1), (0)) AS t(n)");
+    assertThatThrownBy(() -> executeAll("INSERT OVERWRITE divisors SELECT 6 / n FROM divisors"))
+        .hasMessageContaining("Division by zero");
+    assertThatThrownBy(() -> executeAll("INSERT INTO divisors VALUES (1, 2)"))
+        .hasMessageContaining("2 columns");
+    assertThatThrownBy(() -> executeAll("INSERT INTO divisors VALUES ('x')"))
+        .hasMessageContaining("without a CAST");
+    assertThat(queryText("SELECT * FROM divisors ORDER BY n")).isEqualTo("[[0], [1]]");
+  }
+
+  @Test
+  void aRunOrdersJobsThroughViewsAndKeepsParametersAsText() {
+    List<String> statements =
+        List.of(
+            "CREATE TABLE labelled AS SELECT n, :label AS label FROM recent_numbers WHERE day ="
+                + " :run_date",
+            "CREATE VIEW recent_numbers AS SELECT * FROM dated_numbers WHERE n > 1",
+            "CREATE TABLE dated_numbers AS SELECT n, date_add(DATE '2026-03-01', n) AS day FROM"
+                + " (VALUES (1), (2), (3)) AS t(n)");
+    String runId = UUID.randomUUID().toString();
+    cluster
+        .getClient()
+        .submitRun(
+            new RunRequest(
+                runId,
+                statements.stream()
+                    .map(
+                        sql ->
+                            new RunRequest.JobSource("statement_" + statements.indexOf(sql), sql))
+                    .toList(),
+                0,
+                0,
+                Map.of("run_date", "2026-03-03", "label", "it's; --")));
+    assertThat(cluster.awaitRun(runId).jobs()).allMatch(job -> job.state() == JobState.COMMITTED);
+    assertThat(queryText("SELECT * FROM labelled")).isEqualTo("[[2, it's; --]]");
+    executeAll("INSERT INTO dated_numbers (n) VALUES (9)");
+    assertThat(queryText("SELECT sum(n) FROM recent_numbers")).isEqualTo("[[14]]");
+  }
+
+  private void executeAll(String... statements) {
+    Stream.of(statements).forEach(cluster::queryRows);
+  }
+
+  private String queryText(String query) {
+    return cluster.queryRows(query).toString();
+  }
+}

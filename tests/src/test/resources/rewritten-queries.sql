@@ -1,0 +1,50 @@
+-- Aggregation below the null-padded side of a join, with duplicate and NULL keys on both sides.
+-- plan: Join BUILD_OUTER.*Aggregate FINAL keys=\[0\] \[COUNT|Join PROBE_OUTER.*Aggregate FINAL keys=\[0\] \[COUNT
+SELECT tier, count(*) AS a, count(duration) AS b, sum(price) AS c, sum(length(url)) AS d, min(url) AS e,
+  count(*) FILTER (WHERE duration > 500) AS f
+FROM accounts LEFT JOIN clicks USING (account_id) GROUP BY tier;
+-- An argument that is not NULL for a padded row stays above the join.
+SELECT tier, sum(coalesce(duration, 7)) AS a, count(*) FILTER (WHERE url IS NULL) AS b, count(1) AS c
+FROM accounts LEFT JOIN clicks USING (account_id) GROUP BY tier;
+-- plan: Aggregate PARTIAL keys=\[0\] \[COUNT.*Join
+SELECT zone_id, count(*) AS a, max(price) AS b FROM clicks LEFT JOIN accounts USING (account_id) GROUP BY zone_id;
+-- A global count over an empty join is 0.
+SELECT count(*) AS a, sum(duration) AS b FROM clicks c JOIN accounts a
+  ON c.account_id = a.account_id AND c.account_id + a.tier < 0;
+-- plan: BloomFilter
+SELECT click_id, email FROM (SELECT * FROM accounts WHERE tier = 0) a LEFT JOIN clicks USING (account_id);
+-- plan: BloomFilter
+SELECT email, (SELECT count(*) FROM clicks c WHERE c.account_id = a.account_id) AS n FROM accounts a WHERE zone_id = 3;
+-- plan: BloomFilter
+SELECT email, n FROM accounts JOIN (
+  SELECT account_id, rank() OVER (PARTITION BY account_id ORDER BY price) AS n FROM clicks) USING (account_id)
+WHERE zone_id = 4;
+-- A filter on the join key would change these ranks.
+SELECT email, n FROM accounts JOIN (
+  SELECT account_id, rank() OVER (PARTITION BY duration ORDER BY price) AS n FROM clicks) USING (account_id)
+WHERE zone_id = 4;
+-- plan: BloomFilter
+SELECT email FROM accounts a WHERE zone_id = 5
+  AND NOT EXISTS (SELECT 1 FROM clicks c WHERE c.account_id = a.account_id AND c.duration > a.tier * 200);
+SELECT email, account_id IN (SELECT account_id FROM clicks) AS a FROM accounts WHERE zone_id = 6;
+SELECT count(*) AS a, count(email) AS b, sum(length(url)) AS c
+FROM (SELECT * FROM accounts WHERE tier = 1) a FULL JOIN clicks USING (account_id);
+-- plan: Expand 4 projections\], \[ *Aggregate FINAL
+SELECT tier, zone_id, grouping(zone_id) AS g, count(*) AS a, max(email) AS b FROM accounts GROUP BY CUBE (tier, zone_id);
+SELECT tier, zone_id, count(*) AS a, sum(tier) AS b FROM accounts WHERE email = '' GROUP BY ROLLUP (tier, zone_id);
+SELECT tier, count(DISTINCT zone_id) AS a, count(DISTINCT account_id) AS b, avg(zone_id) AS c FROM accounts GROUP BY ROLLUP (tier);
+-- plan: PartitionTopN PARTIAL
+SELECT click_id FROM (SELECT click_id, rank() OVER (PARTITION BY url ORDER BY duration) AS n FROM clicks) WHERE n < 3;
+SELECT click_id FROM (SELECT click_id, dense_rank() OVER (PARTITION BY url ORDER BY duration) AS n FROM clicks) WHERE n = 2;
+SELECT count(*) AS a FROM (SELECT row_number() OVER (PARTITION BY tier) AS n FROM accounts) WHERE n < 1;
+SELECT count(*) AS a FROM (SELECT row_number() OVER () AS n FROM zones) WHERE n <= 4;
+-- Decorrelation copies the outer query, and both copies have to break ties alike.
+SELECT count((SELECT max(z.region) FROM zones z WHERE z.region - 9 < coalesce(a.account_id, 0))) AS a, count(email) AS b
+FROM (SELECT email, account_id FROM accounts ORDER BY tier LIMIT 20) a;
+SELECT count((SELECT max(z.region) FROM zones z WHERE CAST(z.region AS VARCHAR(9)) <> a.email)) AS a, count(account_id IS NULL) AS b
+FROM (SELECT *, row_number() OVER (PARTITION BY tier) AS n FROM accounts) a WHERE n <= 3;
+SELECT zone_id, (SELECT count(*) FROM accounts a WHERE a.zone_id > z.zone_id) AS n FROM zones z;
+SELECT zone_id, (SELECT email FROM accounts a WHERE a.zone_id = z.zone_id ORDER BY email LIMIT 1) AS e FROM zones z;
+SELECT zone_id FROM zones z WHERE zone_id NOT IN (SELECT zone_id FROM accounts a WHERE a.tier = z.region + 3);
+SELECT zone_id FROM accounts EXCEPT ALL SELECT duration FROM clicks;
+SELECT zone_id FROM accounts INTERSECT SELECT zone_id FROM zones;

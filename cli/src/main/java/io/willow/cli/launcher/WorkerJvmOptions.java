@@ -49,6 +49,8 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
         "-XX:CompileCommand=MemLimit,*.*," + (limitBytes < 1024 * MEGABYTE ? "24m" : "64m"),
         "-XX:TrimNativeHeapInterval=2000",
         "-XX:ActiveProcessorCount=" + cores,
+        // Platform poller threads wake a blocked reader directly; the default takes two hops.
+        "-Djdk.pollerMode=1",
         // Tasks hold at most one carrier per core; the others keep the network responsive.
         "-Djdk.virtualThreadScheduler.parallelism=" + (cores + 4));
   }

@@ -19,7 +19,7 @@ public final class Transport implements AutoCloseable {
   public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
-  private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofMillis(500);
+  private static final Duration TIMEOUT_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   private final Authenticator authenticator;
   private final @Nullable SSLContext tlsContext;

@@ -8,7 +8,7 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
@@ -19,8 +19,9 @@ from faults.rest_client import RestClient
 
 # In units of the fault interval. At 10 s they straddle the heartbeat, repair and transfer timeouts.
 DURATIONS = (0.05, 0.2, 0.4, 0.6, 0.8, 1.3, 2.4)
-DISK_FAULTS = ("erased-disk", "old-disk", "flip-stored")
-WORKER_FAULTS = ("flip-stored", "flip-spilled")
+TARGETS = ["worker", "worker", "leader", "coordinator"]
+DISK_FAULTS = ("erased-disk", "old-disk", "flip-stored", "drain")
+WORKER_FAULTS = ("flip-stored", "flip-spilled", "drain")
 FLIPPED_BLOCK_COUNT = 20
 REPAIR_CONFIRMATION_COUNT = 10
 
@@ -69,7 +70,8 @@ def freeze_process(node: Node) -> Iterator[None]:
 
 
 class FaultInjector:
-    def __init__(self, deployment: Deployment, client: RestClient, seed: int) -> None:
+    def __init__(self, deployment: Deployment, client: RestClient, seed: int, targets: list[str]) -> None:
+        self.targets = targets
         self.deployment = deployment
         self.client = client
         self.history = client.history
@@ -89,12 +91,14 @@ class FaultInjector:
         if deployment.network is not None:
             for kind in ("partition", "one-way-partition", "partial-partition"):
                 self.actions[kind] = partial(self.partition_node, deployment.network)
+        self.default_kinds = list(self.actions)
+        self.actions["drain"] = self.drain_worker
 
     def inject_faults(self, fault_count: int, interval_seconds: float, kinds: list[str] | None) -> None:
         remaining_kinds: list[str] = []
         for _ in range(fault_count):
             if not remaining_kinds:
-                remaining_kinds = list(kinds or self.actions)
+                remaining_kinds = list(kinds or self.default_kinds)
                 self.generator.shuffle(remaining_kinds)
             time.sleep(interval_seconds)
             kind = remaining_kinds.pop()
@@ -107,7 +111,7 @@ class FaultInjector:
         self.wait_for_repair()
 
     def draw_fault(self, kind: str, interval_seconds: float) -> Fault:
-        role = "worker" if kind in WORKER_FAULTS else self.generator.choice(["worker", "worker", "leader", "any"])
+        role = "worker" if kind in WORKER_FAULTS else self.generator.choice(self.targets)
         candidates = self.deployment.list_workers() if role == "worker" else self.deployment.list_coordinators()
         node = self.generator.choice(candidates)
         if role == "leader":
@@ -156,6 +160,15 @@ class FaultInjector:
         shutil.rmtree(fault.node.data_directory)
         time.sleep(fault.seconds)
         fault.node.restart_process()
+
+    def drain_worker(self, fault: Fault) -> None:
+        """A drained worker holds no needed copy, so its disk and another one may be lost together."""
+        self.deployment.cluster.run_command("cluster", "drain", fault.node.id, timeout_seconds=180)
+        other = fault.generator.choice([node for node in self.deployment.list_workers() if node is not fault.node])
+        thread = self.history.start_thread(partial(self.apply_fault, replace(fault, kind="erased-disk", node=other)))
+        self.erase_disk(fault)
+        thread.join()
+        self.deployment.cluster.run_command("cluster", "undrain", fault.node.id)
 
     def restore_old_disk(self, fault: Fault) -> None:
         node = fault.node

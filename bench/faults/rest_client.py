@@ -43,12 +43,15 @@ class RestClient:
             urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls_context)
         )
 
-    def send_once(self, path: str, body: object = None, reader: ResponseReader = json.load) -> Any:
-        """POST `body` to `path`, or GET `path` if `body` is None."""
+    def send_once(
+        self, path: str, body: object = None, reader: ResponseReader = json.load, method: str | None = None
+    ) -> Any:
+        """The default `method` is POST with a `body` and GET without."""
         request = urllib.request.Request(
             f"{random.choice(self.urls)}/api/v1/{path}",
             None if body is None else json.dumps(body).encode(),
             {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"},
+            method=method,
         )
         try:
             with self.opener.open(request, timeout=3 if path == "cluster" else RESPONSE_TIMEOUT_SECONDS) as response:

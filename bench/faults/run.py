@@ -11,9 +11,10 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from faults.cancellation import check_cancellations, run_canceller
 from faults.deployment import LAUNCHER, Deployment
 from faults.history import History, wait_until
-from faults.injector import FaultInjector
+from faults.injector import TARGETS, FaultInjector
 from faults.ledger import WRITER_COUNT, Ledger, check_ledger
 from faults.network import Network
 from faults.nightly_client import NightlyClient, check_rounds
@@ -34,7 +35,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, default=11, help="the number of faults")
     parser.add_argument("--interval", type=float, default=10, help="seconds between faults")
-    parser.add_argument("--kinds", nargs="+", help="draw only these kinds of fault")
+    parser.add_argument("--kinds", nargs="+", help="the kinds of fault to draw; by default all except drain")
+    parser.add_argument("--targets", nargs="+", choices=sorted(set(TARGETS)), default=TARGETS)
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--worker-memory-mib", type=int, default=256)
     parser.add_argument("--worker-cores", type=int, default=2)
@@ -64,6 +66,7 @@ def run_clients(
 
     actions: list[Callable[[], None]] = [ledger.run_reader] * READER_COUNT
     actions += [partial(nightly.run_rounds, stop_event)] * arguments.concurrent_rounds
+    actions.append(partial(run_canceller, client, stop_event, random.Random(arguments.seed)))
     for writer in range(WRITER_COUNT):
         actions.append(partial(ledger.run_writer, writer, random.Random(f"{arguments.seed}-{writer}")))
     threads = [history.start_thread(action) for action in actions]
@@ -81,7 +84,7 @@ def run_on_local_cluster(arguments: argparse.Namespace, settings: ClusterSetting
     allowed_paths = [arguments.workload, arguments.out / "exports"]
     with Deployment(arguments.out, settings, allowed_paths, network) as deployment:
         client = RestClient(deployment.cluster.directory, history)
-        injector = FaultInjector(deployment, client, arguments.seed)
+        injector = FaultInjector(deployment, client, arguments.seed, arguments.targets)
         stop_event = threading.Event()
         sampler = history.start_thread(partial(sample_resources, deployment, client, stop_event))
         try:
@@ -100,7 +103,10 @@ def summarize_history(history: History) -> dict[str, object]:
     reports = [event["report"] for event in history.list_events("report")]
     return {
         "faults": Counter(fault["kind"] for fault in history.list_events("fault")),
-        **{f"{name}_count": len(history.list_events(name)) for name in ("write", "read", "output", "port")},
+        **{
+            f"{name}_count": len(history.list_events(name))
+            for name in ("write", "read", "output", "cancellation", "port")
+        },
         "round_seconds": [round(report["seconds"]) for report in reports],
         **{name: sum(report[name] for report in reports) for name in ("spilled_bytes", "task_retry_count")},
     }
@@ -123,7 +129,12 @@ def main() -> None:
         wait_for_stop = partial(wait_until, (arguments.out / "stop").exists, "the stop file", float("inf"))
         history.run_recording_errors(partial(run_clients, arguments, cluster, client, wait_for_stop))
     violations = [event["message"] for event in history.list_events("error")]
-    violations += [*check_resources(history), *check_rounds(history), *check_ledger(history)]
+    violations += [
+        *check_resources(history),
+        *check_rounds(history),
+        *check_ledger(history),
+        *check_cancellations(history),
+    ]
     print(json.dumps({"seed": arguments.seed, "violation_count": len(violations), **summarize_history(history)}))
     if violations:
         sys.exit("\n".join(violations[:20]))

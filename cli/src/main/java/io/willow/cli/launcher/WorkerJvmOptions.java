@@ -46,6 +46,8 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
         "-XX:Tier4BackEdgeThreshold=600000",
         "-XX:InlineSmallCode=800",
         "-XX:CompileCommand=quiet",
+        // TLS uses the processor's AES and GHASH instructions only from code that C2 has compiled.
+        "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*,0.005",
         "-XX:CompileCommand=MemLimit,*.*," + (limitBytes < 1024 * MEGABYTE ? "24m" : "64m"),
         "-XX:TrimNativeHeapInterval=2000",
         "-XX:ActiveProcessorCount=" + cores,

@@ -79,7 +79,7 @@ public final class Connection implements AutoCloseable {
   }
 
   /** Reads at least one byte into {@code target}, which must have space. */
-  public void readAvailable(ByteBuffer target) throws IOException {
+  private void readAvailable(ByteBuffer target) throws IOException {
     int limit = limitTransfer(target);
     readStartNanos = System.nanoTime();
     try {

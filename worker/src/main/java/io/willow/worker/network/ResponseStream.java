@@ -150,7 +150,7 @@ public final class ResponseStream implements AutoCloseable {
     ByteBuffer window =
         target.slice(target.position(), Math.min(target.remaining(), chunkRemainingBytes));
     if (mayBlock) {
-      source.readAvailable(window);
+      source.readFully(window);
     } else {
       source.tryRead(window);
     }

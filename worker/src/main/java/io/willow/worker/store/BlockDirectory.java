@@ -8,6 +8,8 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
@@ -95,10 +97,21 @@ final class BlockDirectory {
   private synchronized void quarantineBlock(BlockId blockId) throws IOException {
     if (Files.exists(getFile(blockId))) {
       storedBytes.addAndGet(-Files.size(getFile(blockId)));
+      Files.setLastModifiedTime(getFile(blockId), FileTime.from(Instant.now()));
       Files.move(
           getFile(blockId),
           corruptDirectory.resolve(blockId.toString()),
           StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  void deleteQuarantinedBefore(Instant limit) throws IOException {
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(corruptDirectory)) {
+      for (Path file : files) {
+        if (file.toFile().lastModified() < limit.toEpochMilli()) {
+          Files.deleteIfExists(file);
+        }
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import java.lang.System.Logger;
 import java.lang.System.Logger.Level;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -27,6 +28,7 @@ public final class BlockMaintenance implements AutoCloseable {
   private static final int MAX_CONCURRENT_COPIES = 2;
 
   private static final int LIST_PAGE_SIZE = 2048;
+  private static final Duration QUARANTINE_RETENTION = Duration.ofDays(7);
   public static final Duration DEFAULT_SCRUB_INTERVAL = Duration.ofHours(24);
   private static final long SCRUB_BYTES_PER_SECOND = 32 << 20;
 
@@ -120,6 +122,7 @@ public final class BlockMaintenance implements AutoCloseable {
           scrubRequests.drainPermits();
         }
         delayMillis = interval.toMillis();
+        store.directory().deleteQuarantinedBefore(Instant.now().minus(QUARANTINE_RETENTION));
         store.directory().visitBlocks(this::scrubBlock);
       } catch (InterruptedException | InterruptedIOException _) {
         return;

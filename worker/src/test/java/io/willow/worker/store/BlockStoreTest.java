@@ -18,6 +18,8 @@ import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -163,6 +165,20 @@ class BlockStoreTest {
     }
     assertThat(getBlockFile(1)).doesNotExist();
     assertThat(nodes.get(1).blocks.getStoredBytes()).isZero();
+
+    Path quarantine = nodes.get(1).directory.resolve("blocks-corrupt");
+    nodes
+        .get(1)
+        .blocks
+        .directory()
+        .deleteQuarantinedBefore(Instant.now().minus(Duration.ofHours(1)));
+    assertThat(quarantine).isNotEmptyDirectory();
+    nodes
+        .get(1)
+        .blocks
+        .directory()
+        .deleteQuarantinedBefore(Instant.now().plus(Duration.ofHours(1)));
+    assertThat(quarantine).isEmptyDirectory();
   }
 
   @Test

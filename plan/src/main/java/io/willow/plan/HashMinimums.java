@@ -7,19 +7,21 @@ public record HashMinimums(int pageBytes, long maxRowBytes) {
   /** The number of partitions into which one pass divides spilled rows. */
   public static final int PARTITION_COUNT = 16;
 
-  /** Returns the size of the pages of spilled partitions. */
+  /** Returns the smallest page size of spilled partitions. */
   public int getPartitionPageBytes() {
     return Math.max(pageBytes / 4, Page.MIN_BYTES);
   }
 
   /** Covers one page of a partition that is being read. */
   public long getReaderBytes() {
-    return Page.roundUpSize(Math.max(getPartitionPageBytes(), maxRowBytes));
+    return Page.roundUpSize(Math.max(pageBytes, maxRowBytes));
   }
 
-  /** Covers the last page of every partition that is being written, or one wide row. */
+  /**
+   * Covers the last page of every partition, of which one has the standard size, or one wide row.
+   */
   public long getWriterBytes() {
-    return Math.max((long) PARTITION_COUNT * getPartitionPageBytes(), getReaderBytes());
+    return Math.max((PARTITION_COUNT - 1L) * getPartitionPageBytes() + pageBytes, getReaderBytes());
   }
 
   /** Covers a table's slots, one page of rows or one wide row, and a page of string states. */

@@ -1,6 +1,9 @@
 package io.willow.tests;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -50,6 +53,12 @@ class AggregateFunctionTest {
             median(DISTINCT reading) AS d, count(*) AS e
         FROM measurements GROUP BY sensor\
         """);
+  }
+
+  @Test
+  void duplicatesDoNotCountAgainstSizeLimitOfSet() {
+    assertThat(cluster.queryRows("SELECT size(collect_set(label)) FROM measurements"))
+        .containsExactly(List.of("5000"));
   }
 
   @Test

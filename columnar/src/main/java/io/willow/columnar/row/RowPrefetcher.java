@@ -21,7 +21,8 @@ public final class RowPrefetcher {
     }
   }
 
-  void prefetchRange(long address, int bytes) {
+  /** Loads a range whose rows will be found one from another, which overlaps no misses. */
+  public void prefetchRange(long address, int bytes) {
     int sum = 0;
     for (int offset = 0; offset < bytes; offset += LINE_BYTES) {
       sum += NativeMemory.getByte(address + offset);

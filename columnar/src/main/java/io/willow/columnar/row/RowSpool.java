@@ -30,7 +30,7 @@ import java.util.List;
 public final class RowSpool implements AutoCloseable {
   private final RowLayout layout;
 
-  private final int pageBytes;
+  private int pageBytes;
   private final List<Page> pages = new ArrayList<>();
   private long[] firstRowIndexes = new long[2];
   private Reservation reservation;
@@ -181,6 +181,11 @@ public final class RowSpool implements AutoCloseable {
     return new RowSpoolReader(this, readerReservation, true);
   }
 
+  /** Sets the standard size of the pages that are opened from now on. */
+  public void setPageBytes(int pageBytes) {
+    this.pageBytes = pageBytes;
+  }
+
   public RowLayout getLayout() {
     return layout;
   }
@@ -312,7 +317,7 @@ public final class RowSpool implements AutoCloseable {
       return false;
     }
     if (!pinned) {
-      if (reservation.availableBytes() < page.sizeBytes()) {
+      if (Math.min(reservation.availableBytes(), pageBytes) < page.sizeBytes()) {
         return false;
       }
       reservation.pin(page);

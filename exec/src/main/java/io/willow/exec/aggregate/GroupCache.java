@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * addresses, and only the first row with each index is looked up in the {@link GroupTable}.
  */
 final class GroupCache implements AutoCloseable {
-  private static final int MAX_ENTRY_COUNT = 1 << 16;
+  private static final int MAX_ENTRY_COUNT = 1 << 18;
 
   /** The number of batches to wait after keys were found to have too many values. */
   private static final int RETRY_INTERVAL = 32;

@@ -3,6 +3,7 @@ package io.willow.exec.hash;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowCursor;
 import io.willow.columnar.row.RowLayout;
+import io.willow.columnar.row.RowPrefetcher;
 import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
@@ -13,6 +14,7 @@ public final class ArenaCursor implements RowCursor {
   private final RowArena arena;
   private final RowLayout layout;
   private final @Nullable Reservation pinningReservation;
+  private final RowPrefetcher prefetcher = new RowPrefetcher();
   private @Nullable Page page;
   private int pageNumber;
   private int offset;
@@ -39,6 +41,9 @@ public final class ArenaCursor implements RowCursor {
       Page next = arena.getPage(++pageNumber);
       if (pinningReservation != null) {
         pinWithinMinimum(next, pinningReservation, false);
+      }
+      if (!layout.isFixedWidth()) {
+        prefetcher.prefetchRange(next.address(), next.usedBytes());
       }
       page = next;
       offset = 0;

@@ -38,13 +38,13 @@ public record HashMemory(
         context);
   }
 
-  private static HashMinimums getMinimums(OperatorContext context) {
+  static HashMinimums getMinimums(OperatorContext context) {
     return new HashMinimums(context.pageBytes(), context.maxRowBytes());
   }
 
   /** Returns an empty, unpinned spool on the writer reservation. */
   public RowSpool createSpool(RowLayout layout) {
-    return RowSpool.createUnpinned(layout, writer, getMinimums(context).getPartitionPageBytes());
+    return RowSpool.createUnpinned(layout, writer, context.pageBytes());
   }
 
   /** Returns an operator that produces the rows of {@code spool}, freeing pages as it goes. */

@@ -5,22 +5,33 @@ import io.willow.columnar.Selection;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.row.RowSpool;
+import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.plan.HashMinimums;
 import java.util.Arrays;
+import java.util.Comparator;
 
 /**
  * Rows divided by key hash into unpinned spools. Only the page that each partition is writing is
  * pinned, within the operator's minimum, so spilling needs no grant.
+ *
+ * <p>Those pages are small, but each page costs a handle on the heap. So partitions that grow large
+ * switch to standard pages: the largest within the minimum, and the others as far as memory is
+ * granted.
  */
 public final class SpillPartitions implements AutoCloseable {
   public static final int COUNT = HashMinimums.PARTITION_COUNT;
+
+  private static final int LARGE_PARTITION_PAGE_COUNT = 8;
+  private static final int RESIZE_INTERVAL = 32;
 
   private final RowLayout layout;
   private final int level;
   private final HashMemory memory;
   private final Scratch scratch;
   private final RowSpool[] spools = new RowSpool[COUNT];
+  private final int smallPageBytes;
+  private int appendCount;
 
   /** Creates empty partitions for partitioning pass {@code level}, counted from 0. */
   public SpillPartitions(RowLayout layout, int level, HashMemory memory) {
@@ -28,11 +39,17 @@ public final class SpillPartitions implements AutoCloseable {
     this.level = level;
     this.memory = memory;
     this.scratch = memory.context().scratch();
-    Arrays.setAll(spools, _ -> memory.createSpool(layout));
+    this.smallPageBytes = HashMemory.getMinimums(memory.context()).getPartitionPageBytes();
+    Arrays.setAll(spools, _ -> createSpool());
   }
 
   /** Appends the selected rows of {@code batch}, whose {@link KeyHashes} are {@code hashes}. */
-  public void append(Batch batch, long hashes) {
+  public void append(
+      Batch batch, long hashes) { // An operator writes to one set of partitions at a time.
+    memory.writer().setRevocable(_ -> shrinkPages());
+    if (++appendCount % RESIZE_INTERVAL == 0) {
+      resizePages();
+    }
     long mark = scratch.mark();
     int count = batch.rowCount();
     long selections = scratch.allocate(4L * count * COUNT);
@@ -45,6 +62,37 @@ public final class SpillPartitions implements AutoCloseable {
       }
     }
     scratch.release(mark);
+  }
+
+  private RowSpool createSpool() {
+    RowSpool spool = memory.createSpool(layout);
+    spool.setPageBytes(smallPageBytes);
+    return spool;
+  }
+
+  private void resizePages() {
+    Reservation writer = memory.writer();
+
+    int pageBytes = memory.context().pageBytes();
+    RowSpool[] largestFirst = spools.clone();
+    Arrays.sort(largestFirst, Comparator.comparingLong(RowSpool::getAllocatedBytes).reversed());
+    long neededBytes = (long) COUNT * smallPageBytes;
+    boolean isGranted = true;
+    for (RowSpool spool : largestFirst) {
+      neededBytes += pageBytes - smallPageBytes;
+      isGranted =
+          isGranted
+              && spool.getAllocatedBytes() >= (long) LARGE_PARTITION_PAGE_COUNT * pageBytes
+              && writer.tryEnsureAvailable(neededBytes - writer.pinnedBytes());
+      spool.setPageBytes(isGranted ? pageBytes : smallPageBytes);
+    }
+  }
+
+  private void shrinkPages() {
+    if (memory.writer().reservedBytes() > memory.writer().minimumBytes()) {
+      unpinAll();
+      Arrays.stream(spools).forEach(spool -> spool.setPageBytes(smallPageBytes));
+    }
   }
 
   private int[] distribute(long selection, long hashes, int count, long selections) {
@@ -82,7 +130,7 @@ public final class SpillPartitions implements AutoCloseable {
   public RowSpool remove(int partition) {
     RowSpool removed = spools[partition];
     removed.unpinAll();
-    spools[partition] = memory.createSpool(layout);
+    spools[partition] = createSpool();
     return removed;
   }
 

@@ -129,6 +129,30 @@ class WindowOperatorTest {
   }
 
   @Test
+  void sumsDoublesOverFramesThatSpanSeveralBatches() {
+    int rowCount = 10_000;
+    List<DataType> types = List.of(DataType.DOUBLE);
+    for (int offset : new int[] {1, 100, 511, 512}) {
+      WindowCall call =
+          createAggregate(
+              AggregateFunction.SUM,
+              List.of(new ColumnReference(0, DataType.DOUBLE)),
+              AggregateCall.NO_FILTER,
+              createRowsFrame(BoundKind.PRECEDING, BoundKind.FOLLOWING, offset));
+      List<List<?>> rows = generateRows(rowCount, row -> List.of((double) row));
+      assertSameRows(
+          runWindow(createNode(types, List.of(), List.of(), List.of(call)), rows, false),
+          generateRows(
+              rowCount,
+              row -> {
+                int first = Math.max(0, row - offset);
+                int last = Math.min(rowCount - 1, row + offset);
+                return List.of((double) row, (first + last) * (last - first + 1) / 2.0);
+              }));
+    }
+  }
+
+  @Test
   void readsEightMegabyteValuesOfOtherRows() {
     int maxRowBytes = 9 << 20;
     List<DataType> types = List.of(DataType.VARCHAR);

@@ -106,11 +106,13 @@ record AggregateSyntax(
     }
     keys.forEach(key -> arguments.add(key.column()));
     SqlLiteral quantifier = call.getFunctionQuantifier();
+    // Removing duplicates first keeps them from counting against the size limit of a set.
     boolean distinct =
-        quantifier != null
-            && quantifier.getValue() == SqlSelectKeyword.DISTINCT
-            && function != AggregateFunction.MIN
-            && function != AggregateFunction.MAX;
+        function == AggregateFunction.COLLECT_SET
+            || (quantifier != null
+                && quantifier.getValue() == SqlSelectKeyword.DISTINCT
+                && function != AggregateFunction.MIN
+                && function != AggregateFunction.MAX);
     return new Measure(
         function,
         arguments,

@@ -4,6 +4,7 @@ import static io.willow.sql.logical.Expressions.createCast;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
+import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
@@ -160,7 +161,7 @@ final class WindowBinder {
             .orElse(Function.AGGREGATE);
     if (function == Function.AGGREGATE) {
       Measure measure = syntax.bindMeasure(binder);
-      if (measure.distinct()) {
+      if (measure.distinct() && measure.function() != AggregateFunction.COLLECT_SET) {
         throw Errors.createUnsupported("DISTINCT in a window function");
       }
       measure.streamColumns().forEach(operands::add);

@@ -36,6 +36,7 @@ import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.testing.TaskHarness;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
+import io.willow.plan.HashMinimums;
 import io.willow.plan.PlanNode;
 import io.willow.plan.PlanNode.Aggregate.Step;
 import java.util.ArrayList;
@@ -203,7 +204,8 @@ class HashAggregateOperatorTest {
             generateRows(groupCount, row -> List.of(row, 0.0, value.apply(row))),
             1,
             List.of(createCall(MAX, TYPES, NO_FILTER, 2)));
-    TaskHarness harness = TaskHarness.withBudget(512 << 10, 4 << 20);
+    long minimumBytes = new HashMinimums(64 << 10, valueBytes).getAggregationBytes(Step.SINGLE);
+    TaskHarness harness = TaskHarness.withBudget(minimumBytes, 4 << 20);
     List<List<?>> output =
         harness.call(
             task ->

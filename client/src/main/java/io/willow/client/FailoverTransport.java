@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 final class FailoverTransport {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final int PROBE_TIMEOUT_MILLIS = 3_000;
+  private static final int PROBE_INTERVAL_MILLIS = 2_000;
+  private static final int MAX_PROBE_FAILURES = 2;
   private static final int RETRY_DELAY_MILLIS = 100;
 
   /** {@code timeoutMillis} bounds each read of the response; 0 waits indefinitely. */
@@ -50,11 +52,11 @@ final class FailoverTransport {
       URI url = address.urls.get(index);
       Exception failure;
       try {
-        if (request.timeoutMillis() == 0) {
-          // A frozen process still accepts connections, and this request would never time out.
-          openResponse(url, new Request("GET", "/health/live", null, PROBE_TIMEOUT_MILLIS)).close();
-        }
-        T response = reader.read(openResponse(url, request));
+        T response =
+            reader.read(
+                request.timeoutMillis() == 0
+                    ? openResponseWhileLive(url, request)
+                    : openResponse(createConnection(url, request), request));
         preferredIndex = index;
         return response;
       } catch (IOException networkFailure) {
@@ -99,7 +101,41 @@ final class FailoverTransport {
     }
   }
 
-  private InputStream openResponse(URI url, Request request) throws IOException {
+  /** A frozen or unreachable coordinator closes no connection, so only probes can end the wait. */
+  private InputStream openResponseWhileLive(URI url, Request request) throws IOException {
+    probeCoordinator(url);
+    HttpURLConnection connection = createConnection(url, request);
+    Thread monitor = Thread.ofPlatform().daemon().start(() -> disconnectWhenDown(url, connection));
+    try {
+      return openResponse(connection, request);
+    } finally {
+      monitor.interrupt();
+    }
+  }
+
+  private void disconnectWhenDown(URI url, HttpURLConnection connection) {
+    for (int failureCount = 0; failureCount < MAX_PROBE_FAILURES; ) {
+      try {
+        Thread.sleep(PROBE_INTERVAL_MILLIS);
+        probeCoordinator(url);
+        failureCount = 0;
+      } catch (IOException probeFailure) {
+        failureCount++;
+      } catch (InterruptedException responseArrived) {
+        return;
+      }
+    }
+    if (!Thread.interrupted()) {
+      connection.disconnect();
+    }
+  }
+
+  private void probeCoordinator(URI url) throws IOException {
+    Request probe = new Request("GET", "/health/live", null, PROBE_TIMEOUT_MILLIS);
+    openResponse(createConnection(url, probe), probe).close();
+  }
+
+  private HttpURLConnection createConnection(URI url, Request request) throws IOException {
     HttpURLConnection connection =
         (HttpURLConnection) url.resolve(request.path()).toURL().openConnection();
     if (address.socketFactory != null && connection instanceof HttpsURLConnection tlsConnection) {
@@ -110,6 +146,11 @@ final class FailoverTransport {
     connection.setInstanceFollowRedirects(false);
     connection.setRequestMethod(request.method());
     connection.setRequestProperty("Authorization", "Bearer " + address.token);
+    return connection;
+  }
+
+  private static InputStream openResponse(HttpURLConnection connection, Request request)
+      throws IOException {
     if (request.body() != null) {
       connection.setRequestProperty("Content-Type", "application/json");
       connection.setDoOutput(true);

@@ -89,6 +89,7 @@ final class DialectTranslator {
           "Parentheses are nested more than " + MAX_NESTING_DEPTH + " levels deep");
     }
     int termCount = 0;
+    boolean lacksFrom = false;
     while (!tokens.isAtEnd() && !tokens.peekToken(0).isAnyOf(")", ";")) {
       termCount = tokens.peekToken(0).isAnyOf(",", "WHEN") ? 0 : termCount + 1;
       if (termCount > MAX_CHAIN_TERMS) {
@@ -103,6 +104,12 @@ final class DialectTranslator {
         continue;
       }
       Token token = tokens.readToken();
+      if (lacksFrom && token.isAnyOf("WHERE", "HAVING")) {
+        emitText("FROM (SELECT 1)");
+      }
+      boolean startsClause =
+          token.isAnyOf("FROM", "WHERE", "HAVING") && !tokens.peekToken(-2).isAnyOf("DISTINCT");
+      lacksFrom = token.isAnyOf("SELECT") || (lacksFrom && !startsClause);
       if (token.isName() && MARKER.matcher(token.text()).matches()) {
         throw tokens.createError(
             ErrorCode.SYNTAX_ERROR, token, "The name " + token.text() + " is reserved");

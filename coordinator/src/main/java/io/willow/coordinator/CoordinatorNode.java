@@ -97,7 +97,9 @@ public final class CoordinatorNode implements AutoCloseable {
                 .filter(address -> !address.id().equals(config.nodeId()))
                 .toList());
     telemetry = new WorkerTelemetry(loop);
-    preparer = new SqlJobPreparer(storage, new FileCatalog(this::openFile));
+    preparer =
+        new SqlJobPreparer(
+            storage, new FileCatalog(this::openFile), config.getLong("planner.size-factor", 1));
     RaftBridge bridge = new RaftBridge();
     raft =
         new RaftNode(

@@ -37,12 +37,15 @@ final class SnapshotContext implements PlanningContext {
   private final JobPreparer.Request request;
   private final ExternalStorage storage;
   private final FileCatalog files;
+  private final long sizeFactor;
   private final Map<String, TableListing> listings = new HashMap<>();
 
-  SnapshotContext(JobPreparer.Request request, ExternalStorage storage, FileCatalog files) {
+  SnapshotContext(
+      JobPreparer.Request request, ExternalStorage storage, FileCatalog files, long sizeFactor) {
     this.request = request;
     this.storage = storage;
     this.files = files;
+    this.sizeFactor = sizeFactor;
   }
 
   /** Makes the files at {@code path} available to this job as the table {@code name}. */
@@ -81,8 +84,8 @@ final class SnapshotContext implements PlanningContext {
                 new CatalogEntry.Table(
                     listing.schema(),
                     listing.partitionColumns(),
-                    countRows(listing),
-                    sumFileBytes(listing)));
+                    countRows(listing) * sizeFactor,
+                    sumFileBytes(listing) * sizeFactor));
   }
 
   private static TableFile toTableFile(TableVersion.Block block) {

@@ -43,17 +43,21 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
           THREAD_COUNT, Thread.ofPlatform().name("planner-", 0).daemon().factory());
   private final ExternalStorage storage;
   private final FileCatalog files;
+  private final long sizeFactor;
 
-  public SqlJobPreparer(ExternalStorage storage, FileCatalog files) {
+  /** Jobs are planned as if each table were {@code sizeFactor} times its size. */
+  public SqlJobPreparer(ExternalStorage storage, FileCatalog files, long sizeFactor) {
     this.storage = storage;
     this.files = files;
+    this.sizeFactor = sizeFactor;
   }
 
   @Override
   public CompletableFuture<PreparedJob> prepareJob(Request request) {
     return CompletableFuture.supplyAsync(
         () ->
-            new JobPreparation(request, new SnapshotContext(request, storage, files)).prepareJob(),
+            new JobPreparation(request, new SnapshotContext(request, storage, files, sizeFactor))
+                .prepareJob(),
         executor);
   }
 

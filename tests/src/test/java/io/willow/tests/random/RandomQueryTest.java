@@ -29,6 +29,7 @@ class RandomQueryTest {
   private static final int QUERY_COUNT = Integer.getInteger("willow.random.queries", 300);
   private static final int CLIENT_COUNT = Integer.getInteger("willow.random.clients", 4);
   private static final int SEEDS_PER_ROUND = 5000;
+  private static final List<Integer> SIZE_FACTORS = List.of(50_000, 1, 2_000, 1_000_000);
 
   private final Queue<Long> failedSeeds = new ConcurrentLinkedQueue<>();
   private final AtomicInteger matchCount = new AtomicInteger();
@@ -54,7 +55,7 @@ class RandomQueryTest {
 
   private void runRound(long round, long startSeed, long endSeed) throws IOException, SQLException {
     Choices choices = new Choices(~round);
-    try (TestCluster cluster = startCluster(choices, round % 3 != 2);
+    try (TestCluster cluster = startCluster(choices, round);
         DuckDbOracle oracle = new DuckDbOracle(cluster);
         ExecutorService clients = Executors.newFixedThreadPool(CLIENT_COUNT)) {
       RandomTables.createAll(cluster, oracle, choices);
@@ -63,14 +64,17 @@ class RandomQueryTest {
     }
   }
 
-  private static TestCluster startCluster(Choices choices, boolean stress) {
+  private static TestCluster startCluster(Choices choices, long round) {
     return TestCluster.start(
         "--coordinators=1",
         "--workers=" + choices.nextInt(1, 3),
         "--worker-cores=2",
         "--worker-memory=256m",
         "--set=worker.pool.bytes=" + (choices.nextInt(32, 128) << 20),
-        "--set=memory.stress=" + stress);
+        "--set=memory.stress=" + (round % 3 != 2),
+        // Without these, the small tables would only ever get broadcast joins and single tasks.
+        "--set=planner.size-factor=" + SIZE_FACTORS.get(Math.floorMod(round, SIZE_FACTORS.size())),
+        "--set=coordinator.max-task-bytes=" + choices.pickOne(List.of(10_000, 40_000, 400_000)));
   }
 
   private void checkQuery(long seed, TestCluster cluster, DuckDbOracle oracle) {

@@ -5,16 +5,17 @@ import json
 import random
 import ssl
 import time
-import urllib.error
-import urllib.request
 import uuid
 from collections.abc import Callable
+from contextlib import closing
 from pathlib import Path
 from typing import IO, Any
+from urllib.parse import urlsplit
 
 from faults.history import History, wait_until
 
 RETRY_TIMEOUT_SECONDS = 300
+CONNECT_TIMEOUT_SECONDS = 2
 RESPONSE_TIMEOUT_SECONDS = 40
 
 ResponseReader = Callable[[IO[bytes]], Any]
@@ -39,28 +40,33 @@ class RestClient:
         self.token = (cluster_directory / "token").read_text().strip()
         certificate = cluster_directory / "certificate.pem"
         self.tls_context = ssl.create_default_context(cafile=certificate) if certificate.exists() else None
-        self.opener = urllib.request.build_opener(
-            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls_context)
-        )
 
     def send_once(
         self, path: str, body: object = None, reader: ResponseReader = json.load, method: str | None = None
     ) -> Any:
         """The default `method` is POST with a `body` and GET without."""
-        request = urllib.request.Request(
-            f"{random.choice(self.urls)}/api/v1/{path}",
-            None if body is None else json.dumps(body).encode(),
-            {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"},
-            method=method,
+        url = random.choice(self.urls)
+        address = urlsplit(url).netloc
+        connection = (
+            http.client.HTTPConnection(address, timeout=CONNECT_TIMEOUT_SECONDS)
+            if self.tls_context is None
+            else http.client.HTTPSConnection(address, timeout=CONNECT_TIMEOUT_SECONDS, context=self.tls_context)
         )
+        headers = {"Authorization": f"Bearer {self.token}", "Content-Type": "application/json"}
         try:
-            with self.opener.open(request, timeout=3 if path == "cluster" else RESPONSE_TIMEOUT_SECONDS) as response:
-                return reader(response)
-        except urllib.error.HTTPError as error:
-            error_type = UnavailableError if error.code == 503 else RefusedError
-            raise error_type(f"{request.full_url} {str(body)[:200]}: {error.code} {error.read().decode()}") from error
+            with closing(connection):
+                connection.connect()
+                if path != "cluster":
+                    connection.sock.settimeout(RESPONSE_TIMEOUT_SECONDS)
+                content = None if body is None else json.dumps(body)
+                connection.request(method or ("POST" if content else "GET"), f"/api/v1/{path}", content, headers)
+                response = connection.getresponse()
+                if response.status == 200:
+                    return reader(response)
+                error_type = UnavailableError if response.status == 503 else RefusedError
+                raise error_type(f"{url} {path} {str(body)[:200]}: {response.status} {response.read().decode()}")
         except (OSError, http.client.HTTPException) as error:
-            raise UnavailableError(f"{request.full_url}: {error!r}") from error
+            raise UnavailableError(f"{url} {path}: {error!r}") from error
 
     def retry_while_unavailable(self, attempt: Callable[[], Any]) -> Any:
         deadline = time.monotonic() + RETRY_TIMEOUT_SECONDS

@@ -1,5 +1,5 @@
 -- Aggregation below the null-padded side of a join, with duplicate and NULL keys on both sides.
--- plan: Join BUILD_OUTER.*Aggregate FINAL keys=\[0\] \[COUNT|Join PROBE_OUTER.*Aggregate FINAL keys=\[0\] \[COUNT
+-- plan: Join \w+_OUTER.*Aggregate FINAL keys=\[0\] \[COUNT
 SELECT tier, count(*) AS a, count(duration) AS b, sum(price) AS c, sum(length(url)) AS d, min(url) AS e,
   count(*) FILTER (WHERE duration > 500) AS f
 FROM accounts LEFT JOIN clicks USING (account_id) GROUP BY tier;
@@ -7,7 +7,7 @@ FROM accounts LEFT JOIN clicks USING (account_id) GROUP BY tier;
 SELECT tier, sum(coalesce(duration, 7)) AS a, count(*) FILTER (WHERE url IS NULL) AS b, count(1) AS c
 FROM accounts LEFT JOIN clicks USING (account_id) GROUP BY tier;
 -- plan: Aggregate PARTIAL keys=\[0\] \[COUNT.*Join
-SELECT zone_id, count(*) AS a, max(price) AS b FROM clicks LEFT JOIN accounts USING (account_id) GROUP BY zone_id;
+SELECT zone_id, count(*) AS a, max(price) AS b, sum(click_id) AS c FROM clicks LEFT JOIN accounts USING (account_id) GROUP BY zone_id;
 -- A global count over an empty join is 0.
 SELECT count(*) AS a, sum(duration) AS b FROM clicks c JOIN accounts a
   ON c.account_id = a.account_id AND c.account_id + a.tier < 0;
@@ -33,6 +33,9 @@ FROM (SELECT * FROM accounts WHERE tier = 1) a FULL JOIN clicks USING (account_i
 SELECT tier, zone_id, grouping(zone_id) AS g, count(*) AS a, max(email) AS b FROM accounts GROUP BY CUBE (tier, zone_id);
 SELECT tier, zone_id, count(*) AS a, sum(tier) AS b FROM accounts WHERE email = '' GROUP BY ROLLUP (tier, zone_id);
 SELECT tier, count(DISTINCT zone_id) AS a, count(DISTINCT account_id) AS b, avg(zone_id) AS c FROM accounts GROUP BY ROLLUP (tier);
+-- The sums of the finest groups overflow BIGINT, but no requested sum does.
+SELECT a, b, sum(v) AS s FROM (SELECT a, b, CASE WHEN a = b THEN 1 ELSE -1 END * 9000000000000000000 AS v
+  FROM (VALUES (0), (0), (1), (1)) AS x(a), (VALUES (0), (1)) AS y(b)) GROUP BY GROUPING SETS ((a), (b), ());
 -- plan: PartitionTopN PARTIAL
 SELECT click_id FROM (SELECT click_id, rank() OVER (PARTITION BY url ORDER BY duration) AS n FROM clicks) WHERE n < 3;
 SELECT click_id FROM (SELECT click_id, dense_rank() OVER (PARTITION BY url ORDER BY duration) AS n FROM clicks) WHERE n = 2;

@@ -35,11 +35,11 @@ public record AggregateRewriter(ColumnAllocator allocator) {
       Aggregate aggregate, List<List<ColumnReference>> sets, List<ColumnReference> outputKeys) {
     if (sets.size() < MIN_SETS_TO_AGGREGATE_FIRST
         || aggregate.keys().isEmpty()
-        || !aggregate.measures().values().stream().allMatch(Measure::isCombinable)) {
+        || !MeasureSplit.canSplit(aggregate.measures().values())) {
       return aggregateCopies(aggregate, sets, outputKeys);
     }
     MeasureSplit split = MeasureSplit.create(aggregate.measures(), allocator);
-    Relation finestGroups = new Aggregate(aggregate.input(), aggregate.keys(), split.lower());
+    Relation finestGroups = split.aggregateParts(aggregate.input(), aggregate.keys());
     return Project.create(
         aggregateCopies(
             new Aggregate(finestGroups, aggregate.keys(), split.upper()), sets, outputKeys),

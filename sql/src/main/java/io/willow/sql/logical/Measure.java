@@ -42,7 +42,7 @@ public record Measure(
           case SUM -> {
             DataType type = arguments.getFirst().type();
             yield type.physicalType() == PhysicalType.INT32
-                || (type.isDecimal() && type.physicalType() == PhysicalType.INT64);
+                || (type.isDecimal() && getType().precision() < DataType.MAX_DECIMAL_PRECISION);
           }
           default -> false;
         };

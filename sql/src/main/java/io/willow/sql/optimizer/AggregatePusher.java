@@ -35,7 +35,7 @@ record AggregatePusher(ColumnAllocator allocator, Estimator estimator) {
 
   Relation pushAggregates(Relation relation) {
     if (relation instanceof Aggregate aggregate
-        && aggregate.measures().values().stream().allMatch(Measure::isCombinable)) {
+        && MeasureSplit.canSplit(aggregate.measures().values())) {
       Project project =
           aggregate.input() instanceof Project below
               ? below
@@ -85,8 +85,7 @@ record AggregatePusher(ColumnAllocator allocator, Estimator estimator) {
                         ? createCall(ScalarFunction.COALESCE, partial, Expressions.createLong(1))
                         : partial));
     Join join =
-        input.replaceRelation(
-            new Aggregate(Project.create(source, keys, arguments), keys, split.lower()));
+        input.replaceRelation(split.aggregateParts(Project.create(source, keys, arguments), keys));
     return split.combineResults(
         new Project(join.mapInputs(this::pushAggregates), upperValues), aggregate.keys());
   }

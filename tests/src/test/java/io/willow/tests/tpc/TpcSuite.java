@@ -63,9 +63,7 @@ enum TpcSuite {
         .replace("c_last_review_date", "c_last_review_date_sk")
         // At tiny scales q12 and q90 divide by zero, which is an error in Spark but not in DuckDB.
         .replace("sum(sum(ws_ext_sales_price))", "sum(nullif(sum(ws_ext_sales_price), 0))")
-        .replace("cast(pmc AS", "cast(nullif(pmc, 0) AS")
-        // In q77 a NULL id ties with its channel's subtotal.
-        .replace("ORDER BY channel, id", "ORDER BY channel, id, sales");
+        .replace("cast(pmc AS", "cast(nullif(pmc, 0) AS");
   }
 
   List<TableGenerator> listTables(double scale) {

@@ -97,7 +97,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Option(
       names = "--memory-policy",
       paramLabel = "POLICY",
-      description = "elastic (default), or the baselines peak and equal-share.")
+      description = "elastic (default), shrink-all, or the baselines peak and equal-share.")
   void setMemoryPolicy(String value) {
     overrides.setProperty("memory-policy", value);
   }

@@ -17,11 +17,11 @@ public interface Page {
 
   /**
    * Returns the size of the page that an allocation of {@code bytes} gets and is charged for: a
-   * power of two up to 256 KB, and one of eight steps per doubling above.
+   * power of two up to 256 KB, and above that at most 32 KB or 3% more than requested.
    */
   static long roundUpSize(long bytes) {
     long powerOfTwo = roundUpToPowerOfTwo(bytes);
-    long stepBytes = powerOfTwo <= 256 << 10 ? powerOfTwo : powerOfTwo / 16;
+    long stepBytes = powerOfTwo <= 256 << 10 ? powerOfTwo : Math.max(32 << 10, powerOfTwo / 64);
     return Math.max(MIN_BYTES, (bytes + stepBytes - 1) & -stepBytes);
   }
 

@@ -161,18 +161,20 @@ class TaskExecutorTest extends ManagerTestBase {
   @Test
   void equalShareLimitsATaskToItsSlot() {
     startManager(newConfig().policy(MemoryPolicy.parse("equal-share")).taskSlots(8));
+    manager.setBudgetBytes(POOL_BYTES / 2);
     TaskBody<Integer> body = task -> allocateAll(task.newReservation("state", 0)).size();
     assertThat(manager.submit(TaskSpec.of("task", 0), body).result().join())
-        .isEqualTo((int) (manager.getMaxMinimumBytes() / 8 / PAGE_BYTES));
+        .isEqualTo((int) (POOL_BYTES / 2 / 8 / PAGE_BYTES));
   }
 
   @Test
   void peakPolicyQueuesATaskUntilItsPeakIsFree() {
     startManager(newConfig().policy(MemoryPolicy.PEAK));
+    manager.setBudgetBytes(POOL_BYTES / 2);
     TaskSpec spec = new TaskSpec("task", 0, PAGE_BYTES, 0, 10 * POOL_BYTES);
     TaskHandle<Long> first = manager.submit(spec, task -> task.await(input));
     TaskHandle<Long> second = manager.submit(spec, _ -> 2L);
-    assertThat(first.getStatistics().grantedBytes()).isEqualTo(manager.getMaxMinimumBytes());
+    assertThat(first.getStatistics().grantedBytes()).isEqualTo(POOL_BYTES / 2);
     assertThat(second.getStatistics().state()).isEqualTo(TaskState.QUEUED);
     input.complete(1L);
     assertThat(second.result().join()).isEqualTo(2);

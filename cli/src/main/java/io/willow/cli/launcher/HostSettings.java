@@ -34,7 +34,8 @@ public record HostSettings(
   public static final String NODE_PROPERTY_PREFIX = "set.";
 
   private static final long MIN_WORKER_MEMORY_BYTES = 256L << 20;
-  private static final List<String> MEMORY_POLICIES = List.of("elastic", "peak", "equal-share");
+  private static final List<String> MEMORY_POLICIES =
+      List.of("elastic", "shrink-all", "peak", "equal-share");
 
   public HostSettings {
     if (workerMemoryBytes < MIN_WORKER_MEMORY_BYTES) {

@@ -22,7 +22,7 @@ final class AdmissionPolicy {
     this.tasks = tasks;
   }
 
-  /** Returns the irrevocable reservation of a task, given the most that one task can have. */
+  /** Returns the irrevocable reservation of a task, given the budget for all tasks. */
   long computeGuaranteedBytes(TaskSpec spec, long maxBytes) {
     long policyBytes =
         switch (settings.policy()) {

@@ -74,7 +74,7 @@ public final class TaskScheduler {
     return new ScheduledTask(
         spec,
         nextSequence++,
-        admission.computeGuaranteedBytes(spec, maxBytes),
+        admission.computeGuaranteedBytes(spec, arbiter.budgetBytes() - sharedMinimumBytes),
         driver,
         clock.getAsLong());
   }

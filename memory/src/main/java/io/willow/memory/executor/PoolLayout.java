@@ -10,8 +10,8 @@ import io.willow.memory.spill.SpillBuffers;
  *     pool
  * @param spillBuffers each disk's I/O buffers
  * @param fixedBytes scratch regions and I/O buffers
- * @param writeBackBytes never granted, so that write-back and prefetch overlap with computation
- *     even when every grant is pinned
+ * @param writeBackBytes granted only to a lone task whose minimum needs it, so that write-back and
+ *     prefetch overlap with computation even when every grant is pinned
  * @param grantableBytes the rest
  */
 record PoolLayout(

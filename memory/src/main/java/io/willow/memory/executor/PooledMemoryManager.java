@@ -51,13 +51,14 @@ public final class PooledMemoryManager implements MemoryManager {
     schedulerLock =
         new SchedulerLock(
             new ArbiterSettings(
-                layout.grantableBytes(),
+                layout.grantableBytes() + layout.writeBackBytes(),
                 config.policy(),
                 config.cores(),
                 config.taskSlots(),
                 layout.scratchRegionCount(),
                 config.quantum().toNanos(),
                 ArbiterSettings.Damping.DEFAULT));
+    setBudgetBytes(layout.grantableBytes());
     long[] scratchAddresses = new long[layout.scratchRegionCount()];
     Arrays.setAll(scratchAddresses, _ -> pool.allocatePermanentBlock(config.scratchBytes()));
     services =
@@ -113,7 +114,8 @@ public final class PooledMemoryManager implements MemoryManager {
 
   @Override
   public void setBudgetBytes(long budgetBytes) {
-    schedulerLock.run(scheduler -> scheduler.setBudgetBytes(budgetBytes));
+    schedulerLock.run(
+        scheduler -> scheduler.setBudgetBytes(Math.min(budgetBytes, layout.grantableBytes())));
     wakeTicker();
   }
 

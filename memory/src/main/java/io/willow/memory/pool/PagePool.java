@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * under it, and the scheduler never calls the pool.
  */
 public final class PagePool implements AutoCloseable {
+  /** Handles of about 52 bytes take at most 40% of the heap, so spilling cannot exhaust it. */
+  private static final long MAX_PAGE_COUNT = Runtime.getRuntime().maxMemory() / 128;
+
   private final BlockAllocator allocator;
   private final SpillStore<Frame> spillStore;
   private final Consumer<CompletableFuture<?>> diskWaiter;
@@ -42,6 +45,9 @@ public final class PagePool implements AutoCloseable {
   private final FrameQueue cleanFrames = new FrameQueue();
   private final FrameQueue dirtyFrames = new FrameQueue();
   private final FrameQueue prefetchedFrames = new FrameQueue();
+
+  /** Clean frames that were pinned lately, such as the current page of each run in a merge. */
+  private final FrameQueue recentFrames = new FrameQueue();
 
   /** Pinned frames without memory. Served in order, so small pages cannot starve a large one. */
   private final FrameQueue waitingFrames = new FrameQueue();
@@ -89,6 +95,10 @@ public final class PagePool implements AutoCloseable {
     PoolPage page = new PoolPage(this, sizeBytes, spilledBytesCounter);
     CompletableFuture<?> loaded;
     synchronized (this) {
+      if (livePageCount >= MAX_PAGE_COUNT) {
+        throw new SpillDiskFullException(
+            "The heap cannot index more than " + MAX_PAGE_COUNT + " pages");
+      }
       livePageCount++;
       loaded = addPin(page);
     }
@@ -153,7 +163,7 @@ public final class PagePool implements AutoCloseable {
       StressChecks.verifyReadOnlyContent(frame);
       StressChecks.relocateBlock(frame, allocator);
     }
-    enqueueIfIdle(frame, cleanFrames);
+    enqueueIfIdle(frame, recentFrames);
     serveWaitingFrames();
   }
 
@@ -166,8 +176,8 @@ public final class PagePool implements AutoCloseable {
     Frame frame = page.frame;
     if (frame == null) {
       startPrefetchRead(page);
-    } else if (cleanFrames.equals(frame.queue)) {
-      // Otherwise it would be among the next pages to be evicted.
+    } else if (cleanFrames.equals(frame.queue) || recentFrames.equals(frame.queue)) {
+      // Otherwise it could be evicted before the pin.
       frame.leaveQueue();
       prefetchedFrames.addLast(frame);
       startWriteBack();
@@ -298,14 +308,15 @@ public final class PagePool implements AutoCloseable {
   private void serveWaitingFrames() {
     while (!waitingFrames.isEmpty()) {
       Frame frame = waitingFrames.getFirst();
+      ageRecentFrames();
       if (tryEvict(frame.sizeBytes())) {
         frame.leaveQueue();
         assignBlock(frame);
       } else if (writingBytes > 0 || (!dirtyFrames.isEmpty() && writeFailure == null)) {
         callerWaited = true;
         break;
-      } else if (!prefetchedFrames.isEmpty()) {
-        releaseFrame(prefetchedFrames.getFirst());
+      } else if (!recentFrames.isEmpty() || !prefetchedFrames.isEmpty()) {
+        releaseFrame((recentFrames.isEmpty() ? prefetchedFrames : recentFrames).getFirst());
       } else if (readingBytes > 0) {
         break;
       } else {
@@ -371,21 +382,32 @@ public final class PagePool implements AutoCloseable {
     Objects.requireNonNull(frame.loaded).completeExceptionally(failure);
   }
 
-  private boolean needsWriteBack() {
-    return !closed
-        && !dirtyFrames.isEmpty()
-        && writeFailure == null
-        && getObtainableBytes() + writingBytes
-            < writeBackBytes + allocator.getRetainedBytes() + waitingFrames.totalBytes();
+  private boolean isBelowWatermark() {
+    return getObtainableBytes() + writingBytes
+        < writeBackBytes + allocator.getRetainedBytes() + waitingFrames.totalBytes();
+  }
+
+  /** Recent frames get as much room as dirty ones, up to the same limit as prefetches. */
+  private void ageRecentFrames() {
+    while (recentFrames.totalBytes() > maxPrefetchBytes
+        || (recentFrames.totalBytes() > dirtyFrames.totalBytes() && isBelowWatermark())) {
+      Frame frame = recentFrames.getFirst();
+      frame.leaveQueue();
+      cleanFrames.addLast(frame);
+    }
   }
 
   /** Unless a caller waits, dirty pages accumulate until they fill a batch. */
   private boolean isBatchDue() {
-    return needsWriteBack()
+    return !closed
+        && !dirtyFrames.isEmpty()
+        && writeFailure == null
+        && isBelowWatermark()
         && (!waitingFrames.isEmpty() || dirtyFrames.totalBytes() >= writeBackBytes / 4);
   }
 
   private void startWriteBack() {
+    ageRecentFrames();
     if (isBatchDue()) {
       spillStore.requestWrites();
     }
@@ -456,13 +478,27 @@ public final class PagePool implements AutoCloseable {
         discardableFrames.totalBytes()
             + cleanFrames.totalBytes()
             + dirtyFrames.totalBytes()
+            + recentFrames.totalBytes()
             + prefetchedFrames.totalBytes();
     return new MemoryStatistics.Pages(
         livePageCount, pinnedBytes, unpinnedBytes, allocator.getPeakResidentBytes());
   }
 
-  public MemoryStatistics.Spill getSpillStatistics() {
-    return spillStore.getStatistics();
+  /** The budget includes the limit on the page count, at the current mean size of a page. */
+  public synchronized MemoryStatistics.Spill getSpillStatistics() {
+    MemoryStatistics.Spill spill = spillStore.getStatistics();
+    if (livePageCount < MAX_PAGE_COUNT / 2) {
+      return spill;
+    }
+    long budgetBytes =
+        Math.min(
+            spill.budgetBytes(), Math.ceilDiv(spill.usedBytes(), livePageCount) * MAX_PAGE_COUNT);
+    return new MemoryStatistics.Spill(
+        spill.spilledBytes(),
+        spill.writtenBytes(),
+        spill.readBytes(),
+        spill.usedBytes(),
+        budgetBytes);
   }
 
   /** Returns unused spill file space to the file system, in the background. */

@@ -25,8 +25,10 @@ final class DiskReader {
     this.codec = codec;
   }
 
-  synchronized void enqueue(PageRead read, boolean urgent) {
+  /** Returns the number of queued prefetches. */
+  synchronized int enqueue(PageRead read, boolean urgent) {
     (urgent ? urgentReadsByOffset : prefetchesByOffset).put(read.copy().offset(), read);
+    return prefetchesByOffset.size();
   }
 
   /** Performs one read, and returns false if the queue was empty. */

@@ -22,6 +22,9 @@ import java.util.function.ToLongFunction;
  * @param <T> the source's handle for a page that is being written
  */
 public final class SpillStore<T> implements AutoCloseable {
+  /** Waking a thread costs as much CPU as a read, and a reader drains the whole queue. */
+  private static final int PREFETCHES_PER_READER = 4;
+
   private final WriteSource<T> source;
   private final List<Disk> disks = new ArrayList<>();
   private final AtomicLong spilledBytes = new AtomicLong();
@@ -63,8 +66,9 @@ public final class SpillStore<T> implements AutoCloseable {
   /** Queues a read; {@code urgent} means that a caller waits for it. */
   public void read(PageRead read, boolean urgent) {
     Disk disk = disks.get(read.copy().diskIndex());
-    disk.reader.enqueue(read, urgent);
-    disk.readerThreads.signalWork();
+    if (disk.reader.enqueue(read, urgent) % PREFETCHES_PER_READER == 1 || urgent) {
+      disk.readerThreads.signalWork();
+    }
   }
 
   /** Frees a copy that is not being read. */

@@ -15,9 +15,12 @@ record TaskSizing(long maxRowBytes, long privateScratchBytes, long sharedScratch
   /** Room for a row in a source's batch, in an expression's result and in the output block. */
   private static final int SCRATCH_BYTES_PER_ROW_BYTE = 3;
 
+  /** Bounds the room for copies, so that an estimate alone never exceeds a small worker. */
+  private static final long MAX_SCRATCH_SLACK_BYTES = 9 << 20;
+
   static TaskSizing forRowBytes(long rowBytes, long sharedScratchBytes) {
     return new TaskSizing(OperatorContext.DEFAULT_MAX_ROW_BYTES, 0, sharedScratchBytes)
-        .growTo(rowBytes, SCRATCH_BYTES_PER_ROW_BYTE * rowBytes);
+        .growTo(rowBytes, estimateScratchBytes(rowBytes));
   }
 
   /**
@@ -29,15 +32,19 @@ record TaskSizing(long maxRowBytes, long privateScratchBytes, long sharedScratch
       case MinimumTooSmallException e ->
           growTo(
               Math.max(e.requiredRowBytes(), maxRowBytes + maxRowBytes / 2),
-              SCRATCH_BYTES_PER_ROW_BYTE * e.requiredRowBytes());
+              estimateScratchBytes(e.requiredRowBytes()));
       case ScratchExhaustedException e ->
           growTo(
               maxRowBytes,
               Math.max(
                   e.requiredCapacityBytes(),
-                  Math.max(privateScratchBytes, sharedScratchBytes) + 1));
+                  Math.max(privateScratchBytes, sharedScratchBytes) / 2 * 3));
       default -> null;
     };
+  }
+
+  private static long estimateScratchBytes(long rowBytes) {
+    return Math.min(SCRATCH_BYTES_PER_ROW_BYTE * rowBytes, rowBytes + MAX_SCRATCH_SLACK_BYTES);
   }
 
   private TaskSizing growTo(long rowBytes, long scratchBytes) {

@@ -1,0 +1,17 @@
+# CSV, JSON Lines and S3
+
+## Text
+
+FastCSV and Jackson parse records on the heap; batches are limited to 32 KB of text so that many tasks fit a small heap. This takes about 5 microseconds per row of 14 columns, on a loaded machine, against 0.1 for Parquet. Recognizing ISO dates and plain integers before the general patterns brought it down from 8. A parser of our own on pool memory would be much faster, but text is an import format, not the nightly path.
+
+**Types are inferred by elimination**, in the American and the European notation at once. One unambiguous value decides for the table; with none, the error names the option. The hard case is a numeric column with a few other values. Making it VARCHAR silently changes `MAX` and `ORDER BY`; refusing it rejects ordinary columns of invoice codes. So a value that looks like a code makes the column VARCHAR, and any other (`Total`, `#DIV/0!`, `(5.25)`) is reported with its line.
+
+Of the generated variants of one CSV sample (separators, line ends, titles, dates, number spellings), these give other values or types without a message: serial dates stay numbers, `12.0` makes a column DOUBLE, a column where every value has a unit is VARCHAR, and text keeps its Unicode form and its spaces inside quotes. In JSON, numbers in quotes and day-first or month-first dates stay strings.
+
+**Large CSV files are split at line ends**, although a quoted field may contain one. This cannot misread silently: the first split starts correctly, so the first wrong boundary leaves an unclosed quote in the split before it, which fails the job with the remedy. A file whose sample has such a field is not split.
+
+The sample was 16 MB at first and took 2.9 s in a cold JVM. With 4 MB and the faster parsing it takes 1 s.
+
+## S3
+
+Workers read S3 directly and have little memory outside the pool, so the client is aws-lightweight-client-java, which has no dependencies. The AWS SDK was ruled out by its size without a measurement. The client has no implicit credential chain. Every ranged read carries `If-Match`, and the response's ETag is checked as well.

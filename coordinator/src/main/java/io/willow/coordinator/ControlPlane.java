@@ -230,14 +230,10 @@ public final class ControlPlane {
           runIfLeader(role -> role.inventory().onBlockList(worker, page));
       case WorkerEvent.BlockReplicated replicated ->
           runIfLeader(role -> role.repairer().onBlockReplicated(replicated));
-      case WorkerEvent.BlockCorrupt corrupt ->
-          runIfLeader(
-              _ ->
-                  context
-                      .proposer()
-                      .propose(
-                          new Command.UpdateReplicas(
-                              worker.getId(), List.of(), List.of(corrupt.blockId()))));
+      case WorkerEvent.BlockCorrupt corrupt -> {
+        drivers.onJobEvent(corrupt.blockId().jobId(), worker, event);
+        runIfLeader(role -> role.inventory().onBlockCorrupt(worker, corrupt.blockId()));
+      }
       case WorkerEvent.TaskList tasks -> environment.observer().onTaskList(tasks);
       case WorkerEvent.Register _ -> context.workers().closeSession(worker);
     }

@@ -314,6 +314,8 @@ public final class JobDriver {
                 current.execution().onTaskSucceeded(worker, succeeded);
             case WorkerEvent.TaskFailed failed ->
                 current.retryPolicy().handleFailure(worker, failed);
+            case WorkerEvent.BlockCorrupt corrupt ->
+                current.execution().onBlockCorrupt(corrupt.blockId());
             case WorkerEvent.StageHeld held -> current.execution().onStageHeld(worker, held);
             case WorkerEvent.JobAdopted adopted ->
                 current.execution().onJobAdopted(worker, adopted);

@@ -17,6 +17,7 @@ import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.TaskDemand;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.WorkerSlots;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,6 +53,7 @@ final class JobExecution {
   private final TaskInputs taskInputs;
   private final TaskPlacement placement;
   private final Runnable changeListener;
+  private final Set<TaskAttemptId> corruptAttempts = new HashSet<>();
   private @Nullable String waitReason;
   private long startedTaskCount;
   private long taskRetryCount;
@@ -231,7 +233,9 @@ final class JobExecution {
         || (task.output != null && task.output.id().equals(id))) {
       return;
     }
-    if (task.output != null || !result.blocks().stream().allMatch(this::isDurable)) {
+    if (task.output != null
+        || corruptAttempts.contains(id)
+        || !result.blocks().stream().allMatch(this::isDurable)) {
       links.cancelAttempt(worker, id);
       return;
     }
@@ -281,6 +285,12 @@ final class JobExecution {
       task.failedWorkerId = task.output.worker().getId();
       graph.getStage(id.stageId()).setOutput(task, null);
     }
+  }
+
+  /** Repair covers only committed blocks, so the task writes this one again. */
+  void onBlockCorrupt(BlockId blockId) {
+    corruptAttempts.add(blockId.writer());
+    discardOutput(blockId.writer());
   }
 
   void onWorkerUnavailable(WorkerSession worker) {

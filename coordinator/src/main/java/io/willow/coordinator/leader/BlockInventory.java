@@ -39,8 +39,8 @@ public final class BlockInventory {
   private final Map<String, Long> dueTimes = new HashMap<>();
   private final Map<String, List<BlockId>> garbage = new LinkedHashMap<>();
 
-  /** For each worker, the first job id that was not yet submitted when the worker connected. */
-  private final Map<String, Long> firstJobAfterConnect = new HashMap<>();
+  /** For each worker, the first job whose uncommitted copies it cannot have lost. */
+  private final Map<String, Long> firstTrustedJobIds = new HashMap<>();
 
   public BlockInventory(ControlContext context, RandomGenerator random) {
     this.context = context;
@@ -50,7 +50,7 @@ public final class BlockInventory {
   }
 
   public void onWorkerAvailable(WorkerSession worker) {
-    firstJobAfterConnect.put(worker.getId(), context.state().jobs().getNextJobId());
+    firstTrustedJobIds.put(worker.getId(), context.state().jobs().getNextJobId());
     requestListing(worker);
   }
 
@@ -68,10 +68,18 @@ public final class BlockInventory {
   /** A copy that was synced before its worker last connected may have been lost with the disk. */
   public void onReplicasChanged(BlockId blockId) {
     for (String workerId : catalog.getReplicas(blockId)) {
-      if (blockId.jobId() < firstJobAfterConnect.getOrDefault(workerId, 0L)) {
+      if (blockId.jobId() < firstTrustedJobIds.getOrDefault(workerId, 0L)) {
         dueTimes.merge(workerId, context.loop().getElapsedMillis() + 1_000, Math::min);
       }
     }
+  }
+
+  public void onBlockCorrupt(WorkerSession worker, BlockId blockId) {
+    // A commit that is already proposed may still name this copy; a listing then follows it.
+    firstTrustedJobIds.merge(worker.getId(), blockId.jobId() + 1, Math::max);
+    context
+        .proposer()
+        .propose(new Command.UpdateReplicas(worker.getId(), List.of(), List.of(blockId)));
   }
 
   public void onBlockUnreferenced(BlockId blockId, List<String> workerIds) {

@@ -6,9 +6,11 @@ import io.willow.api.JobState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -121,6 +123,28 @@ class ClusterSimulationTest {
 
       assertThat(cluster.checker.state.jobs().getJob(2).getState()).isEqualTo(JobState.COMMITTED);
     }
+  }
+
+  @Test
+  void blockThatIsReportedCorruptBeforeItsCommitIsWrittenAgain() {
+    SimulatedCluster cluster = startReplacement();
+    List<BlockId> copies = List.of();
+    while (copies.size() == Set.copyOf(copies).size()) {
+      cluster.time.runNextEvent();
+      copies =
+          cluster.workers.stream()
+              .flatMap(worker -> worker.disk.keySet().stream())
+              .filter(block -> block.jobId() == 2)
+              .toList();
+    }
+    for (SimulatedWorker worker : cluster.workers) {
+      copies.forEach(worker::corruptBlock);
+    }
+    cluster.waitForJobs();
+
+    cluster.checker.checkDurability();
+    assertThat(cluster.checker.state.catalog().findTable("a").id()).isEqualTo(2);
+    assertThat(cluster.checker.state.catalog().getBlockIds()).doesNotContainAnyElementsOf(copies);
   }
 
   @Test

@@ -109,6 +109,12 @@ final class SimulatedWorker extends SimulatedNode {
     }
   }
 
+  void corruptBlock(BlockId blockId) {
+    if (disk.remove(blockId) != null) {
+      channels.values().forEach(channel -> channel.send(new WorkerEvent.BlockCorrupt(blockId)));
+    }
+  }
+
   private Map<Long, Long> getJobEpochs(Predicate<HeldJob> filter) {
     Map<Long, Long> epochs = new TreeMap<>();
     jobs.forEach(

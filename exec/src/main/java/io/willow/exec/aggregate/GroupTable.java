@@ -151,10 +151,11 @@ final class GroupTable implements AutoCloseable {
   /** Loads the cache lines that comparing strings would otherwise miss one at a time. */
   private void prefetchRows(long rows, int count) {
     int stringOffset = layout.getFixedBytes() + 40;
+    int keyOffset = layout.getHeaderBytes();
     long sum = 0;
     for (int i = 0; i < count; i++) {
       long row = LongArrays.get(rows, i);
-      sum += getByte(row + layout.getHeaderBytes()) + getByte(row + stringOffset);
+      sum += getByte(row) + getByte(row + keyOffset) + getByte(row + stringOffset);
     }
     prefetchSink = sum;
   }

@@ -50,12 +50,13 @@ public record HashSlots(long address, int mask) {
    */
   public void findSlots(long hashes, int count, long indexes, long ids, Scratch scratch) {
     long mark = scratch.mark();
-    long firstSlots = LongArrays.allocate(count, scratch);
+    long loaded = LongArrays.allocate(count, scratch);
     long unresolved = scratch.allocate(4L * count);
-    loadFirstSlots(hashes, count, indexes, firstSlots);
-    int unresolvedCount = checkFirstSlots(hashes, count, firstSlots, ids, unresolved);
-    for (int distance = 1; unresolvedCount > 0; distance++) {
-      unresolvedCount = checkNextSlots(hashes, distance, unresolved, unresolvedCount, indexes, ids);
+    loadFirstSlots(hashes, count, indexes, loaded);
+    int unresolvedCount = checkSlots(hashes, Selection.IDENTITY, count, loaded, ids, unresolved);
+    while (unresolvedCount > 0) {
+      loadNextSlots(unresolved, unresolvedCount, indexes, loaded);
+      unresolvedCount = checkSlots(hashes, unresolved, unresolvedCount, loaded, ids, unresolved);
     }
     scratch.release(mark);
   }
@@ -70,32 +71,27 @@ public record HashSlots(long address, int mask) {
     }
   }
 
-  private static int checkFirstSlots(
-      long hashes, int count, long slots, long ids, long unresolved) {
-    int unresolvedCount = 0;
-    for (int i = 0; i < count; i++) {
-      long slot = LongArrays.get(slots, i);
-      Selection.set(ids, i, (int) slot);
-      Selection.set(unresolved, unresolvedCount, i);
-      unresolvedCount += isCollision(slot, Selection.get(hashes, i));
-    }
-    return unresolvedCount;
-  }
-
-  private int checkNextSlots(
-      long hashes, int distance, long unresolved, int count, long indexes, long ids) {
+  private void loadNextSlots(long positions, int count, long indexes, long slots) {
     long start = address;
     int indexMask = mask;
+    for (int i = 0; i < count; i++) {
+      int position = Selection.get(positions, i);
+      int index = (Selection.get(indexes, position) + 1) & indexMask;
+      Selection.set(indexes, position, index);
+      LongArrays.set(slots, i, LongArrays.get(start, index));
+    }
+  }
+
+  private static int checkSlots(
+      long hashes, long positions, int count, long slots, long ids, long unresolved) {
     int unresolvedCount = 0;
-    for (int position = 0; position < count; position++) {
-      int i = Selection.get(unresolved, position);
-      int hash = Selection.get(hashes, i);
-      int index = (hash + distance) & indexMask;
-      long slot = LongArrays.get(start, index);
-      Selection.set(indexes, i, index);
-      Selection.set(ids, i, (int) slot);
-      Selection.set(unresolved, unresolvedCount, i);
-      unresolvedCount += isCollision(slot, hash);
+    for (int i = 0; i < count; i++) {
+      int position = Selection.get(positions, i);
+      long slot = LongArrays.get(slots, i);
+      int isUnresolved = isCollision(slot, Selection.get(hashes, position));
+      Selection.set(ids, position, (int) slot);
+      Selection.set(unresolved, unresolvedCount, position);
+      unresolvedCount += isUnresolved;
     }
     return unresolvedCount;
   }

@@ -5,6 +5,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Hashing;
 import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.NativeMemory;
@@ -42,10 +43,14 @@ final class BloomWords implements AutoCloseable {
 
   /** Adds rows that {@link #exportWords} returned for a filter of the same size. */
   void addWords(Batch batch) {
-    for (int index = 0; index < batch.rowCount(); index++) {
-      int row = batch.rowAt(index);
-      setBits((int) batch.column(0).getLong(row), batch.column(1).getLong(row));
+    long mark = scratch.mark();
+    long indexes = Vectors.flatten(batch.column(0), batch, scratch).values();
+    long values = Vectors.flatten(batch.column(1), batch, scratch).values();
+    int rowCount = batch.rowCount();
+    for (int index = 0; index < rowCount; index++) {
+      setBits((int) LongArrays.get(indexes, index), LongArrays.get(values, index));
     }
+    scratch.release(mark);
   }
 
   /** Returns the non-zero words among {@code count} from {@code start}, in scratch memory. */
@@ -69,15 +74,25 @@ final class BloomWords implements AutoCloseable {
     long selection = scratch.allocate((long) rowCount * Integer.BYTES);
     long mark = scratch.mark();
     long hashes = hashKeys(batch, keyColumn);
+    replaceByMissingBits(hashes, rowCount);
     int selectedCount = 0;
     for (int index = 0; index < rowCount; index++) {
-      long hash = LongArrays.get(hashes, index);
-      long missingBits = getBits(hash) & ~LongArrays.get(words, (int) hash & indexMask);
+      long missingBits = LongArrays.get(hashes, index);
       Selection.set(selection, selectedCount, Selection.get(rows, index));
-      selectedCount += missingBits == 0 ? 1 : 0;
+      selectedCount += (int) (~(missingBits | -missingBits) >>> 63);
     }
     scratch.release(mark);
     return batch.withSelection(selection, selectedCount);
+  }
+
+  /** Separate from selecting, where each store would wait for the previous row's cache miss. */
+  private void replaceByMissingBits(long hashes, int count) {
+    long start = words;
+    int mask = indexMask;
+    for (int index = 0; index < count; index++) {
+      long hash = LongArrays.get(hashes, index);
+      LongArrays.set(hashes, index, getBits(hash) & ~LongArrays.get(start, (int) hash & mask));
+    }
   }
 
   private long hashKeys(Batch batch, int keyColumn) {

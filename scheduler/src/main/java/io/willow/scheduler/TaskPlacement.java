@@ -2,6 +2,7 @@ package io.willow.scheduler;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -58,6 +59,20 @@ public final class TaskPlacement {
       }
     }
     return best;
+  }
+
+  /**
+   * Returns a worker whose queue a task of raised priority may join although its slots are taken,
+   * or null. The worker starts it ahead of the others.
+   */
+  public static @Nullable WorkerSlots chooseOverflowWorker(
+      List<WorkerSlots> sample, Predicate<WorkerSlots> eligible) {
+    return sample.stream()
+        .filter(
+            worker -> worker.isAccepting && worker.taskCount < worker.slotCount + worker.coreCount)
+        .filter(eligible)
+        .min(Comparator.comparingInt(worker -> worker.taskCount))
+        .orElse(null);
   }
 
   public void setAccepting(WorkerSlots worker, boolean isAccepting) {

@@ -42,7 +42,8 @@ public final class WorkerSlots {
    */
   double predictSpillFraction(TaskDemand demand) {
     // A task is as likely to be on one of the other cores as it is long.
-    double neighborBytes = byteNanos / Math.max(cpuNanos, (double) demand.cpuNanos() * coreCount);
+    double neighborBytes =
+        byteNanos / Math.max((double) cpuNanos, (double) demand.cpuNanos() * coreCount);
     return Math.max(
         0, 1 - poolBytes / Math.max(1, demand.peakBytes() + (coreCount - 1) * neighborBytes));
   }

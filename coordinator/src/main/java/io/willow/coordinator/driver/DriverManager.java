@@ -116,7 +116,9 @@ public final class DriverManager implements WorkerRegistry.Listener {
   }
 
   private boolean canStartTask() {
-    return !runnableDrivers.isEmpty() && context.workers().getPlacement().hasFreeSlot();
+    return !runnableDrivers.isEmpty()
+        && (context.workers().getPlacement().hasFreeSlot()
+            || runnableDrivers.first().mayExceedSlots());
   }
 
   private void startTasks() {

@@ -302,8 +302,16 @@ public final class JobDriver {
     return phase == Phase.RUNNING && !runnableStages.isEmpty();
   }
 
+  /** A small stage of raised priority does not wait for the tasks of other jobs to free slots. */
+  boolean mayExceedSlots() {
+    return run.spec().priority() > 0
+        && runnableStages.getFirst().getTasks().size()
+            <= context.workers().getCapacity().coreCount();
+  }
+
   void startNextTask() {
-    applyIfPrepared(current -> current.execution().startNextTask(runnableStages.getFirst()));
+    applyIfPrepared(
+        current -> current.execution().startNextTask(runnableStages.getFirst(), mayExceedSlots()));
   }
 
   void onWorkerEvent(WorkerSession worker, WorkerEvent event) {

@@ -98,10 +98,11 @@ final class JobExecution {
   }
 
   /** Starts the stage's next pending task, or delays it if no worker can run it now. */
-  void startNextTask(StageExecution stage) {
+  void startNextTask(StageExecution stage, boolean mayExceedSlots) {
     Task task = stage.getNextPendingTask();
     waitReason =
-        tryStartAttempt(stage, task, worker -> !worker.getId().equals(task.failedWorkerId));
+        tryStartAttempt(
+            stage, task, mayExceedSlots, worker -> !worker.getId().equals(task.failedWorkerId));
     if (waitReason != null) {
       task.failedWorkerId = null;
       delayTask(stage, task, BLOCKED_RETRY_MILLIS);
@@ -110,7 +111,7 @@ final class JobExecution {
 
   /** Returns null on success, and otherwise the reason why the attempt cannot start. */
   private @Nullable String tryStartAttempt(
-      StageExecution stage, Task task, Predicate<WorkerSession> filter) {
+      StageExecution stage, Task task, boolean mayExceedSlots, Predicate<WorkerSession> filter) {
     Map<Integer, TaskInput> inputs = taskInputs.createInputs(stage, task.slice);
     BlockId unavailable = TaskInputs.findUnavailableBlock(inputs);
     if (unavailable != null) {
@@ -118,12 +119,19 @@ final class JobExecution {
       return "Every worker with a copy of file " + unavailable + " is down";
     }
     TaskDemand demand = predictDemand(stage, task);
+    Predicate<WorkerSlots> eligible =
+        candidate -> isEligible(getSession(candidate), stage) && filter.test(getSession(candidate));
     WorkerSlots slots =
         placement.chooseWorker(
-            demand,
-            taskInputs.findPreferredWorkers(stage, task.slice, inputs),
-            candidate ->
-                isEligible(getSession(candidate), stage) && filter.test(getSession(candidate)));
+            demand, taskInputs.findPreferredWorkers(stage, task.slice, inputs), eligible);
+    if (slots == null && mayExceedSlots) {
+      slots =
+          TaskPlacement.chooseOverflowWorker(
+              context.workers().chooseReplicaTargets(Set.of(), REPLICA_CANDIDATE_COUNT).stream()
+                  .map(WorkerSession::getSlots)
+                  .toList(),
+              eligible);
+    }
     if (slots == null) {
       return "No worker that can run stage " + stage.plan.id() + " has a free task slot";
     }
@@ -372,6 +380,7 @@ final class JobExecution {
               tryStartAttempt(
                   stage,
                   task,
+                  false,
                   worker -> !worker.equals(attempt.worker()) && worker.getSlots().hasIdleCore());
           if (refusal != null) {
             return;

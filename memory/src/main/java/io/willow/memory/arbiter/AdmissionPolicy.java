@@ -59,7 +59,9 @@ final class AdmissionPolicy {
   private boolean isWorthStarting(ScheduledTask task, long minimumsBytes) {
     if (settings.policy() == MemoryPolicy.PEAK
         || settings.policy() == MemoryPolicy.EQUAL_SHARE
-        || tasks.getAdmittedTasks().size() < settings.targetConcurrency()) {
+        || tasks.getAdmittedTasks().size() < settings.targetConcurrency()
+        || (tasks.outranksRunningTask(task)
+            && tasks.getAdmittedTasks().headSet(task).size() < settings.cores())) {
       return true;
     }
     if (arbiter.isUnderPressure()

@@ -281,6 +281,9 @@ public final class TaskScheduler {
       }
       dispatch(next);
     }
+    if (tasks.countTasks(QUEUED) > 0 && tasks.outranksRunningTask(tasks.getTasks(QUEUED).first())) {
+      admitOldestTask();
+    }
     preemptForUrgentTasks();
   }
 
@@ -338,7 +341,7 @@ public final class TaskScheduler {
   private void preemptForUrgentTasks() {
     int urgentCount = 0;
     for (ScheduledTask task : tasks.getTasks(RUNNABLE)) {
-      if (task.urgent && canGetScratchRegion(task)) {
+      if ((task.urgent || tasks.outranksRunningTask(task)) && canGetScratchRegion(task)) {
         urgentCount++;
       }
     }

@@ -12,6 +12,9 @@ import java.util.stream.Stream;
 final class TaskTable {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
+  /** Ages that differ by less are of one priority class, within which tasks do not preempt. */
+  private static final long PREEMPTION_AGE_GAP = 300_000;
+
   private final LongSupplier clock;
   private final List<TreeSet<ScheduledTask>> tasksByState =
       Stream.generate(TreeSet<ScheduledTask>::new).limit(TaskState.values().length).toList();
@@ -52,6 +55,12 @@ final class TaskTable {
     return countSelfSufficientTasks() == 0
         && !waitingTasks.isEmpty()
         && clock.getAsLong() - waitingTasks.first().stateStartNanos() >= stallNanos;
+  }
+
+  /** Returns whether {@code task} is so much older than a running task that it takes its core. */
+  boolean outranksRunningTask(ScheduledTask task) {
+    NavigableSet<ScheduledTask> running = getTasks(TaskState.RUNNING);
+    return !running.isEmpty() && running.last().spec.age() - task.spec.age() > PREEMPTION_AGE_GAP;
   }
 
   void transition(ScheduledTask task, TaskState newState) {

@@ -22,7 +22,7 @@ public final class AdmissionQueue {
   /** An admitted job holds no worker resources until its tasks start, so the limit is generous. */
   private static final int MIN_JOB_LIMIT = 128;
 
-  /** Bounds the coordinator heap that plans and splits occupy. */
+  /** Bounds the number of drivers, each of which observes every worker failure. */
   private static final int MAX_JOB_LIMIT = 4_096;
 
   private static final Comparator<Candidate> ORDER =

@@ -4,6 +4,7 @@ import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.ControlContext;
 import io.willow.rpc.control.WorkerEvent;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,6 +15,9 @@ import java.util.function.ToLongFunction;
 /**
  * Resolves full spill disks: the job that ranks last gives up its intermediate data, keeps its
  * rank, and runs again once its measured need is free.
+ *
+ * <p>Coordinators decide independently. So that their jobs cannot displace each other forever, all
+ * of them protect the cluster's oldest running job, which yields only if it does not fit alone.
  */
 final class DiskPressurePolicy {
   /** The time that released data takes to show up as free space in heartbeats. */
@@ -24,13 +28,16 @@ final class DiskPressurePolicy {
   /** A task that fails more often probably fills any disk by itself. */
   private static final int MAX_RELOCATIONS = 3;
 
-  private record Suspension(long neededBytes, long retryAtMillis) {}
+  /** These retries last long enough for other coordinators to suspend their jobs. */
+  private static final int MAX_RELOCATIONS_OF_OLDEST_JOB = 8;
+
+  private record Suspension(long neededBytes, long retryAtMillis, long endedJobCount) {}
 
   private final ControlContext context;
   private final Collection<JobDriver> drivers;
   private final NavigableMap<JobDriver, Suspension> suspended =
       new TreeMap<>(DriverManager.RANK_ORDER);
-  private final Map<Long, Integer> suspensionCounts = new HashMap<>();
+  private final Map<Long, Integer> backoffCounts = new HashMap<>();
   private long lastDecisionMillis;
 
   DiskPressurePolicy(ControlContext context, Collection<JobDriver> drivers) {
@@ -43,25 +50,28 @@ final class DiskPressurePolicy {
   void onDiskFull(int failureCount) {
     long nowMillis = context.loop().getElapsedMillis();
     JobDriver victim =
-        drivers.stream().filter(JobDriver::isActive).max(DriverManager.RANK_ORDER).orElse(null);
+        drivers.stream()
+            .filter(JobDriver::isActive)
+            .max(
+                Comparator.comparing((JobDriver driver) -> !isOldest(driver))
+                    .thenComparing(DriverManager.RANK_ORDER))
+            .orElse(null);
     if (victim == null || nowMillis - lastDecisionMillis < SETTLE_MILLIS) {
       return;
     }
-    // While most of the cluster's space is free, moving work away from the full disk suffices.
-    if (failureCount <= MAX_RELOCATIONS
-        && sumOverWorkers(DiskPressurePolicy::getFreeBytes)
-            > sumOverWorkers(heartbeat -> heartbeat.memory().spill().usedBytes())) {
+    boolean isOnlyCause = isOldest(victim) || isMostlyFree();
+    if (isOnlyCause
+        && failureCount <= (isOldest(victim) ? MAX_RELOCATIONS_OF_OLDEST_JOB : MAX_RELOCATIONS)) {
       return;
     }
     lastDecisionMillis = nowMillis;
-    // Only a job that did not fit alone backs off further.
-    boolean wasAlone = drivers.stream().filter(JobDriver::isActive).count() == 1;
-    int count = suspensionCounts.merge(victim.getJobId(), wasAlone ? 1 : 0, Integer::sum);
+    int count = backoffCounts.merge(victim.getJobId(), isOnlyCause ? 1 : 0, Integer::sum);
     long delayMillis = Math.min(MAX_RETRY_MILLIS, SETTLE_MILLIS << Math.min(count, 10));
-    suspended.put(victim, new Suspension(victim.suspend(), nowMillis + delayMillis));
+    suspended.put(
+        victim, new Suspension(victim.suspend(), nowMillis + delayMillis, countEndedJobs()));
   }
 
-  /** Resumes the first suspended job if its need is free, or periodically if it would run alone. */
+  /** Resumes the first suspended job whose need is free, or that would run nearly alone. */
   void resumeIfPossible() {
     if (suspended.isEmpty()) {
       return;
@@ -69,29 +79,54 @@ final class DiskPressurePolicy {
     long nowMillis = context.loop().getElapsedMillis();
     long freeBytes = sumOverWorkers(DiskPressurePolicy::getFreeBytes);
     suspended.forEach(
-        (driver, suspension) ->
-            driver.setWaitReason(
-                "The spill disks filled up: the job needs more than %,d bytes and %,d are free. Add disk space or workers if it stays queued"
-                    .formatted(suspension.neededBytes(), freeBytes)));
-    JobDriver first =
-        suspended.entrySet().stream()
-            .filter(entry -> nowMillis >= entry.getValue().retryAtMillis())
-            .findFirst()
-            .filter(
-                entry ->
-                    freeBytes > 2 * entry.getValue().neededBytes()
-                        || drivers.stream().noneMatch(JobDriver::isActive))
-            .map(Map.Entry::getKey)
-            .orElse(null);
-    if (first != null) {
-      suspended.remove(first);
-      first.resume();
-    }
+        (driver, suspension) -> driver.setWaitReason(describeShortfall(suspension, freeBytes)));
+    boolean isIdle =
+        drivers.stream().noneMatch(JobDriver::isActive) && getUsedBytes() < freeBytes / 16;
+    suspended.entrySet().stream()
+        .filter(entry -> nowMillis >= entry.getValue().retryAtMillis())
+        .filter(entry -> isIdle || isOldest(entry.getKey()) || mayFit(entry.getValue(), freeBytes))
+        .map(Map.Entry::getKey)
+        .findFirst()
+        .ifPresent(
+            driver -> {
+              suspended.remove(driver);
+              driver.resume();
+            });
+  }
+
+  /** The measured need is a lower bound, so a retry also waits until another job has ended. */
+  private boolean mayFit(Suspension suspension, long freeBytes) {
+    return countEndedJobs() > suspension.endedJobCount()
+        && freeBytes > 2 * suspension.neededBytes();
+  }
+
+  private long countEndedJobs() {
+    return context.state().jobs().getNextJobId()
+        - 1
+        - context.state().jobs().getUnfinishedJobCount();
+  }
+
+  private static String describeShortfall(Suspension suspension, long freeBytes) {
+    return "The spill disks filled up: the job needs more than %,d bytes and %,d are free."
+            .formatted(suspension.neededBytes(), freeBytes)
+        + " Add disk space or workers if it keeps waiting";
   }
 
   void removeDriver(JobDriver driver) {
     suspended.remove(driver);
-    suspensionCounts.remove(driver.getJobId());
+    backoffCounts.remove(driver.getJobId());
+  }
+
+  private boolean isOldest(JobDriver driver) {
+    return context.state().jobs().isOldestRunningJob(driver.getJobId());
+  }
+
+  private boolean isMostlyFree() {
+    return sumOverWorkers(DiskPressurePolicy::getFreeBytes) > getUsedBytes();
+  }
+
+  private long getUsedBytes() {
+    return sumOverWorkers(heartbeat -> heartbeat.memory().spill().usedBytes());
   }
 
   private long sumOverWorkers(ToLongFunction<WorkerEvent.Heartbeat> measure) {

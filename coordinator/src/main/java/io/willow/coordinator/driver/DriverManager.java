@@ -9,11 +9,15 @@ import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerEvent;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +33,9 @@ public final class DriverManager implements WorkerRegistry.Listener {
   /** Bounds the time for which one round of placement delays other events. */
   private static final int MAX_STARTS_PER_ROUND = 128;
 
+  /** Planning pauses while this many jobs wait for slots, because plans and splits are large. */
+  private static final int MAX_BACKLOG_JOBS = 128;
+
   private static final int MAX_ENDED_JOB_STATISTICS = 2_000;
 
   private final ControlContext context;
@@ -41,6 +48,9 @@ public final class DriverManager implements WorkerRegistry.Listener {
   /** Kept until their job ends, to release it on workers that no later driver has reached. */
   private final Map<Long, List<JobDriver>> replacedDrivers = new LinkedHashMap<>();
 
+  private final SequencedSet<JobDriver> deferredDrivers = new LinkedHashSet<>();
+  private final Set<JobDriver> preparingDrivers = new HashSet<>();
+  private final CoalescedAction preparationRound;
   private final CoalescedAction placementRound;
   private final DiskPressurePolicy diskPressure;
 
@@ -49,6 +59,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
     this.context = context;
     this.preparer = preparer;
     this.queryListener = queryListener;
+    preparationRound = new CoalescedAction(context.loop(), this::prepareDeferredJobs);
     placementRound = new CoalescedAction(context.loop(), this::startTasks);
     diskPressure = new DiskPressurePolicy(context, drivers.values());
   }
@@ -76,7 +87,13 @@ public final class DriverManager implements WorkerRegistry.Listener {
     if (job != null && execution != null && execution.sessionId() == context.sessionId()) {
       JobDriver driver = new JobDriver(context, preparer, job, this::onDriverChanged);
       drivers.put(jobId, driver);
-      driver.prepareJob();
+      if (execution.layouts().isEmpty()
+          && context.state().jobs().getRun(job).spec().priority() <= 0) {
+        deferredDrivers.add(driver);
+        preparationRound.request();
+      } else {
+        driver.prepareJob();
+      }
     }
   }
 
@@ -89,6 +106,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   private void closeDriver(JobDriver driver, boolean hasJobEnded) {
     drivers.remove(driver.getJobId());
+    deferredDrivers.remove(driver);
     diskPressure.removeDriver(driver);
     driver.close(hasJobEnded);
     if (hasJobEnded) {
@@ -107,11 +125,33 @@ public final class DriverManager implements WorkerRegistry.Listener {
     } else {
       runnableDrivers.remove(driver);
     }
+    preparingDrivers.remove(driver);
+    if (canPrepareJob()) {
+      preparationRound.request();
+    }
     if (canStartTask()) {
       placementRound.request();
     }
     if (driver.isQuery()) {
       queryListener.run();
+    }
+  }
+
+  private boolean
+      canPrepareJob() { // With a backlog, concurrent planning would only take CPU time from task
+                        // starts.
+    boolean isThrottled =
+        !preparingDrivers.isEmpty() && runnableDrivers.size() >= MAX_BACKLOG_JOBS / 8;
+    return !isThrottled
+        && !deferredDrivers.isEmpty()
+        && preparingDrivers.size() + runnableDrivers.size() < MAX_BACKLOG_JOBS;
+  }
+
+  private void prepareDeferredJobs() {
+    while (canPrepareJob()) {
+      JobDriver driver = deferredDrivers.removeFirst();
+      preparingDrivers.add(driver);
+      driver.prepareJob();
     }
   }
 

@@ -74,7 +74,7 @@ public final class JobDriver {
   private Phase phase = Phase.PREPARING;
   private @Nullable Prepared prepared;
   private List<StageExecution> runnableStages = List.of();
-  private @Nullable String waitReason;
+  private @Nullable String waitReason = "Not planned yet";
   private long rank;
 
   JobDriver(
@@ -423,8 +423,15 @@ public final class JobDriver {
         job.id(),
         prepared.graph().getProgress(),
         getCounters(),
-        waitReason != null ? waitReason : prepared.execution().getWaitReason(),
+        findWaitReason(prepared.execution()),
         stages);
+  }
+
+  private @Nullable String findWaitReason(JobExecution execution) {
+    String reason = waitReason != null ? waitReason : execution.getWaitReason();
+    return reason == null && hasRunnableTask() && !isActive()
+        ? "Jobs that rank earlier occupy every task slot"
+        : reason;
   }
 
   void close(boolean hasJobEnded) {

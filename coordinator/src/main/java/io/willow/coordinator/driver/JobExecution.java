@@ -116,7 +116,7 @@ final class JobExecution {
     BlockId unavailable = TaskInputs.findUnavailableBlock(inputs);
     if (unavailable != null) {
       context.checkBlockExists(unavailable);
-      return "Every worker with a copy of file " + unavailable + " is down";
+      return "No worker that is up has a copy of file " + unavailable;
     }
     TaskDemand demand = predictDemand(stage, task);
     Predicate<WorkerSlots> eligible =
@@ -282,6 +282,7 @@ final class JobExecution {
   /** Frees the stage's attempts and outputs. They are recomputed if a consumer needs them again. */
   void releaseStage(StageExecution stage) {
     forgetTasks(stage, _ -> true, _ -> true);
+    stage.getTasks().forEach(task -> task.failureCount = 0);
     links.releaseStage(stage.plan.id());
   }
 

@@ -51,6 +51,7 @@ public final class WorkerRegistry {
   private final Map<String, WorkerSession> sessions = new LinkedHashMap<>();
   private long lastCheckMillis;
   private long lastAbortMillis;
+  private long lastChangeMillis;
 
   /** The available workers that are not draining; computed on demand after each change. */
   private @Nullable ActiveWorkers activeWorkers;
@@ -79,6 +80,13 @@ public final class WorkerRegistry {
 
   public boolean isAvailable(String workerId) {
     return findAvailable(workerId) != null;
+  }
+
+  /** Returns whether every member that is not draining has been available for this long. */
+  public boolean isCompleteFor(long durationMillis) {
+    return loop.getElapsedMillis() - lastChangeMillis >= durationMillis
+        && members.getWorkers().stream()
+            .allMatch(worker -> isAvailable(worker.id()) || members.isDraining(worker.id()));
   }
 
   public List<WorkerSession> listAvailable() {
@@ -236,6 +244,7 @@ public final class WorkerRegistry {
       return;
     }
     worker.isAvailable = isAvailable;
+    lastChangeMillis = loop.getElapsedMillis();
     activeWorkers = null;
     updateAccepting(worker);
     if (isAvailable) {

@@ -14,6 +14,7 @@ import io.willow.format.table.TableFile;
 import io.willow.format.table.TableListing;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.DataFile;
+import io.willow.plan.Expression;
 import io.willow.plan.FileFormat;
 import io.willow.plan.PlanNode;
 import io.willow.plan.ScanSplit;
@@ -39,6 +40,9 @@ final class SnapshotContext implements PlanningContext {
   private final FileCatalog files;
   private final long sizeFactor;
   private final Map<String, TableListing> listings = new HashMap<>();
+  private final Map<ScanKey, List<ScanSplit>> splitsByScan = new HashMap<>();
+
+  private record ScanKey(String table, List<Field> columns, List<Expression> filters) {}
 
   SnapshotContext(
       JobPreparer.Request request, ExternalStorage storage, FileCatalog files, long sizeFactor) {
@@ -127,6 +131,11 @@ final class SnapshotContext implements PlanningContext {
 
   /** The splits do not depend on the cluster's size, so every driver of the job gets the same. */
   List<ScanSplit> planSplits(PlanNode.Scan scan) {
+    return splitsByScan.computeIfAbsent(
+        new ScanKey(scan.table(), scan.columns(), scan.filters()), _ -> computeSplits(scan));
+  }
+
+  private List<ScanSplit> computeSplits(PlanNode.Scan scan) {
     TableListing listing = getListing(scan);
     return files.planSplits(
         listing.files(),

@@ -26,6 +26,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
@@ -51,12 +52,13 @@ public final class RaftNode implements AutoCloseable {
   private static final int MAX_ELECTION_TIMEOUT_MILLIS = 1_100;
   private static final int PEER_TIMEOUT_MILLIS = 2_000;
   private static final int RECOVERY_RETRY_MILLIS = 50;
+  private static final int SNAPSHOT_TIMEOUT_MILLIS = 60_000;
 
   /**
    * The settings of one member.
    *
    * @param memberIds the ids of all coordinators, including {@code nodeId}
-   * @param snapshotInterval the number of log entries between snapshots
+   * @param snapshotInterval the most log entries between snapshots
    */
   public record Options(
       String nodeId, List<String> memberIds, Path directory, int snapshotInterval) {}
@@ -85,7 +87,8 @@ public final class RaftNode implements AutoCloseable {
         RaftServer.newBuilder()
             .setServerId(RaftPeerId.valueOf(options.nodeId()))
             .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
-            .setStateMachine(new RatisStateMachine(consumer, rpc::publishCommitIndex))
+            .setStateMachine(
+                new RatisStateMachine(consumer, rpc::publishCommitIndex, this::requestSnapshot))
             .setProperties(createProperties(options))
             .setParameters(parameters)
             .setOption(RaftStorage.StartupOption.RECOVER)
@@ -252,6 +255,24 @@ public final class RaftNode implements AutoCloseable {
                 .setMessage(Message.valueOf(ByteString.copyFrom(entry)))
                 .setType(RaftClientRequest.writeRequestType())
                 .build());
+  }
+
+  private void requestSnapshot() {
+    executor.execute(
+        () -> {
+          try {
+            server.snapshotManagement(
+                SnapshotManagementRequest.newCreate(
+                    clientId,
+                    server.getId(),
+                    GROUP_ID,
+                    nextCallId.incrementAndGet(),
+                    SNAPSHOT_TIMEOUT_MILLIS,
+                    /* creationGap= */ 1));
+          } catch (IOException e) {
+            LOG.warn("Cannot take a snapshot", e);
+          }
+        });
   }
 
   public @Nullable String getLeaderId() {

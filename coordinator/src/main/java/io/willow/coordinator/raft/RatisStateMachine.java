@@ -25,13 +25,19 @@ import org.apache.ratis.util.MD5FileUtil;
 
 /** Passes committed entries to a {@link LogConsumer} and stores its checksummed snapshots. */
 final class RatisStateMachine extends BaseStateMachine {
+  private static final long MIN_LOG_BYTES_PER_SNAPSHOT = 256 << 10;
+
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final LogConsumer consumer;
   private final Runnable commitListener;
+  private final Runnable snapshotRequester;
+  private long snapshotBytes;
+  private long bytesSinceSnapshot;
 
-  RatisStateMachine(LogConsumer consumer, Runnable commitListener) {
+  RatisStateMachine(LogConsumer consumer, Runnable commitListener, Runnable snapshotRequester) {
     this.consumer = consumer;
     this.commitListener = commitListener;
+    this.snapshotRequester = snapshotRequester;
   }
 
   @Override
@@ -64,6 +70,7 @@ final class RatisStateMachine extends BaseStateMachine {
       MD5FileUtil.verifySavedMD5(file, MD5FileUtil.computeMd5ForFile(file));
     }
     consumer.restoreSnapshot(Files.readAllBytes(file.toPath()));
+    snapshotBytes = file.length();
     setLastAppliedTermIndex(snapshot.getTermIndex());
   }
 
@@ -76,8 +83,15 @@ final class RatisStateMachine extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto entry = transaction.getLogEntry();
     commitListener.run();
-    consumer.applyEntry(entry.getStateMachineLogEntry().getLogData().toByteArray());
+    byte[] data = entry.getStateMachineLogEntry().getLogData().toByteArray();
+    consumer.applyEntry(data);
     updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    // Ratis counts only entries, but a restart replays bytes, and batched entries are large.
+    bytesSinceSnapshot += data.length;
+    if (bytesSinceSnapshot > Math.max(MIN_LOG_BYTES_PER_SNAPSHOT, snapshotBytes)) {
+      bytesSinceSnapshot = 0;
+      snapshotRequester.run();
+    }
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
@@ -86,6 +100,8 @@ final class RatisStateMachine extends BaseStateMachine {
     TermIndex position = getLastAppliedTermIndex();
     File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
     byte[] snapshot = consumer.createSnapshot();
+    snapshotBytes = snapshot.length;
+    bytesSinceSnapshot = 0;
     try (OutputStream output = new AtomicFileOutputStream(file)) {
       output.write(snapshot);
     }

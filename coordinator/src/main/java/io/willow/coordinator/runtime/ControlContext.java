@@ -20,6 +20,8 @@ public record ControlContext(
     WorkerRegistry workers,
     long maxTaskBytes,
     DemandPredictor predictor) {
+  private static final long LISTING_MILLIS = 20_000;
+
   /** Returns the available workers that have a copy of the block. */
   public List<WorkerSession> findReplicas(BlockId blockId) {
     return state.catalog().getReplicas(blockId).stream()
@@ -30,7 +32,8 @@ public record ControlContext(
 
   /** Throws if waiting for the block is futile, because not even a worker that is down has it. */
   public void checkBlockExists(BlockId blockId) {
-    if (state.catalog().getReplicas(blockId).isEmpty()) {
+    // A copy whose report was lost enters the catalog only when its worker is listed again.
+    if (state.catalog().getReplicas(blockId).isEmpty() && workers.isCompleteFor(LISTING_MILLIS)) {
       throw new WillowException(
           ErrorCode.CORRUPT_FILE,
           "Every copy of the stored file " + blockId + " is lost or corrupt");

@@ -14,9 +14,11 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The life cycle of runs and jobs, with a bounded history of finished ones. */
@@ -47,7 +49,7 @@ public final class JobTable {
   private TableLocks locks = new TableLocks();
   private long nextJobId = 1;
   private int unfinishedJobCount;
-  private int runningJobCount;
+  private final NavigableSet<Long> runningJobIds = new TreeSet<>();
   private int finishedRunJobCount;
 
   JobTable(Catalog catalog, StateListener listener) {
@@ -84,8 +86,12 @@ public final class JobTable {
     return nextJobId;
   }
 
+  public boolean isOldestRunningJob(long jobId) {
+    return runningJobIds.lower(jobId) == null;
+  }
+
   public int getRunningJobCount() {
-    return runningJobCount;
+    return runningJobIds.size();
   }
 
   public int getUnfinishedJobCount() {
@@ -141,7 +147,7 @@ public final class JobTable {
       unfinishedJobCount++;
       locks.enqueueJob(job);
       if (job.execution() != null) {
-        runningJobCount++;
+        runningJobIds.add(job.id());
         locks.releaseReadLocks(job);
       }
     }
@@ -161,7 +167,7 @@ public final class JobTable {
       Job.Execution execution =
           new Job.Execution(1, command.sessionId(), catalog.retainVersions(tables), 0, Map.of());
       job = new Job(job.id(), job.runId(), job.spec(), execution, null, timeMillis, 0);
-      runningJobCount++;
+      runningJobIds.add(job.id());
     } else if (previous != null && command.epoch() == previous.epoch() + 1) {
       job =
           job.withExecution(
@@ -255,7 +261,7 @@ public final class JobTable {
     jobs.put(job.id(), ended);
     unfinishedJobCount--;
     if (job.execution() != null) {
-      runningJobCount--;
+      runningJobIds.remove(job.id());
       job.execution().snapshot().values().forEach(catalog::releaseVersion);
     }
     Run run = getRun(job).withJobEnded(timeMillis);
@@ -322,7 +328,7 @@ public final class JobTable {
     expiredRunIds.clear();
     locks = new TableLocks();
     unfinishedJobCount = 0;
-    runningJobCount = 0;
+    runningJobIds.clear();
     finishedRunJobCount = 0;
     nextJobId = snapshot.nextJobId();
     snapshot.runs().forEach(run -> runs.put(run.spec().id(), run));

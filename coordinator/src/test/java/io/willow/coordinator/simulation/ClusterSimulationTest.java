@@ -50,6 +50,12 @@ class ClusterSimulationTest {
         .isEmpty();
   }
 
+  /** In this seed, a file's only copy is one whose repair report was lost. */
+  @Test
+  void unrecordedCopyDoesNotFailItsReader() {
+    assertThat(findViolation(1297, ProtocolBug.NONE)).isEmpty();
+  }
+
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void detectsProtocolBug(ProtocolBug bug) {
@@ -217,6 +223,20 @@ class ClusterSimulationTest {
 
     cluster.workers.forEach(worker -> worker.spillBudgetBytes = 1L << 40);
     cluster.checkConvergence();
+  }
+
+  @Test
+  void backlogAboveTheAdmissionLimitDrains() {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    cluster.submitRun(
+        IntStream.range(0, 200)
+            .mapToObj(
+                index -> ModelJobs.createSpec(ModelJobs.Operation.REPLACE, "t" + index, List.of()))
+            .toList());
+    cluster.time.runFor(5_000);
+    cluster.consensus.leader.crash(1_000);
+    cluster.checkConvergence();
+    assertThat(cluster.checker.state.catalog().listTables()).hasSize(200);
   }
 
   /** Commits a table with job 1 and submits job 2, which replaces it. */

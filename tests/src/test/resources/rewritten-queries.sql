@@ -51,3 +51,7 @@ SELECT zone_id, (SELECT email FROM accounts a WHERE a.zone_id = z.zone_id ORDER 
 SELECT zone_id FROM zones z WHERE zone_id NOT IN (SELECT zone_id FROM accounts a WHERE a.tier = z.region + 3);
 SELECT zone_id FROM accounts EXCEPT ALL SELECT duration FROM clicks;
 SELECT zone_id FROM accounts INTERSECT SELECT zone_id FROM zones;
+-- Windows are reordered, but not past the ones whose results they read.
+SELECT email, a, b, c, sum(b + 1) OVER (PARTITION BY tier) AS d FROM (
+  SELECT *, rank() OVER (PARTITION BY tier ORDER BY zone_id) AS a, count(*) OVER (PARTITION BY zone_id % 7) AS b,
+    max(zone_id + 1) OVER (PARTITION BY tier ORDER BY zone_id) AS c FROM accounts);

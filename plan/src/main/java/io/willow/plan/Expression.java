@@ -11,7 +11,20 @@ public sealed interface Expression {
   DataType type();
 
   /** The input column at {@code index}. */
-  record ColumnReference(int index, DataType type) implements Expression {}
+  record ColumnReference(int index, DataType type) implements Expression {
+    /** Planning hashes columns constantly, and the type would add only cost. */
+    @Override
+    public int hashCode() {
+      return index;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof ColumnReference column
+          && index == column.index
+          && type.equals(column.type);
+    }
+  }
 
   /** A constant, as a Java object that {@link io.willow.columnar.Values} can write. */
   record Literal(@Nullable Object value, DataType type) implements Expression {

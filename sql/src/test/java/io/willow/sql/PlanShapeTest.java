@@ -2,6 +2,7 @@ package io.willow.sql;
 
 import static io.willow.sql.TestCatalog.planQuery;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.columnar.DataType;
 import io.willow.plan.JobPlan;
@@ -120,6 +121,63 @@ class PlanShapeTest {
         .doesNotContain("BloomFilter");
     assertThat(describeEventsStage("SELECT url, email FROM events LEFT" + users))
         .doesNotContain("BloomFilter", "IS_NOT_NULL");
+  }
+
+  @Test
+  void aSortAboveALookupJoinSamplesTheScan() {
+    String join = "SELECT url, email FROM events LEFT JOIN users USING (user_id) ORDER BY ";
+    assertThat(findNodes(planQuery(join + "url"), PlanNode.Scan.class))
+        .anyMatch(PlanNode.Scan::sampled);
+    assertThat(findNodes(planQuery(join + "email"), PlanNode.Scan.class))
+        .noneMatch(PlanNode.Scan::sampled);
+  }
+
+  @Test
+  void interleavedWindowsShuffleOncePerPartitioning() {
+    JobPlan plan =
+        planQuery(
+            "SELECT "
+                + repeatTemplate(
+                    5,
+                    "lag(duration + #) OVER (PARTITION BY user_id ORDER BY score), max(duration +"
+                        + " #) OVER (PARTITION BY page_id)")
+                + " FROM events");
+    assertThat(plan.stages()).hasSize(3);
+  }
+
+  @Test
+  void thePlanGrowsLinearlyWithCorrelatedSubqueries() {
+    JobPlan plan =
+        planQuery(
+            "SELECT "
+                + repeatTemplate(30, "(SELECT max(tier) FROM users WHERE user_id > page_id + #)")
+                + " FROM pages");
+    assertThat(plan.stages().size()).isLessThan(4 * 30);
+  }
+
+  @Test
+  void oversizedPlansAreRefused() {
+    String doublings =
+        IntStream.range(0, 14)
+            .mapToObj(
+                index ->
+                    "c%d AS (SELECT * FROM c%d UNION ALL SELECT * FROM c%2$d)"
+                        .formatted(index + 1, index))
+            .collect(Collectors.joining(", "));
+    assertThatThrownBy(
+            () ->
+                planQuery(
+                    "WITH c0 AS (SELECT page_id FROM pages), " + doublings + " SELECT * FROM c14"))
+        .hasMessageContaining("more than 10000 operators");
+    assertThatThrownBy(() -> planQuery("SELECT 1 FROM " + repeatTemplate(129, "pages p#")))
+        .hasMessageContaining("the limit is 128");
+  }
+
+  /** Returns a comma-separated list in which each item has its index in place of {@code #}. */
+  private static String repeatTemplate(int count, String template) {
+    return IntStream.range(0, count)
+        .mapToObj(index -> template.replace("#", Integer.toString(index)))
+        .collect(Collectors.joining(", "));
   }
 
   private static String describeEventsStage(String query) {

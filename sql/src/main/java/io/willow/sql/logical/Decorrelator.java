@@ -133,8 +133,20 @@ public final class Decorrelator {
   }
 
   private Result joinDomain(Relation subquery) {
-    Relation domain = Aggregate.createDistinct(outer, List.copyOf(findOuterColumns(subquery)));
+    List<ColumnReference> keys = List.copyOf(findOuterColumns(subquery));
+    Relation domain = Aggregate.createDistinct(skipSubqueryJoins(outer, keys), keys);
     return renameDomain(pushDomain(subquery, domain), domain);
+  }
+
+  /** Without this, each subquery would copy the ones before it, and the plan would double. */
+  private static Relation skipSubqueryJoins(Relation relation, List<ColumnReference> keys) {
+    boolean keepsEveryRow =
+        relation instanceof Project
+            || (relation instanceof Join join
+                && (join.type() == JoinType.PROBE_OUTER || join.type() == JoinType.MARK));
+    return keepsEveryRow && relation.inputs().getFirst().columns().containsAll(keys)
+        ? skipSubqueryJoins(relation.inputs().getFirst(), keys)
+        : relation;
   }
 
   /** Gives the domain's columns in {@code relation} new ids, and equates them with the old ones. */

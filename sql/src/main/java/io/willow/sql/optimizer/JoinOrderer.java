@@ -3,6 +3,8 @@ package io.willow.sql.optimizer;
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.readsOnly;
 
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinType;
@@ -17,6 +19,9 @@ import java.util.Set;
 
 /** Flattens a tree of inner joins, pushes its conditions into the inputs, and joins them anew. */
 final class JoinOrderer {
+  /** The greedy search takes cubic time. */
+  private static final int MAX_INPUT_COUNT = 128;
+
   private final Optimizer optimizer;
 
   private final List<Relation> inputs = new ArrayList<>();
@@ -28,6 +33,11 @@ final class JoinOrderer {
 
   Relation orderJoins(Join root, List<Expression> predicates) {
     collectInputs(root);
+    if (inputs.size() > MAX_INPUT_COUNT) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "A join has " + inputs.size() + " tables; the limit is " + MAX_INPUT_COUNT);
+    }
     conditions.addAll(predicates);
     conditions.addAll(Predicates.inferComparisons(conditions, conditions));
     List<Set<ColumnReference>> equivalences =

@@ -6,6 +6,8 @@ import static io.willow.sql.logical.Expressions.readsOnly;
 import static io.willow.sql.logical.Expressions.splitConjuncts;
 import static io.willow.sql.logical.Expressions.substitute;
 
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinType;
@@ -32,12 +34,30 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
   /** Inlining nested projections can grow a predicate exponentially. */
   private static final int MAX_PREDICATE_GROWTH = 200;
 
+  private static final int MAX_NODE_COUNT = 10_000;
+
   /** {@code outputs} are the columns of {@code relation} that the statement reads. */
   public Relation optimize(Relation relation, Set<ColumnReference> outputs) {
-    Relation ordered = pushPredicates(relation, List.of());
+    if (countNodes(relation, 0) > MAX_NODE_COUNT) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "With its views and CTEs expanded, the statement has more than "
+              + MAX_NODE_COUNT
+              + " operators");
+    }
+    Relation ordered = pushPredicates(WindowOrderer.orderWindows(relation), List.of());
     Relation aggregated = new AggregatePusher(allocator, estimator).pushAggregates(ordered);
     Relation narrowed = new ProjectionPusher(allocator, estimator).pushProjections(aggregated);
     return new SemiJoinReducer(estimator).reduceJoins(narrowed, outputs);
+  }
+
+  /** Adds the nodes of {@code relation} to {@code count}, and stops early above the limit. */
+  private static int countNodes(Relation relation, int count) {
+    int total = count + 1;
+    for (Relation input : relation.inputs()) {
+      total = total > MAX_NODE_COUNT ? total : countNodes(input, total);
+    }
+    return total;
   }
 
   /** Returns the optimized form of {@code relation} filtered by {@code predicates}. */

@@ -13,12 +13,14 @@ import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
+import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.logical.SortKey;
 import io.willow.sql.optimizer.Estimator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns an optimized query into stages, adding its final order and its output. */
 public final class PhysicalPlanner {
@@ -27,6 +29,7 @@ public final class PhysicalPlanner {
 
   private static final int MAX_RANGE_KEYS = 8;
   private static final int MIN_SAMPLE_COLUMNS = 3;
+  private static final double MAX_SAMPLED_ROW_COUNT_CHANGE = 0.3;
 
   private final StageBuilder stages = new StageBuilder();
   private final FragmentPlanner planner;
@@ -87,21 +90,22 @@ public final class PhysicalPlanner {
     List<SortKey> keys = order.stream().limit(MAX_RANGE_KEYS).toList();
     // The sample holds distinct rows, so further columns give frequent keys their weight.
     Set<ColumnReference> sampleColumns = findColumns(keys.stream().map(SortKey::column));
-    for (ColumnReference column : fragment.columns()) {
+    // A scan is cheap to sample separately; any other input is materialized and read twice.
+    Relation scan = findSampledScan(relation, sampleColumns);
+    for (ColumnReference column :
+        Lists.filter(fragment.columns(), (scan == null ? relation : scan).columns()::contains)) {
       if (sampleColumns.size() < MIN_SAMPLE_COLUMNS
           && column.type().physicalType() != PhysicalType.VIEW) {
         sampleColumns.add(column);
       }
     }
-    // A scan is cheap to sample separately; any other input is materialized and read twice.
-    boolean isScan = isScanPipeline(relation);
     Fragment source =
-        isScan ? fragment : stages.partitionRows(fragment, List.copyOf(sampleColumns));
+        scan != null ? fragment : stages.partitionRows(fragment, List.copyOf(sampleColumns));
     Fragment sample =
-        isScan
+        scan != null
             ? new FragmentPlanner(
                     planner.allocator(), planner.estimator(), stages, planner.tieBreaks(), true)
-                .planRelation(relation, sampleColumns)
+                .planRelation(scan, sampleColumns)
             : source.retainColumns(sampleColumns);
     List<SortColumn> sampleKeys = sample.getSortColumns(keys);
     Fragment gathered =
@@ -113,6 +117,27 @@ public final class PhysicalPlanner {
         source,
         new StageOutput.Range(source.getSortColumns(keys), bounds),
         Distribution.PARTITIONS);
+  }
+
+  /**
+   * Returns a scan pipeline in which {@code keys} are distributed about as in {@code node}, if
+   * there is one. Poor bounds only unbalance the partitions.
+   */
+  private @Nullable Relation findSampledScan(Relation node, Set<ColumnReference> keys) {
+    if (isScanPipeline(node)) {
+      return node;
+    }
+    if (node instanceof Project || node instanceof Relation.Window || node instanceof Join) {
+      for (Relation input : node.inputs()) {
+        double rowRatio =
+            planner.estimator().estimateRows(node) / planner.estimator().estimateRows(input);
+        if (input.columns().containsAll(keys)
+            && Math.abs(rowRatio - 1) <= MAX_SAMPLED_ROW_COUNT_CHANGE) {
+          return findSampledScan(input, keys);
+        }
+      }
+    }
+    return null;
   }
 
   private static boolean isScanPipeline(Relation relation) {

@@ -41,6 +41,14 @@ new entry instead. Caches are on the heap, at most 32 KB per evaluator.
 Conjuncts keep their order. Reordering them by observed cost would let timing decide whether an error
 occurs.
 
+## Conditionals with many branches
+
+At first nothing was released until a batch was done. Each branch of a CASE left its selections in
+scratch, so a long CASE fit only after the batch had been halved many times. CASE, AND and OR now
+release scratch after each branch. A CASE of 2,500 branches over 300,000 rows on a 256 MB worker went
+from 43.9 s to 6.9 s (one run each, on a loaded machine). Its time is still linear in the branches; a
+hash lookup for `CASE x WHEN constant` is not built.
+
 ## Decimals
 
 `price * (1 - price)` took 30 ns with every row in a 128-bit register. Declared precisions overstate

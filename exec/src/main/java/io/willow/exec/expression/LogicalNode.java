@@ -12,10 +12,12 @@ import io.willow.memory.Scratch;
  *
  * @param decisive the operand value that decides the result: false for AND, true for OR
  */
-record LogicalNode(boolean decisive, Node[] operands) implements Node {
+record LogicalNode(boolean decisive, Node[] operands, SharedResults sharedResults) implements Node {
   @Override
   public Vector evaluate(Batch batch, Scratch scratch) {
     long allNonNull = Validity.allocateAllValid(batch.rowLimit(), scratch);
+    long buffer = scratch.allocate(4L * batch.rowCount());
+    long mark = scratch.mark();
     Batch undecided = batch;
     for (int index = 0; index < operands.length && undecided.rowCount() > 0; index++) {
       Vector value = operands[index].evaluate(undecided, scratch);
@@ -23,6 +25,7 @@ record LogicalNode(boolean decisive, Node[] operands) implements Node {
       undecided =
           RowSets.subtract(
               undecided, RowSets.selectBoolean(value, undecided, decisive, scratch), scratch);
+      undecided = sharedResults.releaseAllExcept(undecided, buffer, mark, scratch);
     }
     // A NULL operand makes the result NULL only if no other operand decides it.
     long validity = Validity.allocateAllValid(batch.rowLimit(), scratch);
@@ -33,10 +36,13 @@ record LogicalNode(boolean decisive, Node[] operands) implements Node {
 
   @Override
   public Batch select(Batch batch, boolean expected, Scratch scratch) {
+    long buffer = scratch.allocate(4L * batch.rowCount());
+    long mark = scratch.mark();
     Batch remaining = batch;
     for (int index = 0; index < operands.length && remaining.rowCount() > 0; index++) {
       Batch selected = operands[index].select(remaining, expected, scratch);
       remaining = expected == decisive ? RowSets.subtract(remaining, selected, scratch) : selected;
+      remaining = sharedResults.releaseAllExcept(remaining, buffer, mark, scratch);
     }
     return expected == decisive ? RowSets.subtract(batch, remaining, scratch) : remaining;
   }

@@ -216,7 +216,7 @@ final class NodeCompiler {
     }
     return operands.size() == 1
         ? operands.getFirst()
-        : new LogicalNode(isOr, operands.toArray(Node[]::new));
+        : new LogicalNode(isOr, operands.toArray(Node[]::new), sharedResults);
   }
 
   /** Nests adjacent operands that test the same single column, so that they share one cache. */
@@ -261,12 +261,12 @@ final class NodeCompiler {
       int resultIndex = Math.min(index, operands.size() - 1);
       if (call.type().physicalType() != PhysicalType.VIEW
           || !(operands.get(resultIndex) instanceof Literal result)) {
-        return new CaseNode(compileEach(call.arguments(), mayCache), call.type());
+        return new CaseNode(compileEach(call.arguments(), mayCache), call.type(), sharedResults);
       }
       operands.set(resultIndex, new Literal(entries.size(), DataType.INTEGER));
       entries.add(result.value());
     }
-    Node indices = new CaseNode(compileEach(operands, mayCache), DataType.INTEGER);
+    Node indices = new CaseNode(compileEach(operands, mayCache), DataType.INTEGER, sharedResults);
     long dictionaryId = Vector.newDictionaryId();
     return (batch, scratch) ->
         Vector.dictionary(

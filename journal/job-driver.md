@@ -29,6 +29,13 @@ These were made by reasoning; the alternatives were not built.
   now releases the job when it ends.
 - A task can reach a worker after another coordinator has released its ended job (seed 221). The real
   worker already tolerated that; the model did not. It now checks that the job has ended.
+- After an unrelated change shifted the event order, seed 1297 of 10,000 failed a job with "every
+  copy is lost": the catalog listed no copy although a disk had one. The verdict now waits until
+  every worker has been up long enough to be listed. The first 30,000 seeds had missed this.
+- Nine jobs on spill disks that hold fewer than two of them livelocked. Resetting failure counts,
+  exempting a coordinator's only job, and adding jitter each failed again within 1,000 seeds, because
+  every coordinator judged only its own jobs. Two rules from replicated state pass all 1,000: the
+  cluster's oldest job is protected, and a displaced job waits for another to end.
 
 Review, not the simulation, found that block ids built from job id and epoch would repeat after a
 catalog is restored from a backup, so that a stale file could pass as a replica. Attempt numbers now

@@ -139,7 +139,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   private boolean
       canPrepareJob() { // With a backlog, concurrent planning would only take CPU time from task
-                        // starts.
+    // starts.
     boolean isThrottled =
         !preparingDrivers.isEmpty() && runnableDrivers.size() >= MAX_BACKLOG_JOBS / 8;
     return !isThrottled

@@ -337,7 +337,9 @@ public final class JobDriver {
   }
 
   void onWorkerUnavailable(WorkerSession worker) {
-    applyIfPrepared(current -> current.execution().onWorkerUnavailable(worker));
+    if (prepared != null && prepared.execution().usesWorker(worker)) {
+      applyIfPrepared(current -> current.execution().onWorkerUnavailable(worker));
+    }
   }
 
   void speculateStragglers() {

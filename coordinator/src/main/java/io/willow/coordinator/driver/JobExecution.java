@@ -50,6 +50,7 @@ final class JobExecution {
   private final long rank;
   private final StageGraph graph;
   private final WorkerLinks links;
+  private final Set<String> replicaWorkerIds = new HashSet<>();
   private final TaskInputs taskInputs;
   private final TaskPlacement placement;
   private final Runnable changeListener;
@@ -248,6 +249,7 @@ final class JobExecution {
       return;
     }
     stage.setOutput(task, new Task.Output(id, worker, result.blocks()));
+    result.blocks().forEach(block -> replicaWorkerIds.addAll(block.workerIds()));
     cancelAttempts(stage, task);
     if (!task.isCounted) {
       task.isCounted = true;
@@ -302,16 +304,19 @@ final class JobExecution {
     discardOutput(blockId.writer());
   }
 
+  /** A worker can hold replicas of written blocks without having run a task. */
+  boolean usesWorker(WorkerSession worker) {
+    return links.hasWorker(worker) || replicaWorkerIds.contains(worker.getId());
+  }
+
   void onWorkerUnavailable(WorkerSession worker) {
-    boolean wasUsed = links.removeWorker(worker);
+    links.removeWorker(worker);
+    replicaWorkerIds.remove(worker.getId());
     for (StageExecution stage : graph.getStages()) {
-      // A worker can hold replicas of written blocks without having run a task.
-      if (wasUsed || stage.plan.output() == PreparedStage.Output.TABLE) {
-        forgetTasks(
-            stage,
-            attempt -> attempt.worker().equals(worker),
-            output -> output.dependsOn(worker.getId()));
-      }
+      forgetTasks(
+          stage,
+          attempt -> attempt.worker().equals(worker),
+          output -> output.dependsOn(worker.getId()));
     }
   }
 

@@ -86,15 +86,16 @@ final class WorkerLinks {
     adoptingCount--;
   }
 
-  /** Forgets the worker, and returns whether the job used it. */
-  boolean removeWorker(WorkerSession worker) {
+  boolean hasWorker(WorkerSession worker) {
+    return links.containsKey(worker);
+  }
+
+  void removeWorker(WorkerSession worker) {
     Link link = links.remove(worker);
-    if (link == null) {
-      return false;
+    if (link != null) {
+      adoptingCount -= link.isAdopting ? 1 : 0;
+      lostWorkers.put(worker.getId(), worker);
     }
-    adoptingCount -= link.isAdopting ? 1 : 0;
-    lostWorkers.put(worker.getId(), worker);
-    return true;
   }
 
   void startTask(WorkerSession worker, StageExecution stage, TaskAssignment assignment) {

@@ -50,10 +50,21 @@ class ClusterSimulationTest {
         .isEmpty();
   }
 
-  /** In this seed, a file's only copy is one whose repair report was lost. */
   @Test
-  void unrecordedCopyDoesNotFailItsReader() {
-    assertThat(findViolation(1297, ProtocolBug.NONE)).isEmpty();
+  void readerWaitsForCopiesThatAreMissingFromTheCatalog() {
+    SimulatedCluster cluster = startReplacement();
+    cluster.checkConvergence();
+    for (SimulatedWorker worker : cluster.workers) {
+      worker.crash(30_000);
+      cluster.propose(
+          new Command.UpdateReplicas(worker.id, List.of(), List.copyOf(worker.disk.keySet())),
+          () -> {});
+    }
+    cluster.workers.getFirst().startIfDown();
+    cluster.time.runFor(2_000);
+    cluster.submitRun(REPLACE_TABLE);
+    cluster.waitForJobs();
+    assertThat(cluster.checker.state.jobs().getJob(3).getState()).isEqualTo(JobState.COMMITTED);
   }
 
   @ParameterizedTest

@@ -74,7 +74,9 @@ final class CoordinatorSession implements AutoCloseable {
           new MessageChannel<>(
               transport.connect(coordinator.host(), coordinator.rpcPort()),
               WorkerCommand.class,
-              WorkerEvent.class)) {
+              WorkerEvent.class,
+              // On an overloaded host, heartbeats must not queue behind transfers for a carrier.
+              Thread.ofPlatform().daemon())) {
         delayMillis = MIN_RECONNECT_MILLIS;
         ChannelSink sink = new ChannelSink(channel);
         initialEvents.get().forEach(sink::send);

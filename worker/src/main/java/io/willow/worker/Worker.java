@@ -128,8 +128,8 @@ public final class Worker implements AutoCloseable {
       case WorkerCommand.SetHeartbeatInterval(int busyMillis) ->
           busyHeartbeatInterval = Duration.ofMillis(busyMillis);
       case WorkerCommand.ScrubBlocks() -> maintenance.startScrub();
-      case WorkerCommand.AbortTransfers(String workerId) ->
-          environment.connections().abortTransfers(workerId);
+      case WorkerCommand.AbortTransfers(List<String> workerIds) ->
+          workerIds.forEach(environment.connections()::abortTransfers);
     }
     if (isIdle && command instanceof WorkerCommand.StartTasks) {
       isIdle = false;

@@ -28,6 +28,9 @@ public final class WorkerRegistry {
   /** A longer gap between two checks means that this process was paused, not the workers. */
   private static final long LOCAL_PAUSE_MILLIS = 1_500;
 
+  /** Fewer late workers may have been paused independently. See journal/thousand-workers.md. */
+  private static final int MIN_OVERLOADED_WORKERS = 8;
+
   private static final long ABORT_INTERVAL_MILLIS = 1_000;
   private static final long MIN_FREE_DISK_BYTES = 64L << 20;
 
@@ -207,7 +210,7 @@ public final class WorkerRegistry {
     List<WorkerSession> overdue =
         available.stream().filter(worker -> worker.monitor.isOverdue(nowMillis)).toList();
     // When most workers are late at once, shared overload is likelier than independent failures.
-    boolean isWidespread = overdue.size() * 2 > available.size();
+    boolean isWidespread = overdue.size() * 2 > available.size() || areHostsOverloaded(available);
     for (WorkerSession worker : overdue) {
       long silenceMillis = worker.monitor.getSilenceMillis(nowMillis);
       if (!isWidespread || silenceMillis > HeartbeatMonitor.MAX_TIMEOUT_MILLIS) {
@@ -225,16 +228,24 @@ public final class WorkerRegistry {
     }
   }
 
+  private static boolean areHostsOverloaded(List<WorkerSession> available) {
+    long lateCount = available.stream().filter(worker -> worker.monitor.wasRecentlyLate()).count();
+    return lateCount >= Math.max(MIN_OVERLOADED_WORKERS, available.size() / 10);
+  }
+
   /** Unblocks tasks that wait for a transfer with a connected but unresponsive worker. */
   private void abortTransfers() {
-    List<WorkerCommand.AbortTransfers> aborts =
+    List<String> workerIds =
         sessions.values().stream()
             .filter(worker -> !worker.isAvailable && !worker.isClosed)
-            .map(worker -> new WorkerCommand.AbortTransfers(worker.getId()))
+            .map(WorkerSession::getId)
             .toList();
+    if (workerIds.isEmpty()) {
+      return;
+    }
     for (WorkerSession worker : sessions.values()) {
       if (worker.isAvailable && worker.getSlots().getTaskCount() > 0) {
-        aborts.forEach(worker::send);
+        worker.send(new WorkerCommand.AbortTransfers(workerIds));
       }
     }
   }

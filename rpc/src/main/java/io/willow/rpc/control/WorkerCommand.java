@@ -79,6 +79,6 @@ public sealed interface WorkerCommand {
   /** Asks for one {@link WorkerEvent.TaskList}. */
   record ListTasks(long requestId) implements WorkerCommand {}
 
-  /** For 2 s, fails transfers with an unresponsive worker at once instead of at their timeout. */
-  record AbortTransfers(String workerId) implements WorkerCommand {}
+  /** For 2 s, fails transfers with unresponsive workers at once instead of at their timeout. */
+  record AbortTransfers(List<String> workerIds) implements WorkerCommand {}
 }

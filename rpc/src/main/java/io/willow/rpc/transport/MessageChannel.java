@@ -38,10 +38,19 @@ public final class MessageChannel<I, O> implements AutoCloseable {
   private long queuedBytes;
 
   public MessageChannel(Connection connection, Class<I> incomingType, Class<O> outgoingType) {
+    this(connection, incomingType, outgoingType, Thread.ofVirtual());
+  }
+
+  /** Writes frames on a thread from {@code writerThreads}. */
+  public MessageChannel(
+      Connection connection,
+      Class<I> incomingType,
+      Class<O> outgoingType,
+      Thread.Builder writerThreads) {
     this.connection = connection;
     this.incomingCodec = RecordCodec.of(incomingType);
     this.outgoingCodec = RecordCodec.of(outgoingType);
-    Thread.ofVirtual().name("rpc-send").start(this::writeFrames);
+    writerThreads.name("rpc-send").start(this::writeFrames);
   }
 
   /**

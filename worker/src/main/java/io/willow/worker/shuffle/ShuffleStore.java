@@ -156,7 +156,7 @@ public final class ShuffleStore implements AutoCloseable {
       cursor = new SliceCursor(this, request, pinner, CompletableFuture::join);
     } catch (InputLostException e) {
       ChunkStream.writeFailure(
-          connection, new RemoteFailure(e.failure().message(), e.failure().attempts()));
+          connection, new RemoteFailure("The task output does not exist", e.failure().attempts()));
       return;
     }
     try {

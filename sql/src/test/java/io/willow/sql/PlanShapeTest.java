@@ -9,6 +9,7 @@ import io.willow.plan.JobPlan;
 import io.willow.plan.PlanNode;
 import io.willow.plan.PlanPrinter;
 import io.willow.plan.Stage;
+import io.willow.plan.StageOutput;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -130,6 +131,15 @@ class PlanShapeTest {
         .anyMatch(PlanNode.Scan::sampled);
     assertThat(findNodes(planQuery(join + "email"), PlanNode.Scan.class))
         .noneMatch(PlanNode.Scan::sampled);
+  }
+
+  @Test
+  void aJoinResultFromALargerTableIsNotBroadcast() {
+    JobPlan plan =
+        planQuery(
+            "SELECT email FROM events JOIN pages USING (page_id) JOIN users USING (user_id) WHERE"
+                + " category = 1");
+    assertThat(getScanStage(plan, "events").output()).isInstanceOf(StageOutput.Hash.class);
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -46,6 +47,20 @@ class QueryRewriteTest {
         SELECT CASE WHEN i > 0 THEN CAST(i + 3 AS INT) END AS zone_id, CAST(i * 7 % 4 AS INT) AS region
         FROM range(45) AS indexes(i)
         """);
+  }
+
+  @Test
+  void theKeysOfAWrittenTableAreNotUnderestimated() {
+    // The writer abandons the dictionary of these keys after a few of them.
+    CLUSTER.queryRows(
+        "CREATE TABLE tokens AS SELECT md5(CAST(click_id AS STRING)) AS token FROM clicks");
+    assertThat(
+            CLUSTER
+                .queryRows(
+                    "EXPLAIN SELECT * FROM tokens JOIN (SELECT token, count(*) FROM tokens GROUP BY"
+                        + " token) USING (token)")
+                .toString())
+        .doesNotContain("broadcast");
   }
 
   static Stream<String> readQueries() throws IOException {

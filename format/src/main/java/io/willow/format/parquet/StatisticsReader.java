@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 final class StatisticsReader {
   private static final int MAX_BOUND_BYTES = 256;
 
-  /** Writers switch to plain encoding at about 1 MB, so a large dictionary may be incomplete. */
-  private static final int MAX_COMPLETE_DICTIONARY_BYTES = 256 << 10;
+  /** Larger data pages hold plain values: the writer abandoned the dictionary, at any size. */
+  private static final int MAX_INDEX_BYTES = 3;
+
+  private static final int DICTIONARY_COMPRESSION_RATIO = 4;
 
   private static final int COMPRESSED_STRING_BYTES = 10;
   private static final int PAGE_HEADER_BYTES = 20;
@@ -60,7 +62,8 @@ final class StatisticsReader {
     long dictionaryBytes = metadata.getData_page_offset() - metadata.getDictionary_page_offset();
     if (metadata.getDictionary_page_offset() <= 0
         || dictionaryBytes <= 0
-        || dictionaryBytes > MAX_COMPLETE_DICTIONARY_BYTES) {
+        || metadata.getTotal_uncompressed_size() - DICTIONARY_COMPRESSION_RATIO * dictionaryBytes
+            > MAX_INDEX_BYTES * (metadata.getNum_values() - readNullCount(metadata))) {
       return metadata.getNum_values();
     }
     int entryBytes =

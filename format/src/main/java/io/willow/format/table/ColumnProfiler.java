@@ -11,6 +11,7 @@ import io.willow.format.parquet.RowGroupMetadata.Chunk;
 import io.willow.plan.ColumnProfile;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Extrapolates a column's profile from the metadata of a sample of its chunks. */
@@ -25,6 +26,8 @@ final class ColumnProfiler {
   private double min = Double.POSITIVE_INFINITY;
   private double max = Double.NEGATIVE_INFINITY;
   private final Set<Object> constants = new HashSet<>();
+  private final Set<Object> chunkMinimums = new TreeSet<>(ColumnStatistics::compareBounds);
+  private int chunkCount;
   private Sample mostDiverseSample = new Sample(1, 1, Double.NaN);
 
   private record Sample(double distinctCount, double valueCount, double rangeSize) {}
@@ -58,6 +61,10 @@ final class ColumnProfiler {
     double valueCount = (double) (chunk.valueCount() - chunk.nullCount());
     double distinctCount = Math.min(valueCount, (double) chunk.estimatedDistinctCount());
     nullCount += (double) chunk.nullCount();
+    chunkCount++;
+    if (statistics.min() != null) {
+      chunkMinimums.add(statistics.min());
+    }
     // A dictionary hides the lengths of repeated values, but the bounds are two of those values.
     double boundBytes =
         statistics.min() instanceof byte[] low && statistics.max() instanceof byte[] high
@@ -99,9 +106,15 @@ final class ColumnProfiler {
     if (sample.valueCount == 1) {
       return constants.size();
     }
+    // Chunks with different least values, as in a sorted table, are taken to share no values.
+    if (chunkMinimums.size() > Math.max(1, chunkCount / 2)) {
+      return valueCount / repeatCount;
+    }
     // Grows linearly with the table if no value repeats, and not at all if the chunk is saturated.
     double exponent = Math.max(0, 1 - Math.log(repeatCount) / Math.log(SATURATED_REPEAT_COUNT));
-    return sample.distinctCount * Math.pow(valueCount / sample.valueCount, exponent);
+    return Math.max(
+        chunkMinimums.size(),
+        sample.distinctCount * Math.pow(valueCount / sample.valueCount, exponent));
   }
 
   private double countValuesInRange(double low, double high) {

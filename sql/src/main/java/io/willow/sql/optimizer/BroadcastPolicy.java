@@ -14,7 +14,17 @@ public final class BroadcastPolicy {
   /** A broadcast pays if it avoids shuffling an input that is this many times larger. */
   private static final int MIN_BROADCAST_RATIO = 4;
 
+  private static final long MAX_HARMLESS_BYTES = 128L << 20;
+
   private BroadcastPolicy() {}
+
+  /**
+   * Estimates of joins and groups can be wrong by any factor. If that could make the broadcast
+   * larger than the probe input, shuffling the probe input is the smaller loss.
+   */
+  public static boolean isRiskBounded(double unreducedBuildBytes, double probeBytes) {
+    return unreducedBuildBytes <= Math.max(MAX_HARMLESS_BYTES, probeBytes);
+  }
 
   public static boolean shouldBroadcast(double buildBytes, double avoidedShuffleBytes) {
     return buildBytes

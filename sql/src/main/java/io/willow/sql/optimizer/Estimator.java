@@ -60,6 +60,20 @@ public final class Estimator {
     return estimate.getRowCount() * Math.max(Long.BYTES, rowBytes);
   }
 
+  /** Estimates the rows without trusting that joins, key filters and grouping remove any. */
+  public double estimateUnreducedRows(Relation relation) {
+    double rowCount = estimateRows(relation);
+    return switch (relation) {
+      case Filter(Relation.Scan _, _), Relation.Limit _ -> rowCount;
+      case Aggregate aggregate when aggregate.keys().isEmpty() -> rowCount;
+      case Relation.KeyFilter filter -> estimateUnreducedRows(filter.input());
+      default ->
+          relation.inputs().stream()
+              .mapToDouble(this::estimateUnreducedRows)
+              .reduce(rowCount, Math::max);
+    };
+  }
+
   public double estimateDistinctCount(Relation relation, List<? extends Expression> keys) {
     return estimateRelation(relation).estimateDistinctCount(keys);
   }

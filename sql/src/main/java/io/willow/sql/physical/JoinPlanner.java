@@ -15,6 +15,7 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.optimizer.BroadcastPolicy;
+import io.willow.sql.optimizer.Estimator;
 import io.willow.sql.optimizer.JoinInput;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -42,13 +43,14 @@ final class JoinPlanner {
       Fragment fragment,
       List<ColumnReference> keys,
       List<Expression> nullFilters,
-      double estimatedBytes) {
+      double estimatedBytes,
+      double unreducedBytes) {
     List<Integer> findHashKeyIndexes() {
       return fragment.distribution().findHashKeyIndexes(keys);
     }
 
     Input withFragment(Fragment replacement) {
-      return new Input(replacement, keys, nullFilters, estimatedBytes);
+      return new Input(replacement, keys, nullFilters, estimatedBytes, unreducedBytes);
     }
   }
 
@@ -88,11 +90,14 @@ final class JoinPlanner {
                             >= MIN_FILTERED_NULL_FRACTION)
             .mapToObj(index -> createCall(ScalarFunction.IS_NOT_NULL, keys.get(index)))
             .toList();
+    Estimator estimator = planner.estimator();
+    double bytes = estimator.estimateBytes(relation, fragment.columns());
     return new Input(
         fragment,
         keys,
         nullFilters,
-        planner.estimator().estimateBytes(relation, fragment.columns()));
+        bytes,
+        bytes * estimator.estimateUnreducedRows(relation) / estimator.estimateRows(relation));
   }
 
   Fragment planJoin() {
@@ -128,7 +133,8 @@ final class JoinPlanner {
     double avoidedShuffleBytes = probeHashKeys.isEmpty() ? probe.estimatedBytes : 0;
     if (type.allowsBroadcast()
         && (equalities.isEmpty()
-            || BroadcastPolicy.shouldBroadcast(build.estimatedBytes, avoidedShuffleBytes))) {
+            || (BroadcastPolicy.shouldBroadcast(build.estimatedBytes, avoidedShuffleBytes)
+                && BroadcastPolicy.isRiskBounded(build.unreducedBytes, probe.estimatedBytes)))) {
       return createBroadcastJoin(type, probe, build);
     }
     List<Integer> keyIndexes =

@@ -9,7 +9,7 @@ final class AdmissionPolicy {
   /** Tasks beyond the target concurrency may bring the minimums to this fraction of the budget. */
   private static final int OPTIONAL_MINIMUMS_DIVISOR = 3;
 
-  /** The fraction does not apply while all tasks wait for input and one has waited this long. */
+  /** Tasks that all wait for input, one of them this long, must not keep others from starting. */
   private static final long INPUT_STALL_NANOS = 1_000_000_000;
 
   private final ArbiterSettings settings;
@@ -64,10 +64,13 @@ final class AdmissionPolicy {
             && tasks.getAdmittedTasks().headSet(task).size() < settings.cores())) {
       return true;
     }
-    if (arbiter.isUnderPressure()
-        || tasks.countTasks(TaskState.PAUSED) > 0
-        || (minimumsBytes > arbiter.budgetBytes() / OPTIONAL_MINIMUMS_DIVISOR
-            && !tasks.isStalledOnInput(INPUT_STALL_NANOS))) {
+    if (arbiter.isUnderPressure() || tasks.countTasks(TaskState.PAUSED) > 0) {
+      return false;
+    }
+    if (tasks.isStalledOnInput(INPUT_STALL_NANOS)) {
+      return true;
+    }
+    if (minimumsBytes > arbiter.budgetBytes() / OPTIONAL_MINIMUMS_DIVISOR) {
       return false;
     }
     long growthBytes = Math.max(task.minimumBytes, capPrediction(task));
@@ -89,14 +92,15 @@ final class AdmissionPolicy {
 
   /**
    * Returns whether a paused task should take an idle core: because a useful grant is free, or
-   * because every unpaused task waits for input, which a paused task may be the one to produce.
+   * because every unpaused task waits for input, which a paused task may be the one to produce. A
+   * core that is idle only because tasks wait for the disk does not count.
    */
   boolean canResumeAnotherTask() {
     if (!settings.damping().resumeNeedsUsefulGrant()) {
       return true;
     }
     long usefulBytes = arbiter.getElasticBytes() / settings.targetConcurrency();
-    return tasks.countTasks(TaskState.RUNNING) < settings.cores()
+    return tasks.countSelfSufficientTasks() < settings.cores()
         && !arbiter.isUnderPressure()
         && (arbiter.getUnclaimedBytes() >= usefulBytes || tasks.countSelfSufficientTasks() == 0);
   }

@@ -1,0 +1,115 @@
+package io.willow.tests;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.api.JobState;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** P4 on one 256 MB worker with a small spill disk: a job commits, or is refused unstarted. */
+class MemoryLimitsTest {
+  private static TestCluster cluster;
+  private static DuckDbOracle oracle;
+
+  @BeforeAll
+  static void startCluster() throws SQLException {
+    cluster =
+        TestCluster.start(
+            "--workers=1",
+            "--coordinators=1",
+            "--worker-memory=256m",
+            "--worker-cores=4",
+            "--set=worker.spill.budget-bytes=" + (200 << 20));
+    oracle = new DuckDbOracle(cluster);
+    oracle.createTable(
+        "large_values", "SELECT i, repeat(md5(i::VARCHAR), 262144) AS s FROM range(8) t(i)");
+    oracle.createTable(
+        "many_columns",
+        "SELECT i, "
+            + joinColumns("md5((i + %1$d)::VARCHAR) AS c%1$d", 999)
+            + " FROM range(2000) t(i)");
+  }
+
+  @AfterAll
+  static void stopCluster() throws SQLException {
+    oracle.close();
+    cluster.close();
+  }
+
+  private static String joinColumns(String template, int columnCount) {
+    return IntStream.range(0, columnCount).mapToObj(template::formatted).collect(joining(", "));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM large_values ORDER BY s",
+        "SELECT * FROM large_values ORDER BY i LIMIT 5",
+        "SELECT i, lag(s) OVER (ORDER BY i) AS p FROM large_values",
+        "SELECT i, max(s) OVER (ORDER BY i ROWS 2 PRECEDING) AS p FROM large_values",
+        "SELECT * FROM (SELECT *, rank() OVER (PARTITION BY i % 3 ORDER BY s) AS r FROM"
+            + " large_values) WHERE r < 3",
+        "SELECT s, count(*) AS n FROM large_values GROUP BY s",
+        "SELECT i % 3 AS k, max(s) AS m FROM large_values GROUP BY 1",
+        "SELECT a.i, b.s FROM large_values a FULL JOIN large_values b ON a.i = b.i + 1",
+        "SELECT a.i FROM large_values a JOIN large_values b ON a.s = b.s"
+      })
+  void wideRowsCommit(String query) throws SQLException {
+    oracle.assertQueryMatches(query);
+  }
+
+  @Test
+  void thousandColumnsCommit() throws SQLException {
+    String query =
+        "SELECT DISTINCT b.* FROM many_columns a JOIN many_columns b ON a.c1 = b.c0 ORDER BY c7";
+    assertThat(cluster.runJobs("CREATE TABLE joined AS " + query).jobs())
+        .allMatch(job -> job.state() == JobState.COMMITTED);
+    // The oracle's multiset comparison takes ten seconds at this width.
+    assertThat(oracle.queryRows("FROM '" + cluster.exportTable("joined") + "/*.parquet'"))
+        .isEqualTo(oracle.queryRows("FROM many_columns WHERE i > 0 ORDER BY c7"));
+  }
+
+  @Test
+  void jobThatCannotFitIsRefusedBeforeAnyTaskStarts() {
+    // One partition key keeps all the sorts in one task.
+    String windows = joinColumns("rank() OVER (PARTITION BY i ORDER BY c%1$d) AS r%1$d", 150);
+    var job =
+        cluster
+            .runJobs("CREATE TABLE refused AS SELECT " + windows + " FROM many_columns")
+            .jobs()
+            .getFirst();
+    assertThat(job.state()).as("%s", job).isEqualTo(JobState.REFUSED);
+    assertThat(job.startedTaskCount()).isZero();
+    assertThat(job.error()).contains("minimum reservation", "--worker-memory");
+  }
+
+  @Test
+  void fullSpillDiskDelaysJobsThatFitAlone() throws SQLException {
+    // Each job shuffles about 120 MB, so together they exceed the pool plus the disk.
+    oracle.createTable(
+        "hashes",
+        "SELECT i, "
+            + joinColumns("(hash(i, %1$d) >> 1)::BIGINT AS c%1$d", 4)
+            + " FROM range(3000000) t(i)");
+    String query = "SELECT count(*) AS n FROM (SELECT DISTINCT * FROM hashes)";
+    List<String> tables = IntStream.range(0, 6).mapToObj(index -> "counted_" + index).toList();
+    assertThat(
+            cluster
+                .runJobs(
+                    tables.stream()
+                        .map(table -> "CREATE TABLE " + table + " AS " + query)
+                        .toArray(String[]::new))
+                .jobs())
+        .allMatch(job -> job.state() == JobState.COMMITTED);
+    for (String table : tables) {
+      assertThat(cluster.queryRows("SELECT n FROM " + table)).containsExactly(List.of("3000000"));
+    }
+  }
+}

@@ -55,6 +55,7 @@ public class SortBenchmark {
   private OperatorRunner runner;
 
   @Setup
+  @SuppressWarnings("MustBeClosedChecker") // The teardown method closes the arena.
   public void setUp() throws IOException {
     arena = Arena.ofShared();
     events =

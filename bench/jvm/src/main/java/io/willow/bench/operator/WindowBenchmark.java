@@ -60,6 +60,7 @@ public class WindowBenchmark {
   private OperatorRunner runner;
 
   @Setup
+  @SuppressWarnings("MustBeClosedChecker") // The teardown method closes the arena.
   public void setUp() throws IOException {
     arena = Arena.ofShared();
     events = new EventColumns(arena, ROW_COUNT, true, false);

@@ -75,6 +75,7 @@ public class ShuffleBenchmark {
   private ConnectionPool connections;
 
   @Setup
+  @SuppressWarnings("MustBeClosedChecker") // The teardown method closes the arena.
   public void setUp() throws IOException {
     arena = Arena.ofShared();
     events = new EventColumns(arena, ROW_COUNT, skewed, withStrings);

@@ -8,22 +8,46 @@ import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.store.BlockStore;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Serves the requests on a worker's data port, one after another on each connection. */
-public record DataService(ShuffleStore shuffle, BlockStore blocks, ConnectionPool connections)
-    implements RpcServer.Handler {
+final class DataService implements RpcServer.Handler {
+  private final ShuffleStore shuffle;
+  private final BlockStore blocks;
+  private final ConnectionPool connections;
+  private final int maxConnections;
+  private final AtomicInteger connectionCount = new AtomicInteger();
+
+  /** Keeps connections open between requests only while half of {@code maxConnections} are free. */
+  DataService(
+      ShuffleStore shuffle, BlockStore blocks, ConnectionPool connections, int maxConnections) {
+    this.shuffle = shuffle;
+    this.blocks = blocks;
+    this.connections = connections;
+    this.maxConnections = maxConnections;
+  }
+
   @Override
   public void serve(Connection connection) throws IOException {
     connections.limitSocketBuffers(connection);
-    while (true) {
-      switch (connection.readMessage(DataRequest.CODEC)) {
-        case DataRequest.FetchShuffle fetch -> shuffle.serveFetch(fetch, connection);
-        case DataRequest.ReadResult(TaskAttemptId attemptId) ->
-            shuffle.serveResult(attemptId, connection);
-        case DataRequest.FetchDictionary fetch -> shuffle.serveDictionary(fetch, connection);
-        case DataRequest.ReadBlock read -> blocks.serveRead(read, connection);
-        case DataRequest.WriteBlock write -> blocks.serveWrite(write, connection);
-      }
+    connectionCount.incrementAndGet();
+    try {
+      do {
+        serveRequest(connection);
+      } while (connectionCount.get() <= maxConnections / 2);
+    } finally {
+      connectionCount.decrementAndGet();
+    }
+  }
+
+  private void serveRequest(Connection connection) throws IOException {
+    switch (connection.readMessage(DataRequest.CODEC)) {
+      case DataRequest.FetchShuffle fetch -> shuffle.serveFetch(fetch, connection);
+      case DataRequest.FetchDictionary fetch -> shuffle.serveDictionary(fetch, connection);
+      case DataRequest.ReadResult(TaskAttemptId attemptId) ->
+          shuffle.serveResult(attemptId, connection);
+      case DataRequest.ReadBlock read -> blocks.serveRead(read, connection);
+      case DataRequest.WriteBlock write -> blocks.serveWrite(write, connection);
     }
   }
 }

@@ -39,6 +39,10 @@ public final class Worker implements AutoCloseable {
 
   private static final int SMALL_SOCKET_BUFFER_BYTES = 128 << 10;
 
+  // Estimates for an inbound connection that is sending. All of them get at most half of the heap.
+  private static final int CONNECTION_HEAP_BYTES = 24 << 10;
+  private static final int TLS_CONNECTION_HEAP_BYTES = 96 << 10;
+
   private final Transport transport;
   private final TaskEnvironment environment;
   private final TaskService tasks;
@@ -84,11 +88,20 @@ public final class Worker implements AutoCloseable {
             "worker.scrub.interval-seconds", BlockMaintenance.DEFAULT_SCRUB_INTERVAL.toSeconds());
     maintenance =
         new BlockMaintenance(environment.blocks(), Duration.ofSeconds(scrubIntervalSeconds));
+    int maxConnections =
+        (int)
+            (Runtime.getRuntime().maxMemory()
+                / 2
+                / (config.tlsKeystore() == null
+                    ? CONNECTION_HEAP_BYTES
+                    : TLS_CONNECTION_HEAP_BYTES));
     dataServer =
         transport.listen(
             config.host(),
             config.rpcPort(),
-            new DataService(environment.shuffle(), environment.blocks(), connections));
+            maxConnections,
+            new DataService(
+                environment.shuffle(), environment.blocks(), connections, maxConnections));
     info =
         new WorkerInfo(
             new WorkerAddress(config.nodeId(), config.host(), dataServer.port()),

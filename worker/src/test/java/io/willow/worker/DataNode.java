@@ -19,6 +19,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 
 /** The data services of one worker, without tasks or coordinators, on a loopback port. */
 public final class DataNode implements AutoCloseable {
+  public static final int MAX_CONNECTIONS = 24;
+
   public final MemoryManager memory;
   public final Transport transport = new Transport("test-token", null);
   public final ConnectionPool connections = new ConnectionPool(transport, 128 << 10);
@@ -42,13 +44,15 @@ public final class DataNode implements AutoCloseable {
                 .build());
     shuffle = new ShuffleStore(id, memory, 2, stress ? 0 : 1 << 20);
     blocks = new BlockStore(id, directory, memory, 2, connections, corruptBlocks::add);
+    DataService service = new DataService(shuffle, blocks, connections, MAX_CONNECTIONS);
     server =
         transport.listen(
             "127.0.0.1",
             0,
+            MAX_CONNECTIONS,
             connection -> {
               acceptedConnections.add(connection);
-              new DataService(shuffle, blocks, connections).serve(connection);
+              service.serve(connection);
             });
     address = new WorkerAddress(id, "127.0.0.1", server.port());
   }

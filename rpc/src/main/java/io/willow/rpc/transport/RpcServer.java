@@ -28,9 +28,12 @@ public final class RpcServer implements AutoCloseable {
   private final Transport transport;
   private final Handler handler;
   private final ServerSocketChannel listener;
+  private final Semaphore connectionPermits;
   private final Semaphore handshakePermits = new Semaphore(MAX_CONCURRENT_HANDSHAKES);
 
-  RpcServer(Transport transport, InetSocketAddress address, Handler handler) throws IOException {
+  RpcServer(Transport transport, InetSocketAddress address, int maxConnections, Handler handler)
+      throws IOException {
+    this.connectionPermits = new Semaphore(maxConnections);
     this.transport = transport;
     this.handler = handler;
     this.listener = ServerSocketChannel.open();
@@ -51,6 +54,7 @@ public final class RpcServer implements AutoCloseable {
     while (listener.isOpen()) {
       try {
         SocketChannel socket = listener.accept();
+        connectionPermits.acquireUninterruptibly();
         handshakePermits.acquireUninterruptibly();
         Thread.ofVirtual().name("rpc-serve").start(() -> serveSocket(socket));
       } catch (ClosedChannelException _) {
@@ -75,6 +79,7 @@ public final class RpcServer implements AutoCloseable {
     } catch (IOException _) {
       // The peer disconnected, timed out or was refused. It sees the failure and reports it.
     } finally {
+      connectionPermits.release();
       if (!isAuthenticated) {
         handshakePermits.release();
       }

@@ -62,7 +62,15 @@ public final class Transport implements AutoCloseable {
 
   /** Serves each authenticated connection on a virtual thread. Port 0 picks a free port. */
   public RpcServer listen(String host, int port, RpcServer.Handler handler) throws IOException {
-    return new RpcServer(this, new InetSocketAddress(host, port), handler);
+    return listen(host, port, Integer.MAX_VALUE, handler);
+  }
+
+  /**
+   * Leaves connections beyond {@code maxConnections} in the kernel's backlog until others close.
+   */
+  public RpcServer listen(String host, int port, int maxConnections, RpcServer.Handler handler)
+      throws IOException {
+    return new RpcServer(this, new InetSocketAddress(host, port), maxConnections, handler);
   }
 
   Connection registerConnection(SocketChannel socket, String peerName) throws IOException {

@@ -34,6 +34,7 @@ public final class ResponseStream implements AutoCloseable {
   private @Nullable IOException failure;
   private long receivedBytes;
   private int chunkRemainingBytes;
+  private int requestCount;
   private boolean isResumable;
   private boolean isEnded;
 
@@ -119,7 +120,8 @@ public final class ResponseStream implements AutoCloseable {
 
   private void readBlocking(ByteBuffer target) throws IOException {
     if (connection == null) {
-      isResumable = false;
+      // The first connection may be a pooled one that the server is closing.
+      isResumable = requestCount++ == 0;
       chunkRemainingBytes = 0;
       header.clear();
       connection = lease.sendRequest(requestFactory.apply(receivedBytes));

@@ -367,6 +367,23 @@ class ShuffleTest {
     assertThat(nodes.get(1).acceptedConnections).allMatch(Connection::isOpen);
   }
 
+  @Test
+  void servesMoreClientsThanItKeepsConnections() throws IOException {
+    startNodes(false);
+    writeRows(1, 1, List.of(), new Random(1));
+    for (int client = 0; client < 4 * DataNode.MAX_CONNECTIONS; client++) {
+      Connection neverClosed =
+          nodes
+              .getFirst()
+              .connections
+              .newLease(nodes.get(1).address)
+              .sendRequest(new DataRequest.ReadResult(getMapId(0)));
+      assertThat(ChunkStream.readChunkLength(neverClosed)).isZero();
+    }
+    assertThat(nodes.get(1).transport.getConnectionCount())
+        .isLessThanOrEqualTo(DataNode.MAX_CONNECTIONS);
+  }
+
   private TaskFailure.InputLost readUntilLost() {
     return ((InputLostException) catchThrowable(() -> readPartitions(0, 1)).getCause()).failure();
   }

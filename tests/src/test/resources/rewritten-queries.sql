@@ -55,3 +55,7 @@ SELECT zone_id FROM accounts INTERSECT SELECT zone_id FROM zones;
 SELECT email, a, b, c, sum(b + 1) OVER (PARTITION BY tier) AS d FROM (
   SELECT *, rank() OVER (PARTITION BY tier ORDER BY zone_id) AS a, count(*) OVER (PARTITION BY zone_id % 7) AS b,
     max(zone_id + 1) OVER (PARTITION BY tier ORDER BY zone_id) AS c FROM accounts);
+-- Over a scan, each DISTINCT argument is aggregated separately.
+SELECT tier, count(DISTINCT zone_id) AS a, sum(DISTINCT account_id) FILTER (WHERE zone_id > 3) AS b, avg(zone_id) AS c
+  FROM accounts GROUP BY tier HAVING count(*) > 1 AND tier <> 1;
+SELECT count(DISTINCT zone_id) AS a, count(DISTINCT email) AS b, avg(zone_id) AS c FROM accounts WHERE zone_id < -5;

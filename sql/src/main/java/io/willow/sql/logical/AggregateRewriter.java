@@ -124,6 +124,9 @@ public record AggregateRewriter(ColumnAllocator allocator) {
     if (measures.stream().anyMatch(measure -> !measure.distinct() && !measure.isCombinable())) {
       copies.addFirst(List.of());
     }
+    if (copies.size() > 1 && isCheapToRepeat(aggregate.input())) {
+      return aggregateSeparately(aggregate, copies);
+    }
     Map<ColumnReference, ColumnReference> distinctColumns = new LinkedHashMap<>();
     copies.forEach(
         copy ->
@@ -141,7 +144,7 @@ public record AggregateRewriter(ColumnAllocator allocator) {
         .measures()
         .forEach(
             (output, measure) -> {
-              int index = measure.distinct() ? copies.indexOf(measure.streamColumns().toList()) : 0;
+              int index = findCopy(measure, copies);
               Expression isOwnCopy =
                   copies.size() == 1
                       ? null
@@ -208,6 +211,52 @@ public record AggregateRewriter(ColumnAllocator allocator) {
         new Aggregate(Project.appendColumns(lower, upperFilters), aggregate.keys(), upperMeasures),
         aggregate.keys(),
         results);
+  }
+
+  private static int findCopy(Measure measure, List<List<ColumnReference>> copies) {
+    return measure.distinct() ? copies.indexOf(measure.streamColumns().toList()) : 0;
+  }
+
+  /** Each repetition of a columnar scan decodes only its own arguments and the shared keys. */
+  private static boolean isCheapToRepeat(Relation input) {
+    return switch (input) {
+      case Relation.Scan _ -> true;
+      case Project _, Relation.Filter _ -> isCheapToRepeat(input.inputs().getFirst());
+      default -> false;
+    };
+  }
+
+  /**
+   * Aggregates the input once per copy, and merges the results. Unlike expanded rows, each copy's
+   * rows have neither the keys nor the states of the other copies.
+   */
+  private Relation aggregateSeparately(Aggregate aggregate, List<List<ColumnReference>> copies) {
+    SequencedMap<ColumnReference, Measure> merged = new LinkedHashMap<>();
+    SequencedMap<ColumnReference, Measure> parts = new LinkedHashMap<>();
+    aggregate
+        .measures()
+        .forEach(
+            (output, measure) -> {
+              ColumnReference part = allocator.createColumn(output.type());
+              parts.put(part, measure);
+              merged.put(output, Measure.create(AggregateFunction.MIN, part));
+            });
+    List<Relation> branches = new ArrayList<>();
+    for (int index = 0; index < copies.size(); index++) {
+      SequencedMap<ColumnReference, Measure> own = new LinkedHashMap<>(parts);
+      own.values().removeIf(measure -> findCopy(measure, copies) != branches.size());
+      Map<ColumnReference, Expression> padded = new LinkedHashMap<>();
+      parts.keySet().forEach(part -> padded.put(part, keepIf(own.containsKey(part), part)));
+      branches.add(
+          Project.create(
+              expandDistinct(new Aggregate(aggregate.input(), aggregate.keys(), own)),
+              aggregate.keys(),
+              padded));
+    }
+    return new Aggregate(
+        new Relation.Union(branches, Lists.concat(aggregate.keys(), parts.keySet())),
+        aggregate.keys(),
+        merged);
   }
 
   private @Nullable ColumnReference createFilter(

@@ -4,7 +4,6 @@ import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.requireValue;
-import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
@@ -12,19 +11,16 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
-import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.JobPlan;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
-import io.willow.plan.TypeCoercion;
 import io.willow.sql.binder.BoundQuery;
 import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.binder.QueryBinder;
 import io.willow.sql.logical.ColumnAllocator;
-import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Project;
@@ -35,18 +31,13 @@ import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.physical.PhysicalPlanner;
-import java.math.BigDecimal;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Plans SQL statements. A plan depends only on the text and the {@link PlanningContext}. */
 public final class SqlPlanner {
@@ -165,102 +156,16 @@ public final class SqlPlanner {
       throw new WillowException(
           ErrorCode.TABLE_NOT_FOUND, "Table " + insert.target() + " does not exist");
     }
-    Schema schema = table.schema();
     BoundQuery query = bindQuery(insert.query());
-    Map<Integer, Expression> values = new HashMap<>();
-    insert
-        .partitionConstants()
-        .forEach(
-            (name, value) -> {
-              int index = getColumnIndex(schema, name);
-              if (!table.partitionColumns().contains(schema.field(index).name())) {
-                throw new WillowException(
-                    ErrorCode.INVALID_QUERY,
-                    name + " is not a partition column of " + insert.target());
-              }
-              values.put(index, convertPartitionValue(value, schema.field(index)));
-            });
-    List<@Nullable String> staticPartition = new ArrayList<>();
-    if (values.size() == table.partitionColumns().size()) {
-      table
-          .partitionColumns()
-          .forEach(
-              name ->
-                  staticPartition.add(
-                      formatConstant(requireNonNull(values.get(schema.indexOf(name))))));
-    }
-    List<Integer> targets =
-        insert.columns().isEmpty()
-            ? IntStream.range(0, schema.size())
-                .boxed()
-                .filter(index -> !values.containsKey(index))
-                .toList()
-            : Lists.map(insert.columns(), name -> getColumnIndex(schema, name));
-    if (targets.size() != query.columns().size()) {
-      throw new WillowException(
-          ErrorCode.INVALID_QUERY,
-          "The query has "
-              + query.columns().size()
-              + " columns, but the INSERT needs "
-              + Lists.map(targets, schema.names()::get));
-    }
-    for (int index = 0; index < targets.size(); index++) {
-      Field field = schema.field(targets.get(index));
-      Expression value = query.columns().get(index).value();
-      boolean isAssignable =
-          value.type().equals(DataType.VARCHAR)
-              ? field.type().equals(DataType.VARCHAR)
-              : TypeCoercion.findCommonType(value.type(), field.type()).isPresent();
-      if (!isAssignable && !value.equals(Expressions.UNTYPED_NULL)) {
-        throw new WillowException(
-            ErrorCode.INVALID_QUERY,
-            "Cannot insert " + value.type() + " into the column " + field + " without a CAST");
-      }
-      if (values.put(targets.get(index), value) != null) {
-        throw new WillowException(
-            ErrorCode.INVALID_QUERY, "The column " + field.name() + " is assigned twice");
-      }
-    }
-    List<Expression> row =
-        IntStream.range(0, schema.size())
-            .mapToObj(index -> values.getOrDefault(index, Expressions.UNTYPED_NULL))
-            .toList();
+    InsertMapping mapping = new InsertMapping(insert, table);
     return new PlannedStatement.Insert(
-        planWrite(query, row, schema, table.partitionColumns()),
+        planWrite(
+            query,
+            mapping.createRow(Lists.map(query.columns(), NamedColumn::value)),
+            table.schema(),
+            table.partitionColumns()),
         insert.overwrite(),
-        staticPartition);
-  }
-
-  /** The rows and the partition that they replace must get exactly the same value. */
-  private static Expression convertPartitionValue(Expression constant, Field column) {
-    String text = formatConstant(constant);
-    Expression source =
-        text == null
-            ? Expressions.UNTYPED_NULL
-            : switch (column.type().kind()) {
-              case BOOLEAN ->
-                  text.matches("(?i)true|false")
-                      ? new Literal(Boolean.valueOf(text), DataType.BOOLEAN)
-                      : constant;
-              case DECIMAL ->
-                  text.matches("-?\\d{1,19}\\.\\d{1,19}")
-                      ? new Literal(new BigDecimal(text).setScale(19), DataType.decimal(38, 19))
-                      : constant;
-              case VARCHAR -> Expressions.createString(text);
-              default -> constant;
-            };
-    if (createCast(source, column.type()) instanceof Literal value) {
-      return value;
-    }
-    throw new WillowException(
-        ErrorCode.INVALID_QUERY,
-        "'" + text + "' is not an exact value of the partition column " + column);
-  }
-
-  private static @Nullable String formatConstant(Expression constant) {
-    return constant instanceof Call cast
-        ? formatConstant(cast.arguments().getFirst())
-        : Objects.toString(((Literal) constant).value(), null);
+        mapping.formatStaticPartition());
   }
 
   private JobPlan planWrite(
@@ -322,7 +227,7 @@ public final class SqlPlanner {
     return schema;
   }
 
-  private static int getColumnIndex(Schema schema, String name) {
+  static int getColumnIndex(Schema schema, String name) {
     int index = schema.indexOf(name);
     if (index < 0) {
       throw new WillowException(

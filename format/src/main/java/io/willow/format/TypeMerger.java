@@ -10,12 +10,31 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules of schema evolution: how a column's type may differ between the files of a table. */
 public final class TypeMerger {
+  /** Stands for Arrow's null type, which a file has where its writer saw no value to infer from. */
+  public static final DataType UNKNOWN =
+      DataType.struct(List.of(new Field("\0", DataType.BOOLEAN)));
+
   private TypeMerger() {}
+
+  /** Returns {@code type} with VARCHAR wherever no file has decided the type. */
+  public static DataType resolveUnknown(DataType type) {
+    if (type.equals(UNKNOWN)) {
+      return DataType.VARCHAR;
+    }
+    List<Field> children =
+        type.children().stream()
+            .map(child -> new Field(child.name(), resolveUnknown(child.type())))
+            .toList();
+    return type.isNested() ? new DataType(type.kind(), 0, 0, children) : type;
+  }
 
   /** Returns the narrowest type that both types are read as, or null if there is none. */
   public static @Nullable DataType mergeTypes(DataType left, DataType right) {
-    if (left.equals(right)) {
+    if (left.equals(right) || right.equals(UNKNOWN)) {
       return left;
+    }
+    if (left.equals(UNKNOWN)) {
+      return right;
     }
     if (left.isNumeric() && right.isNumeric()) {
       return mergeNumericTypes(left, right);

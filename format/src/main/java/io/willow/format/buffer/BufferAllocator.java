@@ -32,6 +32,18 @@ public final class BufferAllocator implements AutoCloseable {
     return buffer;
   }
 
+  /** Returns whether a buffer of {@code bytes} is granted now, or fits in half of the overflow. */
+  public boolean canAllocate(long bytes) {
+    if (overflow != null && bytes <= overflow.availableBytes() / 2) {
+      return true;
+    }
+    Page page = bytes > Page.MAX_BYTES ? null : reservation.tryAllocate(bytes);
+    if (page != null) {
+      freePage(page);
+    }
+    return page != null;
+  }
+
   @Nullable Page tryAllocatePage(long bytes) {
     if (bytes > Page.MAX_BYTES) {
       throw new MalformedDataException(

@@ -1,5 +1,7 @@
 package io.willow.format.io;
 
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
 import io.willow.plan.DataFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,6 +26,21 @@ public interface FileStore extends FileOpener {
 
   /** Atomically creates or replaces the file at {@code location}, and its parent directories. */
   void writeFile(String location, InputStream content, long length) throws IOException;
+
+  /**
+   * Throws if {@code name} is the transaction log that says which files at {@code location} count.
+   */
+  static void rejectTransactionLog(String name, String location) {
+    if (name.equals("_delta_log") || name.equals(".hoodie")) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          location
+              + " contains "
+              + name
+              + ". The files of a Delta Lake or Hudi table include deleted rows; write the table as"
+              + " plain Parquet first");
+    }
+  }
 
   /** Spark's rule: {@code _SUCCESS} and {@code .x.crc} are hidden, but {@code _day=1} is not. */
   static boolean isHidden(String name) {

@@ -55,6 +55,7 @@ final class LocalFileStore implements FileStore {
         new SimpleFileVisitor<>() {
           @Override
           public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
+            FileStore.rejectTransactionLog(String.valueOf(path.getFileName()), location);
             return isSkipped(path) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
           }
 
@@ -107,6 +108,9 @@ final class LocalFileStore implements FileStore {
         channel.force(true);
       }
       Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+      try (FileChannel directory = FileChannel.open(path.getParent())) {
+        directory.force(true);
+      }
     } catch (AccessDeniedException e) {
       throw new WillowException(ErrorCode.PERMISSION_DENIED, "No permission to write " + path, e);
     } finally {

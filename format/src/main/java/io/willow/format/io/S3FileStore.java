@@ -112,6 +112,8 @@ final class S3FileStore implements FileStore {
       XmlElement page = send(location, request::responseAsXml);
       for (XmlElement object : page.childrenWithName("Contents")) {
         String path = object.content("Key").substring(prefix.length());
+        Arrays.stream(path.split("/"))
+            .forEach(name -> FileStore.rejectTransactionLog(name, location));
         boolean isDirectory = path.isEmpty() || path.endsWith("/") || path.endsWith("_$folder$");
         if (!isDirectory && Arrays.stream(path.split("/")).noneMatch(FileStore::isHidden)) {
           files.add(toDataFile(bucket, object));

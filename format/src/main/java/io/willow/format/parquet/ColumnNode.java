@@ -1,6 +1,7 @@
 package io.willow.format.parquet;
 
 import io.willow.columnar.DataType;
+import io.willow.format.TypeMerger;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.parquet.format.Type;
@@ -20,6 +21,11 @@ public sealed interface ColumnNode {
     return this instanceof Leaf leaf && leaf.representation() == Representation.ALWAYS_NULL;
   }
 
+  /** Returns the type for {@link TypeMerger#mergeTypes}. */
+  default DataType getMergeableType() {
+    return isAlwaysNull() ? TypeMerger.UNKNOWN : type();
+  }
+
   /** How stored values differ from the vector layout of their SQL type. */
   enum Representation {
     NATIVE,
@@ -28,6 +34,7 @@ public sealed interface ColumnNode {
     SIGNED_INT64,
     UNSIGNED_INT64,
     MILLISECONDS,
+    INT32_MILLISECONDS,
     NANOSECONDS,
     INT96,
     FLOAT16,

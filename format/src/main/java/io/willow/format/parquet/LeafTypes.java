@@ -54,6 +54,10 @@ final class LeafTypes {
           logicalType.getTIMESTAMP().getUnit().isSetMILLIS()
               ? ConvertedType.TIMESTAMP_MILLIS
               : ConvertedType.TIMESTAMP_MICROS;
+      case TIME ->
+          logicalType.getTIME().getUnit().isSetMILLIS()
+              ? ConvertedType.TIME_MILLIS
+              : ConvertedType.TIME_MICROS;
       case INTEGER -> {
         IntType type = logicalType.getINTEGER();
         if (!Set.of(8, 16, 32, 64).contains((int) type.getBitWidth())) {
@@ -98,6 +102,7 @@ final class LeafTypes {
           switch (annotation) {
             case DECIMAL -> mapDecimal(element);
             case DATE -> new Mapping(DataType.DATE);
+            case TIME_MILLIS -> new Mapping(DataType.BIGINT, Representation.INT32_MILLISECONDS);
             case INT_8 -> new Mapping(DataType.TINYINT);
             case INT_16, UINT_8 -> new Mapping(DataType.SMALLINT);
             case UINT_32 -> new Mapping(DataType.BIGINT, Representation.UNSIGNED_INT32);
@@ -107,6 +112,10 @@ final class LeafTypes {
           switch (annotation) {
             case DECIMAL -> mapDecimal(element);
             case UINT_64 -> new Mapping(DataType.decimal(20, 0), Representation.UNSIGNED_INT64);
+            case TIME_MICROS ->
+                logicalType.isSetTIME() && logicalType.getTIME().getUnit().isSetNANOS()
+                    ? new Mapping(DataType.BIGINT, Representation.NANOSECONDS)
+                    : new Mapping(DataType.BIGINT);
             case TIMESTAMP_MILLIS -> new Mapping(DataType.TIMESTAMP, Representation.MILLISECONDS);
             case TIMESTAMP_MICROS ->
                 logicalType.isSetTIMESTAMP() && logicalType.getTIMESTAMP().getUnit().isSetNANOS()

@@ -84,7 +84,9 @@ public final class SchemaReader {
     if (!isCollection) {
       List<ColumnNode> children = convertFields(tree, definition, repetition);
       List<Field> fields =
-          children.stream().map(child -> new Field(child.name(), child.type())).toList();
+          children.stream()
+              .map(child -> new Field(child.name(), child.getMergeableType()))
+              .toList();
       Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
       for (Field field : fields) {
         if (!names.add(field.name())) {
@@ -101,7 +103,8 @@ public final class SchemaReader {
     }
     if (isMap && entry.children.size() == 2) {
       List<ColumnNode> children = convertFields(entry, definition + 1, repetition + 1);
-      DataType type = DataType.map(children.get(0).type(), children.get(1).type());
+      DataType type =
+          DataType.map(children.get(0).getMergeableType(), children.get(1).getMergeableType());
       return new Group(name, type, definition, repetition + 1, children);
     }
     String entryName = entry.element.getName();
@@ -118,7 +121,7 @@ public final class SchemaReader {
   }
 
   private static Group newArray(Tree tree, int definition, int repetition, ColumnNode element) {
-    DataType type = DataType.array(element.type());
+    DataType type = DataType.array(element.getMergeableType());
     return new Group(tree.element.getName(), type, definition, repetition + 1, List.of(element));
   }
 }

@@ -111,7 +111,7 @@ final class StatisticsReader {
     return switch (leaf.representation()) {
       case UNSIGNED_INT32 -> value & 0xFFFF_FFFFL;
       case UNSIGNED_INT64 -> new BigDecimal(Long.toUnsignedString(value));
-      case MILLISECONDS -> TimeUnit.MILLISECONDS.toMicros(value);
+      case MILLISECONDS, INT32_MILLISECONDS -> TimeUnit.MILLISECONDS.toMicros(value);
       case NANOSECONDS -> Math.floorDiv(value, 1000);
       default ->
           leaf.type().isDecimal() ? BigDecimal.valueOf(value, leaf.type().scale()) : (Object) value;

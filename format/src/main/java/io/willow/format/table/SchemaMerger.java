@@ -10,13 +10,11 @@ import io.willow.format.TypeMerger;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Forms a table's schema from those of its files, matching columns by name. */
 final class SchemaMerger {
-  private record Column(String name, @Nullable DataType type, String origin) {}
+  private record Column(String name, DataType type, String origin) {}
 
   private final Map<String, Column> columns = new LinkedHashMap<>();
   private final Set<String> keysInFile = new HashSet<>();
@@ -27,8 +25,8 @@ final class SchemaMerger {
     keysInFile.clear();
   }
 
-  /** Adds a column of the current file; {@code type} is null if it has only NULLs. */
-  void addColumn(String name, @Nullable DataType type) {
+  /** Adds a column of the current file. */
+  void addColumn(String name, DataType type) {
     String key = HivePartitions.toKey(name);
     if (!keysInFile.add(key)) {
       throw new WillowException(
@@ -36,9 +34,9 @@ final class SchemaMerger {
           "%s has two columns named %s; names are case-insensitive".formatted(location, name));
     }
     Column column = columns.get(key);
-    if (column == null || column.type == null) {
+    if (column == null) {
       columns.put(key, new Column(name, type, location));
-    } else if (type != null && !type.equals(column.type)) {
+    } else if (!type.equals(TypeMerger.UNKNOWN) && !type.equals(column.type)) {
       DataType merged = TypeMerger.mergeTypes(column.type, type);
       if (merged == null) {
         throw new WillowException(
@@ -58,7 +56,7 @@ final class SchemaMerger {
   Schema getSchema() {
     return new Schema(
         columns.values().stream()
-            .map(c -> new Field(c.name, Objects.requireNonNullElse(c.type, DataType.VARCHAR)))
+            .map(c -> new Field(c.name, TypeMerger.resolveUnknown(c.type)))
             .toList());
   }
 }

@@ -108,7 +108,7 @@ final class TableDescriber {
   private void addParquetFile(DataFile file, Footer footer) {
     merger.startFile(file.location());
     for (ColumnNode column : footer.getColumns()) {
-      merger.addColumn(column.name(), column.isAlwaysNull() ? null : column.type());
+      merger.addColumn(column.name(), column.getMergeableType());
     }
     addFile(file, FileFormat.PARQUET, footer.getRowCount());
   }

@@ -102,6 +102,27 @@ class ParquetCopyTest {
         "COMPRESSION zstd", memory, 16 << 20);
   }
 
+  @ParameterizedTest
+  @CsvSource({"zstd, text", "snappy, [text]"})
+  void readsADictionaryLargerThanTheMinimum(String codec, String column) throws Exception {
+    assertCopies(
+        "SELECT i, "
+            + column
+            + " AS v FROM (SELECT i, repeat(md5((i % 100)::VARCHAR), nullif(i % 100, 7)::INT * 60)"
+            + " AS text FROM range(300) t(i))",
+        "COMPRESSION "
+            + codec
+            + ", DICTIONARY_SIZE_LIMIT 1000, STRING_DICTIONARY_PAGE_SIZE_LIMIT 100000000",
+        Memory.MINIMUM,
+        8 << 20);
+    assertThat(
+            DuckDb.execute(
+                "SELECT encodings FROM parquet_metadata('"
+                    + directory
+                    + "/original.parquet') WHERE type = 'BYTE_ARRAY'"))
+        .contains("DICTIONARY");
+  }
+
   @Test
   void writesStatisticsThatDuckDbPrunesWith() throws Exception {
     assertCopies(

@@ -51,6 +51,14 @@ class FileCatalogTest {
   }
 
   @Test
+  void refusesADeltaLakeTable() throws Exception {
+    writeFile("part-0.parquet", "SELECT 1 AS n");
+    Files.createDirectory(directory.resolve("_delta_log"));
+
+    assertThatThrownBy(() -> openTable(directory)).hasMessageContaining("Delta Lake");
+  }
+
+  @Test
   void namesBothFilesOfATypeConflict() throws Exception {
     writeFile("first", "SELECT 1 AS n");
     writeFile("second", "SELECT 'x' AS n");

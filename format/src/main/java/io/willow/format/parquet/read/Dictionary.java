@@ -53,7 +53,7 @@ final class Dictionary {
       return Vector.constant(entries.type(), entries.valueAddress(repeatedIndex));
     }
     long indices = runs.readInts(valueCount, scratch);
-    checkIndices(indices, valueCount);
+    checkIndices(indices, valueCount, size);
     if (validity != 0) {
       indices = NullExpander.expandInts(indices, validity, rowCount, size, scratch);
     }
@@ -66,7 +66,7 @@ final class Dictionary {
     return Vector.flat(entries.type(), values, validity);
   }
 
-  private void checkIndices(long indices, int count) {
+  static void checkIndices(long indices, int count, int size) {
     int maxIndex = size - 1;
     int signs = 0;
     for (int position = 0; position < count; position++) {

@@ -11,12 +11,14 @@ import io.willow.format.MalformedDataException;
 import io.willow.format.buffer.Buffer;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.ByteWindow;
+import io.willow.format.buffer.PagedBytes;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.memory.Scratch;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the pages of a primitive column. Within a nested column, a "row" is a pair of levels. */
@@ -42,7 +44,9 @@ final class LeafReader implements ColumnReader {
   private final ValueConverter converter;
   private final Buffer repetitionBuffer;
   private final Buffer definitionBuffer;
+  private final @Nullable PagedBytes dictionaryStorage;
   private @Nullable Dictionary dictionary;
+  private @Nullable PagedDictionary pagedDictionary;
   private DataPage page = new DataPage(null, null, null, null);
   private int pageRemaining;
   private long pendingSkipCount;
@@ -51,6 +55,7 @@ final class LeafReader implements ColumnReader {
     this.leaf = leaf;
     this.type = type;
     allocator = context.allocator();
+    dictionaryStorage = context.dictionaryStorage();
     pages = new PageReader(context, context.rowGroup().getChunk(leaf));
     decoders = new ValueDecoders(leaf, allocator);
     converter = new ValueConverter(leaf, type);
@@ -118,6 +123,10 @@ final class LeafReader implements ColumnReader {
     if (valueCount == 0) {
       return Vector.constantNull(type, scratch);
     }
+    if (leaf.isAlwaysNull()) {
+      throw new MalformedDataException(
+          "column " + leaf.name() + " has the null type, but has values");
+    }
     long validity = valueCount == rowCount ? 0 : bitmap;
     if (page.indices != null) {
       if (dictionary == null) {
@@ -143,7 +152,7 @@ final class LeafReader implements ColumnReader {
     DataPageHeader version1 = header.getData_page_header();
     DataPageHeaderV2 version2 = header.getData_page_header_v2();
     pageRemaining = 0;
-    if (header.isSetDictionary_page_header() && dictionary == null) {
+    if (header.isSetDictionary_page_header() && dictionary == null && pagedDictionary == null) {
       readDictionary(header.getDictionary_page_header().getNum_values(), scratch);
       return;
     }
@@ -212,7 +221,10 @@ final class LeafReader implements ColumnReader {
     Encoding encoding = body.remainingBytes() == 0 ? Encoding.PLAIN : declaredEncoding;
     if (encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY) {
       RleDecoder indices = new RleDecoder(body, body.readUnsignedByte());
-      return new DataPage(repetitionLevels, definitionLevels, indices, null);
+      return pagedDictionary == null
+          ? new DataPage(repetitionLevels, definitionLevels, indices, null)
+          : new DataPage(
+              repetitionLevels, definitionLevels, null, pagedDictionary.newDecoder(indices));
     }
     ValueDecoder values = decoders.newDecoder(encoding, body, pageRemaining);
     return new DataPage(repetitionLevels, definitionLevels, null, values);
@@ -224,6 +236,12 @@ final class LeafReader implements ColumnReader {
     if (size < 0 || size > bytes + 1) {
       throw new MalformedDataException(
           "a dictionary page of " + bytes + " bytes has " + size + " entries");
+    }
+    if (dictionaryStorage != null
+        && leaf.storedType() == Type.BYTE_ARRAY
+        && !allocator.canAllocate(bytes)) {
+      pagedDictionary = new PagedDictionary(body, size, dictionaryStorage, allocator.newBuffer());
+      return;
     }
     if (type.physicalType() == PhysicalType.VIEW || !body.isFullyBuffered()) {
       body = new ByteWindow(body.copyTo(allocator.newBuffer(), bytes), bytes);

@@ -2,15 +2,18 @@ package io.willow.format.parquet.read;
 
 import io.willow.format.buffer.Buffer;
 import io.willow.format.buffer.BufferAllocator;
+import io.willow.format.buffer.PagedBytes;
 import io.willow.format.codec.Decompressor;
 import io.willow.format.io.InputFile;
 import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.memory.Scratch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the column readers of one row group share.
  *
  * @param maxWholePageBytes larger pages are decompressed incrementally
+ * @param dictionaryStorage takes the dictionaries for which {@code allocator} has no memory
  * @param compressedPage holds a page between its read and its decompression
  */
 record ReadContext(
@@ -20,6 +23,7 @@ record ReadContext(
     RowGroupMetadata rowGroup,
     Scratch scratch,
     BufferAllocator allocator,
+    @Nullable PagedBytes dictionaryStorage,
     Decompressor decompressor,
     Buffer compressedPage) {
   ReadContext(
@@ -28,7 +32,8 @@ record ReadContext(
       int maxWholePageBytes,
       RowGroupMetadata rowGroup,
       Scratch scratch,
-      BufferAllocator allocator) {
+      BufferAllocator allocator,
+      @Nullable PagedBytes dictionaryStorage) {
     this(
         file,
         readAheadBytes,
@@ -36,6 +41,7 @@ record ReadContext(
         rowGroup,
         scratch,
         allocator,
+        dictionaryStorage,
         new Decompressor(allocator),
         allocator.newBuffer());
   }

@@ -18,6 +18,7 @@ import io.willow.memory.Scratch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Scans one row group in whatever memory is granted.
@@ -35,7 +36,7 @@ final class RowGroupScanner {
   private static final int SMALL_WHOLE_PAGE_BYTES = 2 << 20;
 
   /** A spool of about this size usually stays in the pool. */
-  private static final int TARGET_SPOOL_BYTES = 12 << 20;
+  private static final int MIN_SPOOL_BYTES = 12 << 20;
 
   /** Each range decodes its way to its first row, so their number is bounded. */
   private static final int MAX_SPOOL_RANGES = 32;
@@ -52,6 +53,9 @@ final class RowGroupScanner {
   private final BatchAssembler assembler;
   private final int columnCount;
   private boolean isRevoked;
+
+  /** The memory that did not suffice for the first batch of the last attempt, or 0. */
+  private long refusedAtBytes;
 
   RowGroupScanner(
       ScanContext context,
@@ -74,16 +78,22 @@ final class RowGroupScanner {
     reservation.setRevocable(
         _ -> isRevoked |= reservation.pinnedBytes() > reservation.minimumBytes());
     while (assembler.nextRow() < rowGroup.rowCount()) {
-      if (!tryScanDirectly(FAST_WHOLE_PAGE_BYTES)
-          && !(hasLargeChunk() && tryScanDirectly(SMALL_WHOLE_PAGE_BYTES))) {
-        long remainingRows = rowGroup.rowCount() - assembler.nextRow();
-        long decodedBytes =
-            mapping.getNodes().stream().mapToLong(rowGroup::estimateDecodedBytes).sum();
-        int rangeCount = Math.clamp(decodedBytes / TARGET_SPOOL_BYTES, 1, MAX_SPOOL_RANGES);
-        long rangeRows = Math.ceilDiv(rowGroup.rowCount(), rangeCount);
-        scanThroughSpool(Math.min(remainingRows, rangeRows));
+      // An attempt decodes dictionaries and evicts pages, so it is repeated only with more memory.
+      boolean mayFit =
+          refusedAtBytes == 0 || context.task().estimateGrantableBytes() > 2 * refusedAtBytes;
+      if (!mayFit
+          || (!tryScanDirectly(FAST_WHOLE_PAGE_BYTES)
+              && !(hasLargeChunk() && tryScanDirectly(SMALL_WHOLE_PAGE_BYTES)))) {
+        scanThroughSpool(Math.min(rowGroup.rowCount() - assembler.nextRow(), getSpoolRowCount()));
       }
     }
+  }
+
+  private long getSpoolRowCount() {
+    long decodedBytes = mapping.getNodes().stream().mapToLong(rowGroup::estimateDecodedBytes).sum();
+    long targetBytes = Math.max(MIN_SPOOL_BYTES, context.task().estimateGrantableBytes() / 3);
+    return Math.ceilDiv(
+        rowGroup.rowCount(), Math.clamp(decodedBytes / targetBytes, 1, MAX_SPOOL_RANGES));
   }
 
   private boolean hasLargeChunk() {
@@ -95,8 +105,9 @@ final class RowGroupScanner {
   /** Returns true at the end of the row group, and false when memory is refused or revoked. */
   private boolean tryScanDirectly(int maxWholePageBytes) {
     isRevoked = false;
+    long firstRow = assembler.nextRow();
     try (BufferAllocator allocator = new BufferAllocator(reservation, null)) {
-      ReadContext readContext = newReadContext(allocator, columnCount, maxWholePageBytes);
+      ReadContext readContext = newReadContext(allocator, columnCount, maxWholePageBytes, null);
       ColumnReader[] readers = new ColumnReader[columnCount];
       for (int column = 0; column < columnCount; column++) {
         readers[column] = openColumn(readContext, column);
@@ -111,6 +122,7 @@ final class RowGroupScanner {
     if (assembler.nextRow() == rowGroup.rowCount()) {
       return true;
     }
+    refusedAtBytes = assembler.nextRow() == firstRow ? reservation.reservedBytes() : 0;
     reservation.releaseUnused();
     context.task().safePoint();
     return false;
@@ -125,7 +137,9 @@ final class RowGroupScanner {
         BufferAllocator windows = new BufferAllocator(reservation, null)) {
       List<Supplier<ColumnReader>> spooledColumns = new ArrayList<>();
       for (int column = 0; column < columnCount; column++) {
-        spooledColumns.add(spoolColumn(spool, column, rowCount, windows));
+        try (PagedBytes dictionaryStorage = new PagedBytes(spoolReservation, pageBytes)) {
+          spooledColumns.add(spoolColumn(spool, dictionaryStorage, column, rowCount, windows));
+        }
         reservation.releaseUnused();
         context.task().safePoint();
       }
@@ -144,13 +158,18 @@ final class RowGroupScanner {
    * task with a larger one.
    */
   private Supplier<ColumnReader> spoolColumn(
-      PagedBytes spool, int column, long rowCount, BufferAllocator windows) {
+      PagedBytes spool,
+      PagedBytes dictionaryStorage,
+      int column,
+      long rowCount,
+      BufferAllocator windows) {
     long columnMark = scratch.mark();
     long overflowBytes = scratch.availableBytes() - context.getBatchBytes();
     Scratch overflow = new Scratch(scratch.allocate(overflowBytes), overflowBytes);
     try (BufferAllocator allocator = new BufferAllocator(reservation, overflow)) {
       ColumnReader reader =
-          openColumn(newReadContext(allocator, 1, SMALL_WHOLE_PAGE_BYTES), column);
+          openColumn(
+              newReadContext(allocator, 1, SMALL_WHOLE_PAGE_BYTES, dictionaryStorage), column);
       if (reader instanceof ConstantReader) {
         return () -> reader;
       }
@@ -178,12 +197,16 @@ final class RowGroupScanner {
   }
 
   private ReadContext newReadContext(
-      BufferAllocator allocator, int openColumnCount, int maxWholePageBytes) {
+      BufferAllocator allocator,
+      int openColumnCount,
+      int maxWholePageBytes,
+      @Nullable PagedBytes dictionaryStorage) {
     int sharingFactor = Math.max(1, Math.ceilDiv(openColumnCount, FULL_READ_AHEAD_COLUMNS));
     int readAheadBytes =
         Math.max(
             Page.MIN_BYTES, Integer.highestOneBit(file.getPreferredReadBytes() / sharingFactor));
-    return new ReadContext(file, readAheadBytes, maxWholePageBytes, rowGroup, scratch, allocator);
+    return new ReadContext(
+        file, readAheadBytes, maxWholePageBytes, rowGroup, scratch, allocator, dictionaryStorage);
   }
 
   private ColumnReader openColumn(ReadContext readContext, int column) {

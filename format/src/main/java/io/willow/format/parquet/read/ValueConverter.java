@@ -73,6 +73,9 @@ final class ValueConverter {
       case MILLISECONDS ->
           (source, target) ->
               NativeMemory.putLong(target, convertMillis(NativeMemory.getLong(source)));
+      case INT32_MILLISECONDS ->
+          (source, target) ->
+              NativeMemory.putLong(target, convertMillis(NativeMemory.getInt(source)));
       case NANOSECONDS ->
           (source, target) ->
               NativeMemory.putLong(target, Math.floorDiv(NativeMemory.getLong(source), 1000));

@@ -96,6 +96,46 @@ class TableStatementTest {
     assertThat(queryText("SELECT sum(n) FROM recent_numbers")).isEqualTo("[[14]]");
   }
 
+  @Test
+  void aStaticPartitionCanBeNullNegativeBooleanOrDoubleQuoted() {
+    executeAll(
+        "CREATE TABLE flagged (n INT COMMENT 'a') COMMENT 'b' STORED AS PARQUET PARTITIONED BY (day"
+            + " DATE, shift INT, flag BOOLEAN, site STRING COMMENT 'c')");
+    for (int run = 0; run < 2; run++) {
+      executeAll(
+          "INSERT OVERWRITE flagged PARTITION (day = NULL, shift = -1, flag = TRUE, site = \"n\")"
+              + " SELECT "
+              + run);
+    }
+    assertThat(queryText("SELECT * FROM flagged")).isEqualTo("[[1, null, -1, true, n]]");
+  }
+
+  @Test
+  void aViewDoesNotReplaceATable() {
+    executeAll("CREATE TABLE retained AS SELECT 1 AS n");
+    assertThatThrownBy(() -> executeAll("CREATE OR REPLACE VIEW retained AS SELECT 2 AS n"))
+        .hasMessageContaining("is a table");
+    assertThat(queryText("SELECT * FROM retained")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void aViewCannotDependOnItsReadersParameters() {
+    assertThat(
+            cluster
+                .tryCommand("sql", "--param", "n=1", "CREATE VIEW unbound AS SELECT :n AS n")
+                .exitCode())
+        .isOne();
+    cluster.runCommand("sql", "--param", "n=1", "CREATE VIEW unbound AS SELECT ${n} AS n");
+    assertThat(queryText("SELECT * FROM unbound")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void commentsNest() {
+    assertThat(queryText("SELECT 1 /* a /* b */ + 1 -- */, '/*' /**/")).isEqualTo("[[1, /*]]");
+    assertThatThrownBy(() -> executeAll("SELECT 1 /* a /* b */"))
+        .hasMessageContaining("unclosed comment");
+  }
+
   private void executeAll(String... statements) {
     Stream.of(statements).forEach(cluster::queryRows);
   }

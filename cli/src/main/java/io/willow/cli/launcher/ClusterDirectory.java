@@ -40,6 +40,10 @@ public record ClusterDirectory(Path path) {
       throw new IllegalArgumentException(
           "a cluster has 1, 3 or 5 coordinators, got " + hosts.size());
     }
+    if (path.toString().contains(",")) {
+      // Ratis splits its storage directory setting at commas.
+      throw new IllegalArgumentException("the cluster directory cannot contain a comma: " + path);
+    }
     Files.createDirectories(path);
     Credentials.createToken(this);
     boolean tls = false;

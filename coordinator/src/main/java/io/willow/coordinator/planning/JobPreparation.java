@@ -61,17 +61,20 @@ final class JobPreparation {
               : PreparedJob.ofResult(
                   new PreparedJob.PlanText(PlanPrinter.formatPlan(explain.plan())));
       case PlannedStatement.CreateTable create ->
-          shouldCreate(create.ifExists())
+          shouldCreate(create.ifExists(), /* isView= */ false)
               ? prepareCreate(create.plan(), create.partitionColumns())
               : NO_EFFECT;
       case PlannedStatement.CreateView view ->
-          shouldCreate(view.ifExists()) ? prepareView(view) : NO_EFFECT;
+          shouldCreate(view.ifExists(), /* isView= */ true) ? prepareView(view) : NO_EFFECT;
       case PlannedStatement.Insert insert -> prepareWrite(insert.plan(), getInsertChange(insert));
       case PlannedStatement.Drop drop -> prepareDrop(drop);
     };
   }
 
-  private boolean shouldCreate(PlannedStatement.IfExists ifExists) {
+  private boolean shouldCreate(PlannedStatement.IfExists ifExists, boolean isView) {
+    if (ifExists == PlannedStatement.IfExists.REPLACE) {
+      checkTargetKind(isView);
+    }
     if (target != null && ifExists == PlannedStatement.IfExists.FAIL) {
       throw new WillowException(
           ErrorCode.TABLE_ALREADY_EXISTS,
@@ -127,18 +130,25 @@ final class JobPreparation {
       }
       throw createNotFoundError(spec.name());
     }
-    if (drop.view() != (target.definition() instanceof TableDefinition.View)) {
+    checkTargetKind(drop.view());
+    return PreparedJob.ofChange(new CatalogChange.Drop());
+  }
+
+  /** Keeps a statement about a view from deleting a table of that name, and the reverse. */
+  private void checkTargetKind(boolean isView) {
+    if (target != null && isView != (target.definition() instanceof TableDefinition.View)) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY,
           spec.target()
-              + (drop.view() ? " is a table. Use DROP TABLE" : " is a view. Use DROP VIEW"));
+              + (isView ? " is a table. Use DROP TABLE" : " is a view. Use DROP VIEW")
+              + " to remove it");
     }
-    return PreparedJob.ofChange(new CatalogChange.Drop());
   }
 
   private PreparedJob prepareAddFiles(JobSpec.AddFiles source) {
     shouldCreate(
-        source.replace() ? PlannedStatement.IfExists.REPLACE : PlannedStatement.IfExists.FAIL);
+        source.replace() ? PlannedStatement.IfExists.REPLACE : PlannedStatement.IfExists.FAIL,
+        /* isView= */ false);
     TableListing listing = context.attachFiles(IMPORT_SOURCE, source.path(), source.options());
     if (source.isImport()) {
       return prepareCreate(planCopy(IMPORT_SOURCE), List.of());

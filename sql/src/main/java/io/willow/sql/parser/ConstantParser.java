@@ -70,7 +70,13 @@ record ConstantParser(TokenStream tokens, Map<String, String> parameters) {
       throw tokens.createError(
           ErrorCode.INVALID_QUERY,
           tokens.peekToken(-2),
-          "The parameter " + name + " has no value; pass --param " + name + "=VALUE");
+          "The parameter "
+              + name
+              + " has no value; pass --param "
+              + name
+              + "=VALUE. In a view, write ${"
+              + name
+              + "}");
     }
     return tokens.peekToken(-3).isAnyOf("LIMIT", "OFFSET")
         ? parseNumber(value)

@@ -5,6 +5,7 @@ import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.sql.PlannedStatement.IfExists;
+import io.willow.sql.logical.Expressions;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,7 +18,7 @@ public final class StatementParser {
   private static final Pattern VARIABLE = Pattern.compile("\\$\\{(\\w+)}");
 
   private final TokenStream tokens;
-  private final ConstantParser constantParser;
+  private ConstantParser constantParser;
 
   private StatementParser(String sql, Map<String, String> parameters) {
     tokens = new TokenStream(sql);
@@ -116,15 +117,18 @@ public final class StatementParser {
             : tokens.acceptKeywords("IF", "NOT", "EXISTS") ? IfExists.KEEP : IfExists.FAIL;
     String name = readTableName();
     if (view) {
+      skipComment();
       tokens.expectKeyword("AS");
+      // The text is parsed again by each job that reads the view, whose parameters must not apply.
+      constantParser = new ConstantParser(tokens, Map.of());
       return new Statement.CreateView(name, ifExists, tokens.getRemainingText(), readQuery());
     }
     List<Field> columns = new ArrayList<>();
     if (tokens.acceptKeywords("(")) {
-      columns.addAll(tokens.readList(() -> TypeParser.readField(tokens)));
+      columns.addAll(tokens.readList(this::readColumn));
       tokens.expectKeyword(")");
     }
-    tokens.acceptKeywords("USING", "PARQUET");
+    skipFormatAndComment();
     List<String> partitionColumns = List.of();
     if (tokens.acceptKeywords("PARTITIONED", "BY", "(")) {
       partitionColumns =
@@ -133,17 +137,55 @@ public final class StatementParser {
                 if (columns.isEmpty() || tokens.peekToken(1).isAnyOf(",", ")")) {
                   return tokens.readName();
                 }
-                columns.add(TypeParser.readField(tokens));
+                columns.add(readColumn());
                 return columns.getLast().name();
               });
       tokens.expectKeyword(")");
     }
-    tokens.acceptKeywords("STORED", "AS", "PARQUET");
+    skipFormatAndComment();
     if (columns.isEmpty()) {
       tokens.expectKeyword("AS");
     }
     return new Statement.CreateTable(
         name, ifExists, columns, partitionColumns, columns.isEmpty() ? readQuery() : null);
+  }
+
+  private Field readColumn() {
+    Field column = TypeParser.readField(tokens);
+    skipComment();
+    return column;
+  }
+
+  private void skipFormatAndComment() {
+    tokens.acceptKeywords("USING", "PARQUET");
+    skipComment();
+    tokens.acceptKeywords("STORED", "AS", "PARQUET");
+    skipComment();
+  }
+
+  private void skipComment() {
+    if (tokens.peekToken(1).kind() == Token.Kind.STRING && tokens.acceptKeywords("COMMENT")) {
+      tokens.readToken();
+    }
+  }
+
+  /** Also reads the constants that Calcite would parse inside a query. */
+  private Expression readPartitionValue() {
+    Token token = tokens.peekToken(0);
+    if (tokens.acceptKeywords("NULL")) {
+      return Expressions.UNTYPED_NULL;
+    }
+    if (token.isAnyOf("TRUE", "FALSE") || token.kind() == Token.Kind.DOUBLE_QUOTED) {
+      return Expressions.createString(tokens.readToken().text());
+    }
+    if (tokens.peekToken(1).kind() == Token.Kind.NUMBER && tokens.acceptKeywords("-")) {
+      return Expressions.createString("-" + tokens.readToken().text());
+    }
+    Expression constant = constantParser.readConstant();
+    if (constant == null) {
+      throw tokens.createSyntaxError("a constant");
+    }
+    return constant;
   }
 
   private Statement readInsert() {
@@ -158,11 +200,7 @@ public final class StatementParser {
       do {
         String column = tokens.readName();
         if (tokens.acceptKeywords("=")) {
-          Expression constant = constantParser.readConstant();
-          if (constant == null) {
-            throw tokens.createSyntaxError("a constant");
-          }
-          partitionConstants.put(column, constant);
+          partitionConstants.put(column, readPartitionValue());
         }
       } while (tokens.acceptKeywords(","));
       tokens.expectKeyword(")");

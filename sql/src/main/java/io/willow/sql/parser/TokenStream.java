@@ -15,13 +15,14 @@ final class TokenStream {
   private static final Pattern TOKEN =
       Pattern.compile(
           """
-          (?<blank>[\\s\\p{Z}\\uFEFF]++|--[^\\r\\n]*+|/\\*.*?\\*/)\
+          (?<blank>[\\s\\p{Z}\\uFEFF]++|--[^\\r\\n]*+)\
           |(?<quoted>[rR]?'(?:[^'\\\\]++|\\\\.|'')*+'|"(?:[^"\\\\]++|\\\\.|"")*+"|`(?:[^`]++|``)*+`)\
           |(?<number>(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?[\\p{L}\\d_]*+)\
           |(?<word>[\\p{L}_][\\p{L}\\d_]*+)\
-          |<=>|<<|>>>?|<>|[<>!=]=|\\|\\||::|->|.\
+          |/\\*|<=>|<<|>>>?|<>|[<>!=]=|\\|\\||::|->|.\
           """,
           Pattern.DOTALL);
+  private static final Pattern COMMENT_DELIMITER = Pattern.compile("/\\*|\\*/");
   private static final Pattern ESCAPE =
       Pattern.compile("\\\\(u\\p{XDigit}{4}|[01][0-7]{2}|.)|''|\"\"");
 
@@ -40,7 +41,9 @@ final class TokenStream {
               + MAX_STATEMENT_CHARACTERS);
     }
     for (Matcher matcher = TOKEN.matcher(source); matcher.find(); ) {
-      if (matcher.start("quoted") >= 0) {
+      if (source.startsWith("/*", matcher.start())) {
+        matcher.region(findCommentEnd(matcher.start()), source.length());
+      } else if (matcher.start("quoted") >= 0) {
         tokens.add(decodeQuoted(matcher.group(), matcher.start()));
       } else if (matcher.start("blank") < 0) {
         Token token =
@@ -57,6 +60,21 @@ final class TokenStream {
         tokens.add(token);
       }
     }
+  }
+
+  /** Returns the offset after the bracketed comment at {@code start}. Such comments nest. */
+  private int findCommentEnd(int start) {
+    Matcher delimiter = COMMENT_DELIMITER.matcher(source).region(start, source.length());
+    for (int depth = 0; delimiter.find(); ) {
+      depth += delimiter.group().equals("/*") ? 1 : -1;
+      if (depth == 0) {
+        return delimiter.end();
+      }
+    }
+    throw createError(
+        ErrorCode.SYNTAX_ERROR,
+        new Token(Kind.SYMBOL, "/*", start),
+        "Syntax error: unclosed comment");
   }
 
   private static Token decodeQuoted(String text, int offset) {

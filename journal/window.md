@@ -41,3 +41,9 @@ LAG against LEAD, and running SUM against running MAX, show what streaming gains
 A running sum that shared an operator with a buffered function returned 0 instead of NULL after a
 replay, because it kept a row index while indexes restarted. The default 40 seeds missed it, and 7 of
 300 found it. It has its own test now.
+
+## Doubling replaces per-position updates
+
+A 21-row frame missed the 16-row path and took one accumulator call per row: 9.2 CPU s for 24 M rows
+(`latency_spikes`). Frames of up to 1,024 rows now merge blocks of 1, 2, 4 and so on rows, one vectorized
+step per bit of the length: 3.0 s. One run each, on a loaded machine.

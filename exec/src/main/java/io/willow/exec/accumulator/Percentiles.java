@@ -133,7 +133,9 @@ final class Percentiles {
         return entry;
       }
     }
-    throw new IllegalStateException("No value was collected for index=" + index);
+    throw new WillowException(
+        ErrorCode.INVALID_ARGUMENT,
+        "The fraction of a percentile must be the same in all rows of a group");
   }
 
   private double[] readFractions(long argument) {

@@ -36,6 +36,7 @@ import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.testing.TaskHarness;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
+import io.willow.plan.Expression;
 import io.willow.plan.HashMinimums;
 import io.willow.plan.PlanNode;
 import io.willow.plan.PlanNode.Aggregate.Step;
@@ -179,6 +180,27 @@ class HashAggregateOperatorTest {
     AggregateCase input =
         new AggregateCase(types, rows, 1, List.of(createCall(COUNT, types, NO_FILTER)));
     assertSameRows(run(TaskHarness.ample(), input::createSingleStep), input.computeExpectedRows());
+  }
+
+  /** DISTINCT is planned as two stacked aggregations. */
+  @Test
+  void orderedDistinctListsSurviveRevocationAtAnySafePoint() {
+    List<DataType> types = List.of(BIGINT, BIGINT);
+    AggregateCase distinct =
+        new AggregateCase(
+            types, generateRows(8000, row -> List.of(row % 1000L, row / 1000 % 3L)), 2, List.of());
+    AggregateCall descending =
+        new AggregateCall(
+            AggregateFunction.COLLECT_LIST,
+            Collections.nCopies(2, new Expression.ColumnReference(1, BIGINT)),
+            NO_FILTER,
+            List.of(new AggregateCall.Ordering(true, false)));
+    PlanNode.Aggregate lists =
+        new PlanNode.Aggregate(createLeaf(types), List.of(0), List.of(descending), Step.SINGLE);
+    HashTestRunner.assertRevocableAtEverySafePoint(
+        2 * MINIMUM_BYTES,
+        context -> new HashAggregateOperator(context, distinct.createSingleStep(context), lists),
+        generateRows(1000, key -> List.of((long) key, List.of(2L, 1L, 0L))));
   }
 
   @Test

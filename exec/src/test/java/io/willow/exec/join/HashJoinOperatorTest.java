@@ -14,9 +14,12 @@ import static io.willow.exec.sort.SortTestData.assertSameRows;
 import static io.willow.exec.sort.SortTestData.generateRows;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
+import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
+import io.willow.exec.RuntimeFilter;
 import io.willow.exec.hash.HashTestRunner;
 import io.willow.exec.hash.RevokingTask;
 import io.willow.memory.testing.TaskHarness;
@@ -25,6 +28,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -152,6 +156,76 @@ class HashJoinOperatorTest {
             });
     assertSameRows(actual, join.computeExpectedRows());
     assertThat(finalRevocableBytes).hasPositiveValue();
+  }
+
+  /** The budget drops to the minimum while the table is large, so spilling gets no grant. */
+  @Test
+  void finishesWhenEveryFreedByteIsTakenAway() {
+    JoinCase join =
+        JoinCase.create(JoinType.FULL_OUTER, false, 9000, row -> row * 2L, 9000, row -> row * 3L);
+    TaskHarness harness = TaskHarness.withBudget(MINIMUM_BYTES, 64 << 20);
+    List<List<?>> actual =
+        run(
+            harness,
+            plain -> {
+              RevokingTask task = new RevokingTask(plain.task(), _ -> false);
+              Operator operator = join.createOperator(new OperatorContext(task, PAGE_BYTES));
+              return sink ->
+                  operator.produce(
+                      batch -> {
+                        harness.getManager().setBudgetBytes(MINIMUM_BYTES);
+                        task.requestRevocation();
+                        sink.push(batch);
+                      });
+            });
+    assertSameRows(actual, join.computeExpectedRows());
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void runtimeFilterRejectsOnlyRowsThatJoinDiscards(JoinType type) {
+    JoinCase join = JoinCase.create(type, false, 3000, row -> row + 0L, 500, row -> row * 7L);
+    AtomicLong rejectedCount = new AtomicLong();
+    HashTestRunner.assertSameRowsUnderPressure(
+        MINIMUM_BYTES,
+        createRandom(type.ordinal()),
+        context ->
+            new HashJoinOperator(
+                context,
+                new FilteringSource(
+                    createSource(context, join.types(), join.probeRows()),
+                    new ArrayList<>(),
+                    rejectedCount),
+                createSource(context, join.types(), join.buildRows()),
+                join.createNode(),
+                null),
+        join.computeExpectedRows());
+    assertThat(rejectedCount.get() == 0)
+        .isEqualTo(
+            Set.of(JoinType.PROBE_OUTER, JoinType.FULL_OUTER, JoinType.PROBE_ANTI, JoinType.MARK)
+                .contains(type));
+  }
+
+  /** Applies runtime filters on column 0, as a scan does. */
+  private record FilteringSource(
+      Operator input, List<RuntimeFilter> filters, AtomicLong rejectedCount) implements Operator {
+    @Override
+    public void addRuntimeFilter(RuntimeFilter filter) {
+      filters.add(filter);
+    }
+
+    @Override
+    public void produce(BatchSink sink) {
+      input.produce(
+          batch -> {
+            Batch keys =
+                filters.isEmpty() ? batch : filters.getFirst().selector().apply(batch.project(0));
+            rejectedCount.addAndGet(batch.rowCount() - keys.rowCount());
+            if (keys.rowCount() > 0) {
+              sink.push(keys.withColumns(batch.columns()));
+            }
+          });
+    }
   }
 
   @Test

@@ -1,0 +1,78 @@
+# Hash aggregation
+
+**Method.** CPU seconds by async-profiler on 2 workers x 4 cores x 2 GB, one job at a time after
+smaller jobs of the same template. Each figure is one run on a machine with a load of 25 to 100 on 32
+cores, where unchanged code varied by about 20%. Row counts are exact.
+
+## Spilling: intermediates, not table pages
+
+The plan was to spill by unpinning the table's own pages. States of `max(string)` and `collect_list`
+point into other pages, which would all have to be pinned to read one page back. So a full table emits
+intermediate rows instead, to the next operator or to 16 spools. That costs one copy, and gives partial
+aggregation, spilling and revocation one code path. Unpinning table pages was not built.
+
+A state that is refused heap memory in the middle of a batch keeps pointing at the input, and the table
+is flushed before the batch ends. This avoids reserving each batch's worst case.
+
+## When a partial table is full
+
+| Policy | `url_statistics`, 100 M rows: rows out, aggregation CPU, job CPU | `top_urls`, 50 M | `distinct_audience`, 100 M |
+|---|---|---|---|
+| Flush at 32 MB; bypass above 0.8 groups per row (e62d658) | 40.0 M, 22.0, 51.7 | 36.6 M, 10.1, 24.1 | 44.5 M, 17.3, 34.3 |
+| Freeze at 4 MB | 50.1 M, 15.6, 55.1 | 47.2 M, 7.5, 24.4 | 54.1 M, 11.3, 29.6 |
+| **Freeze at 16 MB** | 39.3 M, 15.5, 46.1 | 36.0 M, 8.2, 22.5 | 43.3 M, 15.3, 31.3 |
+
+A frozen table keeps the head of a Zipf distribution, so half the memory reduces more than flushing
+does. Wrong guess: that a cache-sized table would win. A shuffled URL costs more than a cache miss.
+Clustered keys (`user_profile`: 100 M rows to 6.4 M) have a low miss rate and still flush.
+
+## Kernels
+
+| Change | Before | After |
+|---|---|---|
+| A bijective hash for one 32-bit key, so no key comparison; measured together with the next row (`inactive_users`, aggregation) | 3.5 | 2.2 |
+| Branch-free probe passes (`top_urls`, which has no integer-only key) | 8.2 | 7.0 |
+| Separate load and compaction passes for collisions (`top_urls`) | 7.7 | 5.5; the scan fell by the same ratio, so no gain is shown |
+| Separate passes in the Bloom filter, and flat input when merging it (`order_attribution`, join) | 9.7 | 3.1 |
+| Group cache of 262,144 entries instead of 65,536 (`rule_breaches`) | 6.3 | 3.2 |
+| Empty and single-row variance states shuffled as 0 and 8 bytes instead of 136 (`tenant_reach`, job) | 64.3 | 44.7 |
+| One aggregation per DISTINCT list over a repeated scan, instead of expanded rows (`tenant_reach`; `distinct_audience`, job) | 32.3; 31.5 | 24.1; 31.7 |
+| Word-wise comparison in `max(string)` (`trace_summary`, kernel over scan) | 0.32 | 0.38; not kept |
+
+## Floating-point sums
+
+Compensated summation depends on order, and an exact accumulator for all doubles needs over 256 bytes
+per group. Neither was built. Two 62-bit bins at fixed exponents take 32 bytes and about 10 to 20 ns per row
+in these profiles, against 3 to 6 for an integer sum. The first test model summed exactly and failed on
+1 seed in 400 by one unit in the last place; the model now truncates as documented, and still compares
+bits.
+
+Variance uses power sums in four bins. Two would cancel to nothing for a mean of 10^15.
+
+## Percentiles
+
+Collecting a group's values failed the job above about 360,000 values. The planner now ranks them with
+windows, which spill. `percentile_approx` takes the same path, because the usual quantile sketches
+depend on arrival order. An order-independent sketch would be much faster for few large groups.
+
+## Against DuckDB
+
+CPU seconds, DuckDB 1.5.1 with 8 threads and 32 GB writing zstd Parquet, before the Bloom and DISTINCT
+changes above. Willow also shuffles between two processes and replicates its output.
+
+| Job | Willow | DuckDB |
+|---|---|---|
+| `traffic_rollup_d08_14` | 8.9 | 9.3 |
+| `user_profile_d01_14` | 25.8 | 21.2 |
+| `url_statistics_d01_14` | 47.8 | 57.4 |
+| `distinct_audience_d08_14` | 31.5 | 24.6 |
+| `top_urls_d08_14` | 22.9 | 44.7 |
+| `segment_traffic_d08_14` | 13.5 | 21.0 |
+| `order_attribution_d08_14` | 23.4 | 18.5 |
+| `campaign_engagement_d01_14` | 29.3 | 47.1 |
+| `inactive_users_d01_14` | 5.7 | 9.5 |
+| `revenue_rollup_d01_14` | 3.3 | 2.0 |
+
+What remains is flat: cache misses on slots and rows, and string hashing. In a cold run of the telemetry
+workload on 4 workers (215 to 220 CPU s), the compiler takes 23 to 26 s and samples in frames that C2
+has not compiled 55 s. Ten times lower C2 thresholds gave 239 s, and C2 alone 388 s.

@@ -1,0 +1,46 @@
+# Hash join
+
+Figures follow the method of hash-aggregation.md unless stated.
+
+## Revocation inside one batch
+
+One probe batch against a hot key can produce billions of pairs, and the batch cannot be retried after
+some were emitted. Deferring revocation to its end would hold the table for minutes. Re-indexing the
+rows in blocks writes to them, which a shared table forbids.
+
+Rows are named by 32-bit ids that grow with allocation, and chains are built at the head, so ids descend
+along every chain. A revoked batch therefore unpins the table and sweeps its pages from last to first,
+needing one page and no index. The same ids let a broadcast table be evicted and pinned again without
+being rebuilt. The alternatives were not built.
+
+## Partition late
+
+Rows go to one table, and are partitioned only when memory is refused. Partitions that fit are then
+copied back before probing. A join that fits pays nothing for partitioning. One that does not pays about
+40 to 75 ns more per pair of rows (JMH, 2 M x 2 M rows: 24 against 100 ns with a dense key and 94
+against 132 with a sparse one, for 2 GB against 16 MB; the error bars exceed the means).
+
+A further pass is skipped for block nested loops if it would write more than the blocks would read, or if
+one partition kept 90% of the last pass.
+
+## Small partition pages exhausted the heap
+
+To keep the minimum small, partitions used quarter pages: 16 KB. In the hot-key workload, 5.5 GB of 4 KB
+rows became about 450,000 pages, and the 256 MB worker died of `OutOfMemoryError` in its 48 MB heap.
+Partitions that pass eight standard pages now switch to standard pages: one within the minimum, the rest
+by grant. The minimum rose from 464 to 560 KB, and the job finishes in 77 s (8-core VM).
+
+## Kernels
+
+| Change | Before | After |
+|---|---|---|
+| Dictionaries for build-side strings, with branch-free probing (`segment_traffic`: join, aggregation) | 5.6, 4.6 | 2.7, 3.2 |
+| The same (`campaign_engagement`) | 5.0, 5.0 | 3.8, 2.7 |
+| Comparing a key once per chain instead of once per pair (`rule_breaches`, join) | 9.3 | 5.7 |
+
+## A wrong estimate
+
+A dictionary that the writer had abandoned was read as a column's distinct count, and the planner
+broadcast 24 M rows (1.8 GB). The shared table was refused, every task joined privately, and the job
+finished in 97 CPU s instead of 11. The estimate is fixed. The driver cannot yet undo a broadcast that
+turns out too large.

@@ -29,7 +29,7 @@ public final class Transport implements AutoCloseable {
   public Transport(String token, @Nullable SSLContext tlsContext) {
     this.authenticator = new Authenticator(token);
     this.tlsContext = tlsContext;
-    Thread.ofVirtual().name("rpc-timeouts").start(this::enforceTimeouts);
+    Thread.ofPlatform().daemon().name("rpc-timeouts").start(this::enforceTimeouts);
   }
 
   public static Transport create(NodeConfig config) throws IOException {

@@ -137,13 +137,8 @@ public final class DriverManager implements WorkerRegistry.Listener {
     }
   }
 
-  private boolean
-      canPrepareJob() { // With a backlog, concurrent planning would only take CPU time from task
-    // starts.
-    boolean isThrottled =
-        !preparingDrivers.isEmpty() && runnableDrivers.size() >= MAX_BACKLOG_JOBS / 8;
-    return !isThrottled
-        && !deferredDrivers.isEmpty()
+  private boolean canPrepareJob() {
+    return !deferredDrivers.isEmpty()
         && preparingDrivers.size() + runnableDrivers.size() < MAX_BACKLOG_JOBS;
   }
 

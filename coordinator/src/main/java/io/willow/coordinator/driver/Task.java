@@ -17,8 +17,12 @@ final class Task {
   /** The one successful attempt that consumers read or the commit names. */
   record Output(TaskAttemptId id, WorkerSession worker, List<WrittenBlock> blocks) {
     boolean dependsOn(String workerId) {
-      return worker.getId().equals(workerId)
-          || blocks.stream().anyMatch(block -> block.workerIds().contains(workerId));
+      for (WrittenBlock block : blocks) {
+        if (block.workerIds().contains(workerId)) {
+          return true;
+        }
+      }
+      return worker.getId().equals(workerId);
     }
   }
 

@@ -8,9 +8,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** An {@link EventLoop} on one platform thread. All methods are thread-safe. */
 public final class ThreadEventLoop implements EventLoop, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ThreadEventLoop.class);
+  private static final long SLOW_ACTION_MILLIS = 500;
+
   private final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(
           1,
@@ -44,13 +49,22 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
         executor.schedule(
             () -> {
               try {
-                action.run();
+                runAndTime(action);
               } catch (RuntimeException | Error e) {
                 failureHandler.accept(e);
               }
             },
             delayMillis,
             TimeUnit.MILLISECONDS);
+  }
+
+  private void runAndTime(Runnable action) {
+    long startMillis = getElapsedMillis();
+    action.run();
+    long millis = getElapsedMillis() - startMillis;
+    if (millis >= SLOW_ACTION_MILLIS) {
+      LOG.warn("{} blocked the event loop for {} ms", action.getClass().getName(), millis);
+    }
   }
 
   /** Runs {@code query} on the loop and returns its result or rethrows its exception. */

@@ -1,0 +1,43 @@
+# The control plane at 1,000 workers
+
+## Problem
+
+Sustain 5,000 task starts a second with 100,000 tasks running and a p99 placement time under 10 ms.
+All runs use 1,000 stub workers and three coordinators on one 8-core VM, unless stated. Each figure
+is from a single run. docs/control-plane.md has the final ones.
+
+## Bottlenecks, in the order found
+
+| Finding | Change | Effect |
+|---|---|---|
+| Heartbeats every 100 ms: the leader's network threads took 4,513 profile samples, its event loop 1,131 | The interval grows with the cluster, to 1 s | A tenth of the heartbeats. Not isolated: the workload changed in the same step, and total CPU did not fall. |
+| 1,024 admitted jobs of about 65 tasks left most slots empty between stages | Admit up to 4,096 | 105,000 running tasks instead of 6,000 to 14,000, together with benchmark jobs twice as wide |
+| Planning 4,000 jobs at once | Plan only while fewer than 128 jobs wait for slots; compute a scan's splits once per job | 94,000 tasks running after 10 s instead of 23,000 |
+| A run of 23,000 statements exceeded the 7 MB log entry | Compress entries | It is accepted. 6,000 statements of 2 KB would have been refused too. |
+| Restart took 3.8, 5.5 and 7.3 s after 20,000, 40,000 and 60,000 jobs: Ratis snapshots by entry count, and batched entries are few and large | Also snapshot when the log outgrows the last snapshot | 2.8, 3.4 and 3.0 s |
+| Losing all 1,000 workers at once blocked the event loop for over 12 s | Skip jobs that never used the worker (still 12.6 s); replace a stream in the per-output check, 72% of the remaining samples | Not measured again |
+
+## The collector
+
+| Flags | Refill p99 by 10 s interval, ms | Resident size |
+|---|---|---|
+| Serial collector, C1 only | 24 to 67 | 1 GB |
+| ZGC, C2 | 7 to 1,342 | 4 GB |
+| ZGC, C2, one coordinator | 2.6 to 8.8 | 4 GB |
+
+The serial collector pauses 526 times for 10.5 s in all, so it cannot meet the target. ZGC can, but
+has far worse spikes when four JVMs share 8 cores. The small flags remain the default, and a heap of
+4 GB or more selects the others.
+
+## Wrong guesses
+
+- That the spikes came from concurrent planning. Planning one job at a time under backlog (commit
+  3c0aa31) gave 15 to 2,814 ms and was removed.
+- That more cores would remove them. On 16 cores of a busy machine the intervals are 2.5 to 368 ms,
+  and 2.7 to 13 ms in a second, shorter run. Their cause is not established.
+
+## Sharding
+
+One event loop handles the whole design load, and 1, 3 and 5 coordinators commit about 2,000 small
+jobs a second alike, with all of them competing for the same 8 cores. The leader therefore keeps the
+first 64 jobs, which orders their tasks exactly and warms up only one planner.

@@ -124,6 +124,19 @@ class ParquetCopyTest {
   }
 
   @Test
+  void scansRowGroupsWhileReadingALargeFooter() throws Exception {
+    String columns =
+        IntStream.range(0, 300)
+            .mapToObj(c -> "i % 300 = " + c + " AS c" + c)
+            .collect(Collectors.joining(", "));
+    assertCopies(
+        "SELECT i, " + columns + " FROM range(10000) t(i)",
+        "ROW_GROUP_SIZE 2048",
+        Memory.AMPLE,
+        1 << 20);
+  }
+
+  @Test
   void writesStatisticsThatDuckDbPrunesWith() throws Exception {
     assertCopies(
         "SELECT i - 5 AS n, i / 2 - 1 AS d, 'k' || i AS s FROM range(20) t(i) UNION ALL SELECT"

@@ -14,27 +14,37 @@ import java.util.List;
 
 /** Scans the row groups of one Parquet split. */
 public final class ParquetScanner implements FooterReader.Visitor {
+  /** Bounds the heap for metadata when a split has thousands of small row groups. */
+  private static final int MAX_PENDING_CHUNKS = 1024;
+
   private final ScanContext context;
+  private final InputFile file;
   private final ScanSplit split;
   private final List<RowGroupMetadata> rowGroups = new ArrayList<>();
   private ColumnMapping mapping = new ColumnMapping(List.of());
 
-  private ParquetScanner(ScanContext context, ScanSplit split) {
+  private ParquetScanner(ScanContext context, ScanSplit split, InputFile file) {
     this.context = context;
+    this.file = file;
     this.split = split;
   }
 
   public static void scanSplit(ScanContext context, ScanSplit split, InputFile file)
       throws IOException {
-    ParquetScanner scanner = new ParquetScanner(context, split);
+    ParquetScanner scanner = new ParquetScanner(context, split, file);
     FooterReader.readFooter(file, split.file().length(), scanner);
-    for (RowGroupMetadata rowGroup : scanner.rowGroups) {
+    scanner.scanPendingRowGroups();
+  }
+
+  private void scanPendingRowGroups() {
+    for (RowGroupMetadata rowGroup : rowGroups) {
       context.task().safePoint();
-      Residual filter = context.filter().bindStatistics(scanner.mapping.getStatistics(rowGroup));
+      Residual filter = context.filter().bindStatistics(mapping.getStatistics(rowGroup));
       if (filter != null) {
-        new RowGroupScanner(context, file, rowGroup, scanner.mapping, filter).scanRows();
+        new RowGroupScanner(context, file, rowGroup, mapping, filter).scanRows();
       }
     }
+    rowGroups.clear();
   }
 
   /** Estimates the memory for decoding {@code column} alone; see {@link ScanSplit}. */
@@ -55,6 +65,9 @@ public final class ParquetScanner implements FooterReader.Visitor {
     long relativeOffset = rowGroup.offset() - split.offset();
     if (relativeOffset >= 0 && relativeOffset < split.length()) {
       rowGroups.add(rowGroup);
+      if (rowGroups.size() * rowGroup.chunks().size() >= MAX_PENDING_CHUNKS) {
+        scanPendingRowGroups();
+      }
     }
   }
 }

@@ -57,7 +57,8 @@ public final class SqlPlanner {
           return new StatementSummary(
               statement.target(),
               query == null ? List.of() : query.listTableNames(),
-              statement instanceof Statement.Drop);
+              statement instanceof Statement.Drop,
+              statement instanceof Statement.CreateView);
         });
   }
 

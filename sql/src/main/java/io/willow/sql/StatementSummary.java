@@ -10,4 +10,5 @@ import org.jspecify.annotations.Nullable;
  * @param inputs the names in the statement's text, which may be views; the target of an INSERT is
  *     included only if the query reads it
  */
-public record StatementSummary(@Nullable String target, List<String> inputs, boolean isDrop) {}
+public record StatementSummary(
+    @Nullable String target, List<String> inputs, boolean isDrop, boolean createsView) {}

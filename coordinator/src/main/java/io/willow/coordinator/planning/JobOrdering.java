@@ -2,6 +2,7 @@ package io.willow.coordinator.planning;
 
 import io.willow.api.RunRequest;
 import io.willow.columnar.WillowException;
+import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.sql.SqlPlanner;
 import io.willow.sql.StatementSummary;
@@ -66,13 +67,14 @@ public final class JobOrdering {
 
   private final List<Node> orderedNodes;
 
-  public JobOrdering(RunRequest request) {
+  /** {@code storedViewInputs} has the names that each view of the catalog reads. */
+  public JobOrdering(RunRequest request, Map<String, List<String>> storedViewInputs) {
     List<Node> nodes =
         IntStream.range(0, request.jobs().size())
             .parallel()
             .mapToObj(index -> parseNode(index, request))
             .toList();
-    addEdges(nodes);
+    addEdges(nodes, storedViewInputs);
     orderedNodes = sortTopologically(nodes);
   }
 
@@ -89,21 +91,23 @@ public final class JobOrdering {
           index,
           source.name(),
           new JobSpec.Invalid(source.sql(), String.valueOf(e.getMessage())),
-          new StatementSummary(guessTarget(source), List.of(), false));
+          new StatementSummary(guessTarget(source), List.of(), false, false));
     }
   }
 
   private static final Pattern TARGET =
       Pattern.compile(
-          "(?i)\\b(?:table|view|into)\\s+(?:table\\s+)?(?:if\\s+(?:not\\s+)?exists\\s+)?[`\"]?(\\w+)");
+          "(?i)\\b(?:table|view|into|overwrite)\\s+(?:table\\s+)?(?:if\\s+(?:not\\s+)?exists\\s+)?((?:`[^`]*+`|[\\p{L}\\w.\"])++)");
 
   /** Finds the target of a statement that does not parse, so that its dependents are skipped. */
   private static String guessTarget(RunRequest.JobSource source) {
-    Matcher matcher = TARGET.matcher(source.sql().replaceAll("--.*", ""));
-    return (matcher.find() ? matcher.group(1) : source.name()).toLowerCase(Locale.ROOT);
+    Matcher matcher = TARGET.matcher(source.sql().replaceAll("--.*|(?s:/\\*.*?(?:\\*/|\\z))", " "));
+    return (matcher.find() ? matcher.group(1).replaceAll("[`\"]", "") : source.name())
+        .toLowerCase(Locale.ROOT);
   }
 
-  private static void addEdges(List<Node> nodes) {
+  private static void addEdges(List<Node> nodes, Map<String, List<String>> storedViewInputs) {
+    Map<String, List<String>> viewInputs = new HashMap<>(storedViewInputs);
     Map<String, NavigableMap<Integer, Node>> writersByTable = new HashMap<>();
     for (Node node : nodes) {
       if (node.summary.target() != null) {
@@ -113,16 +117,23 @@ public final class JobOrdering {
           writers.lastEntry().getValue().addSuccessor(node);
         }
         writers.put(node.index, node);
+        if (node.summary.createsView()) {
+          viewInputs.put(node.summary.target(), node.summary.inputs());
+        }
       }
     }
     for (Node reader : nodes) {
-      for (String input : reader.summary.inputs()) {
+      for (String input : expandViews(reader.summary.inputs(), viewInputs)) {
         NavigableMap<Integer, Node> writers = writersByTable.get(input);
         if (writers != null && !input.equals(reader.summary.target())) {
           addReader(reader, writers);
         }
       }
     }
+  }
+
+  private static Set<String> expandViews(List<String> names, Map<String, List<String>> viewInputs) {
+    return Catalog.expandViews(names, name -> viewInputs.getOrDefault(name, List.of()));
   }
 
   private static void addReader(Node reader, NavigableMap<Integer, Node> writers) {

@@ -3,7 +3,9 @@ package io.willow.coordinator.raft;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -68,6 +70,12 @@ final class RatisStateMachine extends BaseStateMachine {
     File file = snapshot.getFile().getPath().toFile();
     if (snapshot.hasMd5()) {
       MD5FileUtil.verifySavedMD5(file, MD5FileUtil.computeMd5ForFile(file));
+    }
+    // Ratis does not sync a snapshot that it receives, although it purges the entries before it.
+    for (File synced : List.of(file, file.getParentFile(), file.getParentFile().getParentFile())) {
+      try (FileChannel channel = FileChannel.open(synced.toPath())) {
+        channel.force(true);
+      }
     }
     consumer.restoreSnapshot(Files.readAllBytes(file.toPath()));
     snapshotBytes = file.length();

@@ -67,7 +67,10 @@ final class JobSubmitter {
         spec,
         request.jobs().size(),
         () -> {
-          JobOrdering ordering = new JobOrdering(request);
+          JobOrdering ordering =
+              new JobOrdering(
+                  request,
+                  access.readLatest(control -> control.getState().catalog().listViewInputs()));
           return access.call(
               control ->
                   ordering.createSpecs(

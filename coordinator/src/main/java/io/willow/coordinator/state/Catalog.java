@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -81,17 +82,33 @@ public final class Catalog {
     return Collections.unmodifiableSet(blocksByWorker.getOrDefault(workerId, Set.of()));
   }
 
-  /** Returns {@code names} and every name that they reach through views. */
+  /** Returns the names that each view reads directly. */
+  public Map<String, List<String>> listViewInputs() {
+    return currentVersionIds.keySet().stream()
+        .filter(name -> !getViewInputs(name).isEmpty())
+        .collect(Collectors.toMap(name -> name, this::getViewInputs));
+  }
+
+  private List<String> getViewInputs(String name) {
+    TableVersion table = findTable(name);
+    return table != null && table.definition() instanceof TableDefinition.View view
+        ? view.referencedTables()
+        : List.of();
+  }
+
   Set<String> expandViews(Collection<String> names) {
+    return expandViews(names, this::getViewInputs);
+  }
+
+  /** Returns {@code names} and every name that they reach through views. */
+  public static Set<String> expandViews(
+      Collection<String> names, Function<String, List<String>> viewInputs) {
     Set<String> expanded = new TreeSet<>();
     Deque<String> pending = new ArrayDeque<>(names);
     while (!pending.isEmpty()) {
       String name = pending.remove();
-      TableVersion table = findTable(name);
-      if (expanded.add(name)
-          && table != null
-          && table.definition() instanceof TableDefinition.View view) {
-        pending.addAll(view.referencedTables());
+      if (expanded.add(name)) {
+        pending.addAll(viewInputs.apply(name));
       }
     }
     return expanded;

@@ -69,12 +69,49 @@ class JobOrderingTest {
     assertThat(jobs.getFirst().downstreamBytes()).isGreaterThan(jobs.getLast().downstreamBytes());
   }
 
+  @Test
+  void readerOfStoredViewFollowsTheWriterOfItsTable() {
+    List<String> statements =
+        List.of("CREATE TABLE r AS SELECT * FROM stored_view", "INSERT OVERWRITE t SELECT 1");
+
+    assertThat(orderJobs(statements, index -> "file" + index))
+        .extracting(JobSpec::name)
+        .containsExactly("t", "r");
+  }
+
+  @Test
+  void readerOfNewViewKeepsItsPositionAfterDelayedWriter() {
+    List<String> statements =
+        List.of(
+            "CREATE TABLE t AS SELECT 1",
+            "CREATE VIEW v AS SELECT * FROM t",
+            "INSERT INTO t SELECT * FROM s",
+            "CREATE TABLE r AS SELECT * FROM v",
+            "CREATE TABLE s AS SELECT 2");
+
+    assertThat(orderJobs(statements, index -> "file" + index))
+        .extracting(JobSpec::name)
+        .containsExactly("t", "v", "s", "t", "r");
+  }
+
+  @Test
+  void invalidOverwriteKeepsItsQualifiedTarget() {
+    List<String> statements =
+        List.of("/* loads into totals */ INSERT OVERWRITE logs.`Daily Totals` SELEC 1");
+
+    assertThat(orderJobs(statements, _ -> "file"))
+        .extracting(JobSpec::target)
+        .containsExactly("logs.daily totals");
+  }
+
   private static List<JobSpec> orderJobs(List<String> statements, IntFunction<String> sourceName) {
     List<RunRequest.JobSource> sources =
         IntStream.range(0, statements.size())
             .mapToObj(
                 index -> new RunRequest.JobSource(sourceName.apply(index), statements.get(index)))
             .toList();
-    return new JobOrdering(new RunRequest("run", sources, 0, 0, Map.of())).createSpecs(_ -> 1_000);
+    return new JobOrdering(
+            new RunRequest("run", sources, 0, 0, Map.of()), Map.of("stored_view", List.of("t")))
+        .createSpecs(_ -> 1_000);
   }
 }

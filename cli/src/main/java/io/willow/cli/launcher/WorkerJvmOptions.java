@@ -15,12 +15,12 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
 
   /** The heap holds plans, page handles and task stacks, so it grows slowly with the pool. */
   long getHeapBytes() {
-    return Math.min(24 * MEGABYTE + limitBytes / 16, 128 * MEGABYTE + limitBytes / 40);
+    return Math.min(20 * MEGABYTE + limitBytes / 16, 128 * MEGABYTE + limitBytes / 40);
   }
 
   /** Covers metaspace, code cache, compiler arenas, thread stacks, mapped JDK files and slack. */
   long getNativeOverheadBytes() {
-    return Math.min(90 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128)
+    return Math.min(95 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128)
         + (usesTls ? TLS_OVERHEAD_BYTES : 0);
   }
 

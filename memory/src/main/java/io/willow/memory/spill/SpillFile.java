@@ -54,6 +54,7 @@ final class SpillFile implements Closeable {
     }
     // Discards what a crashed process left.
     channel.truncate(0);
+    path.toFile().deleteOnExit();
     // A tenth of the free space is left for data that cannot be recomputed.
     budgetBytes = Math.min(config.budgetBytes(), directory.toFile().getUsableSpace() / 10 * 9);
     bytesPerSecond = config.bytesPerSecond();

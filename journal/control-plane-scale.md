@@ -15,7 +15,7 @@ is from a single run. docs/control-plane.md has the final ones.
 | Planning 4,000 jobs at once | Plan only while fewer than 128 jobs wait for slots; compute a scan's splits once per job | 94,000 tasks running after 10 s instead of 23,000 |
 | A run of 23,000 statements exceeded the 7 MB log entry | Compress entries | It is accepted. 6,000 statements of 2 KB would have been refused too. |
 | Restart took 3.8, 5.5 and 7.3 s after 20,000, 40,000 and 60,000 jobs: Ratis snapshots by entry count, and batched entries are few and large | Also snapshot when the log outgrows the last snapshot | 2.8, 3.4 and 3.0 s |
-| Losing all 1,000 workers at once blocked the event loop for over 12 s | Skip jobs that never used the worker (still 12.6 s); replace a stream in the per-output check, 72% of the remaining samples | Not measured again |
+| Losing all 1,000 workers at once blocked the event loop for over 12 s | Skip jobs that never used the worker (still 12.6 s); replace a stream in the per-output check, 72% of the remaining samples | 6.2 s until `cluster status` answers, so about 6 ms per lost worker |
 
 ## The collector
 
@@ -33,8 +33,8 @@ has far worse spikes when four JVMs share 8 cores. The small flags remain the de
 
 - That the spikes came from concurrent planning. Planning one job at a time under backlog (commit
   3c0aa31) gave 15 to 2,814 ms and was removed.
-- That more cores would remove them. On 16 cores of a busy machine the intervals are 2.5 to 368 ms,
-  and 2.7 to 13 ms in a second, shorter run. Their cause is not established.
+- That more cores would remove them. On 16 cores of a busy machine the intervals are 2.4 to 432 ms in two runs,
+  and 2.7 to 13 ms in a shorter one. Their cause is not established.
 
 ## Sharding
 

@@ -207,6 +207,13 @@ final class ClusterUpCommand implements Callable<Integer> {
                         + " (any user name; the password is in "
                         + directory.getTokenFile()
                         + ")"));
+    if (ClusterDirectory.isMemoryBacked(directory.path())) {
+      System.err.println(
+          "warning: "
+              + directory.path()
+              + " is in memory: spilled pages and tables take memory beyond --worker-memory, and a"
+              + " reboot loses them.");
+    }
     if (directory.readCoordinatorCount() == 1
         || nodes.stream().filter(node -> node.role() == NodeStatus.Role.WORKER).count() < 2) {
       System.err.println(

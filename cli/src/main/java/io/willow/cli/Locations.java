@@ -6,8 +6,12 @@ import java.nio.file.Path;
 final class Locations {
   private Locations() {}
 
-  /** Nodes have another working directory, so a local path is made absolute. URIs are unchanged. */
+  /**
+   * Nodes have another working directory, so a local path is made absolute. Other URIs than file:
+   * are unchanged.
+   */
   static String resolveLocation(String location) {
-    return location.contains("://") ? location : Path.of(location).toAbsolutePath().toString();
+    String path = location.replaceFirst("^file:(?=/)(//(?=/))?(?!//)", "");
+    return path.contains("://") ? path : Path.of(path).toAbsolutePath().toString();
   }
 }

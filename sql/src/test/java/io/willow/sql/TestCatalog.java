@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** A star schema with fixed statistics. Column names determine types and distinct counts. */
-final class TestCatalog implements PlanningContext {
+public class TestCatalog implements PlanningContext {
   private static final Map<String, CatalogEntry.Table> TABLES =
       Map.of(
           "events",

@@ -27,6 +27,11 @@ public record ClusterDirectory(Path path) {
     path = path.toAbsolutePath().normalize();
   }
 
+  /** Returns whether {@code directory} is on a file system that keeps its files in memory. */
+  public static boolean isMemoryBacked(Path directory) throws IOException {
+    return Set.of("tmpfs", "ramfs").contains(Files.getFileStore(directory).type());
+  }
+
   public boolean isInitialized() {
     return Files.exists(path.resolve(ClusterAddress.URLS_FILE));
   }

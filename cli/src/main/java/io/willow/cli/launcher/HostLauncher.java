@@ -205,13 +205,14 @@ public final class HostLauncher {
     }
     List<String> flags = new ArrayList<>(options.listFlags());
     flags.addAll(settings.workerJvmOptions());
+    // A cgroup is charged for the tmpfs files that it writes, so spilling would kill the worker.
+    long cgroupLimitBytes =
+        ClusterDirectory.isMemoryBacked(directory.getDataDirectory(id))
+            ? 0
+            : settings.workerMemoryBytes();
     getProcess(id)
         .start(
-            "willow-worker",
-            "io.willow.worker.WorkerMain",
-            flags,
-            configuration,
-            settings.workerMemoryBytes());
+            "willow-worker", "io.willow.worker.WorkerMain", flags, configuration, cgroupLimitBytes);
   }
 
   private Properties createConfiguration(String id, int rpcPort) throws IOException {

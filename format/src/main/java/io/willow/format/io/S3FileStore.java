@@ -1,6 +1,8 @@
 package io.willow.format.io;
 
+import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_MOVED_PERM;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_PARTIAL;
@@ -29,6 +31,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.commons.io.IOUtils;
 
 /**
@@ -42,6 +46,8 @@ final class S3FileStore implements FileStore {
   private static final int TIMEOUT_SECONDS = 20;
   private static final int PART_BYTES = 8 << 20;
   private static final int READ_BYTES = 1 << 20;
+
+  private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
 
   private final Client client;
   private final List<String> allowedLocations;
@@ -86,7 +92,7 @@ final class S3FileStore implements FileStore {
   @Override
   public void checkAllowed(String location) {
     String directory = normalizeLocation(location) + "/";
-    // Some servers resolve dot segments, and the client trims each segment.
+    // Some servers resolve dot segments.
     boolean hasDotSegment =
         Arrays.stream(directory.split("/")).anyMatch(segment -> segment.trim().equals(".."));
     if (hasDotSegment
@@ -268,17 +274,29 @@ final class S3FileStore implements FileStore {
 
   /** Throws an error that a retry cannot fix, and returns any other. */
   private static IOException newStatusError(String location, ServiceException cause) {
+    // The body can repeat the request's session token, so only its error code is reported.
+    Matcher code = ERROR_CODE.matcher(cause.message());
+    String status =
+        " (status " + cause.statusCode() + (code.find() ? " " + code.group(1) : "") + ")";
     return switch (cause.statusCode()) {
       case HTTP_FORBIDDEN ->
           throw new WillowException(
               ErrorCode.PERMISSION_DENIED,
-              "S3 denied access to " + location + "; check s3.access-key and s3.secret-key",
-              cause);
+              "S3 denied access to "
+                  + location
+                  + status
+                  + "; check s3.access-key and s3.secret-key");
       case HTTP_NOT_FOUND ->
           throw new WillowException(
-              ErrorCode.FILE_NOT_FOUND, "The bucket of " + location + " does not exist", cause);
-      default ->
-          new IOException("S3 request for " + location + " failed: " + cause.getMessage(), cause);
+              ErrorCode.FILE_NOT_FOUND, "The bucket of " + location + " does not exist");
+      case HTTP_MOVED_PERM, HTTP_BAD_REQUEST ->
+          throw new WillowException(
+              ErrorCode.INVALID_ARGUMENT,
+              "S3 refused the request for "
+                  + location
+                  + status
+                  + "; check s3.endpoint, s3.region and s3.session-token");
+      default -> new IOException("S3 request for " + location + " failed" + status);
     };
   }
 }

@@ -82,6 +82,17 @@ class S3FileStoreTest {
   }
 
   @Test
+  void reportsAnExpiredTokenWithoutRepeatingIt() {
+    replies.add(
+        new Reply(400, "<Error><Code>ExpiredToken</Code><Token-0>hidden</Token-0></Error>", 0));
+
+    assertThatThrownBy(() -> storage.listFiles("s3://bucket/logs"))
+        .hasMessageContainingAll("ExpiredToken", "s3.session-token")
+        .hasMessageNotContaining("hidden")
+        .hasNoCause();
+  }
+
+  @Test
   void followsContinuationTokens() throws IOException {
     replies.addAll(List.of(newListing("logs/_SUCCESS", true), newListing("logs/a", false)));
 

@@ -4,14 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
-import io.willow.plan.ColumnProfile;
-import io.willow.plan.PlanNode;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.SqlPlanner;
-import java.time.Instant;
+import io.willow.sql.TestCatalog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,31 +40,11 @@ class InvalidQueryTest {
       """;
 
   private static final PlanningContext CONTEXT =
-      new PlanningContext() {
+      new TestCatalog() {
         @Override
         public Optional<CatalogEntry> findEntry(String name) {
           return Optional.of(
               new CatalogEntry.View("SELECT 1 AS n, 'x' AS s, array(1) AS a, map(1, 2) AS m"));
-        }
-
-        @Override
-        public Map<String, String> getParameters() {
-          return Map.of();
-        }
-
-        @Override
-        public ColumnProfile getColumnProfile(String table, Field column) {
-          throw new AssertionError("A view has no profile");
-        }
-
-        @Override
-        public Instant getStartTime() {
-          return Instant.EPOCH;
-        }
-
-        @Override
-        public double estimateScannedFraction(PlanNode.Scan scan) {
-          return 1;
         }
       };
 

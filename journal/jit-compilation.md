@@ -27,3 +27,22 @@ Each row is one run.
 Time in the operators did not rise (`exec` and `columnar` together: 2.66, 2.52, 2.46). Kernels no longer
 wait behind per-batch code in the compile queue, which presumably offsets their later promotion.
 Peak resident size fell by about 25 MB.
+
+## What did not help
+
+The whole nightly workload at scale 0.5, 4 workers x 2 cores x 6 GB, on a quiet 8-core VM. With the flags
+above, worker CPU is 6.21 to 6.28 and the makespan 43.6 to 45.8 s in four runs.
+
+| Added flags | All worker CPU | Makespan | Note |
+|---|---|---|---|
+| C2 thresholds a third as high | 6.33 | 44.8 s | 0.26 less in C1 code, 0.22 more in C2 |
+| C1 invocation thresholds four to five times as high | 6.14 | 43.8 s | The interpreter takes what C1 saves; the gain is from a shuffle change in the same run |
+| Less unrolling and shallower inlining | 6.21 | 43.6 s | |
+| `CICompilerCount=3` | 6.24 | 44.6 s | |
+| No uncommon traps (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`) | 6.02, 6.16, 6.18 | 45.8, 46.8, 44.3 s | Less recompilation, but no better makespan |
+
+Compiling (0.6), C1 code (0.7) and the interpreter (0.2) are still a quarter of worker CPU in this
+configuration. An ahead-of-time cache with method profiles was not tried.
+
+On 256 MB workers with 96 slots, that workload still aborted two compilations in two workers:
+`IoThreadGroup.runSteps` and `Combiner.add`. Both run per batch or less often, and stay in C1.

@@ -48,17 +48,22 @@ def list_stages(client: RestClient) -> Iterator[tuple[tuple[str, int], dict[str,
 
 
 def kill_leader(deployment: Deployment, client: RestClient) -> dict[str, object]:
+    start_time = time.monotonic()
+    client.execute_sql("CREATE TABLE undisturbed_probe AS SELECT 1 AS one")
+    result: dict[str, object] = {"undisturbed_commit_seconds": time.monotonic() - start_time}
     leader_id = client.find_leader_id()
     finished = {key for key, stage in list_stages(client) if 0 < stage["task_count"] == stage["finished_task_count"]}
     start_time = time.monotonic()
     next(node for node in deployment.nodes if node.id == leader_id).kill_process()
+    client.send_request("tables")  # Commits a log entry and runs no task.
+    result["first_log_entry_seconds"] = time.monotonic() - start_time
     client.execute_sql("CREATE TABLE probe AS SELECT 1 AS one")
-    commit_seconds = time.monotonic() - start_time
+    result["first_commit_seconds"] = time.monotonic() - start_time
     rerun = set()
     while time.monotonic() < start_time + RERUN_OBSERVATION_SECONDS:
         rerun |= {key for key, stage in list_stages(client) if key in finished and stage["running_task_count"] > 0}
         time.sleep(0.1)
-    return {"first_commit_seconds": commit_seconds, "finished_stage_count": len(finished), "rerun": sorted(rerun)}
+    return result | {"finished_stage_count": len(finished), "rerun": sorted(rerun)}
 
 
 def main() -> None:

@@ -7,9 +7,18 @@ import java.util.List;
 final class CoordinatorJvmOptions {
   private static final long LOW_LATENCY_HEAP_BYTES = 4L << 30;
 
-  /** For a coordinator that shares its cores and memory with a few workers. */
+  /**
+   * For a coordinator that shares its cores and memory with a few workers. The serial collector
+   * would grow the heap to its maximum; see journal/fault-testing.md.
+   */
   private static final List<String> SMALL_FOOTPRINT_FLAGS =
-      List.of("-XX:+UseSerialGC", "-Xms96m", "-Xmn48m", "-XX:TieredStopAtLevel=1");
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:ParallelGCThreads=2",
+          "-XX:GCTimeRatio=4",
+          "-Xms96m",
+          "-Xmn48m",
+          "-XX:TieredStopAtLevel=1");
 
   /** For a large cluster, where each collection pause leaves many task slots empty. */
   private static final List<String> LOW_LATENCY_FLAGS = List.of("-XX:+UseZGC");

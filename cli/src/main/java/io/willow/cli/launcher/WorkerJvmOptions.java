@@ -7,7 +7,7 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
   private static final long MEGABYTE = 1L << 20;
 
   /** The classes and compiled code of TLS. See journal/fault-testing.md. */
-  private static final long TLS_OVERHEAD_BYTES = 24 * MEGABYTE;
+  private static final long TLS_OVERHEAD_BYTES = 36 * MEGABYTE;
 
   public WorkerJvmOptions(long limitBytes, int cores) {
     this(limitBytes, cores, false);

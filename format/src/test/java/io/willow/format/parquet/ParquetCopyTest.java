@@ -137,6 +137,20 @@ class ParquetCopyTest {
   }
 
   @Test
+  void copiesAStructOfThreeHundredFieldsAtTheMinimum() throws Exception {
+    String fields =
+        IntStream.range(0, 300)
+            .mapToObj(
+                c -> "'f" + c + "': " + (c % 2 == 0 ? "nullif(i % 7, 1) * " + c : "['v' || i]"))
+            .collect(Collectors.joining(", "));
+    assertCopies(
+        "SELECT i, if(i % 5 = 0, NULL, {" + fields + "}) AS s FROM range(500) t(i)",
+        "FORMAT parquet",
+        Memory.MINIMUM,
+        1 << 20);
+  }
+
+  @Test
   void writesStatisticsThatDuckDbPrunesWith() throws Exception {
     assertCopies(
         "SELECT i - 5 AS n, i / 2 - 1 AS d, 'k' || i AS s FROM range(20) t(i) UNION ALL SELECT"

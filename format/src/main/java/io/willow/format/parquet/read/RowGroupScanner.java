@@ -18,6 +18,7 @@ import io.willow.memory.Scratch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,20 @@ final class RowGroupScanner {
 
   /** This many columns get the file's preferred read size; more columns share that memory. */
   private static final int FULL_READ_AHEAD_COLUMNS = 16;
+
+  /** A wide struct is spooled in parts of at least this many leaves. */
+  private static final int MIN_PART_LEAVES = 8;
+
+  /** The windows of this many parts fit in the workspace of a struct that has several. */
+  private static final int MAX_EXTRA_PARTS = 256;
+
+  /** The storage for one range of rows, whose columns have {@code partCount} parts in all. */
+  private record Spool(
+      PagedBytes values,
+      PagedBytes dictionaries,
+      BufferAllocator windows,
+      long rowCount,
+      int partCount) {}
 
   private final ScanContext context;
   private final Reservation reservation;
@@ -78,9 +93,10 @@ final class RowGroupScanner {
     reservation.setRevocable(
         _ -> isRevoked |= reservation.pinnedBytes() > reservation.minimumBytes());
     while (assembler.nextRow() < rowGroup.rowCount()) {
-      // An attempt decodes dictionaries and evicts pages, so it is repeated only with more memory.
+      // An attempt that decoded and evicted much in vain is repeated only with more memory.
       boolean mayFit =
-          refusedAtBytes == 0 || context.task().estimateGrantableBytes() > 2 * refusedAtBytes;
+          refusedAtBytes <= MIN_SPOOL_BYTES
+              || context.task().estimateGrantableBytes() > 2 * refusedAtBytes;
       if (!mayFit
           || (!tryScanDirectly(FAST_WHOLE_PAGE_BYTES)
               && !(hasLargeChunk() && tryScanDirectly(SMALL_WHOLE_PAGE_BYTES)))) {
@@ -110,7 +126,7 @@ final class RowGroupScanner {
       ReadContext readContext = newReadContext(allocator, columnCount, maxWholePageBytes, null);
       ColumnReader[] readers = new ColumnReader[columnCount];
       for (int column = 0; column < columnCount; column++) {
-        readers[column] = openColumn(readContext, column);
+        readers[column] = openColumn(readContext, column, getType(column));
       }
       while (assembler.nextRow() < rowGroup.rowCount() && !isRevoked) {
         assembler.pushBatch(readers, rowGroup.rowCount());
@@ -130,18 +146,18 @@ final class RowGroupScanner {
 
   private void scanThroughSpool(long rowCount) {
     long endRow = assembler.nextRow() + rowCount;
+    List<List<DataType>> partTypes = splitColumnTypes();
+    int partCount = partTypes.stream().mapToInt(List::size).sum();
     // Refilling a window may load a whole page, so wide tables get small pages.
-    int pageBytes = Math.min(2 * getWindowBytes(), context.task().pageBytes());
+    int pageBytes = Math.min(2 * getWindowBytes(partCount), context.task().pageBytes());
     try (Reservation spoolReservation = context.task().newReservation("scan spool", pageBytes);
-        PagedBytes spool = new PagedBytes(spoolReservation, pageBytes);
+        PagedBytes values = new PagedBytes(spoolReservation, pageBytes);
+        PagedBytes dictionaries = new PagedBytes(spoolReservation, pageBytes);
         BufferAllocator windows = new BufferAllocator(reservation, null)) {
+      Spool spool = new Spool(values, dictionaries, windows, rowCount, partCount);
       List<Supplier<ColumnReader>> spooledColumns = new ArrayList<>();
       for (int column = 0; column < columnCount; column++) {
-        try (PagedBytes dictionaryStorage = new PagedBytes(spoolReservation, pageBytes)) {
-          spooledColumns.add(spoolColumn(spool, dictionaryStorage, column, rowCount, windows));
-        }
-        reservation.releaseUnused();
-        context.task().safePoint();
+        spooledColumns.add(spoolColumn(spool, column, partTypes.get(column)));
       }
       // The readers' windows take the memory that decoding no longer needs.
       ColumnReader[] readers =
@@ -153,29 +169,50 @@ final class RowGroupScanner {
     }
   }
 
+  private List<List<DataType>> splitColumnTypes() {
+    long leafCount = mapping.getNodes().stream().flatMap(ColumnNode::streamLeaves).count();
+    long partLeafCount = Math.max(MIN_PART_LEAVES, Math.ceilDiv(leafCount, MAX_EXTRA_PARTS));
+    return IntStream.range(0, columnCount)
+        .mapToObj(
+            column ->
+                StructPartsReader.splitType(
+                    getType(column), mapping.sources().get(column).node(), partLeafCount))
+        .toList();
+  }
+
+  private Supplier<ColumnReader> spoolColumn(Spool spool, int column, List<DataType> partTypes) {
+    List<Supplier<ColumnReader>> parts = new ArrayList<>();
+    for (DataType type : partTypes) {
+      parts.add(spoolPart(spool, column, type));
+      spool.dictionaries.close();
+      reservation.releaseUnused();
+      context.task().safePoint();
+    }
+    return parts.size() == 1
+        ? parts.getFirst()
+        : () -> new StructPartsReader(getType(column), parts.stream().map(Supplier::get).toList());
+  }
+
   /**
    * Buffers that are refused here come from scratch. If that overflows too, the worker reruns the
    * task with a larger one.
    */
-  private Supplier<ColumnReader> spoolColumn(
-      PagedBytes spool,
-      PagedBytes dictionaryStorage,
-      int column,
-      long rowCount,
-      BufferAllocator windows) {
+  private Supplier<ColumnReader> spoolPart(Spool spool, int column, DataType type) {
     long columnMark = scratch.mark();
     long overflowBytes = scratch.availableBytes() - context.getBatchBytes();
     Scratch overflow = new Scratch(scratch.allocate(overflowBytes), overflowBytes);
     try (BufferAllocator allocator = new BufferAllocator(reservation, overflow)) {
       ColumnReader reader =
           openColumn(
-              newReadContext(allocator, 1, SMALL_WHOLE_PAGE_BYTES, dictionaryStorage), column);
+              newReadContext(allocator, 1, SMALL_WHOLE_PAGE_BYTES, spool.dictionaries),
+              column,
+              type);
       if (reader instanceof ConstantReader) {
         return () -> reader;
       }
-      long maxBatchBytes = 2 * context.getBatchBytes() / columnCount;
-      SpooledColumn spooled = new SpooledColumn(spool, getType(column), rowCount);
-      for (long remainingRows = rowCount; remainingRows > 0; ) {
+      long maxBatchBytes = 2 * context.getBatchBytes() / spool.partCount;
+      SpooledColumn spooled = new SpooledColumn(spool.values, type, spool.rowCount);
+      for (long remainingRows = spool.rowCount; remainingRows > 0; ) {
         int count = reader.prepare((int) Math.min(remainingRows, LeafReader.STEP_VALUES), scratch);
         long mark = scratch.mark();
         spooled.appendRows(reader.read(count, scratch), count, scratch);
@@ -184,15 +221,16 @@ final class RowGroupScanner {
         context.task().safePoint();
       }
 
-      return () -> spooled.openReader(windows, getWindowBytes(), maxBatchBytes);
+      return () ->
+          spooled.openReader(spool.windows, getWindowBytes(spool.partCount), maxBatchBytes);
     } finally {
       scratch.release(columnMark);
     }
   }
 
   /** Divides the minimum reservation among the windows of the spooled columns. */
-  private int getWindowBytes() {
-    long bytes = Long.highestOneBit(reservation.minimumBytes() / (2L * columnCount));
+  private int getWindowBytes(int partCount) {
+    long bytes = Long.highestOneBit(reservation.minimumBytes() / (2L * partCount));
     return Math.clamp(bytes, Page.MIN_BYTES, context.task().pageBytes());
   }
 
@@ -209,13 +247,13 @@ final class RowGroupScanner {
         file, readAheadBytes, maxWholePageBytes, rowGroup, scratch, allocator, dictionaryStorage);
   }
 
-  private ColumnReader openColumn(ReadContext readContext, int column) {
+  private ColumnReader openColumn(ReadContext readContext, int column, DataType type) {
     ColumnMapping.Source source = mapping.sources().get(column);
     ColumnReader reader =
         switch (source.node()) {
-          case null -> new ConstantReader(getType(column), source.constant());
-          case Leaf leaf -> new LeafReader(readContext, leaf, getType(column));
-          case Group group -> new NestedReader(readContext, group, getType(column));
+          case null -> new ConstantReader(type, source.constant());
+          case Leaf leaf -> new LeafReader(readContext, leaf, type);
+          case Group group -> new NestedReader(readContext, group, type);
         };
     reader.skip(assembler.nextRow());
     return reader;

@@ -11,7 +11,7 @@ import threading
 import time
 from bisect import bisect_left
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import accumulate
 
 from faults.history import Event, History
@@ -58,16 +58,15 @@ class Ledger:
 
     def run_writer(self, writer: int, generator: random.Random) -> None:
         version = 0
-        with ThreadPoolExecutor() as executor:
-            while not self.stop_event.wait(generator.uniform(0, 0.5)):
-                version += 1
-                start_time = time.time()
-                # The second request repeats an id: the concurrent one, or any earlier one.
-                versions = [version, generator.choice([version, generator.randint(1, version)])]
-                first, second = (executor.submit(self.submit_version, writer, each) for each in versions)
-                first.result()
-                self.history.record_event("write", start_time=start_time, writer=writer, version=version)
-                second.result()
+        while not self.stop_event.wait(generator.uniform(0, 0.5)):
+            version += 1
+            start_time = time.time()
+            # A concurrent request repeats the id of this version or of any earlier one.
+            repeated_version = generator.choice([version, generator.randint(1, version)])
+            repetition = self.history.start_thread(partial(self.submit_version, writer, repeated_version))
+            self.submit_version(writer, version)
+            self.history.record_event("write", start_time=start_time, writer=writer, version=version)
+            repetition.join()
 
     def read_table(self) -> None:
         start_time = time.time()

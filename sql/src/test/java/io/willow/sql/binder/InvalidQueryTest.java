@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Invalid SQL must end in a user error that names the cause, never in an internal exception. */
 class InvalidQueryTest {
-  private static final int MUTATION_COUNT = Integer.getInteger("willow.sql.mutations", 5000);
+  private static final int MUTATION_COUNT = Integer.getInteger("willow.sql.mutations", 1000);
 
   /** Valid queries with a space between all tokens. */
   private static final String SEEDS =

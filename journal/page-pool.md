@@ -50,6 +50,8 @@ Shuffle output is over 80% of all spilled bytes, and about half of it is the rew
 | Merge below 16 KB per segment instead of 128 KB (13 jobs, all workers) | Spilled: 13.9 to 11.1 GB. Kept |
 | Reducers twice as large (all workers) | Spilled: 22.9 to 28.0 GB, same time. Rejected |
 | That, and merge only below 4 KB | Shuffle written 5.2 GB but read 22.8 GB; 70 s against 72 s. Rejected: no clear gain, and worse on a slower disk |
+| Reducers twice as large, merge below 8 KB | 74 and 63 s against 66 and 83 s: within the noise, and 19% more spilled |
+| 128 KB pages | 75 and 68 s against the same: within the noise |
 | Target concurrency 5 instead of 6 | 74 s against 74 s |
 
 ## Spill throughput
@@ -71,6 +73,8 @@ Reads cost more, 5.3% plus wakeups. Batched asynchronous reads are the next thin
 
 With a 48 MB heap and a 106 MB pool, the peak resident size was 241 to 258 MB of 256; the cgroup killed
 nothing, because 36 MB of that is shared JDK files. Native memory tracking showed 24 MB of code, 18 MB of
-class metadata, 6 MB of stacks and compiler peaks of 17 MB, while the live heap was 8 MB. The heap is now
-40 MB and the pool 104 MB. A hot-key run had exhausted the heap with page handles, so their number is now
+class metadata, 6 MB of stacks and compiler peaks of 17 MB, while the live heap was 8 MB. A 40 MB heap and a
+104 MB pool still peaked at 253 MB at scale 1; 36 MB and 103 MB peak at 252 MB. The margin is thin and
+is measured, not guaranteed: the code cache and the compilers can grow further, and a smaller pool no longer
+fits the widest query over 8 MiB values. A hot-key run had exhausted the heap with page handles, so their number is now
 bounded and reaching the bound counts as a full disk.

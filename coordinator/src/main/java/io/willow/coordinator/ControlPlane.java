@@ -176,7 +176,7 @@ public final class ControlPlane {
   public void onLeaderChanged() {
     LOG.info("The leader is {}", environment.log().getLeaderId());
     updateRole();
-    context.proposer().resendEntry();
+    context.proposer().onLeaderChanged();
   }
 
   public void applyEntry(LogEntry entry) {

@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Proposer {
   private static final long RETRY_MILLIS = 1_000;
-  private static final int MAX_RETRY_FACTOR = 3;
+  private static final long MAX_RETRY_MILLIS = 3_000;
+
+  /** A new leader refuses entries until its own first entry is committed. */
+  private static final long NEW_LEADER_RETRY_MILLIS = 100;
 
   /** The size at which a batch is closed. A single larger command gets an entry of its own. */
   private static final int TARGET_ENTRY_BYTES = 1 << 20;
@@ -35,7 +38,7 @@ public final class Proposer {
   private @Nullable LogEntry entryInFlight;
   private long lastSequence;
   private long resendAtMillis;
-  private int sendCount;
+  private long retryDelayMillis;
 
   public Proposer(long sessionId, EventLoop loop, ReplicatedLog log) {
     this.sessionId = sessionId;
@@ -81,7 +84,7 @@ public final class Proposer {
       return;
     }
     batch = new ArrayList<>();
-    sendCount = 0;
+    retryDelayMillis = RETRY_MILLIS;
     int entryBytes = 0;
     do {
       batch.add(queued.remove());
@@ -107,12 +110,17 @@ public final class Proposer {
     }
   }
 
-  public void resendEntry() {
+  public void onLeaderChanged() {
+    retryDelayMillis = NEW_LEADER_RETRY_MILLIS;
+    resendEntry();
+  }
+
+  private void resendEntry() {
     if (entryInFlight != null) {
       log.append(entryInFlight);
       // Backing off keeps a slow disk from filling with duplicates of a large entry.
-      resendAtMillis =
-          loop.getElapsedMillis() + RETRY_MILLIS * Math.min(++sendCount, MAX_RETRY_FACTOR);
+      resendAtMillis = loop.getElapsedMillis() + retryDelayMillis;
+      retryDelayMillis = Math.min(2 * retryDelayMillis, MAX_RETRY_MILLIS);
     }
   }
 

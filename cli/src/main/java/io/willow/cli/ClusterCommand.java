@@ -52,9 +52,8 @@ final class ClusterCommand {
     HostLauncher launcher = new HostLauncher(cluster.getDirectory());
     launcher.stopNode(id);
     List<String> startedIds = launcher.startNodes(List.of(id));
-    if (!launcher.isQuorumPossible()) {
-      System.err.println(
-          id + " started; it becomes ready once a majority of the coordinators runs.");
+    if (!launcher.canBecomeReady(id)) {
+      System.err.println(id + " started; it becomes ready once more coordinators run.");
     } else if (!noWait) {
       launcher.awaitNodes(startedIds);
     }

@@ -119,8 +119,11 @@ public final class HostLauncher {
     return getProcess(id).isMemoryLimitEnforced();
   }
 
-  /** Returns false if so many local coordinators are stopped that no majority can be running. */
-  public boolean isQuorumPossible() throws IOException {
+  /**
+   * Returns false if too many local coordinators are stopped: a node needs a majority besides
+   * itself.
+   */
+  public boolean canBecomeReady(String restartedId) throws IOException {
     int stoppedCount = 0;
     for (CoordinatorAddress address : coordinators) {
       if (address.host().equals(settings.host())
@@ -128,7 +131,9 @@ public final class HostLauncher {
         stoppedCount++;
       }
     }
-    return stoppedCount <= coordinators.size() / 2;
+    return stoppedCount == 0
+        || coordinators.size() - stoppedCount - (findCoordinator(restartedId).isPresent() ? 1 : 0)
+            > coordinators.size() / 2;
   }
 
   /** Combines the coordinators' view of a local node, which can lag, with the process table. */

@@ -1,0 +1,13 @@
+# Client latency and streaming
+
+- **Transport.** The client uses `HttpURLConnection` and registers only the subcommand in use. With a class
+  data archive, `willow sql "SELECT 1"` takes 0.38 s; on another machine without the archive it took 0.51 s.
+- **Streaming.** Printing 3 million rows as CSV took 9 to 12 s while `curl` fetched them in 1.2 s. A JSON
+  parser was created for each row. Parsing 16 KB of rows at a time gave 4.5 s. Enabling C2 in the client gave
+  2.6 s, but added CPU to every short command, so it stays off. These are single runs on a loaded machine.
+- **Incomplete results.** A failure after the first row drops the connection before the last HTTP chunk. Every
+  HTTP client reports that, so the stream needs no trailer.
+- **JDBC.** The driver's base classes are generated from the JDBC interfaces, so its source holds only what
+  Willow supports. Avatica would have added protobuf and an HTTP client; it was not tried.
+- **A hang that a test found.** Calcite parses a chain of operators in quadratic time: 200,000 additions were
+  still parsing after several minutes. Chains are now limited to 10,000 terms before Calcite sees them.

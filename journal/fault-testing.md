@@ -1,0 +1,61 @@
+# Fault testing on real processes
+
+The simulation models the workers and Raft, so it cannot find faults in sockets, disks, Ratis, the JVM
+or the launcher. A model that had written none of Willow's code listed the promises, built
+`bench/faults` and ran it. It then made the small fixes below itself. The current figures are in
+docs/fault-testing.md.
+
+## Promises and their checks
+
+| Promise | Check |
+|---|---|
+| P1: resident size under the limit; no memory kill | `VmHWM` every 2 s; no node exits by itself; grants within the pool |
+| P2: equal to an uninterrupted run | Digest of every exported table, with exact floating-point values; row order under ORDER BY |
+| P2: once and atomically; ids are idempotent; snapshot reads; serial order | Three writers repeat ids and mix INSERT with replacement of one table; every read must be linearizable |
+| A commit after a cancellation changes nothing | Cancellation races the commit; the answer, the final state and the catalog must agree |
+| P3: acknowledged work survives | An acknowledged run is never "not found"; tables from before the first fault are read again at the end |
+| P4: jobs finish, and no fault fails one | Every job commits; no watchdog report; any error except "unavailable" fails the test |
+| `run` outlives a coordinator | Rounds go through the command line |
+| Flipped bits are detected and repaired | Every flip in a stored file must disappear; digests cover spilled and shuffled pages |
+| Repair and garbage collection finish | The disks end with as many files as the catalog has, each with 2 or 3 copies |
+| A drained worker holds nothing needed | Its disk and another are erased together |
+| Every port needs the token and bounds its input | All listening ports of each process are probed |
+
+Not checked on real processes: bits flipped on the network or in memory, full disks, clock skew, five
+coordinators, and S3 under faults. The undisturbed round is the oracle, so an error that is the same in
+every run passes; `check.py` covers that.
+
+## Design choices
+
+- **Partitions.** Nodes advertise their own ports, so proxies would need product changes. One network
+  namespace per node, with blackhole rules on a router, needs only iproute2 and also exercises
+  `cluster init` and TLS. It needs root, so `bin/test` uses loopback and has no partitions.
+- **Random coordinators.** Each attempt of a request goes to a random coordinator, and clients reach both
+  sides of a partition. The real client stays with one coordinator and would have hidden finding 1.
+- **Latent corruption.** "Lose a disk only after repair" is undefined while a flipped bit is undetected.
+  The harness sets the scrub interval to 5 s and waits for detection. With the default of one day, a
+  corrupt copy followed by a lost disk can destroy a file that has two copies.
+- **Two kinds of soak.** The first soak (170 faults, 36 minutes) was flat and hid findings 6 and 7: it
+  restarted each process about once a minute. Leaks need faults that keep the processes alive.
+
+## Findings
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| 1 | Seed 12: a finished run was then reported as running | A follower behind a one-way partition answered from its own state | A log barrier before any "not finished" |
+| 2 | Seeds 12 and 13: a flipped bit was never detected | No checksum covered a block's padding. No read uses it | The scrubber verifies the padding |
+| 3 | Seeds 10 to 13: 259 to 269 MiB resident on 256 MiB workers with TLS; 242 without | The budget ignored TLS | 24 MiB less pool: 226 to 231 MiB on the same seeds |
+| 4 | By reading: `willow sql` waits for ever on a frozen coordinator | Statements have no read timeout, and liveness was probed only before them | Probes continue until the response starts |
+| 5 | By reading, then simulated: a commit named a block with no copy | A corruption report was ignored until the catalog listed the block | The driver reruns the task. 24 real flips and erasures had not hit the window |
+| 6 | Soak: TLS workers reached 266 MiB after 10 minutes, despite fix 3 | Slow growth to 240 MiB, plus short peaks of 20 MiB that match the compiler's arena limit | 36 MiB for TLS. 8 MiB values still work in the remaining 68 MiB pool |
+| 7 | Soak: coordinators grew 140 MiB a minute, to 2.1 GiB | Not the leak that it looked like: about 50 MB were live. The serial collector expands the old generation before it collects | G1. Coordinator CPU for one small night: 20.7, 22.9, 24.0 s before; 21.8, 22.5, 23.3 s after |
+| 8 | The first log entry after a leader's death took either 1.3 or 3.4 s, and the first commit up to 6.0 s | A resend that the new leader dropped was followed by a backoff of 2 s | The backoff restarts at 100 ms |
+
+Quarantined blocks were also never deleted when repair chose another worker; they now expire. A flipped
+bit in a Raft log stops that coordinator at its next start, and an operator must delete its data.
+
+## Measuring the cost of a fault
+
+On one machine the survivors would inherit the dead worker's cores, and a kill would look free.
+`recovery_cost.py` gives each worker a fixed CPU quota. Losing 1 of 10 workers at 36% of the run then
+costs at least 7%.

@@ -157,9 +157,11 @@ public record MemoryConfig(
     }
 
     public MemoryConfig build() {
-      // Two regions per core take at most an eighth of the pool, if the 1 MB floor allows.
+      // Two regions per core take at most an eighth of the pool, if the 512 KB floor allows.
       long defaultScratchBytes =
-          Math.clamp(Long.highestOneBit(poolBytes / (16L * cores + 8)), 1 << 20, 4 << 20);
+          poolBytes / cores < 32 << 20
+              ? 512 << 10
+              : Math.clamp(Long.highestOneBit(poolBytes / (16L * cores + 8)), 1 << 20, 4 << 20);
       return new MemoryConfig(
           poolBytes,
           cores,

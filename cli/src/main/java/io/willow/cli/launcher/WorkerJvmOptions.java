@@ -20,7 +20,7 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
 
   /** Covers metaspace, code cache, compiler arenas, thread stacks, mapped JDK files and slack. */
   long getNativeOverheadBytes() {
-    return Math.min(95 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128)
+    return Math.min(100 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128)
         + (usesTls ? TLS_OVERHEAD_BYTES : 0);
   }
 
@@ -36,6 +36,8 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
         "-Xmx" + heapMegabytes + "m",
         "-Xmn" + Math.min(heapMegabytes / 4, 256) + "m",
         "-Xss512k",
+        // The shared archive is resident as a whole, including classes that a worker never loads.
+        limitBytes < 1024 * MEGABYTE ? "-Xshare:off" : "-Xshare:auto",
         "-XX:ReservedCodeCacheSize=48m",
         "-XX:CICompilerCount=2",
         // Per-row loops reach these thresholds within milliseconds. Per-batch code mostly does not,

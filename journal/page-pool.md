@@ -74,7 +74,8 @@ Reads cost more, 5.3% plus wakeups. Batched asynchronous reads are the next thin
 With a 48 MB heap and a 106 MB pool, the peak resident size was 241 to 258 MB of 256; the cgroup killed
 nothing, because 36 MB of that is shared JDK files. Native memory tracking showed 24 MB of code, 18 MB of
 class metadata, 6 MB of stacks and compiler peaks of 17 MB, while the live heap was 8 MB. A 40 MB heap and a
-104 MB pool still peaked at 253 MB at scale 1; 36 MB and 103 MB peak at 252 MB. The margin is thin and
+104 MB pool still peaked at 253 and 258 MB at scale 1, and 36 MB with 103 MB at 252 MB. A 97 MB pool without
+class data sharing peaked at 245 MB. The pool is 98 MB, with 512 KB scratch regions. The margin
 is measured, not guaranteed: the code cache and the compilers can grow further, and a smaller pool no longer
 fits the widest query over 8 MiB values. A hot-key run had exhausted the heap with page handles, so their number is now
 bounded and reaching the bound counts as a full disk.

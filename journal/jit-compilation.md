@@ -46,3 +46,32 @@ configuration. An ahead-of-time cache with method profiles was not tried.
 
 On 256 MB workers with 96 slots, that workload still aborted two compilations in two workers:
 `IoThreadGroup.runSteps` and `Combiner.add`. Both run per batch or less often, and stay in C1.
+
+## Workers with many cores
+
+The nightly workload at scale 0.25 took 102 CPU s on one cold 1-core worker but 297 CPU s on one 16-core
+worker. A profile with frames annotated by tier (async-profiler's `ann`) had 268 of 430 s in C1 code, 83 s in
+C2 code, 22 s in the kernel and only 6 s in the C2 compiler. Small kernels such as `selectDenseRangeInt32`
+spent 18 s each in C1 code. The likely cause, not confirmed with hardware counters: all threads update the
+same profiling counters without synchronization, so iterations miss the cache and increments are lost.
+
+Workers of 2 GB or more now divide the four thresholds by cores^2 / 16 (from 1 to 16), and get one more
+compiler thread per 8 GB, up to half the cores or 8. Runs alternate, with cold JVMs, on 16 cores of a machine
+whose other 16 were busy. That inflates the old figures: the first row took 20.8 s on the quiet machine.
+
+| Workers x cores x memory | Divisor | Compiler threads | Makespan (s) | Worker CPU (s) |
+|---|---|---|---|---|
+| 1 x 16 x 16 GB, old | 1 | 2 | 40.1, 34.4, 41.1 | 481, 466, 538 |
+| Chosen | 16 | 4 | 20.0, 17.1, 19.7 | 187, 182, 195 |
+| Threads alone | 1 | 12 | 43.1 | 494 |
+| Thresholds alone | about 10 | 2 | 21.1 | 229 |
+| Both | about 10 | 12 | 21.4 | 206 |
+| Both; the native overhead does not cover this many compilers | about 20 | 8 | 16.0 | 176 |
+| `-TieredCompilation` | | 8 | 30.7 | 282 |
+| 2 x 8 x 8 GB, old | 1 | 2 | 24.5 | 323 |
+| Chosen | 4 | 3 | 14.0 | 146 |
+| 4 x 4 x 2 GB, unchanged | 1 | 2 | 13.0, 16.4, 13.0 | 180, 230, 181 |
+| Not chosen | 4 | 2 | 11.3, 11.6, 13.5 | 157, 164, 187 |
+
+With 4 cores the lower thresholds won two of three pairs. They need a quiet machine and a check of the
+resident size with a full pool before they become the default.

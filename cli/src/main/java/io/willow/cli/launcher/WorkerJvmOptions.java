@@ -28,7 +28,22 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
     return (limitBytes - getHeapBytes() - getNativeOverheadBytes()) / MEGABYTE * MEGABYTE;
   }
 
+  /**
+   * Threads in C1 code contend for its profiling counters, which slows each iteration and loses
+   * increments, so workers with many cores promote to C2 earlier. Workers below 2 GB do not,
+   * because more compilation raises the resident size. See journal/jit-compilation.md.
+   */
+  private int getCompileThresholdDivisor() {
+    return limitBytes < 2048 * MEGABYTE ? 1 : Math.clamp((long) cores * cores / 16, 1, 16);
+  }
+
+  /** The native overhead grows by one compilation's 64 MB memory limit per 8 GB of limitBytes. */
+  private int getCompilerThreadCount() {
+    return Math.clamp(Math.min(cores / 2, 2 + limitBytes / (8192 * MEGABYTE)), 2, 8);
+  }
+
   public List<String> listFlags() {
+    int thresholdDivisor = getCompileThresholdDivisor();
     long heapMegabytes = getHeapBytes() / MEGABYTE;
     return List.of(
         "-XX:+UseSerialGC",
@@ -39,13 +54,13 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
         // The shared archive is resident as a whole, including classes that a worker never loads.
         limitBytes < 1024 * MEGABYTE ? "-Xshare:off" : "-Xshare:auto",
         "-XX:ReservedCodeCacheSize=48m",
-        "-XX:CICompilerCount=2",
+        "-XX:CICompilerCount=" + getCompilerThreadCount(),
         // Per-row loops reach these thresholds within milliseconds. Per-batch code mostly does not,
         // and does not inline compiled loops again. See journal/jit-compilation.md.
-        "-XX:Tier4InvocationThreshold=100000",
-        "-XX:Tier4MinInvocationThreshold=200",
-        "-XX:Tier4CompileThreshold=300000",
-        "-XX:Tier4BackEdgeThreshold=600000",
+        "-XX:Tier4InvocationThreshold=" + 100_000 / thresholdDivisor,
+        "-XX:Tier4MinInvocationThreshold=" + 200 / thresholdDivisor,
+        "-XX:Tier4CompileThreshold=" + 300_000 / thresholdDivisor,
+        "-XX:Tier4BackEdgeThreshold=" + 600_000 / thresholdDivisor,
         "-XX:InlineSmallCode=800",
         "-XX:CompileCommand=quiet",
         // TLS uses the processor's AES and GHASH instructions only from code that C2 has compiled.

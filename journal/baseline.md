@@ -19,5 +19,9 @@ DuckDB's first run was the first use of most of the machine's memory. The likely
 is that the hypervisor backs pages on first touch, so a comparison on a new virtual machine needs a
 warm-up run.
 
+On an idle machine the same commit takes 38.3 s (33.8 to 41.7; seed 9), so much of the 63.6 s was interference.
+Commit `51d172b`, run alternately with it, takes 33.9 s (32.5 to 35.3) in about half the resident memory. That is
+1.13x, but the ranges overlap.
+
 Two things stood out. At 8 GB the cores were only 78% busy. At 512 MB the workers spilled 69 GB for 3.1 GB
 of compressed input, while the largest resident size was 485 MB.

@@ -59,3 +59,15 @@ bit in a Raft log stops that coordinator at its next start, and an operator must
 On one machine the survivors would inherit the dead worker's cores, and a kill would look free.
 `recovery_cost.py` gives each worker a fixed CPU quota. Losing 1 of 10 workers at 36% of the run then
 costs at least 7%.
+
+Undisturbed makespans on one machine ranged from 49.8 to 61.1 s, so a single pair means little. An earlier
+set had +14% for a kill and +22% for a freeze; the undisturbed run after it was itself 20% slower.
+
+## Open
+
+- G1 slowed the coordinators' growth (643 MiB after 20 minutes, not 2,098) but did not end it. The job
+  history had not reached its limit of 25,000.
+- Workers without TLS reached 252 of 256 MiB after 15 minutes, with a mean that was still rising.
+- Fix 8 did not remove the slow first commits (5.3 and 7.3 s in ten runs). In one trace, planning and
+  adopting the running jobs was still under way 2.5 s after the election.
+- Fix 4 does not cover a coordinator that freezes in the middle of a result.

@@ -53,7 +53,10 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
         "-Xss512k",
         // The shared archive is resident as a whole, including classes that a worker never loads.
         limitBytes < 1024 * MEGABYTE ? "-Xshare:off" : "-Xshare:auto",
-        "-XX:ReservedCodeCacheSize=48m",
+        // Compiled code grows with the variety of queries, and must stay within the slack. Its own
+        // segment keeps a full cache from failing the creation of adapters.
+        "-XX:ReservedCodeCacheSize=" + (limitBytes < 512 * MEGABYTE && !usesTls ? "32m" : "48m"),
+        "-XX:+SegmentedCodeCache",
         "-XX:CICompilerCount=" + getCompilerThreadCount(),
         // Per-row loops reach these thresholds within milliseconds. Per-batch code mostly does not,
         // and does not inline compiled loops again. See journal/jit-compilation.md.

@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+from workload import write_job_files
+
 # Comparing the payloads keeps a planner from dropping or aggregating them below the join.
 JOIN_CONDITION = "a.join_key = b.join_key AND a.payload < b.payload"
 
@@ -39,6 +41,4 @@ def write_jobs(jobs_directory: Path) -> None:
             queries[f"{other}_{join_type}_hot"] = build_subquery(other, predicate, "hot")
     for left, right in (("hot", "small"), ("small", "hot")):
         queries[f"{left}_mark_{right}"] = build_subquery(left, "a.row_id = 5 OR EXISTS", right)
-    jobs_directory.mkdir(parents=True)
-    for name, query in queries.items():
-        (jobs_directory / f"{name}.sql").write_text(f"CREATE TABLE {name} AS\n{query}\n")
+    write_job_files(jobs_directory, queries)

@@ -43,6 +43,20 @@ paths:
         "200":
           description: Success.
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/workers/{id}/memory-budget:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: string } }
+    put:
+      summary: Limit the memory that a worker grants, until it restarts. The pool size or more removes the limit.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/MemoryBudget" }
+      responses:
+        "200":
+          description: Success.
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/runs:
     post:
       summary: Submit jobs. The id is an idempotency key.
@@ -249,6 +263,11 @@ components:
         spilled_bytes: { type: integer, format: int64 }
         error: { oneOf: [{ type: string }, { type: "null" }] }
         wait_reason: { oneOf: [{ type: string }, { type: "null" }] }
+    MemoryBudget:
+      type: object
+      required: [bytes]
+      properties:
+        bytes: { type: integer, format: int64, minimum: 0 }
     MemorySample:
       type: object
       properties:
@@ -364,5 +383,10 @@ components:
         spilled_bytes: { type: integer, format: int64 }
         pause_count: { type: integer, format: int64 }
         watchdog_report_count: { type: integer, format: int64 }
+        live_page_count: { type: integer, format: int64 }
+        spill_used_bytes: { type: integer, format: int64 }
+        revocation_count: { type: integer, format: int64 }
+        safe_point_p99_micros: { type: integer, format: int64 }
+        first_freed_p99_micros: { type: integer, format: int64 }
         draining: { type: boolean }
         drained: { type: boolean }

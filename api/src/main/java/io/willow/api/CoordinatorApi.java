@@ -21,6 +21,12 @@ public interface CoordinatorApi {
   void setDraining(String workerId, boolean draining);
 
   /**
+   * Limits a worker's grants until it restarts. Its tasks shrink, spill or pause to fit; admitted
+   * tasks keep their minimums, and one task is always admitted.
+   */
+  void setMemoryBudget(String workerId, MemoryBudget budget);
+
+  /**
    * Returns once the run is durable. Repeating a request with the same id and jobs has no effect.
    */
   void submitRun(RunRequest request);

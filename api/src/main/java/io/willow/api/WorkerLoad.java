@@ -1,8 +1,12 @@
 package io.willow.api;
 
 /**
- * A worker's last heartbeat. Spill, pause and watchdog counters run from the worker's start.
+ * A worker's last heartbeat. Counters and percentiles run from the worker's start.
  *
+ * @param livePageCount allocated pages, in memory or spilled
+ * @param spillUsedBytes the disk space of the spilled pages
+ * @param safePointP99Micros from a revocation request until its victim is at a safe point
+ * @param firstFreedP99Micros from a revocation request until its victim returns memory
  * @param drained whether a draining worker can stop without any loss of work or redundancy
  */
 public record WorkerLoad(
@@ -15,5 +19,10 @@ public record WorkerLoad(
     long spilledBytes,
     long pauseCount,
     long watchdogReportCount,
+    long livePageCount,
+    long spillUsedBytes,
+    long revocationCount,
+    long safePointP99Micros,
+    long firstFreedP99Micros,
     boolean draining,
     boolean drained) {}

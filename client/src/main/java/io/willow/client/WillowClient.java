@@ -10,6 +10,7 @@ import io.willow.api.ExportRequest;
 import io.willow.api.JobDetail;
 import io.willow.api.JobStatus;
 import io.willow.api.Json;
+import io.willow.api.MemoryBudget;
 import io.willow.api.MemorySample;
 import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
@@ -59,6 +60,16 @@ public final class WillowClient implements CoordinatorApi {
   public List<MemorySample> getMemoryTimeline(String workerId) {
     return List.of(
         getJson("workers/" + encodeSegment(workerId) + "/timeline", MemorySample[].class));
+  }
+
+  @Override
+  public void setMemoryBudget(String workerId, MemoryBudget budget) {
+    callJson(
+        "PUT",
+        "workers/" + encodeSegment(workerId) + "/memory-budget",
+        budget,
+        WRITE_TIMEOUT_MILLIS,
+        JsonObject.class);
   }
 
   @Override

@@ -31,6 +31,7 @@ public record MemoryConfig(
     Duration watchdogTimeout,
     Spill spill,
     boolean stress) {
+  public static final Duration DEFAULT_WATCHDOG_TIMEOUT = Duration.ofMinutes(2);
 
   /**
    * The spill disks' settings.
@@ -84,7 +85,7 @@ public record MemoryConfig(
     private int pageBytes;
     private long scratchBytes;
     private Duration quantum = Duration.ofSeconds(1);
-    private Duration watchdogTimeout = Duration.ofMinutes(2);
+    private Duration watchdogTimeout = DEFAULT_WATCHDOG_TIMEOUT;
     private long spillBudgetBytes = Long.MAX_VALUE;
     private long spillBytesPerSecond;
     private @Nullable SpillCodec spillCodec;

@@ -106,7 +106,8 @@ class WebUiTest {
                         index,
                         "",
                         "",
-                        new WorkerLoad(4, 1_000, index, 1, 0, 0, 0, 0, 0, false, false)))
+                        new WorkerLoad(
+                            4, 1_000, index, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, false)))
             .toList();
     List<JobStatus> jobs =
         IntStream.range(0, 6_000)

@@ -140,6 +140,8 @@ public final class Worker implements AutoCloseable {
           maintenance.startDeletion(blockIds);
       case WorkerCommand.SetHeartbeatInterval(int busyMillis) ->
           busyHeartbeatInterval = Duration.ofMillis(busyMillis);
+      case WorkerCommand.SetMemoryBudget(long budgetBytes) ->
+          environment.memory().setBudgetBytes(budgetBytes);
       case WorkerCommand.ScrubBlocks() -> maintenance.startScrub();
       case WorkerCommand.AbortTransfers(List<String> workerIds) ->
           workerIds.forEach(environment.connections()::abortTransfers);

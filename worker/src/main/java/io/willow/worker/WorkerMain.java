@@ -5,6 +5,7 @@ import io.willow.memory.MemoryPolicy;
 import io.willow.rpc.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Locale;
 
 /** The worker process. It has no shutdown procedure: being killed at any instant is safe. */
@@ -34,6 +35,11 @@ public final class WorkerMain {
             MemoryPolicy.valueOf(config.memoryPolicy().toUpperCase(Locale.ROOT).replace('-', '_')))
         .spillBudgetBytes(config.getLong("worker.spill.budget-bytes", Long.MAX_VALUE))
         .spillBytesPerSecond(config.getLong("worker.spill.bytes-per-second", 0))
+        .watchdogTimeout(
+            Duration.ofSeconds(
+                config.getLong(
+                    "worker.watchdog.timeout-seconds",
+                    MemoryConfig.DEFAULT_WATCHDOG_TIMEOUT.toSeconds())))
         .stress(config.getBoolean("memory.stress"))
         .spillCodec(new Lz4SpillCodec())
         .build();

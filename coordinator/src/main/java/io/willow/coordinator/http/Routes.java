@@ -7,6 +7,7 @@ import io.willow.api.ApiException.Kind;
 import io.willow.api.ClusterStatus;
 import io.willow.api.CoordinatorApi;
 import io.willow.api.ExportRequest;
+import io.willow.api.MemoryBudget;
 import io.willow.api.NodeStatus;
 import io.willow.api.QueryRequest;
 import io.willow.api.RunRequest;
@@ -50,6 +51,9 @@ final class Routes {
     addJson("GET /api/v1/workers/(.+)/timeline", (_, id) -> api.getMemoryTimeline(id));
     addAction("PUT /api/v1/workers/(.+)/drain", (_, id) -> api.setDraining(id, true));
     addAction("DELETE /api/v1/workers/(.+)/drain", (_, id) -> api.setDraining(id, false));
+    addAction(
+        "PUT /api/v1/workers/(.+)/memory-budget",
+        (call, id) -> api.setMemoryBudget(id, call.readJson(MemoryBudget.class)));
     addAction("POST /api/v1/runs", (call, _) -> api.submitRun(call.readJson(RunRequest.class)));
     addJson(
         "GET /api/v1/runs/(.+)",

@@ -119,6 +119,11 @@ final class ClusterReporter {
         memory.spill().spilledBytes(),
         tasks.pauseCount(),
         tasks.watchdogReportCount(),
+        memory.pages().liveCount(),
+        memory.spill().usedBytes(),
+        memory.grants().revocationCount(),
+        memory.latencies().safePoint().p99Nanos() / 1000,
+        memory.latencies().firstFreedBytes().p99Nanos() / 1000,
         isDraining,
         isDrained);
   }

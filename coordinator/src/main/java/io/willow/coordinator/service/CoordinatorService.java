@@ -7,6 +7,7 @@ import io.willow.api.CoordinatorApi;
 import io.willow.api.ExportRequest;
 import io.willow.api.JobDetail;
 import io.willow.api.JobStatus;
+import io.willow.api.MemoryBudget;
 import io.willow.api.MemorySample;
 import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
@@ -14,6 +15,7 @@ import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
 import io.willow.api.TableInfo;
 import io.willow.api.TableSource;
+import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
@@ -21,6 +23,7 @@ import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.format.io.ExternalStorage;
 import io.willow.rpc.NodeConfig;
+import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.data.DataClient;
 import java.util.List;
 import java.util.Locale;
@@ -74,6 +77,20 @@ public final class CoordinatorService implements CoordinatorApi {
     access.commit(new Command.Barrier());
     checkWorkerExists(workerId);
     access.commit(new Command.SetDraining(workerId, draining));
+  }
+
+  @Override
+  public void setMemoryBudget(String workerId, MemoryBudget budget) {
+    checkWorkerExists(workerId);
+    access.call(
+        control -> {
+          WorkerSession worker = control.getContext().workers().findAvailable(workerId);
+          if (worker == null) {
+            throw new ApiException(ApiException.Kind.UNAVAILABLE, workerId + " is down");
+          }
+          worker.send(new WorkerCommand.SetMemoryBudget(budget.bytes()));
+          return true;
+        });
   }
 
   private void checkWorkerExists(String workerId) {

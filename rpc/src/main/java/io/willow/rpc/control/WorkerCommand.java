@@ -81,4 +81,7 @@ public sealed interface WorkerCommand {
 
   /** For 2 s, fails transfers with unresponsive workers at once instead of at their timeout. */
   record AbortTransfers(List<String> workerIds) implements WorkerCommand {}
+
+  /** Limits the worker's grants to {@code budgetBytes}, or to its pool if that is smaller. */
+  record SetMemoryBudget(long budgetBytes) implements WorkerCommand {}
 }

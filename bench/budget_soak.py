@@ -58,11 +58,11 @@ def verify_and_drop_outputs(cluster: WillowCluster, workload: Path, report: dict
         cluster.run_command("sql", f"DROP TABLE {name}")
 
 
-def list_leaks(worker: dict[str, Any]) -> list[str]:
-    """Describe what an idle `worker` without tables holds beyond its one spill file."""
+def list_leaks(worker: dict[str, Any], startup_page_count: int) -> list[str]:
+    """Describe what an idle `worker` without tables holds beyond its transfer buffers and its one spill file."""
     directory = Path(worker["data_dir"])
     counts = {
-        "live_page_count": worker["load"]["live_page_count"],
+        "extra_page_count": worker["load"]["live_page_count"] - startup_page_count,
         "spill_used_bytes": worker["load"]["spill_used_bytes"],
         "extra_spill_file_count": len(list(directory.glob("spill/*"))[1:]),
         "block_file_count": len(list(directory.glob("blocks*/*"))),
@@ -70,9 +70,9 @@ def list_leaks(worker: dict[str, Any]) -> list[str]:
     return [f"{worker['id']} has {name}={count}" for name, count in counts.items() if count > 0]
 
 
-def wait_for_cleanup(cluster: WillowCluster) -> None:
+def wait_for_cleanup(cluster: WillowCluster, startup_page_count: int) -> None:
     deadline = time.monotonic() + CLEANUP_TIMEOUT_SECONDS
-    while leaks := [leak for worker in list_workers(cluster) for leak in list_leaks(worker)]:
+    while leaks := [leak for worker in list_workers(cluster) for leak in list_leaks(worker, startup_page_count)]:
         if time.monotonic() > deadline:
             raise RuntimeError(f"{CLEANUP_TIMEOUT_SECONDS} s after the round: {leaks}")
         time.sleep(0.1)
@@ -118,11 +118,12 @@ def main() -> None:
     with WillowCluster(arguments.launcher, directory / "cluster", settings, [arguments.workload, outputs]) as cluster:
         cluster.attach_tables(arguments.workload)
         initial_pids = [worker["pid"] for worker in list_workers(cluster)]
+        startup_page_count = list_workers(cluster)[0]["load"]["live_page_count"]
         start_time = time.monotonic()
         while time.monotonic() - start_time < arguments.seconds:
             report = run_with_changing_budgets(cluster, arguments.workload, generator)
             verify_and_drop_outputs(cluster, arguments.workload, report, outputs)
-            wait_for_cleanup(cluster)
+            wait_for_cleanup(cluster, startup_page_count)
             totals.update({key: report[key] for key in ("budget_change_count", "task_retry_count")})
             totals.update(round_count=1, verified_job_count=len(report["jobs"]))
             summary = {

@@ -13,6 +13,8 @@ public class Account implements Comparable<Account> {
   /** Called, under the lock, when a revocation is requested or a pending request is decided. */
   Runnable listener = () -> {};
 
+  Runnable revocationTimeoutListener = () -> {};
+
   /** How many tasks' shares this account is entitled to. */
   final int weight;
 
@@ -41,6 +43,11 @@ public class Account implements Comparable<Account> {
     this.sequence = sequence;
     this.minimumBytes = minimumBytes;
     this.weight = weight;
+  }
+
+  /** Sets what runs, under the lock, when an unserved revocation is withdrawn. */
+  public void setRevocationTimeoutListener(Runnable revocationTimeoutListener) {
+    this.revocationTimeoutListener = revocationTimeoutListener;
   }
 
   public long minimumBytes() {

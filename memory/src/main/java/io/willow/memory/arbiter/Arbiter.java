@@ -129,6 +129,9 @@ final class Arbiter {
       }
       if (account.isVictim()
           && nowNanos - account.revocationStartNanos >= REVOCATION_TIMEOUT_NANOS) {
+        if (account.getRevocationBytes() > 0) {
+          account.revocationTimeoutListener.run();
+        }
         account.clearRevocation();
       }
     }

@@ -14,6 +14,7 @@ final class SharedReservation extends AbstractReservation {
   private final SchedulerLock schedulerLock;
   private final Account account;
   private final Runnable tickerWaker;
+  private final RevocationTimer revocationTimer;
 
   /** Keeps revocation callbacks from overlapping. */
   private final ReentrantLock revocationLock = new ReentrantLock();
@@ -37,6 +38,7 @@ final class SharedReservation extends AbstractReservation {
         schedulerLock.call(
             scheduler ->
                 scheduler.openSharedAccount(name, minimumBytes, this::handleAccountChange));
+    revocationTimer = new RevocationTimer(services, account);
   }
 
   @Override
@@ -68,6 +70,9 @@ final class SharedReservation extends AbstractReservation {
 
   @Override
   void releaseGrant(long bytes) {
+    if (account.isVictim()) {
+      revocationTimer.recordResponse();
+    }
     schedulerLock.run(
         scheduler -> {
           if (!accountClosed) {
@@ -115,6 +120,9 @@ final class SharedReservation extends AbstractReservation {
     revocationLock.lock();
     try {
       revocationScheduled.set(false);
+      if (account.isVictim()) {
+        revocationTimer.recordSafePoint();
+      }
       long targetBytes =
           fullRevocationRequested.getAndSet(false) ? Long.MAX_VALUE : account.getRevocationBytes();
       if (targetBytes > 0) {

@@ -22,6 +22,7 @@ final class TaskMemory {
   private final ScheduledTask account;
   private final long minimumBytes;
   private final Runnable grantWaiter;
+  private final RevocationTimer revocationTimer;
   private final List<TaskReservation> reservations = new ArrayList<>();
   private final AtomicLong spilledBytes = new AtomicLong();
 
@@ -31,11 +32,6 @@ final class TaskMemory {
   private long assignedBytes;
 
   private boolean revoking;
-
-  /** The start times of the last revocations whose latencies were recorded. */
-  private long lastSeenRevocationNanos = -1;
-
-  private long lastServedRevocationNanos = -1;
 
   private volatile long peakBytes;
   private volatile long shrinkCount;
@@ -48,6 +44,7 @@ final class TaskMemory {
     this.account = account;
     this.minimumBytes = minimumBytes;
     this.grantWaiter = grantWaiter;
+    this.revocationTimer = new RevocationTimer(services, account);
     this.unassignedMinimumBytes = minimumBytes;
     this.peakBytes = minimumBytes;
   }
@@ -89,11 +86,7 @@ final class TaskMemory {
 
   /** Cheapest first: the surplus, unused grants, and then the largest operators' state. */
   private void shrinkAccount() {
-    long startNanos = account.revocationStartNanos();
-    if (lastSeenRevocationNanos != startNanos) {
-      lastSeenRevocationNanos = startNanos;
-      services.safePointLatency().record(schedulerLock.getNowNanos() - startNanos);
-    }
+    revocationTimer.recordSafePoint();
     releaseSurplus(0);
     List<TaskReservation> candidates = new ArrayList<>(reservations);
     candidates.removeIf(reservation -> !reservation.isRevocable());
@@ -149,10 +142,7 @@ final class TaskMemory {
     if (bytes <= 0) {
       return;
     }
-    long startNanos = account.revocationStartNanos();
-    if (account.isVictim() && lastServedRevocationNanos != startNanos) {
-      lastServedRevocationNanos = startNanos;
-      services.firstFreedLatency().record(schedulerLock.getNowNanos() - startNanos);
+    if (account.isVictim() && revocationTimer.recordResponse()) {
       countShrink();
     }
     schedulerLock.run(scheduler -> scheduler.release(account, bytes));

@@ -25,6 +25,7 @@ record GrowthScenario(MemoryManager manager, PressureBenchmark options) {
                                     task,
                                     options.seed * options.taskCount + index,
                                     rowCount,
+                                    1,
                                     shareRowCount / 3,
                                     () -> barrier.awaitOpening(task)))))
             .toList();

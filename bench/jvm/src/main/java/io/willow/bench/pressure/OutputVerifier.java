@@ -3,15 +3,18 @@ package io.willow.bench.pressure;
 import io.willow.columnar.Batch;
 import io.willow.exec.BatchSink;
 
-/** Checks that an output has each of a source's rows once. */
+/** Checks that an output has each of a source's rows {@code copyCount} times. */
 final class OutputVerifier implements BatchSink {
   private final RowSource source;
   private final boolean sorted;
+  private final int copyCount;
   private long previousKey = Long.MIN_VALUE;
   private long rowCount;
+  private long sourceRow;
   private long keySumDifference;
 
-  OutputVerifier(RowSource source, boolean sorted) {
+  OutputVerifier(RowSource source, boolean sorted, int copyCount) {
+    this.copyCount = copyCount;
     this.source = source;
     this.sorted = sorted;
   }
@@ -28,12 +31,15 @@ final class OutputVerifier implements BatchSink {
       }
       requireCorrect(!sorted || key >= previousKey, "the order");
       previousKey = key;
-      keySumDifference += key - source.computeKey(rowCount++);
+      keySumDifference += key - source.computeKey(sourceRow);
+      sourceRow = sourceRow + 1 == source.rowCount() ? 0 : sourceRow + 1;
+      rowCount++;
     }
   }
 
   void verifyComplete() {
-    requireCorrect(rowCount == source.rowCount() && keySumDifference == 0, "the set of keys");
+    requireCorrect(
+        rowCount == copyCount * source.rowCount() && keySumDifference == 0, "the set of keys");
   }
 
   private void requireCorrect(boolean condition, String subject) {

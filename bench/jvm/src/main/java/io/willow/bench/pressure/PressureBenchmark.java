@@ -62,6 +62,16 @@ public final class PressureBenchmark implements Callable<Integer> {
       description = "For SIMULTANEOUS_GROWTH: all tasks' input as a multiple of the pool.")
   double demandFactor = 10;
 
+  @Option(
+      names = "--rounds",
+      description = "For HOT_KEY: how often each other task runs its operator.")
+  int roundCount = 30;
+
+  @Option(
+      names = "--repeats",
+      description = "For HOT_KEY: pairs of trials without and with growth.")
+  int repeatCount = 3;
+
   @Option(names = "--seconds", description = "For SOAK: the duration.")
   int durationSeconds = 1800;
 

@@ -40,13 +40,13 @@ public final class PressureProcess {
             .spillBytesPerSecond(options.diskMebibytesPerSecond << 20)
             .spillCodec(new Lz4SpillCodec())
             .build();
-    if (options.scenario == PressureBenchmark.Scenario.SIMULTANEOUS_GROWTH) {
+    if (options.scenario != PressureBenchmark.Scenario.SOAK) {
       warmUpCompiler(options);
     }
     Report report = new Report();
     try (MemoryManager manager = MemoryManager.create(config)) {
       switch (options.scenario) {
-        case HOT_KEY -> new HotKeyScenario(manager, options.taskCount).measure(report);
+        case HOT_KEY -> new HotKeyScenario(manager, options).measure(report, options.repeatCount);
         case SIMULTANEOUS_GROWTH -> new GrowthScenario(manager, options).measure(report);
         case SOAK -> new SoakScenario(manager, options).measure(report);
       }
@@ -74,7 +74,11 @@ public final class PressureProcess {
                 .cores(options.cores)
                 .taskSlots(options.taskCount)
                 .build())) {
-      new GrowthScenario(manager, options).measure(new Report());
+      if (options.scenario == PressureBenchmark.Scenario.HOT_KEY) {
+        new HotKeyScenario(manager, options).measure(new Report(), 1);
+      } else {
+        new GrowthScenario(manager, options).measure(new Report());
+      }
     }
   }
 
@@ -86,6 +90,7 @@ public final class PressureProcess {
     report.add(
         "peak_rss_mib", summarizeMatches("/proc/self/status", "VmHWM:\\s*(\\d+)").getMax() / 1024);
     report.addMebibytes("spilled", statistics.spill().spilledBytes());
+    report.addCount("refusal", statistics.grants().refusalCount());
     report.addCount("pause", statistics.tasks().pauseCount());
     report.addPercent(
         "arbiter_cpu", statistics.grants().arbiterNanos(), statistics.tasks().busyCoreNanos());

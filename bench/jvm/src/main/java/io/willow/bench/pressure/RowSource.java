@@ -14,9 +14,11 @@ import java.util.List;
  * Generates incompressible rows with distinct keys in column 0. Each later column is a function of
  * the previous one, so any output row can be verified by itself.
  *
+ * @param passCount how many times all rows are produced
  * @param inputWait runs in each pass, after {@code waitRow} rows
  */
-record RowSource(TaskContext task, long seed, long rowCount, long waitRow, Runnable inputWait)
+record RowSource(
+    TaskContext task, long seed, long rowCount, int passCount, long waitRow, Runnable inputWait)
     implements Operator {
   static final int COLUMN_COUNT = 4;
   static final int ROW_BYTES = COLUMN_COUNT * Long.BYTES;
@@ -34,9 +36,11 @@ record RowSource(TaskContext task, long seed, long rowCount, long waitRow, Runna
 
   @Override
   public void produce(BatchSink sink) {
-    produceRange(0, waitRow, sink);
-    inputWait.run();
-    produceRange(waitRow, rowCount, sink);
+    for (int pass = 0; pass < passCount; pass++) {
+      produceRange(0, waitRow, sink);
+      inputWait.run();
+      produceRange(waitRow, rowCount, sink);
+    }
   }
 
   private void produceRange(long startRow, long endRow, BatchSink sink) {

@@ -67,6 +67,7 @@ final class SoakScenario {
                     task,
                     seed,
                     rowCount,
+                    1,
                     rowCount / 64,
                     () ->
                         task.await(

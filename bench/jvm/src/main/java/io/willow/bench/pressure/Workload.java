@@ -20,10 +20,12 @@ import java.util.List;
 enum Workload {
   SORT(1),
   AGGREGATE(1),
+  JOIN(2),
   /** Three stacked self-joins. */
   JOINS(6);
 
   private static final PlanNode INPUT = new PlanNode.Exchange(0, 0, RowSource.TYPES, false);
+  private static final PlanNode BUILD_INPUT = new PlanNode.Exchange(1, 1, RowSource.TYPES, false);
 
   /** The sum of all operators' inputs, as a multiple of the source's size. */
   private final int inputFactor;
@@ -40,8 +42,14 @@ enum Workload {
 
   /** Runs the plan, checks its output, and returns the operators' input bytes. */
   long runAndVerify(RowSource source) {
-    OutputVerifier verifier = new OutputVerifier(source, this == SORT);
-    new OperatorFactory(new OperatorContext(source.task()), new GeneratedSources(source))
+    return runAndVerify(source, source);
+  }
+
+  /** Reads the build sides of joins from {@code build}, which has one pass of the same rows. */
+  long runAndVerify(RowSource source, RowSource build) {
+    OutputVerifier verifier =
+        new OutputVerifier(source, this == SORT, this == AGGREGATE ? 1 : source.passCount());
+    new OperatorFactory(new OperatorContext(source.task()), new GeneratedSources(source, build))
         .createOperator(createPlan())
         .produce(verifier);
     verifier.verifyComplete();
@@ -54,6 +62,7 @@ enum Workload {
       case AGGREGATE ->
           new PlanNode.Aggregate(
               INPUT, List.of(0, 1, 2, 3), List.of(), PlanNode.Aggregate.Step.SINGLE);
+      case JOIN -> joinInput(JoinType.INNER, INPUT);
       case JOINS ->
           joinInput(
               JoinType.FULL_OUTER,
@@ -64,13 +73,20 @@ enum Workload {
   /** Takes two columns from each side, so a wrong match gives a row that fails verification. */
   private static PlanNode joinInput(JoinType type, PlanNode probe) {
     return new PlanNode.Join(
-        type, probe, INPUT, List.of(0), List.of(0), List.of(false), null, List.of(0, 1, 6, 7));
+        type,
+        probe,
+        BUILD_INPUT,
+        List.of(0),
+        List.of(0),
+        List.of(false),
+        null,
+        List.of(0, 1, 6, 7));
   }
 
-  private record GeneratedSources(RowSource source) implements TaskSources {
+  private record GeneratedSources(RowSource source, RowSource build) implements TaskSources {
     @Override
     public Operator createExchangeReader(OperatorContext context, PlanNode.Exchange exchange) {
-      return source;
+      return exchange.equals(BUILD_INPUT) ? build : source;
     }
 
     @Override

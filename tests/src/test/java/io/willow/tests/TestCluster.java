@@ -12,16 +12,20 @@ import io.willow.client.ResultRows;
 import io.willow.client.WillowClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -37,12 +41,13 @@ public final class TestCluster implements AutoCloseable {
   private final Path rootDirectory;
   private final WillowClient client;
 
-  private TestCluster(String... options) {
+  private TestCluster(Consumer<TestCluster> initializer, String... options) {
     try {
       rootDirectory =
           Files.createTempDirectory(
               Files.createDirectories(HOME.resolve("tests/target/clusters")), "cluster-");
       Files.createDirectories(getFilesDirectory());
+      initializer.accept(this);
       Runtime.getRuntime().addShutdownHook(new Thread(this::close));
       runCommand(
           Stream.concat(
@@ -59,7 +64,39 @@ public final class TestCluster implements AutoCloseable {
 
   /** Starts a cluster with the given options of {@code cluster up}. */
   public static TestCluster start(String... options) {
-    return new TestCluster(options);
+    return new TestCluster(_ -> {}, options);
+  }
+
+  /** Starts the stopped cluster in the directory {@code cluster} of a tar archive. */
+  public static TestCluster restore(Path archive) {
+    return new TestCluster(cluster -> cluster.extractArchive(archive));
+  }
+
+  private void extractArchive(Path archive) {
+    ProcessBuilder tar = new ProcessBuilder("tar", "--skip-old-files", "-xzf", archive.toString());
+    assertThat(runProcess(tar.directory(rootDirectory.toFile())).exitCode()).isZero();
+    // The archived ports may be in use.
+    Map<String, String> ports = new HashMap<>();
+    try {
+      for (String name : List.of("coordinators", ClusterAddress.URLS_FILE)) {
+        Path file = getDirectory().resolve(name);
+        Files.writeString(
+            file,
+            Pattern.compile("\\d{5}")
+                .matcher(Files.readString(file))
+                .replaceAll(port -> ports.computeIfAbsent(port.group(), _ -> findFreePort())));
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+  }
+
+  private static String findFreePort() {
+    try (ServerSocket socket = new ServerSocket(0)) {
+      return Integer.toString(socket.getLocalPort());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
   }
 
   /** Returns the JVM's cluster of three 256 MB workers. Tests neither disturb nor close it. */

@@ -17,9 +17,6 @@ public final class StateCodec<T> {
   public static final StateCodec<ClusterState.Snapshot> SNAPSHOT =
       new StateCodec<>(ClusterState.Snapshot.class);
 
-  /** Increase this when the components of a record reachable from either root type change. */
-  private static final int FORMAT_VERSION = 1;
-
   private final RecordCodec<T> codec;
 
   private StateCodec(Class<T> type) {
@@ -28,7 +25,8 @@ public final class StateCodec<T> {
 
   public byte[] encode(T value) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    bytes.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(FORMAT_VERSION).array());
+    bytes.writeBytes(
+        ByteBuffer.allocate(Integer.BYTES).putInt(FormatHistory.CURRENT_VERSION).array());
     try (OutputStream body = new GZIPOutputStream(bytes)) {
       body.write(codec.encode(value));
     } catch (IOException e) {
@@ -38,16 +36,11 @@ public final class StateCodec<T> {
   }
 
   public T decode(byte[] bytes) {
-    int version = ByteBuffer.wrap(bytes).getInt();
-    if (version != FORMAT_VERSION) {
-      throw new IllegalStateException(
-          "The replicated state has format version %d, but this release reads version %d"
-              .formatted(version, FORMAT_VERSION));
-    }
+    var migrations = FormatHistory.getMigrations(ByteBuffer.wrap(bytes).getInt());
     try (InputStream body =
         new GZIPInputStream(
             new ByteArrayInputStream(bytes, Integer.BYTES, bytes.length - Integer.BYTES))) {
-      return codec.decode(body.readAllBytes());
+      return codec.decode(body.readAllBytes(), migrations);
     } catch (IOException e) {
       throw new UncheckedIOException("The replicated state is corrupt", e);
     }

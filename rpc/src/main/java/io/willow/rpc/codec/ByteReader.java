@@ -1,6 +1,8 @@
 package io.willow.rpc.codec;
 
 import java.util.Arrays;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ByteWriter} wrote, from untrusted bytes. */
 final class ByteReader {
@@ -8,11 +10,17 @@ final class ByteReader {
   private static final int MAX_DEPTH = 600;
 
   private final byte[] bytes;
+  private final Map<Class<?>, RecordMigration<?, ?>> migrations;
   private int position;
   private int depth;
 
-  ByteReader(byte[] bytes) {
+  ByteReader(byte[] bytes, Map<Class<?>, RecordMigration<?, ?>> migrations) {
     this.bytes = bytes;
+    this.migrations = migrations;
+  }
+
+  @Nullable RecordMigration<?, ?> findMigration(Class<?> type) {
+    return migrations.get(type);
   }
 
   int remainingBytes() {

@@ -202,6 +202,10 @@ final class CompositeCodecs {
 
     @Override
     public Object read(ByteReader input) {
+      RecordMigration<?, ?> migration = input.findMigration(type);
+      if (migration != null) {
+        return migration.read(input);
+      }
       input.enterNested();
       try {
         @Nullable Object[] arguments = new Object[constructor.getParameterCount()];

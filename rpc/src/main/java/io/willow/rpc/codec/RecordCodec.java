@@ -1,6 +1,7 @@
 package io.willow.rpc.codec;
 
 import java.time.DateTimeException;
+import java.util.Map;
 
 /**
  * A compact binary encoding of records, derived from their declarations. Thread-safe.
@@ -42,7 +43,12 @@ public final class RecordCodec<T> {
    * @throws MalformedMessageException if {@code bytes} is not exactly one encoded value
    */
   public T decode(byte[] bytes) {
-    ByteReader input = new ByteReader(bytes);
+    return decode(bytes, Map.of());
+  }
+
+  /** Decodes bytes of an earlier version, with a migration for each record that changed since. */
+  public T decode(byte[] bytes, Map<Class<?>, RecordMigration<?, ?>> migrations) {
+    ByteReader input = new ByteReader(bytes, migrations);
     T value;
     try {
       value = type.cast(codec.read(input));

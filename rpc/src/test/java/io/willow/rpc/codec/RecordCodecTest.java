@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,5 +91,24 @@ class RecordCodecTest {
     assertThatThrownBy(() -> RecordCodec.of(long[].class).decode(output.toByteArray()))
         .isInstanceOf(MalformedMessageException.class)
         .hasMessageContaining("count=2147483647");
+  }
+
+  record SizeV1(int kilobytes) {}
+
+  record Size(long bytes, String unit) {}
+
+  record SizesV1(List<SizeV1> sizes, String suffix) {}
+
+  record Sizes(List<Size> sizes, String suffix) {}
+
+  @Test
+  void migrationDecodesNestedRecordOfEarlierVersion() {
+    byte[] bytes = RecordCodec.of(SizesV1.class).encode(new SizesV1(List.of(new SizeV1(2)), "end"));
+    var migration =
+        new RecordMigration<>(
+            Size.class, SizeV1.class, old -> new Size(old.kilobytes() * 1024L, "B"));
+
+    assertThat(RecordCodec.of(Sizes.class).decode(bytes, Map.of(Size.class, migration)))
+        .isEqualTo(new Sizes(List.of(new Size(2048, "B")), "end"));
   }
 }

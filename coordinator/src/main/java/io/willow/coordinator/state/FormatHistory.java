@@ -1,0 +1,30 @@
+package io.willow.coordinator.state;
+
+import io.willow.rpc.codec.RecordMigration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The versions of the stored format of log entries and snapshots. See docs/stored-formats.md. */
+final class FormatHistory {
+  /** Append only: element {@code i} is the record whose change created version {@code i + 2}. */
+  private static final List<RecordMigration<?, ?>> CHANGES = List.of();
+
+  static final int CURRENT_VERSION = CHANGES.size() + 1;
+
+  private FormatHistory() {}
+
+  /** Returns, by current type, the migration of each record that changed after {@code version}. */
+  static Map<Class<?>, RecordMigration<?, ?>> getMigrations(int version) {
+    if (version < 1 || version > CURRENT_VERSION) {
+      throw new UnsupportedOperationException(
+          "The replicated state has format version %d, but this release reads versions 1 to %d"
+              .formatted(version, CURRENT_VERSION));
+    }
+    Map<Class<?>, RecordMigration<?, ?>> migrations = new HashMap<>();
+    for (RecordMigration<?, ?> change : CHANGES.subList(version - 1, CHANGES.size())) {
+      migrations.putIfAbsent(change.type(), change);
+    }
+    return migrations;
+  }
+}

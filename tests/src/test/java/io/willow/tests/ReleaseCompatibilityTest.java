@@ -1,0 +1,64 @@
+package io.willow.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.api.JobStatus;
+import io.willow.api.Json;
+import io.willow.api.TableInfo;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Starts the clusters that bin/create-release-fixture archived with earlier releases. */
+class ReleaseCompatibilityTest {
+  static List<Path> listArchives() throws IOException {
+    return listFiles(TestCluster.HOME.resolve("tests/src/test/resources/compatibility"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listArchives")
+  void opensClusterOfEarlierReleaseAndFinishesItsJobs(Path archive) throws IOException {
+    try (TestCluster cluster = TestCluster.restore(archive)) {
+      Path root = cluster.getDirectory().getParent();
+      cluster.awaitRun("log");
+      for (Path run : listFiles(root.resolve("runs"))) {
+        Path report = root.resolve(run.getFileName() + ".json");
+        cluster.tryCommand(
+            "run", run, "--id", run.getFileName(), "--param", "label=night", "--report", report);
+        assertThat(report).as("report of the repeated run").exists();
+      }
+
+      assertThat(cluster.getClient().listJobs(100))
+          .usingRecursiveFieldByFieldElementComparatorIgnoringFields("seconds", "startedTaskCount")
+          .containsExactly(readJson(root.resolve("jobs.json"), JobStatus[].class));
+      assertThat(cluster.getClient().listTables())
+          .usingRecursiveFieldByFieldElementComparatorIgnoringFields("sizeBytes", "fileCount")
+          .containsExactly(readJson(root.resolve("tables.json"), TableInfo[].class));
+      for (Path expected : listFiles(root.resolve("expected"))) {
+        String query = "SELECT * FROM " + expected.getFileName();
+        assertThat(cluster.runCommand("sql", "--format", "jsonl", query).lines())
+            .as(query)
+            .containsExactlyInAnyOrderElementsOf(Files.readAllLines(expected));
+      }
+
+      cluster.queryRows("INSERT OVERWRITE snapshot_events VALUES (7, 'new', 0), (8, 'new', NULL)");
+      assertThat(cluster.queryRows("SELECT id FROM snapshot_events ORDER BY id"))
+          .map(List::getFirst)
+          .containsExactly("-4", "-3", "-1", "7", "8");
+    }
+  }
+
+  private static <T> T readJson(Path file, Class<T> type) throws IOException {
+    return Json.GSON.fromJson(Files.readString(file), type);
+  }
+
+  private static List<Path> listFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
+    }
+  }
+}

@@ -1,6 +1,6 @@
-"""Run a workload on a running cluster, check every output and print a JSON summary line.
+"""Run a workload on a running cluster, check every output and print a JSON summary line for each step.
 
-Run this on the first coordinator's host. Every host needs the same input files, with the same path and
+Run this on a coordinator's host. Every host needs the same input files, with the same path and
 modification time. Outputs are exported, checked and deleted a few at a time, so they need little disk.
 """
 
@@ -20,17 +20,40 @@ from willow_cluster import ClusterClient
 from workload import Job, list_jobs
 
 
-def find_mismatches(cluster: ClusterClient, workload_directory: Path, committed_names: set[str]) -> dict[str, str]:
-    jobs = list_jobs(workload_directory)
+def run_workload(cluster: ClusterClient, workload_directory: Path) -> bool:
+    """Return whether every job committed. The per-worker counters run from each worker's start."""
+    cluster.attach_tables(workload_directory)
+    report = cluster.run_jobs(workload_directory / "jobs", timeout_seconds=None)
+    workers = cluster.list_nodes("worker")
+    loads = [worker["load"] for worker in workers if worker.get("load")]
+    committed_job_count = sum(job["state"] == "committed" for job in report["jobs"])
+    summary = {
+        "workers": len(workers),
+        "workers_up": sum(worker["state"] == "up" for worker in workers),
+        "workers_spilled_and_paused": sum(load["spilled_bytes"] > 0 and load["pause_count"] > 0 for load in loads),
+        "watchdog_report_count": sum(load["watchdog_report_count"] for load in loads),
+        "total_jobs": len(report["jobs"]),
+        "committed_jobs": committed_job_count,
+        "started_task_count": sum(job["started_task_count"] for job in report["jobs"]),
+        **{key: report[key] for key in ("seconds", "spilled_bytes", "pause_count", "task_retry_count")},
+    }
+    print(json.dumps(summary), flush=True)
+    return bool(committed_job_count == len(report["jobs"]))
+
+
+def check_tables(cluster: ClusterClient, workload_directory: Path, shard: slice) -> bool:
+    """Return whether the tables of the jobs in `shard` equal DuckDB's results, including their order."""
+    all_jobs = list_jobs(workload_directory)
+    table_names = {table["name"] for table in cluster.call_api("tables")}
     with (
         tempfile.TemporaryDirectory(prefix="check-", dir=workload_directory) as directory,
         open_database(workload_directory, Path(directory) / "spill", "8GB", None) as connection,
         ThreadPoolExecutor(os.cpu_count()) as executor,
     ):
-        references = load_references(connection, workload_directory, jobs)
+        references = load_references(connection, workload_directory, all_jobs)
 
         def check_table(job: Job) -> str | None:
-            if job.name not in committed_names:
+            if job.name not in table_names:
                 return "not committed"
             output_directory = Path(directory) / job.name
             cluster.export_table(job.name, output_directory)
@@ -39,7 +62,12 @@ def find_mismatches(cluster: ClusterClient, workload_directory: Path, committed_
             shutil.rmtree(output_directory)
             return mismatch
 
-        return {job.name: mismatch for job, mismatch in zip(jobs, executor.map(check_table, jobs)) if mismatch}
+        jobs = all_jobs[shard]
+        mismatches = {job.name: mismatch for job, mismatch in zip(jobs, executor.map(check_table, jobs)) if mismatch}
+    for name, mismatch in mismatches.items():
+        print(f"MISMATCH {name}: {mismatch}", file=sys.stderr)
+    print(json.dumps({"checked_jobs": len(jobs), "mismatched_jobs": len(mismatches)}))
+    return not mismatches
 
 
 def main() -> int:
@@ -47,24 +75,24 @@ def main() -> int:
     parser.add_argument("--cluster", type=Path, required=True, metavar="DIR")
     parser.add_argument("--workload", type=Path, required=True, metavar="DIR", help="under an allowed path")
     parser.add_argument("--launcher", type=Path, default=Path("bin/willow"))
+    parser.add_argument("--only", choices=("run", "check"), help="perform one of the two steps")
+    parser.add_argument(
+        "--shard",
+        type=int,
+        nargs=2,
+        default=(0, 1),
+        metavar=("INDEX", "COUNT"),
+        help="check every COUNT-th job, on the host of the coordinator with the zero-based INDEX",
+    )
     arguments = parser.parse_args()
-    cluster = ClusterClient(arguments.launcher, arguments.cluster)
-    cluster.attach_tables(arguments.workload)
-    report = cluster.run_jobs(arguments.workload / "jobs", timeout_seconds=None)
-    committed_names = {job["name"] for job in report["jobs"] if job["state"] == "committed"}
-    print(f"{len(committed_names)} jobs committed in {report['seconds']} s; checking them", file=sys.stderr)
-    mismatches = find_mismatches(cluster, arguments.workload.resolve(), committed_names)
-    for name, mismatch in mismatches.items():
-        print(f"MISMATCH {name}: {mismatch}", file=sys.stderr)
-    summary = {
-        "workers": len(report["workers"]),
-        "total_jobs": len(report["jobs"]),
-        "mismatched_jobs": len(mismatches),
-        "started_task_count": sum(job["started_task_count"] for job in report["jobs"]),
-        **{key: report[key] for key in ("seconds", "spilled_bytes", "pause_count", "task_retry_count")},
-    }
-    print(json.dumps(summary))
-    return 1 if mismatches else 0
+    shard_index, shard_count = arguments.shard
+    cluster = ClusterClient(arguments.launcher, arguments.cluster, coordinator_index=shard_index)
+    workload_directory = arguments.workload.resolve()
+    is_committed = arguments.only == "check" or run_workload(cluster, workload_directory)
+    is_correct = arguments.only == "run" or check_tables(
+        cluster, workload_directory, slice(shard_index, None, shard_count)
+    )
+    return 0 if is_committed and is_correct else 1
 
 
 if __name__ == "__main__":

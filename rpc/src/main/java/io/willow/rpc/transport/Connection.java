@@ -8,16 +8,13 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.net.StandardSocketOptions;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.GatheringByteChannel;
-import java.nio.channels.ReadableByteChannel;
 import java.nio.channels.SocketChannel;
-import java.nio.channels.WritableByteChannel;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocket;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A blocking byte stream to one peer, for one reading and one writing thread. An operation that
@@ -36,8 +33,7 @@ public final class Connection implements AutoCloseable {
   private final SocketChannel socket;
   private final String peerName;
   private final Consumer<Connection> closeListener;
-  private ReadableByteChannel input;
-  private WritableByteChannel output;
+  private @Nullable TlsChannel tls;
   private volatile long timeoutNanos;
   private volatile long readStartNanos = NOT_BLOCKED;
   private volatile long writeStartNanos = NOT_BLOCKED;
@@ -50,24 +46,45 @@ public final class Connection implements AutoCloseable {
     this.socket = socket;
     this.peerName = peerName;
     this.closeListener = closeListener;
-    this.input = socket;
-    this.output = socket;
+
     this.timeoutNanos = timeout.toNanos();
   }
 
-  /** Encrypts all further traffic. The TLS handshake is part of the next read or write. */
-  void startTls(SSLContext context, boolean isClient) throws IOException {
+  /** Performs the TLS handshake and encrypts all further traffic. */
+  void startTls(SSLContext context, TlsBuffers buffers, boolean isClient) throws IOException {
     Socket plain = socket.socket();
-    SSLSocket secure =
-        (SSLSocket)
-            context
-                .getSocketFactory()
-                .createSocket(
-                    plain, plain.getInetAddress().getHostAddress(), plain.getPort(), true);
-    secure.setUseClientMode(isClient);
-    secure.setEnabledProtocols(new String[] {"TLSv1.3"});
-    input = Channels.newChannel(secure.getInputStream());
-    output = Channels.newChannel(secure.getOutputStream());
+    SSLEngine engine =
+        context.createSSLEngine(plain.getInetAddress().getHostAddress(), plain.getPort());
+    engine.setUseClientMode(isClient);
+    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+    tls = new TlsChannel(socket, engine, buffers);
+    readStartNanos = System.nanoTime();
+    try {
+      tls.performHandshake();
+    } catch (IOException e) {
+      throw translateFailure(e);
+    } finally {
+      readStartNanos = NOT_BLOCKED;
+    }
+  }
+
+  private int readOnce(ByteBuffer target) throws IOException {
+    return tls == null ? socket.read(target) : tls.read(target);
+  }
+
+  private void writeOnce(ByteBuffer... sources) throws IOException {
+    writeStartNanos = System.nanoTime();
+    try {
+      if (tls == null) {
+        socket.write(sources);
+      } else {
+        tls.write(sources);
+      }
+    } catch (IOException e) {
+      throw translateFailure(e);
+    } finally {
+      writeStartNanos = NOT_BLOCKED;
+    }
   }
 
   public String peerName() {
@@ -83,7 +100,7 @@ public final class Connection implements AutoCloseable {
     int limit = limitTransfer(target);
     readStartNanos = System.nanoTime();
     try {
-      if (input.read(target) < 0) {
+      if (readOnce(target) < 0) {
         throw new EOFException(peerName + " closed the connection");
       }
     } catch (IOException e) {
@@ -103,34 +120,32 @@ public final class Connection implements AutoCloseable {
   public void writeFully(ByteBuffer source) throws IOException {
     while (source.hasRemaining()) {
       int limit = limitTransfer(source);
-      writeStartNanos = System.nanoTime();
       try {
-        output.write(source);
-      } catch (IOException e) {
-        throw translateFailure(e);
+        writeOnce(source);
       } finally {
-        writeStartNanos = NOT_BLOCKED;
         source.limit(limit);
       }
     }
   }
 
-  /** Reads what has arrived, without blocking. With TLS it reads nothing. */
+  /** Reads what has arrived, without blocking. */
   public void tryRead(ByteBuffer target) throws IOException {
-    if (input instanceof SocketChannel) {
-      socket.configureBlocking(false);
-      socket.read(target); // The next blocking read reports the end of the stream.
+    socket.configureBlocking(false);
+    try {
+      // The next blocking read reports the end of the stream.
+      while (readOnce(target) > 0 && tls != null) {
+        // TLS returns at most one record buffer at a time.
+      }
+    } finally {
       socket.configureBlocking(true);
     }
   }
 
-  /** Writes what the socket buffer accepts, without blocking. With TLS it writes nothing. */
+  /** Writes what the buffers accept, without blocking. Only a later blocking write flushes them. */
   public void tryWrite(ByteBuffer... sources) throws IOException {
-    if (output instanceof SocketChannel) {
-      socket.configureBlocking(false);
-      socket.write(sources);
-      socket.configureBlocking(true);
-    }
+    socket.configureBlocking(false);
+    writeOnce(sources);
+    socket.configureBlocking(true);
   }
 
   /**
@@ -150,16 +165,8 @@ public final class Connection implements AutoCloseable {
   /** Writes {@code header} and then {@code body}, usually in one system call. */
   public void writeWithHeader(int header, ByteBuffer body) throws IOException {
     ByteBuffer headerBuffer = ByteBuffer.allocate(Integer.BYTES).putInt(0, header);
-    if (output instanceof GatheringByteChannel gathering
-        && (body.isDirect() || body.remaining() <= MAX_HEAP_TRANSFER_BYTES)) {
-      writeStartNanos = System.nanoTime();
-      try {
-        gathering.write(new ByteBuffer[] {headerBuffer, body});
-      } catch (IOException e) {
-        throw translateFailure(e);
-      } finally {
-        writeStartNanos = NOT_BLOCKED;
-      }
+    if (body.isDirect() || body.remaining() <= MAX_HEAP_TRANSFER_BYTES) {
+      writeOnce(headerBuffer, body);
     }
     writeFully(headerBuffer);
     writeFully(body);

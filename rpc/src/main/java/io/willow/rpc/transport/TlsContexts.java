@@ -12,6 +12,9 @@ import javax.net.ssl.TrustManagerFactory;
  * Creates the TLS context of a cluster, whose nodes share one key and trust only its certificate.
  */
 public final class TlsContexts {
+  /** The JDK's default of 20,480 resumable sessions does not fit a small worker's heap. */
+  private static final int MAX_CACHED_SESSIONS = 128;
+
   private TlsContexts() {}
 
   public static SSLContext loadContext(Path keystoreFile, String password) throws IOException {
@@ -25,6 +28,8 @@ public final class TlsContexts {
       trust.init(keystore);
       SSLContext context = SSLContext.getInstance("TLSv1.3");
       context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+      context.getClientSessionContext().setSessionCacheSize(MAX_CACHED_SESSIONS);
+      context.getServerSessionContext().setSessionCacheSize(MAX_CACHED_SESSIONS);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IOException(

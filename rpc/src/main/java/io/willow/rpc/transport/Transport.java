@@ -23,6 +23,7 @@ public final class Transport implements AutoCloseable {
 
   private final Authenticator authenticator;
   private final @Nullable SSLContext tlsContext;
+  private final TlsBuffers tlsBuffers = new TlsBuffers(Runtime.getRuntime().maxMemory());
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private volatile boolean isClosed;
 
@@ -84,7 +85,7 @@ public final class Transport implements AutoCloseable {
 
   void performHandshake(Connection connection, boolean isClient) throws IOException {
     if (tlsContext != null) {
-      connection.startTls(tlsContext, isClient);
+      connection.startTls(tlsContext, tlsBuffers, isClient);
     }
     if (isClient) {
       authenticator.authenticateAsClient(connection);

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -117,6 +118,41 @@ class TransportTest {
       assertThatThrownBy(() -> plaintext.connect(HOST, server.port()))
           .isInstanceOf(IOException.class);
       assertEchoes(transport, server.port());
+    }
+  }
+
+  @Test
+  void preservesBytesAcrossBlockingAndNonBlockingTlsTransfers(@TempDir Path directory)
+      throws Exception {
+    byte[] expected = new byte[8 << 20];
+    Random random = new Random(2);
+    random.nextBytes(expected);
+    CompletableFuture<Integer> unsentByteCount = new CompletableFuture<>();
+    RpcServer.Handler sender =
+        connection -> {
+          connection.setSocketBufferBytes(64 << 10);
+          ByteBuffer source = ByteBuffer.wrap(expected);
+          connection.tryWrite(source);
+          unsentByteCount.complete(source.remaining());
+          connection.writeFully(source);
+        };
+    try (Transport transport =
+            new Transport(TOKEN, createTlsContext(directory.resolve("cluster.p12")));
+        RpcServer server = transport.listen(HOST, 0, sender);
+        Connection connection = transport.connect(HOST, server.port())) {
+      assertThat(unsentByteCount.get(1, TimeUnit.MINUTES)).isBetween(1, expected.length - 1);
+      ByteBuffer actual = ByteBuffer.allocate(expected.length);
+      while (actual.position() < expected.length) {
+        actual.limit(
+            Math.min(expected.length, actual.position() + random.nextInt(1 << random.nextInt(19))));
+        if (random.nextBoolean()) {
+          connection.tryRead(actual);
+        } else {
+          connection.readFully(actual);
+        }
+      }
+      assertThat(actual.array()).isEqualTo(expected);
+      assertThatThrownBy(connection::readInt).isInstanceOf(EOFException.class);
     }
   }
 

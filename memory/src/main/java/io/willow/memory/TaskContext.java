@@ -38,6 +38,12 @@ public interface TaskContext {
   void safePoint();
 
   /**
+   * Runs work that other tasks wait for. Its safe points revoke and yield, but defer a pause, which
+   * would stop those tasks too.
+   */
+  void runWithoutPausing(Runnable action);
+
+  /**
    * Gives up the core until {@code future} completes, and returns its value. The whole wait is a
    * safe point: revocations run and cancellation throws, so the future's producer must not be left
    * writing to memory that the unwinding task frees. Use it for the network and other tasks, with

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * it holds the monitor, because a task that blocks on a monitor keeps its core.
  */
 public final class SharedJoinTable implements StageResources.Resource {
-  /** Bounds the wait for another task's load, since that task may be paused. */
+  /** Bounds the wait for another task's load, since that task's input may stall. */
   private static final long LOAD_TIMEOUT_SECONDS = 10;
 
   private enum State {
@@ -39,6 +39,7 @@ public final class SharedJoinTable implements StageResources.Resource {
   private final Set<Reservation> attachedTasks = new HashSet<>();
   private volatile State state = State.UNLOADED;
   private volatile boolean isLoadRevoked;
+  private @Nullable Reservation buildingTask;
   private CompletableFuture<Boolean> loadEnded = CompletableFuture.completedFuture(true);
 
   /** Assigned by the loading task, and published by the following write of {@code state}. */
@@ -83,9 +84,13 @@ public final class SharedJoinTable implements StageResources.Resource {
       isLoaded = table == null ? tryBuild(join, requireNonNull(build)) : table.tryPin();
     } finally {
       synchronized (this) {
-        state = isLoaded ? State.LOADED : State.UNLOADED;
+        state = State.UNLOADED;
         if (isLoaded) {
+          state = isLoadRevoked ? State.REVOKED : State.LOADED;
           attachedTasks.add(task);
+          if (isLoadRevoked) {
+            task.requestRevocation();
+          }
         }
         reservation.releaseUnused();
       }
@@ -96,24 +101,45 @@ public final class SharedJoinTable implements StageResources.Resource {
 
   private boolean tryBuild(JoinContext join, Operator build) {
     JoinTable built = new JoinTable(join.schema(), reservation, join.task().pageBytes());
-    try {
-      build.produce(
-          batch -> {
-            if (isLoadRevoked || built.tryAppend(batch, join.scratch()) < batch.rowCount()) {
-              throw new BuildRefusedException();
-            }
-          });
-      if (built.tryBuildIndex(join.memory(), /* isCompact= */ false, () -> isLoadRevoked)) {
-        table = built;
-      }
+    try (Reservation builder = join.task().newReservation("broadcast join builder", 0)) {
+      setBuildingTask(builder);
+      join.task().runWithoutPausing(() -> fillTable(built, join, build, builder));
+      table = built;
+      return true;
     } catch (BuildRefusedException e) {
       return false;
     } finally {
+      setBuildingTask(null);
       if (table == null) {
         built.close();
       }
     }
-    return table != null;
+  }
+
+  private void fillTable(JoinTable built, JoinContext join, Operator build, Reservation builder) {
+    // The input may stall, so a revocation frees the rows without waiting for the next batch.
+    builder.setRevocable(
+        _ -> {
+          if (isLoadRevoked) {
+            built.close();
+            reservation.releaseUnused();
+          }
+        });
+    build.produce(
+        batch -> {
+          if (isLoadRevoked || built.tryAppend(batch, join.scratch()) < batch.rowCount()) {
+            throw new BuildRefusedException();
+          }
+        });
+    builder.setRevocable(null);
+    if (isLoadRevoked
+        || !built.tryBuildIndex(join.memory(), /* isCompact= */ false, () -> isLoadRevoked)) {
+      throw new BuildRefusedException();
+    }
+  }
+
+  private synchronized void setBuildingTask(@Nullable Reservation builder) {
+    buildingTask = builder;
   }
 
   synchronized void detach(JoinContext join) {
@@ -127,6 +153,9 @@ public final class SharedJoinTable implements StageResources.Resource {
 
   private synchronized void revoke() {
     isLoadRevoked = true;
+    if (buildingTask != null) {
+      buildingTask.requestRevocation();
+    }
     if (state == State.LOADED) {
       state = State.REVOKED;
       attachedTasks.forEach(Reservation::requestRevocation);

@@ -51,6 +51,11 @@ public final class RevokingTask implements TaskContext {
   }
 
   @Override
+  public void runWithoutPausing(Runnable action) {
+    task.runWithoutPausing(action);
+  }
+
+  @Override
   public int pageBytes() {
     return task.pageBytes();
   }

@@ -18,9 +18,12 @@ import io.willow.plan.JoinType;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -39,6 +42,7 @@ class SharedJoinTableTest {
           row -> row < 5000 ? 7L : row % 2000);
 
   private final AtomicInteger buildCount = new AtomicInteger();
+  private Consumer<TaskContext> afterBuildInput = _ -> {};
 
   @TempDir Path spillDirectory;
 
@@ -64,12 +68,39 @@ class SharedJoinTableTest {
                 batchCount / batchInterval % 2 == 0 ? POOL_BYTES : MINIMUM_BYTES));
   }
 
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void partialTableIsRevokedWhileItsBuilderWaits() {
+    CompletableFuture<Boolean> rowsAppended = new CompletableFuture<>();
+    CompletableFuture<Boolean> inputEnded = new CompletableFuture<>();
+    try (MemoryManager memory = createManager();
+        SharedJoinTable shared = new SharedJoinTable(memory)) {
+      afterBuildInput =
+          task -> {
+            rowsAppended.complete(true);
+            task.await(inputEnded);
+          };
+      TaskHandle<List<List<?>>> builder =
+          memory.submit(
+              TaskSpec.of("builder", MINIMUM_BYTES), task -> runJoin(task, shared, () -> {}));
+      rowsAppended.join();
+      memory.setBudgetBytes(2 * MINIMUM_BYTES);
+      memory.submit(
+          TaskSpec.of("needs the table's memory", MINIMUM_BYTES), _ -> inputEnded.complete(true));
+
+      assertSameRows(builder.result().join(), JOIN.computeExpectedRows());
+    }
+  }
+
+  private MemoryManager createManager() {
+    return MemoryManager.create(
+        MemoryConfig.builder(POOL_BYTES, spillDirectory).cores(3).pageBytes(PAGE_BYTES).build());
+  }
+
   private void runTasks(long budgetBytes, ObjIntConsumer<MemoryManager> afterOutputBatch) {
-    MemoryConfig config =
-        MemoryConfig.builder(POOL_BYTES, spillDirectory).cores(3).pageBytes(PAGE_BYTES).build();
     List<List<?>> expected = JOIN.computeExpectedRows();
     AtomicInteger batchCount = new AtomicInteger();
-    try (MemoryManager memory = MemoryManager.create(config)) {
+    try (MemoryManager memory = createManager()) {
       memory.setBudgetBytes(budgetBytes);
       Runnable observer = () -> afterOutputBatch.accept(memory, batchCount.incrementAndGet());
       try (SharedJoinTable shared = new SharedJoinTable(memory)) {
@@ -90,6 +121,7 @@ class SharedJoinTableTest {
         sink -> {
           buildCount.incrementAndGet();
           createSource(context, JOIN.types(), JOIN.buildRows()).produce(sink);
+          afterBuildInput.accept(task);
         };
     Operator probe = createSource(context, JOIN.types(), JOIN.probeRows());
     Operator join = new HashJoinOperator(context, probe, build, JOIN.createNode(), shared);

@@ -27,6 +27,9 @@ public record ArbiterSettings(
   /** How long a victim may defer a revocation before the request is withdrawn as stale. */
   static final long REVOCATION_TIMEOUT_NANOS = 500_000_000;
 
+  /** How long a victim has precedence for a core. Bounded, so that it cannot starve others. */
+  static final long VICTIM_PRIORITY_NANOS = REVOCATION_TIMEOUT_NANOS / 2;
+
   /** How long a shortage counts as pressure, which stops optional admissions and resumptions. */
   static final long PRESSURE_WINDOW_NANOS = 200_000_000;
 

@@ -160,6 +160,10 @@ public final class TaskScheduler {
     if (state == WAITING_FOR_GRANT && task.pendingBytes == 0) {
       return;
     }
+    if (state == RUNNABLE && isRevoking(task) && countUrgentTasks() == 0) {
+      // The request to yield stands until the revocation is complete.
+      return;
+    }
     if (state == PAUSED) {
       boolean stillRequested = task.pauseRequested;
       task.clearRevocation();
@@ -256,7 +260,7 @@ public final class TaskScheduler {
 
   /** Gives the core of a task whose quantum ended to a new task, or else the longest waiter. */
   private void rotateCore() {
-    ScheduledTask next = admitOldestTask();
+    ScheduledTask next = countUrgentTasks() == 0 ? admitOldestTask() : null;
     if (next == null) {
       next = selectRunnableTask(0);
     }
@@ -299,9 +303,19 @@ public final class TaskScheduler {
     return task;
   }
 
-  /** Prefers an urgent task, then the longest wait of {@code overdueNanos} or more, then age. */
+  /** Returns whether others wait for {@code task} to complete a recent revocation. */
+  private boolean isRevoking(ScheduledTask task) {
+    return task.getRevocationBytes() > 0
+        && clock.getAsLong() - task.revocationStartNanos < ArbiterSettings.VICTIM_PRIORITY_NANOS;
+  }
+
+  /**
+   * Prefers an urgent task, a revoking one, the longest wait of {@code overdueNanos} or more, and
+   * then age.
+   */
   private @Nullable ScheduledTask selectRunnableTask(long overdueNanos) {
     ScheduledTask selected = null;
+    ScheduledTask revoking = null;
     long earliestStartNanos = clock.getAsLong() - overdueNanos + 1;
     for (ScheduledTask task : tasks.getTasks(RUNNABLE)) {
       if (!canGetScratchRegion(task)) {
@@ -310,18 +324,27 @@ public final class TaskScheduler {
       if (task.urgent) {
         return task;
       }
+      if (revoking == null && isRevoking(task)) {
+        revoking = task;
+      }
       if (selected == null || task.stateStartNanos() < earliestStartNanos) {
         selected = task;
         earliestStartNanos = Math.min(earliestStartNanos, task.stateStartNanos());
       }
     }
-    return selected;
+    return revoking == null ? selected : revoking;
   }
 
-  /** The last region never goes to a new task, so that a victim can usually revoke at once. */
+  /** The last region is kept for victims, unless no other task would ever release one. */
   private boolean canGetScratchRegion(ScheduledTask task) {
-    return !task.needsScratchRegion()
-        || freeScratchRegions.size() > (task.state() == QUEUED ? 1 : 0);
+    if (!task.needsScratchRegion() || freeScratchRegions.size() > 1) {
+      return true;
+    }
+    return !freeScratchRegions.isEmpty()
+        && task.state() != QUEUED
+        && (task.urgent
+            || isRevoking(task)
+            || tasks.countSelfSufficientTasks() == tasks.countTasks(RUNNABLE));
   }
 
   private void dispatch(ScheduledTask task) {
@@ -337,19 +360,32 @@ public final class TaskScheduler {
     task.driver.dispatch();
   }
 
-  /** Asks the youngest running tasks to yield, one for each urgent task. */
+  private int countUrgentTasks() {
+    int urgentCount = 0;
+    for (ScheduledTask task : tasks.getTasks(RUNNABLE)) {
+      urgentCount += task.urgent && canGetScratchRegion(task) ? 1 : 0;
+    }
+    return urgentCount;
+  }
+
+  /** Asks one running task to yield for each task with precedence: youngest first, victims last. */
   private void preemptForUrgentTasks() {
     int urgentCount = 0;
     for (ScheduledTask task : tasks.getTasks(RUNNABLE)) {
-      if ((task.urgent || tasks.outranksRunningTask(task)) && canGetScratchRegion(task)) {
+      if ((task.urgent || isRevoking(task) || tasks.outranksRunningTask(task))
+          && canGetScratchRegion(task)) {
         urgentCount++;
       }
     }
     for (ScheduledTask task : tasks.getTasks(RUNNING).descendingSet()) {
-      if (urgentCount-- == 0) {
-        return;
+      if (!isRevoking(task) && urgentCount-- > 0) {
+        requestYield(task);
       }
-      requestYield(task);
+    }
+    for (ScheduledTask task : tasks.getTasks(RUNNING)) {
+      if (isRevoking(task) && urgentCount-- > 0) {
+        requestYield(task);
+      }
     }
   }
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** A coroutine: a virtual thread that runs only while the scheduler has it in state RUNNING. */
 final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<R>, TaskDriver {
   private static final ScopedValue<Task<?>> CURRENT = ScopedValue.newInstance();
+  private static final long MAX_YIELD_DELAY_NANOS = 300_000;
 
   private final ExecutorServices services;
   private final SchedulerLock schedulerLock;
@@ -42,6 +43,11 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
 
   /** Whether a request that was examined is still unserved, so every safe point must retry it. */
   private boolean requestDeferred;
+
+  /** When the task yields even with scratch in use; 0 if it has seen no request to yield. */
+  private long yieldDeadlineNanos;
+
+  private int noPauseDepth;
 
   /** Guarded by the scheduler's lock. */
   private boolean started;
@@ -150,18 +156,44 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
       if (cancelled) {
         throw new TaskCancelledException(spec.name());
       }
+      memory.recordSafePoint();
       if (memory.isRevoking()) {
+        yieldIfRequested();
         return;
       }
       memory.runRevocations();
-      if (scheduled.isPauseRequested() && scheduled.canPause(scratch.isEmpty())) {
+      if (scheduled.isPauseRequested()
+          && noPauseDepth == 0
+          && scheduled.canPause(scratch.isEmpty())) {
         suspendUnlessSignalled(TaskState.PAUSED);
       }
-      if (scheduled.isYieldRequested()) {
-        suspendUnlessSignalled(TaskState.RUNNABLE);
-      }
+      yieldIfRequested();
     } while (signalled);
-    requestDeferred = scheduled.isVictim() || services.config().stress();
+    requestDeferred =
+        scheduled.isVictim() || scheduled.isYieldRequested() || services.config().stress();
+  }
+
+  /** Briefly waits for a safe point with an empty scratch, whose region can go to the next task. */
+  private void yieldIfRequested() {
+    if (!scheduled.isYieldRequested()) {
+      return;
+    }
+    if (yieldDeadlineNanos == 0) {
+      yieldDeadlineNanos = schedulerLock.getNowNanos() + MAX_YIELD_DELAY_NANOS;
+    }
+    if (scratch.isEmpty() || schedulerLock.getNowNanos() >= yieldDeadlineNanos) {
+      suspendUnlessSignalled(TaskState.RUNNABLE);
+    }
+  }
+
+  @Override
+  public void runWithoutPausing(Runnable action) {
+    noPauseDepth++;
+    try {
+      action.run();
+    } finally {
+      noPauseDepth--;
+    }
   }
 
   private void suspendUnlessSignalled(TaskState state) {
@@ -174,6 +206,7 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
 
   /** Tests {@code wakeCondition} under the scheduler's lock, so that no wakeup is lost. */
   private void suspendUnless(TaskState state, BooleanSupplier wakeCondition) {
+    yieldDeadlineNanos = 0;
     if (state == TaskState.WAITING_FOR_INPUT || state == TaskState.RUNNABLE) {
       // These waits can be long, and an unused grant is the cheapest memory for others to get.
       memory.releaseSurplus(0);

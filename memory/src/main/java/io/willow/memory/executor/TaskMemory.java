@@ -66,6 +66,12 @@ final class TaskMemory {
     return reservation;
   }
 
+  void recordSafePoint() {
+    if (account.getRevocationBytes() > 0) {
+      revocationTimer.recordSafePoint();
+    }
+  }
+
   /** Serves revocation requests at a safe point. */
   void runRevocations() {
     revoking = true;
@@ -86,7 +92,6 @@ final class TaskMemory {
 
   /** Cheapest first: the surplus, unused grants, and then the largest operators' state. */
   private void shrinkAccount() {
-    revocationTimer.recordSafePoint();
     releaseSurplus(0);
     List<TaskReservation> candidates = new ArrayList<>(reservations);
     candidates.removeIf(reservation -> !reservation.isRevocable());

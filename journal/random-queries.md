@@ -40,3 +40,14 @@ were below the size that is always broadcast, and nearly all stages below the si
 large enough for shuffled joins, range sorts and aggregation below joins would have made the run far too
 slow. `planner.size-factor` makes the planner believe in large tables instead, and
 `coordinator.max-task-bytes` splits the small ones into many tasks.
+
+## Review of the oracle's two relaxations
+
+A model that wrote neither change reviewed them (model-reviewed). Neither was as strict as before.
+
+- Comparing integers by value applied to both engines, so Willow could have returned `5.0` for an
+  integer. Only DuckDB's text is normalized now.
+- The recheck accepts either of two answers. That is sound where the unoptimized plan is the right one,
+  and the pragma does not leak: `EXPLAIN` on the next connection is optimized again. But nothing bounded
+  the number of rechecks, and 5% of the queries could fail in DuckDB and go uncompared. Both together
+  are now limited to 0.1%, and a query on which DuckDB's optimizer fails is compared without it.

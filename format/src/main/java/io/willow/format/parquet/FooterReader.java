@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
@@ -41,12 +42,15 @@ public final class FooterReader {
   private static final byte TYPE_STRUCT = 12;
   private static final byte TYPE_LIST = 15;
 
-  /** Receives the schema, then each row group that has rows. */
+  /** Receives the schema, then each row group that has rows, then the column orders. */
   public interface Visitor {
     /** Returns those of the file's {@code columns} whose chunks are needed. */
     List<ColumnNode> selectColumns(List<ColumnNode> columns);
 
     void visitRowGroup(RowGroupMetadata rowGroup);
+
+    /** Receives the argument of {@link RowGroupMetadata#retainDefinedBounds}. */
+    void visitColumnOrders(BitSet orderedLeaves);
   }
 
   private final Visitor visitor;
@@ -88,6 +92,7 @@ public final class FooterReader {
 
   private void readFileMetadata(TProtocol protocol) throws TException {
     boolean hasRowGroups = false;
+    BitSet orderedLeaves = new BitSet();
     protocol.readStructBegin();
     for (TField field = protocol.readFieldBegin();
         field.type != TYPE_STOP;
@@ -99,6 +104,8 @@ public final class FooterReader {
         for (int count = protocol.readListBegin().size; count > 0; count--) {
           readRowGroup(protocol);
         }
+      } else if (isField(field, FileMetaData._Fields.COLUMN_ORDERS, TYPE_LIST)) {
+        orderedLeaves = readColumnOrders(protocol);
       } else {
         TProtocolUtil.skip(protocol, field.type);
       }
@@ -106,6 +113,19 @@ public final class FooterReader {
     if (!hasRowGroups) {
       throw new MalformedDataException("the Parquet footer has no columns or no row group list");
     }
+    visitor.visitColumnOrders(orderedLeaves);
+  }
+
+  /** Returns the leaves with the order that their type defines. No other order is supported. */
+  private BitSet readColumnOrders(TProtocol protocol) throws TException {
+    BitSet orderedLeaves = new BitSet();
+    int count = protocol.readListBegin().size;
+    for (int index = 0; index < count; index++) {
+      ColumnOrder order = new ColumnOrder();
+      order.read(protocol);
+      orderedLeaves.set(index, count == leaves.size() && order.isSetTYPE_ORDER());
+    }
+    return orderedLeaves;
   }
 
   private void readSchema(TProtocol protocol) throws TException {
@@ -210,7 +230,8 @@ public final class FooterReader {
         StatisticsReader.readNullCount(metadata),
         StatisticsReader.estimateDistinctCount(leaf, metadata),
         metadata.getCodec(),
-        StatisticsReader.readStatistics(leaf, metadata));
+        StatisticsReader.readStatistics(leaf, metadata),
+        StatisticsReader.needsColumnOrder(leaf, metadata));
   }
 
   private static boolean isField(TField field, TFieldIdEnum expectedField, byte expectedType) {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.format.ColumnStatistics;
 import io.willow.format.parquet.ColumnNode.Leaf;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.apache.parquet.format.CompressionCodec;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,34 @@ public record RowGroupMetadata(long offset, long rowCount, List<@Nullable Chunk>
       long nullCount,
       long estimatedDistinctCount,
       CompressionCodec codec,
-      ColumnStatistics statistics) {}
+      ColumnStatistics statistics,
+      boolean needsColumnOrder) {
+    private Chunk removeBounds() {
+      return new Chunk(
+          offset,
+          length,
+          uncompressedBytes,
+          valueCount,
+          nullCount,
+          estimatedDistinctCount,
+          codec,
+          new ColumnStatistics(null, null, statistics.mayHaveNulls(), statistics.mayHaveValues()),
+          false);
+    }
+  }
+
+  /** Removes the bounds that are undefined because their leaf is not in {@code orderedLeaves}. */
+  public RowGroupMetadata retainDefinedBounds(BitSet orderedLeaves) {
+    List<@Nullable Chunk> retained = new ArrayList<>(chunks);
+    for (int index = orderedLeaves.nextClearBit(0);
+        index < chunks.size();
+        index = orderedLeaves.nextClearBit(index + 1)) {
+      if (chunks.get(index) instanceof Chunk chunk && chunk.needsColumnOrder()) {
+        retained.set(index, chunk.removeBounds());
+      }
+    }
+    return new RowGroupMetadata(offset, rowCount, retained);
+  }
 
   public Chunk getChunk(Leaf leaf) {
     return requireNonNull(chunks.get(leaf.index()));

@@ -34,8 +34,7 @@ final class StatisticsReader {
     if (leaf.isAlwaysNull() || nullCount == metadata.getNum_values()) {
       return ColumnStatistics.ALL_NULL;
     }
-    // The deprecated fields were computed by signed comparison, whatever the type.
-    boolean useDeprecated = !statistics.isSetMin_value() && hasSignedOrder(leaf);
+    boolean useDeprecated = !needsColumnOrder(leaf, metadata);
     Object min = decodeBound(leaf, useDeprecated ? statistics.getMin() : statistics.getMin_value());
     Object max = decodeBound(leaf, useDeprecated ? statistics.getMax() : statistics.getMax_value());
     boolean mayHaveNulls = leaf.definitionLevel() > 0 && nullCount != 0;
@@ -45,6 +44,19 @@ final class StatisticsReader {
     // Writers leave NaN out of the statistics, but in SQL it is the largest value.
     return new ColumnStatistics(
         min, leaf.type().isFloatingPoint() ? null : max, mayHaveNulls, true);
+  }
+
+  /**
+   * Returns whether the bounds are {@code min_value} and {@code max_value}, which are undefined
+   * without the column's entry in {@code column_orders}. The deprecated {@code min} and {@code max}
+   * always use signed comparison.
+   */
+  static boolean needsColumnOrder(Leaf leaf, ColumnMetaData metadata) {
+    Statistics statistics = metadata.getStatistics();
+    return !(statistics != null
+        && statistics.isSetMin()
+        && statistics.isSetMax()
+        && hasSignedOrder(leaf));
   }
 
   /** Returns 0 if the writer did not count. */

@@ -10,6 +10,7 @@ import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.format.parquet.read.ParquetScanner;
 import io.willow.plan.ScanSplit;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
@@ -31,6 +32,11 @@ final class Footer implements FooterReader.Visitor {
   @Override
   public void visitRowGroup(RowGroupMetadata rowGroup) {
     rowGroups.add(rowGroup);
+  }
+
+  @Override
+  public void visitColumnOrders(BitSet orderedLeaves) {
+    rowGroups.replaceAll(rowGroup -> rowGroup.retainDefinedBounds(orderedLeaves));
   }
 
   List<ColumnNode> getColumns() {

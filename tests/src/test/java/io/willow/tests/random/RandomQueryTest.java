@@ -28,6 +28,7 @@ class RandomQueryTest {
   private static final long FIRST_SEED = Long.getLong("willow.random.first-seed", 0);
   private static final int QUERY_COUNT = Integer.getInteger("willow.random.queries", 300);
   private static final int CLIENT_COUNT = Integer.getInteger("willow.random.clients", 4);
+  private static final String DISABLE_OPTIMIZER = "PRAGMA disable_optimizer; ";
   private static final int SEEDS_PER_ROUND = 5000;
   private static final List<Integer> SIZE_FACTORS = List.of(50_000, 1, 2_000, 1_000_000);
 
@@ -35,6 +36,7 @@ class RandomQueryTest {
   private final AtomicInteger matchCount = new AtomicInteger();
   private final AtomicInteger nonEmptyCount = new AtomicInteger();
   private final AtomicInteger oracleErrorCount = new AtomicInteger();
+  private final AtomicInteger recheckCount = new AtomicInteger();
 
   @Test
   void resultsMatchDuckDb() throws IOException, SQLException {
@@ -50,7 +52,8 @@ class RandomQueryTest {
     }
     assertThat(failedSeeds).isEmpty();
     assertThat(matchCount.get() + oracleErrorCount.get()).isEqualTo(QUERY_COUNT);
-    assertThat(oracleErrorCount).hasValueLessThanOrEqualTo(QUERY_COUNT / 20);
+    assertThat(oracleErrorCount.get() + recheckCount.get())
+        .isLessThanOrEqualTo(1 + QUERY_COUNT / 1000);
   }
 
   private void runRound(long round, long startSeed, long endSeed) throws IOException, SQLException {
@@ -81,11 +84,12 @@ class RandomQueryTest {
     Query query = new QueryGenerator(seed).generateQuery();
     Optional<String> difference;
     try {
-      List<List<String>> expected = oracle.queryRows(query.sql());
+      List<List<String>> expected = queryOracle(query, oracle);
       List<List<String>> actual = runQuery(seed, query, cluster);
       difference = ResultComparator.findDifference(query, expected, actual);
       if (difference.isPresent()) {
         // DuckDB's optimizer changes a few results; see journal/random-queries.md.
+        recheckCount.incrementAndGet();
         System.out.printf("Rechecking seed %d without DuckDB's optimizer%n", seed);
         difference =
             ResultComparator.findDifference(query, queryUnoptimized(query, oracle), actual);
@@ -107,9 +111,19 @@ class RandomQueryTest {
     }
   }
 
+  /** DuckDB's optimizer fails on a few queries that it can run unoptimized. */
+  private static List<List<String>> queryOracle(Query query, DuckDbOracle oracle)
+      throws SQLException {
+    try {
+      return oracle.queryRows(query.sql());
+    } catch (SQLException e) {
+      return oracle.queryRows(DISABLE_OPTIMIZER + query.sql());
+    }
+  }
+
   private static List<List<String>> queryUnoptimized(Query query, DuckDbOracle oracle) {
     try {
-      return oracle.queryRows("PRAGMA disable_optimizer; " + query.sql());
+      return oracle.queryRows(DISABLE_OPTIMIZER + query.sql());
     } catch (SQLException e) {
       throw new IllegalStateException("The results differ, and the recheck failed", e);
     }

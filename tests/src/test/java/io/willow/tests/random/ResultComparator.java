@@ -25,8 +25,8 @@ final class ResultComparator {
 
   static Optional<String> findDifference(
       Query query, List<List<String>> expectedRows, List<List<String>> actualRows) {
-    List<Row> expected = normalizeRows(query, expectedRows);
-    List<Row> actual = normalizeRows(query, actualRows);
+    List<Row> expected = normalizeRows(query, expectedRows, /* isOracle= */ true);
+    List<Row> actual = normalizeRows(query, actualRows, /* isOracle= */ false);
     for (int index = 0; index < Math.max(expected.size(), actual.size()); index++) {
       Row expectedRow = index < expected.size() ? expected.get(index) : null;
       Row actualRow = index < actual.size() ? actual.get(index) : null;
@@ -39,7 +39,7 @@ final class ResultComparator {
     return Optional.empty();
   }
 
-  private static List<Row> normalizeRows(Query query, List<List<String>> rows) {
+  private static List<Row> normalizeRows(Query query, List<List<String>> rows, boolean isOracle) {
     int inexactColumn = query.comparison() == Comparison.INEXACT ? query.types().size() - 1 : -1;
     List<Row> normalized = new ArrayList<>();
     for (List<String> row : rows) {
@@ -51,7 +51,7 @@ final class ResultComparator {
           inexactValue = Double.parseDouble(value);
         } else {
           exactValues.add(
-              value == null ? "NULL" : normalizeValue(query.types().get(column), value));
+              value == null ? "NULL" : normalizeValue(query.types().get(column), value, isOracle));
         }
       }
       normalized.add(new Row(exactValues.toString(), inexactValue));
@@ -63,9 +63,11 @@ final class ResultComparator {
     return normalized;
   }
 
-  private static String normalizeValue(ValueType type, String value) {
+  private static String normalizeValue(ValueType type, String value, boolean isOracle) {
     return switch (type) {
-      case INTEGER, DECIMAL -> new BigDecimal(value).stripTrailingZeros().toPlainString();
+      // DuckDB types some integer expressions over NULL as DOUBLE. Willow must not.
+      case INTEGER -> isOracle ? normalizeValue(ValueType.DECIMAL, value, true) : value;
+      case DECIMAL -> new BigDecimal(value).stripTrailingZeros().toPlainString();
       case DOUBLE -> Double.toString(Double.parseDouble(value) + 0.0);
       case TIMESTAMP -> value.replaceFirst("\\.0$", "");
       case STRING -> "'" + value + "'";

@@ -10,6 +10,7 @@ import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.plan.ScanSplit;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Scans the row groups of one Parquet split. */
@@ -22,6 +23,11 @@ public final class ParquetScanner implements FooterReader.Visitor {
   private final ScanSplit split;
   private final List<RowGroupMetadata> rowGroups = new ArrayList<>();
   private ColumnMapping mapping = new ColumnMapping(List.of());
+
+  /**
+   * Empty until the end of the footer, so row groups that are scanned earlier have fewer bounds.
+   */
+  private BitSet orderedLeaves = new BitSet();
 
   private ParquetScanner(ScanContext context, ScanSplit split, InputFile file) {
     this.context = context;
@@ -37,6 +43,7 @@ public final class ParquetScanner implements FooterReader.Visitor {
   }
 
   private void scanPendingRowGroups() {
+    rowGroups.replaceAll(rowGroup -> rowGroup.retainDefinedBounds(orderedLeaves));
     for (RowGroupMetadata rowGroup : rowGroups) {
       context.task().safePoint();
       Residual filter = context.filter().bindStatistics(mapping.getStatistics(rowGroup));
@@ -69,5 +76,10 @@ public final class ParquetScanner implements FooterReader.Visitor {
         scanPendingRowGroups();
       }
     }
+  }
+
+  @Override
+  public void visitColumnOrders(BitSet leaves) {
+    orderedLeaves = leaves;
   }
 }

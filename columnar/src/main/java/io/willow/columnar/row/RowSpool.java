@@ -161,6 +161,39 @@ public final class RowSpool implements AutoCloseable {
     return true;
   }
 
+  public long getLastPageRowCount() {
+    return rowCount - firstRowIndexes[pages.size() - 1];
+  }
+
+  /**
+   * Moves the last page, without copying, to {@code target}. A pinned target pins it read-only, so
+   * it must get no appends until it is closed. Returns false if that pin is refused.
+   */
+  public boolean tryMoveLastPage(RowSpool target) {
+    closeLastPage();
+    target.closeLastPage();
+    Page page = pages.getLast();
+    if (target.pinned) {
+      if (!target.reservation.tryEnsureAvailable(page.sizeBytes())) {
+        return false;
+      }
+      pages
+          .get(Math.max(0, pages.size() - 1 - RowSpoolReader.DEFAULT_PREFETCH_BYTES / pageBytes))
+          .prefetch();
+      target.reservation.pinReadOnly(page);
+    }
+    if (pinned) {
+      reservation.unpin(page);
+    }
+    long movedRowCount = getLastPageRowCount();
+    target.addPage(pages.removeLast());
+    target.rowCount += movedRowCount;
+    target.maxRowBytes = Math.max(target.maxRowBytes, maxRowBytes);
+    rowCount -= movedRowCount;
+    allocatedBytes -= page.sizeBytes();
+    return true;
+  }
+
   /** Returns a reader at the first row, which pins pages with this spool's reservation. */
   public RowSpoolReader openReader() {
     return openReader(reservation);
@@ -295,16 +328,20 @@ public final class RowSpool implements AutoCloseable {
       return false;
     }
     Page page = reservation.allocate(sizeBytes);
+    addPage(page);
+    writeAddress = page.address();
+    writeLimit = writeAddress + sizeBytes;
+    return true;
+  }
+
+  private void addPage(Page page) {
     if (pages.size() == firstRowIndexes.length) {
       firstRowIndexes = Arrays.copyOf(firstRowIndexes, 2 * pages.size());
     }
     firstRowIndexes[pages.size()] = rowCount;
     pages.add(page);
-    allocatedBytes += sizeBytes;
+    allocatedBytes += page.sizeBytes();
     maxPageBytes = Math.max(maxPageBytes, page.sizeBytes());
-    writeAddress = page.address();
-    writeLimit = writeAddress + sizeBytes;
-    return true;
   }
 
   /** Continues a partly filled page, so that frequent revocation leaves no nearly empty pages. */

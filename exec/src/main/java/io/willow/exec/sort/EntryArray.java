@@ -16,6 +16,7 @@ final class EntryArray implements AutoCloseable {
   private final int indexMask;
   private final List<Page> pages = new ArrayList<>();
   private long[] pageAddresses = new long[4];
+  private int freedPageCount;
 
   EntryArray(Reservation reservation, int pageBytes) {
     this.reservation = reservation;
@@ -64,11 +65,26 @@ final class EntryArray implements AutoCloseable {
     }
   }
 
+  /** Frees the pages that the first {@code entryCount} entries do not need. */
+  void shrink(long entryCount) {
+    while (getCapacity() - entryCount > indexMask) {
+      reservation.free(pages.removeLast());
+    }
+  }
+
+  /** Frees the pages that hold only entries before {@code index}. */
+  void freeBefore(int index) {
+    while (freedPageCount < index >>> pageShift) {
+      reservation.free(pages.get(freedPageCount++));
+    }
+  }
+
   /** Frees the pages. The array may grow again. */
   @Override
   public void close() {
-    pages.forEach(reservation::free);
+    pages.subList(freedPageCount, pages.size()).forEach(reservation::free);
     pages.clear();
+    freedPageCount = 0;
   }
 
   private long getCapacity() {

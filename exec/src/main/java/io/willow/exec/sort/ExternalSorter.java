@@ -26,10 +26,12 @@ import org.jspecify.annotations.Nullable;
  * Sorts any number of rows into {@linkplain RowOrder#createTotalOrder total order} within {@link
  * SortMinimums#getSortBytes}: {@link #add} every batch, then {@link #emit} once.
  *
- * <p>Rows collect in a buffer that grows as far as it is granted memory. A refusal or a revocation
- * turns the buffer's unread rows into a sorted run. Runs are merged in as many passes as the memory
- * requires. A revoked merge stops where it is, and its output and the rest of its inputs remain as
- * runs, so no work is repeated and the next merge takes whatever width is then available.
+ * <p>Rows collect in a buffer that grows as far as it is granted memory. A refusal turns the
+ * buffer's unread rows into a sorted run. So does a revocation, except during input: then it unpins
+ * pages unsorted, which takes microseconds, and they return to the buffer when the input ends. Runs
+ * are merged in as many passes as the memory requires. A revoked merge stops where it is, and its
+ * output and the rest of its inputs remain as runs, so no work is repeated and the next merge takes
+ * whatever width is then available.
  */
 public final class ExternalSorter implements AutoCloseable {
   private static final int MAX_MERGE_WIDTH = 512;
@@ -50,11 +52,17 @@ public final class ExternalSorter implements AutoCloseable {
   private final Reservation writeReservation;
 
   private final SortBuffer buffer;
+
+  /** Pages that a revocation took from the buffer during input. */
+  private final RowSpool unsortedRows;
+
   private final @Nullable RankFilter rankFilter;
   private final List<SortedRun> runs = new ArrayList<>();
   private @Nullable RunMerger merger;
   private boolean revocationDeferred;
+  private boolean inputEnded;
   private boolean outputStarted;
+  private long inputRowCount;
   private int revokedMergeCount;
   private int pendingMinimumMergeCount;
   private long writtenRunCount;
@@ -84,8 +92,9 @@ public final class ExternalSorter implements AutoCloseable {
         task.newReservation("sort", minimums.getSortBytes() - minimums.getRowPageBytes());
     this.writeReservation = task.newReservation("sort run writer", minimums.getRowPageBytes());
     this.buffer = new SortBuffer(task, reservation, order, encoder);
+    this.unsortedRows = RowSpool.createUnpinned(layout, reservation, task.pageBytes());
     this.rankFilter = rankFilter;
-    reservation.setRevocable(_ -> revoke());
+    reservation.setRevocable(this::revoke);
   }
 
   /** Adds the rows of {@code batch}. Contains safe points if it spills. */
@@ -101,14 +110,10 @@ public final class ExternalSorter implements AutoCloseable {
         throw new MinimumTooSmallException(
             RowScatter.computeFirstRowBytes(layout, remainder, scratch));
       }
-      if (appendedCount == 0 || runs.size() > MAX_RUN_COUNT) {
-        spillBuffer();
-      }
-      while (runs.size() > MAX_RUN_COUNT) {
-        mergeSmallestRuns(reserveMergeWidth());
-      }
+      spillIfNeeded(/* isBufferFull= */ appendedCount == 0);
       start += appendedCount;
     }
+    inputRowCount += batch.rowCount();
   }
 
   /** Pushes all rows to {@code sink} in sorted order. */
@@ -126,6 +131,8 @@ public final class ExternalSorter implements AutoCloseable {
   /** Like {@link #emit}, without gathering. */
   void emitRows(RowSink sink) {
     int maxRows = RowGather.getMaxBatchRows(layout, scratch);
+    inputEnded = true;
+    restoreUnsortedRows();
     if (!runs.isEmpty()) {
       spillBuffer();
     }
@@ -165,11 +172,48 @@ public final class ExternalSorter implements AutoCloseable {
     return spool;
   }
 
-  private void revoke() {
+  private void spillIfNeeded(boolean isBufferFull) {
+    if (isBufferFull || runs.size() > MAX_RUN_COUNT) {
+      spillBuffer();
+    }
+    while (runs.size() > MAX_RUN_COUNT) {
+      mergeSmallestRuns(reserveMergeWidth());
+    }
+  }
+
+  private void restoreUnsortedRows() {
+    while (unsortedRows.getRowCount() > 0) {
+      boolean isBufferFull = !buffer.tryTakeLastPage(unsortedRows);
+      if (isBufferFull && buffer.getRowCount() == 0) {
+        throw new MinimumTooSmallException(unsortedRows.getMaxPageBytes());
+      }
+      spillIfNeeded(isBufferFull);
+      task.safePoint();
+    }
+  }
+
+  /**
+   * Unsorted pages may be written twice, so their share of the input is limited. Cutoffs of a rank
+   * filter point into the buffer, and the entries of a page of tiny rows could exceed the minimum.
+   */
+  private boolean canUnpinUnsortedRows() {
+    return !inputEnded
+        && rankFilter == null
+        && layout.getFixedBytes() >= Long.BYTES
+        && unsortedRows.getRowCount() <= inputRowCount / 2;
+  }
+
+  private void revoke(long targetBytes) {
     if (revocationDeferred || reservation.pinnedBytes() <= reservation.minimumBytes()) {
       return;
     }
-    if (merger == null) {
+    if (merger == null && canUnpinUnsortedRows()) {
+      long limitBytes =
+          Math.max(reservation.minimumBytes(), reservation.pinnedBytes() - targetBytes);
+      while (reservation.pinnedBytes() > limitBytes && buffer.getRowCount() > 0) {
+        buffer.moveLastPageTo(unsortedRows);
+      }
+    } else if (merger == null) {
       spillBuffer();
     } else {
       closeMerger();
@@ -291,6 +335,7 @@ public final class ExternalSorter implements AutoCloseable {
     closeMerger();
     runs.forEach(SortedRun::close);
     runs.clear();
+    unsortedRows.close();
     buffer.close();
   }
 }

@@ -117,6 +117,9 @@ final class RadixSortCursor {
     int count = Math.min(maxRows, sortedEnd - sortedStart);
     sortedEntries.copyTo(sortedStart, sortedStart + count, rows);
     sortedStart += count;
+    // Rows are read in random order and stay pinned, so a revocation can take only these pages.
+    primaryEntries.freeBefore(sortedStart);
+    secondaryEntries.freeBefore(sortedStart);
     return count;
   }
 

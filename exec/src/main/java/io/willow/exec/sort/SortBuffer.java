@@ -72,6 +72,19 @@ final class SortBuffer implements RowCursor {
     return true;
   }
 
+  /** Moves the last page of rows to the unpinned {@code target}. Only before the first read. */
+  void moveLastPageTo(RowSpool target) {
+    spool.tryMoveLastPage(target);
+    primaryEntries.shrink(getRowCount());
+    secondaryEntries.shrink(getRowCount());
+  }
+
+  /** Reverses {@link #moveLastPageTo}, unless memory is refused. No append may follow. */
+  boolean tryTakeLastPage(RowSpool source) {
+    long rowCount = getRowCount() + source.getLastPageRowCount();
+    return growEntries(rowCount) >= rowCount && source.tryMoveLastPage(spool);
+  }
+
   /** Does the long part of the next {@link #read}, which the task can then yield in. */
   void prepareRead() {
     if (getRowCount() > 0) {

@@ -127,6 +127,36 @@ class SortOperatorTest {
   }
 
   @Test
+  void revocationDuringInputWritesNoRunIfTheMemoryReturns() {
+    Random random = new Random(5);
+    List<List<?>> rows =
+        generateRows(20_000, index -> List.of(random.nextInt(), "row number " + index));
+    TaskHarness harness = TaskHarness.withBudget(MINIMUM_BYTES, 16 << 20);
+
+    List<List<?>> actual =
+        runOperator(
+            harness,
+            KEY_AND_TEXT,
+            rows,
+            (context, input) ->
+                sink -> {
+                  try (ExternalSorter sorter =
+                      new ExternalSorter(context, new RowLayout(KEY_AND_TEXT), FIRST_COLUMN)) {
+                    input.produce(sorter::add);
+                    harness.getManager().setBudgetBytes(MINIMUM_BYTES);
+                    context.task().safePoint();
+                    assertThat(harness.getManager().getStatistics().pages().pinnedBytes())
+                        .isLessThanOrEqualTo(MINIMUM_BYTES);
+                    harness.getManager().setBudgetBytes(16 << 20);
+                    sorter.emit(sink);
+                    assertThat(sorter.getWrittenRunCount()).isZero();
+                  }
+                });
+
+    assertSameRows(actual, sortRows(rows, FIRST_COLUMN));
+  }
+
+  @Test
   void sortsStringsThatArePrefixesOfEachOther() {
     List<DataType> types = List.of(DataType.VARCHAR);
     List<List<?>> rows = generateRows(6000, index -> List.of("a".repeat(index * 7919 % 1500)));

@@ -156,7 +156,7 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
       if (cancelled) {
         throw new TaskCancelledException(spec.name());
       }
-      memory.recordSafePoint();
+      memory.releaseUnusedIfVictim();
       if (memory.isRevoking()) {
         yieldIfRequested();
         return;

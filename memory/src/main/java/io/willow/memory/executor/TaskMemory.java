@@ -66,9 +66,16 @@ final class TaskMemory {
     return reservation;
   }
 
-  void recordSafePoint() {
+  /** Releases a victim's surplus and unused grants, at any safe point, even inside a callback. */
+  void releaseUnusedIfVictim() {
     if (account.getRevocationBytes() > 0) {
       revocationTimer.recordSafePoint();
+      releaseSurplus(0);
+      for (TaskReservation reservation : reservations) {
+        if (reservation.isRevocable()) {
+          reservation.releaseUnused();
+        }
+      }
     }
   }
 
@@ -90,12 +97,10 @@ final class TaskMemory {
     }
   }
 
-  /** Cheapest first: the surplus, unused grants, and then the largest operators' state. */
+  /** Revokes the operators' state, largest first. */
   private void shrinkAccount() {
-    releaseSurplus(0);
     List<TaskReservation> candidates = new ArrayList<>(reservations);
     candidates.removeIf(reservation -> !reservation.isRevocable());
-    candidates.forEach(Reservation::releaseUnused);
     candidates.sort(Comparator.comparingLong(TaskReservation::getRevocableBytes).reversed());
     for (TaskReservation reservation : candidates) {
       long targetBytes = account.getRevocationBytes();

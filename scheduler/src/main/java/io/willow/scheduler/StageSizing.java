@@ -15,11 +15,16 @@ public final class StageSizing {
   private static final long MAX_SCAN_TASK_BYTES = 128L << 20;
   private static final long MAX_SHUFFLE_TASK_BYTES = 64L << 20;
 
+  /** A join table addresses its rows, with their headers, by 32-bit offsets. */
+  private static final long MAX_SHARED_TABLE_BYTES = 2L << 30;
+
   private interface SliceFactory {
     TaskSlice create(int first, int end, long inputBytes);
   }
 
+  private final ClusterCapacity capacity;
   private final int coreCount;
+  private final long minTaskBytes;
   private final long taskBytesLimit;
   private final long maxShuffleTaskBytes;
 
@@ -29,11 +34,29 @@ public final class StageSizing {
 
   /** {@code taskBytesLimit} caps each task's input, even below the size that is efficient. */
   public StageSizing(ClusterCapacity capacity, long taskBytesLimit) {
+    this(capacity, taskBytesLimit, 0);
+  }
+
+  private StageSizing(ClusterCapacity capacity, long taskBytesLimit, long minTaskBytes) {
+    this.capacity = capacity;
+    this.minTaskBytes = minTaskBytes;
     this.taskBytesLimit = Math.max(1, taskBytesLimit);
     coreCount = Math.max(1, capacity.coreCount());
     // Operator state is about twice its input, and one task per core holds state at a time.
     maxShuffleTaskBytes =
         Math.clamp(capacity.poolBytes() / coreCount / 2, MIN_TASK_BYTES, MAX_SHUFFLE_TASK_BYTES);
+  }
+
+  /**
+   * Returns the sizing of a stage whose largest broadcast input has {@code broadcastBytes}. If the
+   * planner underestimated it and it is too large to share, every task joins all of it by itself.
+   * Tasks then get as much input of their own, so that the total work is linear and not quadratic.
+   */
+  public StageSizing withBroadcastBytes(long broadcastBytes) {
+    long workerPoolBytes = capacity.poolBytes() / Math.max(1, capacity.workerCount());
+    return broadcastBytes <= Math.min(workerPoolBytes / 3, MAX_SHARED_TABLE_BYTES)
+        ? this
+        : new StageSizing(capacity, taskBytesLimit, broadcastBytes);
   }
 
   /**
@@ -68,7 +91,8 @@ public final class StageSizing {
 
   private long chooseTaskBytes(long totalBytes, long maxTaskBytes) {
     return Math.min(
-        taskBytesLimit, Math.clamp(totalBytes / coreCount, MIN_TASK_BYTES, maxTaskBytes));
+        taskBytesLimit,
+        Math.max(minTaskBytes, Math.clamp(totalBytes / coreCount, MIN_TASK_BYTES, maxTaskBytes)));
   }
 
   private static List<TaskSlice> groupAdjacent(

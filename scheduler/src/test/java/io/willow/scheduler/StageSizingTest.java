@@ -23,4 +23,13 @@ class StageSizingTest {
         .hasSize(16)
         .allMatch(slice -> slice.inputBytes() == 16 << 20);
   }
+
+  @Test
+  void tasksAreAsLargeAsABroadcastThatCannotBeShared() {
+    long[] splitBytes = LongStream.generate(() -> 64L << 20).limit(160).toArray();
+
+    assertThat(sizing.withBroadcastBytes(100L << 20).groupSplits(splitBytes))
+        .isEqualTo(sizing.groupSplits(splitBytes));
+    assertThat(sizing.withBroadcastBytes(1L << 30).groupSplits(splitBytes)).hasSize(10);
+  }
 }

@@ -90,7 +90,8 @@ final class StageGraph {
   }
 
   /** Decides the tasks of a stage whose inputs are complete. */
-  StageShape chooseShape(StageExecution stage, StageSizing sizing) {
+  StageShape chooseShape(StageExecution stage, StageSizing jobSizing) {
+    StageSizing sizing = jobSizing.withBroadcastBytes(findLargestBroadcastBytes(stage));
     List<TaskSlice> slices =
         new ArrayList<>(sizing.groupSplits(stage.plan.getSplitBytes().toArray()));
     slices.addAll(AdaptiveSlicing.sliceInputs(listPartitionedInputs(stage), sizing));
@@ -98,7 +99,7 @@ final class StageGraph {
       // Constant rows and global aggregates produce output without any input.
       slices.add(new TaskSlice.Splits(0, 0, 0));
     }
-    return new StageShape(isPartitioned(stage) ? choosePartitionCount(sizing) : 1, slices);
+    return new StageShape(isPartitioned(stage) ? choosePartitionCount(jobSizing) : 1, slices);
   }
 
   /** All exchanges of a job have one partition count, which keeps join inputs co-partitioned. */
@@ -108,6 +109,14 @@ final class StageGraph {
         .mapToInt(StageExecution::getPartitionCount)
         .findFirst()
         .orElseGet(() -> sizing.choosePartitionCount(scanBytes));
+  }
+
+  private static long findLargestBroadcastBytes(StageExecution stage) {
+    return IntStream.range(0, stage.producers.size())
+        .filter(index -> stage.plan.exchanges().get(index).isBroadcast())
+        .mapToLong(index -> stage.producers.get(index).statistics.outputBytes)
+        .max()
+        .orElse(0);
   }
 
   private static boolean isPartitioned(StageExecution stage) {

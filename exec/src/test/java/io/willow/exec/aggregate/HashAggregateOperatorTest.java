@@ -9,7 +9,6 @@ import static io.willow.exec.aggregate.AggregateCase.TWO_STEP_MINIMUM_BYTES;
 import static io.willow.exec.aggregate.AggregateCase.createCall;
 import static io.willow.exec.hash.HashTestRunner.MINIMUM_BYTES;
 import static io.willow.exec.hash.HashTestRunner.PAGE_BYTES;
-import static io.willow.exec.hash.HashTestRunner.collectSorted;
 import static io.willow.exec.hash.HashTestRunner.createLeaf;
 import static io.willow.exec.hash.HashTestRunner.createRandom;
 import static io.willow.exec.hash.HashTestRunner.createSource;
@@ -29,6 +28,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.testing.TestBatches;
+import io.willow.exec.BatchSink;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.hash.HashTestRunner;
 import io.willow.exec.sort.SortTestData;
@@ -40,8 +41,10 @@ import io.willow.plan.Expression;
 import io.willow.plan.HashMinimums;
 import io.willow.plan.PlanNode;
 import io.willow.plan.PlanNode.Aggregate.Step;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -215,30 +218,59 @@ class HashAggregateOperatorTest {
   }
 
   /** The states are 10 times the budget, and each is spilled about once. */
-  @Test
-  void spillsWideStringStatesWithBoundedAmplification() {
-    int groupCount = 4000;
+  /** {@code -Dwillow.groups=1000000} needs 11 GB of disk. */
+  static IntStream listWideGroupCounts() {
+    return IntStream.of(4000, Integer.getInteger("willow.groups", 20_000));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listWideGroupCounts")
+  void spillsWideStringStatesWithBoundedAmplification(int groupCount) {
     int valueBytes = 10_000;
-    IntFunction<String> value = row -> "%05d".formatted(row).repeat(valueBytes / 5);
+    IntFunction<String> value = row -> "%010d".formatted(row).repeat(valueBytes / 10);
+    List<List<?>> lazyRows =
+        new AbstractList<>() {
+          @Override
+          public List<?> get(int row) {
+            return List.of((long) row, 0.0, value.apply(row));
+          }
+
+          @Override
+          public int size() {
+            return groupCount;
+          }
+        };
+    BitSet seenKeys = new BitSet();
+    BatchSink verifier =
+        batch -> {
+          for (List<?> row : TestBatches.toRows(batch)) {
+            int key = Math.toIntExact((Long) row.getFirst());
+            assertThat(seenKeys.get(key)).isFalse();
+            assertThat(row.getLast()).isEqualTo(value.apply(key));
+            seenKeys.set(key);
+          }
+        };
     AggregateCase input =
-        new AggregateCase(
-            TYPES,
-            generateRows(groupCount, row -> List.of(row, 0.0, value.apply(row))),
-            1,
-            List.of(createCall(MAX, TYPES, NO_FILTER, 2)));
+        new AggregateCase(TYPES, lazyRows, 1, List.of(createCall(MAX, TYPES, NO_FILTER, 2)));
     long minimumBytes = new HashMinimums(64 << 10, valueBytes).getAggregationBytes(Step.SINGLE);
     TaskHarness harness = TaskHarness.withBudget(minimumBytes, 4 << 20);
-    List<List<?>> output =
-        harness.call(
-            task ->
-                collectSorted(
-                    new HashAggregateOperator(
-                        new OperatorContext(task),
-                        SortTestData.createSource(task, TYPES, input.rows(), 20),
-                        input.createNode(createLeaf(TYPES), Step.SINGLE))));
-    assertSameRows(output, generateRows(groupCount, row -> List.of((long) row, value.apply(row))));
-    assertThat(harness.getStatistics().spill().spilledBytes())
-        .isBetween(1L, 3L * groupCount * valueBytes / 2);
+    harness.run(
+        task ->
+            new HashAggregateOperator(
+                    new OperatorContext(task),
+                    SortTestData.createSource(task, TYPES, input.rows(), 20),
+                    input.createNode(createLeaf(TYPES), Step.SINGLE))
+                .produce(verifier));
+    assertThat(seenKeys.cardinality()).isEqualTo(groupCount);
+    double inputBytes = (double) groupCount * valueBytes;
+    double passCount =
+        Math.ceil(Math.log(inputBytes / (4 << 20)) / Math.log(HashMinimums.PARTITION_COUNT));
+    // States outside the pool would not be spilled.
+    assertThat((double) harness.getStatistics().spill().spilledBytes())
+        .isPositive()
+        .isBetween(
+            inputBytes - harness.getStatistics().grants().poolBytes(),
+            (passCount + 0.5) * inputBytes);
   }
 
   @Test

@@ -38,6 +38,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -67,12 +69,14 @@ class ShuffleTest {
   @TempDir Path directory;
   private final List<DataNode> nodes = new ArrayList<>();
   private final List<Integer> mapNodeIndexes = new ArrayList<>();
+  private final List<WorkerAddress> senders = new ArrayList<>();
   private List<DataType> types = TYPES;
   private long maxRowBytes = OperatorContext.DEFAULT_MAX_ROW_BYTES;
 
   private void startNodes(boolean stress) throws IOException {
     nodes.add(new DataNode(directory, "worker-0", stress));
     nodes.add(new DataNode(directory, "worker-1", stress));
+    nodes.forEach(node -> senders.add(node.address));
   }
 
   @AfterEach
@@ -167,7 +171,7 @@ class ShuffleTest {
     DataNode node = nodes.getFirst();
     MapLocations locations =
         new MapLocations(
-            nodes.stream().map(source -> source.address).toList(),
+            senders,
             mapNodeIndexes.stream().mapToInt(Integer::intValue).toArray(),
             new long[mapNodeIndexes.size()]);
     TaskInput.Shuffle input =
@@ -365,6 +369,46 @@ class ShuffleTest {
     }
     assertThat(readPartitions(0, 1)).hasSize(40_000);
     assertThat(nodes.get(1).acceptedConnections).allMatch(Connection::isOpen);
+  }
+
+  /** One node answers under 1,000 worker ids, so the reader fetches from each separately. */
+  @Test
+  void slowReaderOfAThousandSendersUsesConstantMemory() throws IOException {
+    startNodes(false);
+    types = List.of(DataType.BIGINT);
+    int senderCount = 1000;
+    int rowsPerSender = 1000;
+    List<List<Object>> expected =
+        new Random(1).longs(senderCount * rowsPerSender).mapToObj(List::<Object>of).toList();
+    WorkerAddress server = nodes.get(1).address;
+    for (int sender = 0; sender < senderCount; sender++) {
+      List<List<Object>> rows =
+          expected.subList(sender * rowsPerSender, (sender + 1) * rowsPerSender);
+      writeMap(1, 1, (task, sink) -> sink.push(TestBatches.fromRows(types, rows, task.scratch())));
+      mapNodeIndexes.set(sender, senders.size());
+      senders.add(new WorkerAddress("sender-" + sender, server.host(), server.port()));
+    }
+    DataNode reader = nodes.getFirst();
+    Set<Long> pinnedBytes = new HashSet<>();
+    AtomicInteger batchCount = new AtomicInteger();
+
+    List<List<Object>> actual =
+        readRows(
+            0,
+            1,
+            0,
+            senderCount,
+            () -> {
+              LockSupport.parkNanos(1_000_000);
+              pinnedBytes.add(reader.memory.getStatistics().pages().pinnedBytes());
+              // Each request ahead of the reader occupies socket buffers outside the pool.
+              assertThat(nodes.get(1).acceptedConnections.size() - batchCount.incrementAndGet())
+                  .isLessThan(32);
+              assertThat(reader.transport.getConnectionCount()).isLessThan(senderCount / 3);
+            });
+
+    assertThat(actual).isEqualTo(expected);
+    assertThat(pinnedBytes).hasSize(1);
   }
 
   @Test

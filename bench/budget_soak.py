@@ -21,25 +21,26 @@ from willow_cluster import ClusterSettings, WillowCluster, read_peak_rss_bytes
 
 MEAN_BUDGET_INTERVAL_SECONDS = 0.1
 WATCHDOG_TIMEOUT_SECONDS = 10
-ROUND_TIMEOUT_SECONDS = 600
+ROUND_TIMEOUT_SECONDS = 300
 CLEANUP_TIMEOUT_SECONDS = 90
 
 
-def list_workers(cluster: WillowCluster) -> list[dict[str, Any]]:
+def list_healthy_workers(cluster: WillowCluster) -> list[dict[str, Any]]:
     workers = [node for node in cluster.call_api("cluster")["nodes"] if node["role"] == "worker"]
     if down_ids := [worker["id"] for worker in workers if worker["state"] != "up"]:
         raise RuntimeError(f"workers {down_ids} are down")
+    if stalled_ids := [worker["id"] for worker in workers if worker["load"]["watchdog_report_count"]]:
+        raise RuntimeError(f"the watchdogs of {stalled_ids} reported a stall; see the logs in {cluster.directory}")
     return workers
 
 
 def run_with_changing_budgets(cluster: WillowCluster, workload: Path, generator: random.Random) -> dict[str, Any]:
     """Return the run's report, with the added key `budget_change_count`."""
-    workers = list_workers(cluster)
     change_count = 0
     with ThreadPoolExecutor(1) as executor:
         run = executor.submit(cluster.run_jobs, workload / "jobs", timeout_seconds=ROUND_TIMEOUT_SECONDS)
         while wait([run], generator.expovariate(1 / MEAN_BUDGET_INTERVAL_SECONDS)).not_done:
-            worker = generator.choice(workers)
+            worker = generator.choice(list_healthy_workers(cluster))
             pool_bytes = worker["load"]["pool_bytes"]
             budget_bytes = generator.choice([pool_bytes, generator.randrange(pool_bytes)])
             cluster.call_api(f"workers/{worker['id']}/memory-budget", {"bytes": budget_bytes}, "PUT")
@@ -72,7 +73,7 @@ def list_leaks(worker: dict[str, Any], startup_page_count: int) -> list[str]:
 
 def wait_for_cleanup(cluster: WillowCluster, startup_page_count: int) -> None:
     deadline = time.monotonic() + CLEANUP_TIMEOUT_SECONDS
-    while leaks := [leak for worker in list_workers(cluster) for leak in list_leaks(worker, startup_page_count)]:
+    while leaks := [leak for worker in list_healthy_workers(cluster) for leak in list_leaks(worker, startup_page_count)]:
         if time.monotonic() > deadline:
             raise RuntimeError(f"{CLEANUP_TIMEOUT_SECONDS} s after the round: {leaks}")
         time.sleep(0.1)
@@ -80,12 +81,10 @@ def wait_for_cleanup(cluster: WillowCluster, startup_page_count: int) -> None:
 
 def verify_workers(cluster: WillowCluster, initial_pids: list[int]) -> dict[str, int]:
     """Return the workers' counters since their start, and their worst latencies and resident size."""
-    loads = [worker["load"] for worker in list_workers(cluster)]
+    loads = [worker["load"] for worker in list_healthy_workers(cluster)]
     peak_rss_bytes = max(map(read_peak_rss_bytes, initial_pids))
     if peak_rss_bytes > cluster.settings.worker_memory_mib << 20:
         raise RuntimeError(f"peak_rss_bytes={peak_rss_bytes} exceeds the limit")
-    if any(load["watchdog_report_count"] for load in loads):
-        raise RuntimeError("a watchdog reported a stall; see the workers' logs")
     return {
         "peak_rss_bytes": peak_rss_bytes,
         **{key: sum(load[key] for load in loads) for key in ("spilled_bytes", "pause_count", "revocation_count")},
@@ -117,8 +116,8 @@ def main() -> None:
     outputs.mkdir()
     with WillowCluster(arguments.launcher, directory / "cluster", settings, [arguments.workload, outputs]) as cluster:
         cluster.attach_tables(arguments.workload)
-        initial_pids = [worker["pid"] for worker in list_workers(cluster)]
-        startup_page_count = list_workers(cluster)[0]["load"]["live_page_count"]
+        initial_pids = [worker["pid"] for worker in list_healthy_workers(cluster)]
+        startup_page_count = list_healthy_workers(cluster)[0]["load"]["live_page_count"]
         start_time = time.monotonic()
         while time.monotonic() - start_time < arguments.seconds:
             report = run_with_changing_budgets(cluster, arguments.workload, generator)

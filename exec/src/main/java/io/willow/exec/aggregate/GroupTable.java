@@ -17,10 +17,10 @@ import io.willow.exec.hash.HashSlots;
 import io.willow.exec.hash.KeyHashes;
 import io.willow.exec.hash.KeyMatcher;
 import io.willow.exec.hash.RowArena;
-import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
+import io.willow.memory.TaskContext;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +41,7 @@ final class GroupTable implements AutoCloseable {
 
   private final RowLayout layout;
   private final Reservation reservation;
+  private final TaskContext task;
   private final Scratch scratch;
   private final int initialSlotBytes;
   private final RowArena arena;
@@ -59,6 +60,7 @@ final class GroupTable implements AutoCloseable {
   GroupTable(RowLayout layout, Reservation reservation, OperatorContext context) {
     this.layout = layout;
     this.reservation = reservation;
+    this.task = context.task();
     this.scratch = context.scratch();
     this.initialSlotBytes = Math.min(INITIAL_SLOT_BYTES, context.pageBytes() / 2);
     this.arena = new RowArena(reservation, context.pageBytes());
@@ -138,12 +140,15 @@ final class GroupTable implements AutoCloseable {
   }
 
   private void replaceSlots(Page page) {
-    NativeMemory.fill(page.address(), page.sizeBytes(), (byte) 0);
-    if (slotPage != null) {
-      slots.moveTo(HashSlots.of(page));
+    try {
+      HashSlots.clearPage(page, task);
+      if (slotPage != null) {
+        slots.moveTo(HashSlots.of(page), task);
+      }
+    } finally {
+      freeSlots();
+      slotPage = page;
     }
-    freeSlots();
-    slotPage = page;
     slots = HashSlots.of(page);
     groupLimit = slots.getCount() / 4 * 3;
   }

@@ -2,8 +2,10 @@ package io.willow.exec.hash;
 
 import io.willow.columnar.Selection;
 import io.willow.columnar.row.LongArrays;
+import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Scratch;
+import io.willow.memory.TaskContext;
 
 /**
  * A pinned page of slots for linear probing. A slot is a 32-bit hash above a {@link RowArena} id,
@@ -12,6 +14,9 @@ import io.willow.memory.Scratch;
  * @param mask the number of slots minus one
  */
 public record HashSlots(long address, int mask) {
+  /** Moving this many slots takes well under a millisecond. */
+  private static final int CHUNK_SLOT_COUNT = 1 << 15;
+
   public HashSlots {
     if (Integer.bitCount(mask + 1) != 1) {
       throw new IllegalArgumentException("The slot count must be a power of two, but mask=" + mask);
@@ -102,8 +107,33 @@ public record HashSlots(long address, int mask) {
     return (int) ((-hashDifference & -(slot & 0xFFFFFFFFL)) >>> 63);
   }
 
-  /** Moves all entries to the empty {@code target}, and leaves these slots undefined. */
-  public void moveTo(HashSlots target) {
+  /** Zeroes the used bytes of {@code page}, with safe points if it is large. */
+  public static void clearPage(Page page, TaskContext task) {
+    int chunkBytes = 8 * CHUNK_SLOT_COUNT * Long.BYTES;
+    for (int offset = 0; offset < page.usedBytes(); offset += chunkBytes) {
+      if (offset > 0) {
+        task.safePoint();
+      }
+      NativeMemory.fill(
+          page.address() + offset, Math.min(chunkBytes, page.usedBytes() - offset), (byte) 0);
+    }
+  }
+
+  /**
+   * Moves all entries to the empty {@code target}, and leaves these slots undefined. Has safe
+   * points if there are many.
+   */
+  public void moveTo(HashSlots target, TaskContext task) {
+    int chunkSlotCount = Math.min(getCount(), CHUNK_SLOT_COUNT);
+    for (int start = 0; start < getCount(); start += chunkSlotCount) {
+      if (start > 0) {
+        task.safePoint();
+      }
+      new HashSlots(LongArrays.slice(address, start), chunkSlotCount - 1).moveChunkTo(target);
+    }
+  }
+
+  private void moveChunkTo(HashSlots target) {
     int count = compact();
     for (int i = 0; i < count; i++) {
       long slot = LongArrays.get(address, i);

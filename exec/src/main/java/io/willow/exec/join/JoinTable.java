@@ -20,7 +20,6 @@ import io.willow.exec.hash.HashSlots;
 import io.willow.exec.hash.KeyHashes;
 import io.willow.exec.hash.KeyMatcher;
 import io.willow.exec.hash.RowArena;
-import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
@@ -136,7 +135,7 @@ final class JoinTable implements AutoCloseable {
     if (page == null) {
       return false;
     }
-    NativeMemory.fill(page.address(), page.usedBytes(), (byte) 0);
+    HashSlots.clearPage(page, memory.context().task());
     if (!isCompact) {
       columns.createDictionaries();
     }

@@ -26,6 +26,7 @@ final class PressurePolicy {
   private final LongSupplier clock;
 
   private @Nullable Account lastRequester;
+  private long lastShortageEndNanos;
   private long pressureEndNanos;
   private long sharedPressureEndNanos;
 
@@ -47,8 +48,15 @@ final class PressurePolicy {
    * @return whether revocations in progress cover the deficit, so that the requester should wait
    */
   boolean relieveShortage(Account requester, long bytes, long deficitBytes, long elasticBytes) {
-    boolean sharedPressure = recordShortage(requester);
+    long nowNanos = clock.getAsLong();
+    pressureEndNanos = nowNanos + ArbiterSettings.PRESSURE_WINDOW_NANOS;
     long requestedTotalBytes = requester.revocableBytes + bytes;
+    // A shortage that one much larger task causes is not shared pressure, and pauses nobody.
+    if (nowNanos >= sharedPressureEndNanos
+        && shrinkLargestAccounts(deficitBytes, requestedTotalBytes / requester.weight)) {
+      return true;
+    }
+    boolean sharedPressure = recordShortage(requester);
     Account firstPausable =
         settings.policy() == MemoryPolicy.ELASTIC && sharedPressure
             ? findFirstPausableTask()
@@ -101,11 +109,11 @@ final class PressurePolicy {
   private boolean recordShortage(Account requester) {
     long nowNanos = clock.getAsLong();
     long endNanos = nowNanos + ArbiterSettings.PRESSURE_WINDOW_NANOS;
-    if (isUnderPressure() && !requester.equals(lastRequester)) {
+    if (nowNanos < lastShortageEndNanos && !requester.equals(lastRequester)) {
       sharedPressureEndNanos = endNanos;
     }
     lastRequester = requester;
-    pressureEndNanos = endNanos;
+    lastShortageEndNanos = endNanos;
     return nowNanos < sharedPressureEndNanos;
   }
 

@@ -8,6 +8,9 @@ import java.util.stream.IntStream;
 
 /** F2: tasks that each hold about half their share all continue at the same moment. */
 record GrowthScenario(MemoryManager manager, PressureBenchmark options) {
+  private static final int MAX_PAUSE_COUNT = 3;
+  private static final double MAX_SPILLED_PER_INPUT = 1.5;
+
   void measure(Report report) throws InterruptedException {
     long poolBytes = manager.getStatistics().grants().poolBytes();
     long shareRowCount = poolBytes / options.taskCount / RowSource.ROW_BYTES;
@@ -40,7 +43,8 @@ record GrowthScenario(MemoryManager manager, PressureBenchmark options) {
     MemoryStatistics statistics = manager.getStatistics();
     MemoryStatistics.Spill spill = statistics.spill();
     report.add("seconds", elapsedNanos / 1e9);
-    report.add("spilled_per_input", (double) spill.spilledBytes() / inputBytes);
+    double spilledPerInput = (double) spill.spilledBytes() / inputBytes;
+    report.add("spilled_per_input", spilledPerInput);
     report.add(
         "disk_mib_per_second",
         (spill.writtenBytes() + spill.readBytes()) / Report.MEBIBYTE / (elapsedNanos / 1e9));
@@ -48,11 +52,14 @@ record GrowthScenario(MemoryManager manager, PressureBenchmark options) {
         "busy_core",
         statistics.tasks().busyCoreNanos() - busyNanosAtStart,
         elapsedNanos * options.cores);
-    report.addCount(
-        "max_task_pause",
+    int maxPauseCount =
         handles.stream()
             .mapToInt(handle -> handle.getStatistics().pauseCount())
             .max()
-            .orElseThrow());
+            .orElseThrow();
+    report.addCount("max_task_pause", maxPauseCount);
+    if (maxPauseCount > MAX_PAUSE_COUNT || spilledPerInput > MAX_SPILLED_PER_INPUT) {
+      throw new IllegalStateException("The tasks thrashed: " + report.toJson());
+    }
   }
 }

@@ -44,22 +44,23 @@ public final class PressureProcess {
       warmUpCompiler(options);
     }
     Report report = new Report();
-    try (MemoryManager manager = MemoryManager.create(config)) {
-      switch (options.scenario) {
-        case HOT_KEY -> new HotKeyScenario(manager, options).measure(report, options.repeatCount);
-        case SIMULTANEOUS_GROWTH -> new GrowthScenario(manager, options).measure(report);
-        case SOAK -> new SoakScenario(manager, options).measure(report);
-      }
-      // Writes of pages that were freed meanwhile may still be in progress.
-      Thread.sleep(500);
-      MemoryStatistics statistics = manager.getStatistics();
-      if (statistics.pages().liveCount() > 0
-          || statistics.spill().usedBytes() > 0
-          || statistics.tasks().watchdogReportCount() > 0) {
-        throw new IllegalStateException("The scenario leaked or stalled: " + statistics);
-      }
-      addStatistics(report, statistics, options);
+    // Not closed after a failure, because closing waits for the tasks, which may be stalled.
+    MemoryManager manager = MemoryManager.create(config);
+    switch (options.scenario) {
+      case HOT_KEY -> new HotKeyScenario(manager, options).measure(report, options.repeatCount);
+      case SIMULTANEOUS_GROWTH -> new GrowthScenario(manager, options).measure(report);
+      case SOAK -> new SoakScenario(manager, options).measure(report);
     }
+    // Writes of pages that were freed meanwhile may still be in progress.
+    Thread.sleep(500);
+    MemoryStatistics statistics = manager.getStatistics();
+    if (statistics.pages().liveCount() > 0
+        || statistics.spill().usedBytes() > 0
+        || statistics.tasks().watchdogReportCount() > 0) {
+      throw new IllegalStateException("The scenario leaked or stalled: " + statistics);
+    }
+    addStatistics(report, statistics, options);
+    manager.close();
     // Fails if a spill file leaked.
     Files.delete(Path.of("spill"));
     Files.writeString(Path.of(REPORT_FILE_NAME), report.toJson());

@@ -38,6 +38,9 @@ final class SoakScenario {
       }
       while (!handles.isEmpty()) {
         Thread.sleep(STEP_MILLIS);
+        if (manager.getStatistics().tasks().watchdogReportCount() > 0) {
+          throw new IllegalStateException("The watchdog reported a stall");
+        }
         if (random.nextInt(10) == 0) {
           manager.setBudgetBytes(
               random.nextBoolean() ? capacityBytes : random.nextLong(capacityBytes));

@@ -8,6 +8,10 @@ FastCSV and Jackson parse records on the heap; batches are limited to 32 KB of t
 
 Of the generated variants of one CSV sample (separators, line ends, titles, dates, number spellings), these give other values or types without a message: serial dates stay numbers, `12.0` makes a column DOUBLE, a column where every value has a unit is VARCHAR, and text keeps its Unicode form and its spaces inside quotes. In JSON, numbers in quotes and day-first or month-first dates stay strings.
 
+Three ways to close that gap were weighed. Converting such columns would break Spark SQL that is written for the file as it is, such as `to_date(day, 'dd/MM/yyyy')`. Refusing them would reject ordinary files, and `46082` may well be a count. So they keep their type, and attach and import warn with the column, a value and the conversion. Of 75 CSV and 51 JSON variants, run through the command line, the only ones that now differ without a message are those with reordered or added columns, deliberately changed values, and `12.0`, which is the same number as a DOUBLE. Serial dates are recognized only under a name that suggests a date.
+
+Each job used to sample its text tables again. Listings are now cached by their files' versions.
+
 **Large CSV files are split at line ends**, although a quoted field may contain one. This cannot misread silently: the first split starts correctly, so the first wrong boundary leaves an unclosed quote in the split before it, which fails the job with the remedy. A file whose sample has such a field is not split.
 
 The sample was 16 MB at first and took 2.9 s in a cold JVM. With 4 MB and the faster parsing it takes 1 s.

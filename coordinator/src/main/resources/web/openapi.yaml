@@ -362,6 +362,10 @@ components:
         size_bytes: { type: integer, format: int64 }
         file_count: { type: integer }
         definition: { oneOf: [{ type: string }, { type: "null" }] }
+        warnings:
+          description: After an attach or import, the columns that may be meant as another type.
+          type: array
+          items: { type: string }
     TableSource:
       type: object
       required: [id, name, path]

@@ -46,12 +46,12 @@ final class TableCommand {
 
   @Command(name = "attach", description = "Query a file or directory in place.")
   void attachTable(@Mixin ClusterOption cluster, @Mixin SourceArguments source) throws IOException {
-    System.err.println(formatSummary(cluster.createClient().attachTable(source.toTableSource())));
+    printAddedTable(cluster.createClient().attachTable(source.toTableSource()));
   }
 
   @Command(name = "import", description = "Copy a file or directory into the replicated store.")
   void importTable(@Mixin ClusterOption cluster, @Mixin SourceArguments source) throws IOException {
-    System.err.println(formatSummary(cluster.createClient().importTable(source.toTableSource())));
+    printAddedTable(cluster.createClient().importTable(source.toTableSource()));
   }
 
   @Command(name = "export", description = "Write Parquet files whose name order is the row order.")
@@ -107,6 +107,11 @@ final class TableCommand {
                                   : "")));
           System.out.print(text.render());
         });
+  }
+
+  private static void printAddedTable(TableInfo table) {
+    table.warnings().forEach(warning -> System.err.println("warning: " + warning));
+    System.err.println(formatSummary(table));
   }
 
   private static String formatSummary(TableInfo table) {

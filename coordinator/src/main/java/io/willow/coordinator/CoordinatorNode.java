@@ -69,6 +69,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final TaskInspector inspector;
   private final DataClient dataClient;
   private final ExternalStorage storage;
+  private final FileCatalog files;
   private final SqlJobPreparer preparer;
   private final Deque<AutoCloseable> servers = new ArrayDeque<>();
   private volatile boolean isServing;
@@ -97,9 +98,8 @@ public final class CoordinatorNode implements AutoCloseable {
                 .filter(address -> !address.id().equals(config.nodeId()))
                 .toList());
     telemetry = new WorkerTelemetry(loop);
-    preparer =
-        new SqlJobPreparer(
-            storage, new FileCatalog(this::openFile), config.getLong("planner.size-factor", 1));
+    files = new FileCatalog(this::openFile);
+    preparer = new SqlJobPreparer(storage, files, config.getLong("planner.size-factor", 1));
     RaftBridge bridge = new RaftBridge();
     raft =
         new RaftNode(
@@ -149,7 +149,8 @@ public final class CoordinatorNode implements AutoCloseable {
     String token = config.readToken();
     Path keystore = config.tlsKeystore();
     CoordinatorApi service =
-        new CoordinatorService(config, access, telemetry, inspector, peers, dataClient, storage);
+        new CoordinatorService(
+            config, access, telemetry, inspector, peers, dataClient, storage, files);
     servers.push(
         HttpEndpoint.start(
             new InetSocketAddress(config.host(), self.httpPort()),

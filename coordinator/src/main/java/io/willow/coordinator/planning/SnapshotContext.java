@@ -79,7 +79,8 @@ final class SnapshotContext implements PlanningContext {
                 new TableListing(
                     stored.schema(),
                     stored.partitionColumns(),
-                    table.blocks().stream().map(SnapshotContext::toTableFile).toList()));
+                    table.blocks().stream().map(SnapshotContext::toTableFile).toList(),
+                    List.of()));
       }
     }
     return Optional.ofNullable(listings.get(name))

@@ -15,6 +15,7 @@ import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
 import io.willow.api.TableInfo;
 import io.willow.api.TableSource;
+import io.willow.columnar.WillowException;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.state.Command;
@@ -22,9 +23,12 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.format.io.ExternalStorage;
+import io.willow.format.table.FileCatalog;
 import io.willow.rpc.NodeConfig;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.data.DataClient;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -38,6 +42,8 @@ public final class CoordinatorService implements CoordinatorApi {
 
   private final ControlAccess access;
   private final WorkerTelemetry telemetry;
+  private final ExternalStorage storage;
+  private final FileCatalog files;
   private final JobSubmitter submitter;
   private final JobReporter jobReporter;
   private final ClusterReporter clusterReporter;
@@ -51,7 +57,10 @@ public final class CoordinatorService implements CoordinatorApi {
       TaskInspector inspector,
       PeerNetwork peers,
       DataClient dataClient,
-      ExternalStorage storage) {
+      ExternalStorage storage,
+      FileCatalog files) {
+    this.storage = storage;
+    this.files = files;
     this.access = access;
     this.telemetry = telemetry;
     submitter = new JobSubmitter(access);
@@ -137,24 +146,27 @@ public final class CoordinatorService implements CoordinatorApi {
   @Override
   public List<TableInfo> listTables() {
     return access.readLatest(control -> control.getState().catalog().listTables()).stream()
-        .map(CoordinatorService::describeTable)
+        .map(table -> describeTable(table, List.of()))
         .toList();
   }
 
   @Override
   public TableInfo getTable(String name) {
+    return describeTable(findTable(name), List.of());
+  }
+
+  private TableVersion findTable(String name) {
     return access
         .readLatest(
             control ->
                 Optional.ofNullable(
                     control.getState().catalog().findTable(name.toLowerCase(Locale.ROOT))))
-        .map(CoordinatorService::describeTable)
         .orElseThrow(
             () ->
                 new ApiException(ApiException.Kind.NOT_FOUND, "Table " + name + " does not exist"));
   }
 
-  private static TableInfo describeTable(TableVersion table) {
+  private static TableInfo describeTable(TableVersion table, List<String> warnings) {
     List<ColumnInfo> columns = QueryRunner.describeColumns(table.definition().schema());
     return switch (table.definition()) {
       case TableDefinition.Stored stored ->
@@ -166,7 +178,8 @@ public final class CoordinatorService implements CoordinatorApi {
               table.getRowCount(),
               table.getSizeBytes(),
               table.blocks().size(),
-              null);
+              null,
+              warnings);
       case TableDefinition.Attached attached ->
           new TableInfo(
               table.name(),
@@ -176,9 +189,11 @@ public final class CoordinatorService implements CoordinatorApi {
               attached.rowCount(),
               attached.sizeBytes(),
               attached.fileCount(),
-              attached.path());
+              attached.path(),
+              warnings);
       case TableDefinition.View view ->
-          new TableInfo(table.name(), TableInfo.Kind.VIEW, columns, List.of(), 0, 0, 0, view.sql());
+          new TableInfo(
+              table.name(), TableInfo.Kind.VIEW, columns, List.of(), 0, 0, 0, view.sql(), warnings);
     };
   }
 
@@ -204,7 +219,16 @@ public final class CoordinatorService implements CoordinatorApi {
     JobSpec.Statement statement =
         new JobSpec.AddFiles(source.path(), source.options(), isImport, source.replace());
     submitter.executeJob(source.id(), new JobSpec(name, statement, name, List.of(), 0), Map.of());
-    return getTable(name);
+    return describeTable(findTable(name), listWarnings(source));
+  }
+
+  private List<String> listWarnings(TableSource source) {
+    try {
+      return files.describe(storage, source.path(), source.options()).warnings();
+    } catch (IOException | UncheckedIOException | WillowException _) {
+      // The job has committed, so files that have since been removed must not fail the request.
+      return List.of();
+    }
   }
 
   @Override

@@ -37,11 +37,26 @@ public final class FileCatalog {
   private static final long GZIP_RATIO = 5;
   private static final int MAX_PROFILED_FILES = 32;
 
+  /** The approximate heap of one file or column in a listing. */
+  private static final int LISTING_ENTRY_BYTES = 512;
+
   private final FileOpener opener;
   private final Cache<DataFile, Footer> footers =
       Caffeine.newBuilder()
           .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
           .weigher((DataFile _, Footer footer) -> footer.estimateHeapBytes())
+          .build();
+
+  /** A {@link DataFile} includes its version, so a changed file gives another key. */
+  private record ListingKey(String location, FileOptions options, List<DataFile> files) {}
+
+  /** Spares each job the sampling of text files and the merging of schemas. */
+  private final Cache<ListingKey, TableListing> listings =
+      Caffeine.newBuilder()
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 32 / LISTING_ENTRY_BYTES)
+          .weigher(
+              (ListingKey _, TableListing listing) ->
+                  listing.files().size() + listing.schema().size())
           .build();
 
   /** Creates a catalog that reads footers through {@code opener} and caches them by version. */
@@ -52,8 +67,17 @@ public final class FileCatalog {
   /** Lists the file or directory at {@code location} and derives the table's schema. */
   public TableListing describe(FileStore store, String location, Map<String, String> options)
       throws IOException {
-    return new TableDescriber(store, location, new FileOptions(options), this::getFooter)
-        .describeTable();
+    String directory = store.normalizeLocation(location);
+    ListingKey key =
+        new ListingKey(directory, new FileOptions(options), store.listFiles(directory));
+    TableListing listing = listings.getIfPresent(key);
+    if (listing == null) {
+      listing =
+          new TableDescriber(store, directory, key.options(), this::getFooter)
+              .describeTable(key.files());
+      listings.put(key, listing);
+    }
+    return listing;
   }
 
   /**

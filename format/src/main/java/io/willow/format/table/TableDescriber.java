@@ -36,6 +36,7 @@ final class TableDescriber {
   private final Function<DataFile, Footer> footerReader;
   private final SchemaMerger merger = new SchemaMerger();
   private final List<TableFile> files = new ArrayList<>();
+  private List<String> warnings = List.of();
 
   TableDescriber(
       FileStore store,
@@ -43,13 +44,12 @@ final class TableDescriber {
       FileOptions options,
       Function<DataFile, Footer> footerReader) {
     this.store = store;
-    this.location = store.normalizeLocation(location);
+    this.location = location;
     this.options = options;
     this.footerReader = footerReader;
   }
 
-  TableListing describeTable() throws IOException {
-    List<DataFile> dataFiles = store.listFiles(location);
+  TableListing describeTable(List<DataFile> dataFiles) throws IOException {
     if (dataFiles.isEmpty()) {
       throw new WillowException(ErrorCode.FILE_NOT_FOUND, location + " has no data files");
     }
@@ -79,7 +79,7 @@ final class TableDescriber {
             "Option types names " + name + ", but the columns are " + schema.names());
       }
     }
-    return new TableListing(schema, partitionColumns, files);
+    return new TableListing(schema, partitionColumns, List.copyOf(files), warnings);
   }
 
   private static String detectFormat(List<DataFile> dataFiles) {
@@ -132,6 +132,7 @@ final class TableDescriber {
       throw new WillowException(
           ErrorCode.CORRUPT_FILE, location + " is empty, so it has no columns");
     }
+    warnings = builder.listWarnings();
     schema.fields().forEach(field -> merger.addColumn(field.name(), field.type()));
     for (int index = 0; index < samples.size(); index++) {
       Sample sample = samples.get(index);

@@ -7,5 +7,7 @@ import java.util.List;
  * A snapshot of the files at a location.
  *
  * @param schema the columns of all files, then the partition columns that no file has
+ * @param warnings describe the columns of text files that may be meant as another type
  */
-public record TableListing(Schema schema, List<String> partitionColumns, List<TableFile> files) {}
+public record TableListing(
+    Schema schema, List<String> partitionColumns, List<TableFile> files, List<String> warnings) {}

@@ -5,19 +5,19 @@ import io.willow.columnar.Field;
 import io.willow.plan.DataFile;
 import io.willow.plan.FileFormat.Notation;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Infers the type of a CSV column by trying each type, in both notations, on its values. */
 final class ColumnProfile {
-  private static final Notation EUROPEAN = new Notation(true, true);
+  static final Notation EUROPEAN = new Notation(true, true);
   private static final List<DataType> TYPES =
       List.of(
           DataType.BOOLEAN, DataType.BIGINT, DataType.DOUBLE, DataType.DATE, DataType.TIMESTAMP);
 
   /** Postal codes, telephone numbers and long ids would lose digits as numbers. */
-  private static final Pattern DIGIT_CODE =
-      Pattern.compile("0\\d+|\\+\\d{7,}|\\d{20,}|9[3-9]\\d{17}");
+  static final Pattern DIGIT_CODE = Pattern.compile("0\\d+|\\+\\d{7,}|\\d{20,}|9[3-9]\\d{17}");
 
   /** Codes such as C536379 show that their column is text, even if most values are digits. */
   private static final Pattern MIXED_CODE = Pattern.compile("(?=.*\\d)[\\w/-]{0,63}\\w");
@@ -52,6 +52,7 @@ final class ColumnProfile {
   private final String name;
   private final @Nullable DataType declaredType;
   private final List<Hypothesis> hypotheses;
+  private final ColumnAmbiguity ambiguity;
   private long valueCount;
   private boolean hasCodes;
   private boolean hasPoint;
@@ -60,13 +61,18 @@ final class ColumnProfile {
   ColumnProfile(String name, @Nullable DataType declaredType) {
     this.name = name;
     this.declaredType = declaredType;
+    ambiguity = new ColumnAmbiguity(name);
     hypotheses =
         (declaredType == null ? TYPES : List.of(declaredType))
             .stream().map(Hypothesis::new).toList();
   }
 
   void addValue(Example value) {
-    if (hasCodes || TextValues.isNullMarker(value.text)) {
+    if (TextValues.isNullMarker(value.text)) {
+      return;
+    }
+    ambiguity.addValue(value.text);
+    if (hasCodes) {
       return;
     }
     valueCount++;
@@ -110,6 +116,12 @@ final class ColumnProfile {
             .filter(h -> h.countFailures() == 0)
             .findFirst()
             .orElse(null);
+  }
+
+  Optional<String> findWarning(Notation notation) {
+    return declaredType == null
+        ? ambiguity.findWarning(inferField(notation).type())
+        : Optional.empty();
   }
 
   /** Refuses a column of numbers or dates with a few other values, which is likely a mistake. */

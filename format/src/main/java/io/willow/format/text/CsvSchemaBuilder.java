@@ -80,6 +80,13 @@ public final class CsvSchemaBuilder implements TextSchemaBuilder {
     return new Schema(columns.values().stream().map(c -> c.inferField(notation)).toList());
   }
 
+  @Override
+  public List<String> listWarnings() {
+    return columns.values().stream()
+        .flatMap(column -> column.findWarning(notation).stream())
+        .toList();
+  }
+
   /** Decides one aspect of the notation, from an option or the columns that it affects. */
   private boolean isEuropean(
       Predicate<DataType> isAffected, String option, String defaultValue, String europeanValue) {

@@ -75,6 +75,16 @@ public final class JsonSchemaBuilder implements TextSchemaBuilder {
   }
 
   @Override
+  public List<String> listWarnings() {
+    Set<String> declaredColumns = options.getColumnTypes().keySet();
+    return row.fields.entrySet().stream()
+        .filter(entry -> !declaredColumns.contains(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .flatMap(column -> column.ambiguity.findWarning(column.inferType()).stream())
+        .toList();
+  }
+
+  @Override
   public FileFormat completeFormat(FileFormat.Text format) {
     return options.has("unknown-keys")
         ? format
@@ -86,6 +96,7 @@ public final class JsonSchemaBuilder implements TextSchemaBuilder {
   /** The values that were seen at one path. */
   private static final class Shape {
     private final String name;
+    private final ColumnAmbiguity ambiguity;
     private final Set<TypeKind> kinds = EnumSet.noneOf(TypeKind.class);
 
     /** The members of objects by lower-case key, or the elements of arrays under an empty key. */
@@ -93,9 +104,13 @@ public final class JsonSchemaBuilder implements TextSchemaBuilder {
 
     Shape(String name) {
       this.name = name;
+      ambiguity = new ColumnAmbiguity(name);
     }
 
     void addValue(JsonRecords parser) throws IOException {
+      if (ambiguity.isPossible() && parser.currentToken() != JsonToken.VALUE_NULL) {
+        ambiguity.addValue(parser.getText());
+      }
       if (kinds.contains(TypeKind.VARCHAR)) {
         parser.skipChildren();
         return;

@@ -5,6 +5,7 @@ import io.willow.format.io.InputFile;
 import io.willow.plan.DataFile;
 import io.willow.plan.FileFormat;
 import java.io.IOException;
+import java.util.List;
 
 /** Infers the schema of a table from samples of its text files. */
 public interface TextSchemaBuilder {
@@ -16,6 +17,9 @@ public interface TextSchemaBuilder {
 
   /** Returns the schema of all sampled files. */
   Schema buildSchema();
+
+  /** After {@link #buildSchema}, describes each column that may be meant as another type. */
+  List<String> listWarnings();
 
   /** After {@link #buildSchema}, adds what only all samples together show to a sample's format. */
   FileFormat completeFormat(FileFormat.Text format);

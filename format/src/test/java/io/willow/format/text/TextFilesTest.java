@@ -115,6 +115,30 @@ class TextFilesTest {
         .hasMessageContainingAll(name, expectedMessage);
   }
 
+  static Stream<Arguments> listAmbiguousColumns() {
+    return Stream.of(
+        arguments(
+            "a.csv", "id,order_date\n46082,46082\n46083,46053.5\n", "order_date", "serial dates"),
+        arguments("a.csv", "zip,price\n01234,$1234.5\n90210,$-5\n", "price", "with a unit"),
+        arguments("a.csv", "id,weight\n1,12kg\n2,3.5 kg\n", "weight", "with a unit"),
+        arguments(
+            "a.json", "{\"zip\": \"01234\", \"price\": \"12.5\"}", "price", "numbers in quotes"),
+        arguments("a.json", "{\"name\": \"x\", \"day\": \"14.03.2026\"}", "day", "day-first"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAmbiguousColumns")
+  void warnsAboutAnAmbiguousColumnUntilItsTypeIsDeclared(
+      String name, String text, String column, String expectedMessage) throws IOException {
+    Path file = writeFile(name, text);
+
+    assertThat(openTable(file).listing().warnings())
+        .singleElement()
+        .asString()
+        .contains("column " + column, expectedMessage);
+    assertThat(openTable(file, Map.of("types", column + ":string")).listing().warnings()).isEmpty();
+  }
+
   @Test
   void appliesOptions() throws IOException {
     Path file =
@@ -202,6 +226,7 @@ class TextFilesTest {
 
   private static String readContent(Path file) throws IOException {
     Table table = openTable(file);
+    assertThat(table.listing().warnings()).isEmpty();
     return table.schema().toString() + table.readRows();
   }
 }

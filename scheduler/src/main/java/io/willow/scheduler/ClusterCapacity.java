@@ -2,7 +2,8 @@ package io.willow.scheduler;
 
 /** The total resources of the workers that accept tasks. */
 public record ClusterCapacity(int workerCount, int coreCount, long poolBytes) {
-  private static final int MIN_JOB_CORES = 16;
+  /** The fewest cores for which a job sizes its stages. */
+  public static final int MIN_JOB_CORES = 16;
 
   /** Jobs do not all have runnable tasks at once, so each plans for a multiple of its share. */
   private static final int OVERSUBSCRIPTION = 4;

@@ -32,6 +32,11 @@ public final class TaskPlacement {
     return !freeWorkers.isEmpty();
   }
 
+  /** Returns a random worker that has a free slot, or null. */
+  public @Nullable WorkerSlots sampleFreeWorker() {
+    return freeWorkers.isEmpty() ? null : freeWorkers.get(random.nextInt(freeWorkers.size()));
+  }
+
   /** Returns the best sampled worker that is {@code eligible}, or null. */
   public @Nullable WorkerSlots chooseWorker(
       TaskDemand demand, List<WorkerSlots> preferred, Predicate<WorkerSlots> eligible) {

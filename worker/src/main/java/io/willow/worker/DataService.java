@@ -4,6 +4,7 @@ import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.RpcServer;
+import io.willow.rpc.transport.Transport;
 import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.store.BlockStore;
@@ -41,7 +42,10 @@ final class DataService implements RpcServer.Handler {
   }
 
   private void serveRequest(Connection connection) throws IOException {
-    switch (connection.readMessage(DataRequest.CODEC)) {
+    connection.setTimeout(ConnectionPool.IDLE_TIMEOUT);
+    DataRequest request = connection.readMessage(DataRequest.CODEC);
+    connection.setTimeout(Transport.DEFAULT_TIMEOUT);
+    switch (request) {
       case DataRequest.FetchShuffle fetch -> shuffle.serveFetch(fetch, connection);
       case DataRequest.FetchDictionary fetch -> shuffle.serveDictionary(fetch, connection);
       case DataRequest.ReadResult(TaskAttemptId attemptId) ->

@@ -7,6 +7,7 @@ import io.willow.coordinator.runtime.ControlContext;
 import io.willow.coordinator.state.Job;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerEvent;
+import io.willow.scheduler.WorkerSlots;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -34,7 +35,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
   private static final int MAX_STARTS_PER_ROUND = 128;
 
   /** Planning pauses while this many jobs wait for slots, because plans and splits are large. */
-  private static final int MAX_BACKLOG_JOBS = 128;
+  private static final int MIN_BACKLOG_LIMIT = 128;
 
   private static final int MAX_ENDED_JOB_STATISTICS = 2_000;
 
@@ -139,7 +140,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   private boolean canPrepareJob() {
     return !deferredDrivers.isEmpty()
-        && preparingDrivers.size() + runnableDrivers.size() < MAX_BACKLOG_JOBS;
+        && preparingDrivers.size() + runnableDrivers.size() < getBacklogLimit();
   }
 
   private void prepareDeferredJobs() {
@@ -158,8 +159,27 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   private void startTasks() {
     for (int count = 0; count < MAX_STARTS_PER_ROUND && canStartTask(); count++) {
-      runnableDrivers.first().startNextTask();
+      chooseDriver().startNextTask();
     }
+  }
+
+  /** Returns the first runnable job that accepts a free worker, or else the first of all. */
+  private JobDriver chooseDriver() {
+    WorkerSlots worker =
+        context.workers().getTopology().getGroupCount() > 1
+            ? context.workers().getPlacement().sampleFreeWorker()
+            : null;
+    return runnableDrivers.stream()
+        .limit(getBacklogLimit())
+        .filter(driver -> worker == null || driver.acceptsWorker(worker))
+        .findFirst()
+        .orElseGet(runnableDrivers::first);
+  }
+
+  private int getBacklogLimit() {
+    return Math.max(
+        MIN_BACKLOG_LIMIT,
+        JobAffinity.MIN_JOBS_PER_GROUP * context.workers().getTopology().getGroupCount());
   }
 
   public void onJobEvent(long jobId, WorkerSession worker, WorkerEvent event) {

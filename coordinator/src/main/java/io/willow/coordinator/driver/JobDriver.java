@@ -22,6 +22,7 @@ import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.JobRank;
 import io.willow.scheduler.StageSizing;
+import io.willow.scheduler.WorkerSlots;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -173,7 +174,13 @@ public final class JobDriver {
             graph.getScanBytes() + stragglerBytes + job.spec().downstreamBytes());
     JobExecution execution =
         new JobExecution(
-            context, job.id(), assignment.epoch(), rank, graph, () -> applyEvent(() -> {}));
+            context,
+            job.id(),
+            assignment.epoch(),
+            rank,
+            graph,
+            new JobAffinity(context, graph.getScanBytes(), run.spec().priority()),
+            () -> applyEvent(() -> {}));
     prepared = new Prepared(preparedJob, execution, new RetryPolicy(context.workers(), execution));
     phase = Phase.ADOPTING;
     if (assignment.epoch() > 1) {
@@ -307,6 +314,10 @@ public final class JobDriver {
     return run.spec().priority() > 0
         && runnableStages.getFirst().getTasks().size()
             <= context.workers().getCapacity().coreCount();
+  }
+
+  boolean acceptsWorker(WorkerSlots worker) {
+    return requireNonNull(prepared).execution().getAffinity().acceptsWorker(worker);
   }
 
   void startNextTask() {

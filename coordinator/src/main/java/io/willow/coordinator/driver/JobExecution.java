@@ -49,6 +49,7 @@ final class JobExecution {
   private final long firstAttemptNumber;
   private final long rank;
   private final StageGraph graph;
+  private final JobAffinity affinity;
   private final WorkerLinks links;
   private final Set<String> replicaWorkerIds = new HashSet<>();
   private final TaskInputs taskInputs;
@@ -65,6 +66,7 @@ final class JobExecution {
       long epoch,
       long rank,
       StageGraph graph,
+      JobAffinity affinity,
       Runnable changeListener) {
     this.context = context;
     this.jobId = jobId;
@@ -73,6 +75,7 @@ final class JobExecution {
     firstAttemptNumber = ((context.sessionId() + epoch) << ATTEMPT_COUNTER_BITS) & Long.MAX_VALUE;
     this.rank = rank;
     this.graph = graph;
+    this.affinity = affinity;
     this.changeListener = changeListener;
     links = new WorkerLinks(jobId, epoch);
     taskInputs = new TaskInputs(context);
@@ -81,6 +84,10 @@ final class JobExecution {
 
   StageGraph getGraph() {
     return graph;
+  }
+
+  JobAffinity getAffinity() {
+    return affinity;
   }
 
   boolean isAdopting() {
@@ -123,7 +130,7 @@ final class JobExecution {
     Predicate<WorkerSlots> eligible =
         candidate -> isEligible(getSession(candidate), stage) && filter.test(getSession(candidate));
     WorkerSlots slots =
-        placement.chooseWorker(
+        affinity.chooseWorker(
             demand, taskInputs.findPreferredWorkers(stage, task.slice, inputs), eligible);
     if (slots == null && mayExceedSlots) {
       slots =
@@ -144,7 +151,7 @@ final class JobExecution {
           context
               .workers()
               .chooseReplicaTargets(
-                  Set.of(worker.getInfo().failureDomain()), REPLICA_CANDIDATE_COUNT)
+                  worker, Set.of(worker.getInfo().failureDomain()), REPLICA_CANDIDATE_COUNT)
               .stream()
               .map(target -> target.getInfo().address())
               .toList();

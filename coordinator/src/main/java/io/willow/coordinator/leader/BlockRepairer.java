@@ -148,7 +148,7 @@ public final class BlockRepairer {
     WorkerSession target =
         source == null
             ? null
-            : findBelowLimit(context.workers().chooseReplicaTargets(coveredDomains, 3));
+            : findBelowLimit(context.workers().chooseReplicaTargets(source, coveredDomains, 3));
     if (source == null || target == null) {
       return false;
     }

@@ -8,7 +8,6 @@ import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.TaskPlacement;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +38,9 @@ public final class WorkerRegistry {
 
   private static final int MAX_HEARTBEAT_MILLIS = 1_000;
 
+  /** More replica partners would speed up a lost worker's repair, but need more connections. */
+  private static final int REPLICA_SCATTER_WIDTH = 16;
+
   /** Observes availability changes. The two calls alternate for each session. */
   public interface Listener {
     void onWorkerAvailable(WorkerSession worker);
@@ -57,9 +59,7 @@ public final class WorkerRegistry {
   private long lastChangeMillis;
 
   /** The available workers that are not draining; computed on demand after each change. */
-  private @Nullable ActiveWorkers activeWorkers;
-
-  private record ActiveWorkers(List<WorkerSession> sessions, ClusterCapacity capacity) {}
+  private @Nullable WorkerTopology topology;
 
   public WorkerRegistry(
       EventLoop loop, RandomGenerator random, Members members, Listener listener) {
@@ -97,28 +97,41 @@ public final class WorkerRegistry {
   }
 
   public ClusterCapacity getCapacity() {
-    return getActiveWorkers().capacity();
+    return getTopology().getCapacity();
   }
 
-  private ActiveWorkers getActiveWorkers() {
-    if (activeWorkers == null) {
-      List<WorkerSession> active = new ArrayList<>(listAvailable());
-      active.removeIf(worker -> members.isDraining(worker.getId()));
-      // Workers join host by host. Shuffling makes neighbors independent in failure domain.
-      Collections.shuffle(active, random);
-      int coreCount = active.stream().mapToInt(worker -> worker.getInfo().cores()).sum();
-      long poolBytes = active.stream().mapToLong(worker -> worker.getInfo().poolBytes()).sum();
-      activeWorkers =
-          new ActiveWorkers(active, new ClusterCapacity(active.size(), coreCount, poolBytes));
+  public WorkerTopology getTopology() {
+    if (topology == null) {
+      topology =
+          new WorkerTopology(
+              members.getWorkers().stream()
+                  .filter(worker -> !members.isDraining(worker.id()))
+                  .toList(),
+              listAvailable().stream()
+                  .filter(worker -> !members.isDraining(worker.getId()))
+                  .toList());
     }
-    return activeWorkers;
+    return topology;
   }
 
   /** Returns up to {@code count} random workers with disk space outside {@code excludedDomains}. */
   public List<WorkerSession> chooseReplicaTargets(Set<String> excludedDomains, int count) {
-    List<WorkerSession> active = getActiveWorkers().sessions();
+    return findReplicaTargets(
+        random.nextInt(Math.max(1, getCapacity().workerCount())), excludedDomains, count);
+  }
+
+  /** Chooses among the ring successors of {@code source}, to which it keeps connections. */
+  public List<WorkerSession> chooseReplicaTargets(
+      WorkerSession source, Set<String> excludedDomains, int count) {
+    int offset = random.nextInt(Math.clamp(getCapacity().workerCount(), 1, REPLICA_SCATTER_WIDTH));
+    return findReplicaTargets(
+        getTopology().findRingIndex(source) + 1 + offset, excludedDomains, count);
+  }
+
+  private List<WorkerSession> findReplicaTargets(
+      int start, Set<String> excludedDomains, int count) {
+    List<WorkerSession> active = getTopology().getRing();
     List<WorkerSession> targets = new ArrayList<>(count);
-    int start = active.isEmpty() ? 0 : random.nextInt(active.size());
     for (int offset = 0; offset < active.size() && targets.size() < count; offset++) {
       WorkerSession worker = active.get((start + offset) % active.size());
       boolean hasSpace =
@@ -193,7 +206,7 @@ public final class WorkerRegistry {
 
   /** Applies a change of the worker's replicated draining flag. */
   public void refreshWorker(String workerId) {
-    activeWorkers = null;
+    topology = null;
     WorkerSession worker = sessions.get(workerId);
     if (worker != null) {
       updateAccepting(worker);
@@ -256,7 +269,7 @@ public final class WorkerRegistry {
     }
     worker.isAvailable = isAvailable;
     lastChangeMillis = loop.getElapsedMillis();
-    activeWorkers = null;
+    topology = null;
     updateAccepting(worker);
     if (isAvailable) {
       listener.onWorkerAvailable(worker);

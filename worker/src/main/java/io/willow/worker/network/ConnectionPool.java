@@ -5,6 +5,7 @@ import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.Transport;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Map;
@@ -21,8 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class ConnectionPool {
   private static final int MAX_IDLE_CONNECTIONS = 64;
 
-  /** Servers close a connection that is idle for the transport's timeout. */
-  private static final long MAX_IDLE_NANOS = Transport.DEFAULT_TIMEOUT.toNanos() * 3 / 4;
+  /** Servers close a connection that is idle for this long. A TLS handshake costs 4 to 16 ms. */
+  public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+
+  private static final long MAX_IDLE_NANOS = IDLE_TIMEOUT.toNanos() * 3 / 4;
 
   private static final long ABORT_DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 

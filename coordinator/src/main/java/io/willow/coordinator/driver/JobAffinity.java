@@ -1,0 +1,78 @@
+package io.willow.coordinator.driver;
+
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.membership.WorkerTopology;
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.scheduler.TaskDemand;
+import io.willow.scheduler.TaskPlacement;
+import io.willow.scheduler.WorkerSlots;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a small job on a busy cluster in the worker group of its first task, so that its shuffles
+ * cost the same at any cluster size. It never leaves a core idle. See journal/job-affinity.md.
+ */
+final class JobAffinity {
+  /** With fewer running jobs per group, each job spreads over the whole cluster. */
+  static final int MIN_JOBS_PER_GROUP = 2;
+
+  /** Some seconds of work, which bounds the delay that affinity can cause a job. */
+  private static final long MAX_SCAN_BYTES_PER_CORE = 256L << 20;
+
+  private final ControlContext context;
+  private final long scanBytes;
+  private final int priority;
+  private @Nullable String firstWorkerId;
+
+  JobAffinity(ControlContext context, long scanBytes, int priority) {
+    this.context = context;
+    this.scanBytes = scanBytes;
+    this.priority = priority;
+  }
+
+  private boolean isEnabled() {
+    int groupCount = context.workers().getTopology().getGroupCount();
+    return groupCount > 1
+        && priority <= 0
+        && context.state().jobs().getRunningJobCount() >= MIN_JOBS_PER_GROUP * groupCount
+        && scanBytes
+            <= MAX_SCAN_BYTES_PER_CORE * context.workers().getCapacity().coreCount() / groupCount;
+  }
+
+  /** Returns false if the job prefers another group than that of {@code worker}. */
+  boolean acceptsWorker(WorkerSlots worker) {
+    WorkerTopology topology = context.workers().getTopology();
+    return firstWorkerId == null
+        || !isEnabled()
+        || topology.getGroupIndex(worker.getWorkerId()) == topology.getGroupIndex(firstWorkerId);
+  }
+
+  /** Like {@link TaskPlacement#chooseWorker}; {@code inputWorkers} store the task's input. */
+  @Nullable WorkerSlots chooseWorker(
+      TaskDemand demand, List<WorkerSlots> inputWorkers, Predicate<WorkerSlots> eligible) {
+    TaskPlacement placement = context.workers().getPlacement();
+    WorkerSlots anyWorker = placement.chooseWorker(demand, inputWorkers, eligible);
+    if (anyWorker == null) {
+      return null;
+    }
+    if (firstWorkerId == null || !isEnabled()) {
+      firstWorkerId = firstWorkerId == null ? anyWorker.getWorkerId() : firstWorkerId;
+      return anyWorker;
+    }
+    if (inputWorkers.contains(anyWorker)) {
+      return anyWorker;
+    }
+    List<WorkerSlots> group = new ArrayList<>();
+    for (WorkerSession worker : context.workers().getTopology().getGroup(firstWorkerId)) {
+      group.add(worker.getSlots());
+    }
+    WorkerSlots groupWorker =
+        placement.chooseWorker(demand, group, eligible.and(this::acceptsWorker));
+    return groupWorker == null || (anyWorker.hasIdleCore() && !groupWorker.hasIdleCore())
+        ? anyWorker
+        : groupWorker;
+  }
+}

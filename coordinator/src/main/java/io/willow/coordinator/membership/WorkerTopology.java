@@ -1,0 +1,92 @@
+package io.willow.coordinator.membership;
+
+import io.willow.rpc.control.WorkerInfo;
+import io.willow.scheduler.ClusterCapacity;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * Two arrangements of the active workers that keep the peers of each worker few, and so its
+ * connections reusable. Both follow from the replicated members, so coordinators agree on them and
+ * a failure does not rearrange them.
+ *
+ * <ul>
+ *   <li><em>Groups</em> have enough cores for a small job, on as few hosts as possible.
+ *   <li>The <em>ring</em> is a pseudorandom order. A worker's successors hold its files' replicas.
+ * </ul>
+ */
+public final class WorkerTopology {
+  private static final Comparator<WorkerInfo> HOST_ORDER =
+      Comparator.<WorkerInfo, String>comparing(worker -> worker.address().host())
+          .thenComparing(WorkerInfo::id);
+
+  private static final Comparator<WorkerSession> RING_ORDER =
+      Comparator.<WorkerSession>comparingLong(
+              worker -> new SplittableRandom(worker.getId().hashCode()).nextLong())
+          .thenComparing(WorkerSession::getId);
+
+  private final List<WorkerSession> ring;
+  private final Map<String, Integer> groupIndexes = new HashMap<>();
+  private final List<List<WorkerSession>> groups = new ArrayList<>();
+  private final ClusterCapacity capacity;
+
+  WorkerTopology(Collection<WorkerInfo> members, List<WorkerSession> activeWorkers) {
+    ring = activeWorkers.stream().sorted(RING_ORDER).toList();
+    capacity =
+        new ClusterCapacity(
+            ring.size(),
+            ring.stream().mapToInt(worker -> worker.getInfo().cores()).sum(),
+            ring.stream().mapToLong(worker -> worker.getInfo().poolBytes()).sum());
+    assignGroups(members);
+    ring.forEach(worker -> getGroup(worker.getId()).add(worker));
+  }
+
+  private void assignGroups(Collection<WorkerInfo> members) {
+    int remainingCores = members.stream().mapToInt(WorkerInfo::cores).sum();
+    int groupCores = 0;
+    groups.add(new ArrayList<>());
+    for (WorkerInfo member : members.stream().sorted(HOST_ORDER).toList()) {
+      if (Math.min(groupCores, remainingCores) >= ClusterCapacity.MIN_JOB_CORES) {
+        groups.add(new ArrayList<>());
+        groupCores = 0;
+      }
+      groupIndexes.put(member.id(), groups.size() - 1);
+      groupCores += member.cores();
+      remainingCores -= member.cores();
+    }
+  }
+
+  ClusterCapacity getCapacity() {
+    return capacity;
+  }
+
+  List<WorkerSession> getRing() {
+    return ring;
+  }
+
+  /** Returns the index that {@code worker} has in the ring, or would have if it were active. */
+  int findRingIndex(WorkerSession worker) {
+    int index = Collections.binarySearch(ring, worker, RING_ORDER);
+    return index >= 0 ? index : ~index;
+  }
+
+  public int getGroupCount() {
+    return groups.size();
+  }
+
+  /** A worker whose registration is not yet in the log belongs to the first group. */
+  public int getGroupIndex(String workerId) {
+    return groupIndexes.getOrDefault(workerId, 0);
+  }
+
+  /** Returns the active workers in the group of {@code workerId}. */
+  public List<WorkerSession> getGroup(String workerId) {
+    return groups.get(getGroupIndex(workerId));
+  }
+}

@@ -24,6 +24,7 @@ import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.DemandPredictor;
+import io.willow.scheduler.PushMergePolicy;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -84,6 +85,7 @@ public final class ControlPlane {
       Environment environment,
       int unshardedJobCount,
       long maxTaskBytes,
+      PushMergePolicy pushMergePolicy,
       DemandPredictor predictor) {
     this.self = self;
     this.environment = environment;
@@ -99,6 +101,7 @@ public final class ControlPlane {
             new Proposer(self.sessionId(), loop, environment.log()),
             new WorkerRegistry(loop, environment.random(), state.members(), router),
             maxTaskBytes,
+            pushMergePolicy,
             predictor);
     drivers =
         new DriverManager(context, environment.preparer(), environment.observer()::onProgress);
@@ -223,6 +226,8 @@ public final class ControlPlane {
       case WorkerEvent.Heartbeat heartbeat -> environment.observer().onHeartbeat(worker, heartbeat);
       case WorkerEvent.TaskEnded ended ->
           drivers.onJobEvent(ended.attemptId().jobId(), worker, event);
+      case WorkerEvent.MergeEvent merge ->
+          drivers.onJobEvent(merge.outputId().jobId(), worker, event);
       case WorkerEvent.StageHeld held -> drivers.onJobEvent(held.jobId(), worker, event);
       case WorkerEvent.JobAdopted adopted -> drivers.onJobEvent(adopted.jobId(), worker, event);
       case WorkerEvent.OrphanedJobs orphaned -> releaseEndedJobs(worker, orphaned.jobEpochs());

@@ -36,6 +36,7 @@ import io.willow.rpc.transport.MessageChannel;
 import io.willow.rpc.transport.TlsContexts;
 import io.willow.rpc.transport.Transport;
 import io.willow.scheduler.DemandPredictor;
+import io.willow.scheduler.PushMergePolicy;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -124,6 +125,11 @@ public final class CoordinatorNode implements AutoCloseable {
                 loop, new SplittableRandom(), bridge, preparer, new ServiceObserver()),
             Math.toIntExact(config.getLong("coordinator.unsharded-jobs", DEFAULT_UNSHARDED_JOBS)),
             config.getLong("coordinator.max-task-bytes", Long.MAX_VALUE),
+            new PushMergePolicy(
+                Math.toIntExact(
+                    config.getLong(
+                        "coordinator.push-merge-min-sources",
+                        PushMergePolicy.DEFAULT_MIN_SOURCE_COUNT))),
             new DemandPredictor(
                 config.memoryPolicy().equals("peak"),
                 config.getLong("scheduler.prediction-percent", 100) / 100.0));

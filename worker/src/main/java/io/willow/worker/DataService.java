@@ -47,6 +47,7 @@ final class DataService implements RpcServer.Handler {
     connection.setTimeout(Transport.DEFAULT_TIMEOUT);
     switch (request) {
       case DataRequest.FetchShuffle fetch -> shuffle.serveFetch(fetch, connection);
+      case DataRequest.PushShuffle push -> shuffle.pushMerger().servePush(push, connection);
       case DataRequest.FetchDictionary fetch -> shuffle.serveDictionary(fetch, connection);
       case DataRequest.ReadResult(TaskAttemptId attemptId) ->
           shuffle.serveResult(attemptId, connection);

@@ -96,6 +96,7 @@ class WorkerTest {
               stage.id(),
               RecordCodec.of(Stage.class).encode(stage),
               1,
+              false,
               new byte[] {42}));
       channel.send(
           new WorkerCommand.StartTasks(

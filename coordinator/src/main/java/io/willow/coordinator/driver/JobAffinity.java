@@ -42,6 +42,12 @@ final class JobAffinity {
             <= MAX_SCAN_BYTES_PER_CORE * context.workers().getCapacity().coreCount() / groupCount;
   }
 
+  /** Returns about how many workers a wide stage of the job would use. */
+  int getWorkerCount() {
+    return context.workers().getCapacity().workerCount()
+        / (isEnabled() ? context.workers().getTopology().getGroupCount() : 1);
+  }
+
   /** Returns false if the job prefers another group than that of {@code worker}. */
   boolean acceptsWorker(WorkerSlots worker) {
     WorkerTopology topology = context.workers().getTopology();

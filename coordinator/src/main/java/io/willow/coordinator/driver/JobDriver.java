@@ -276,6 +276,11 @@ public final class JobDriver {
                 current
                     .graph()
                     .chooseShape(stage, new StageSizing(capacity, context.maxTaskBytes()))));
+        stage.mayBePushed =
+            context
+                .pushMergePolicy()
+                .mayPush(
+                    stage.getLayout().shape(), current.execution().getAffinity().getWorkerCount());
         // Tasks start without waiting for the log. If the layout is never committed, the next
         // driver discards their output.
         context
@@ -285,6 +290,8 @@ public final class JobDriver {
                     job.id(), current.job().fingerprint(), stage.plan.id(), stage.getLayout()));
       }
     }
+    runnableStages =
+        runnableStages.stream().filter(current.execution().getMerges()::prepareInputs).toList();
   }
 
   private void failJob(Throwable failure) {
@@ -335,6 +342,8 @@ public final class JobDriver {
                 current.retryPolicy().handleFailure(worker, failed);
             case WorkerEvent.BlockCorrupt corrupt ->
                 current.execution().onBlockCorrupt(corrupt.blockId());
+            case WorkerEvent.MergeEvent merge ->
+                current.execution().getMerges().onMergeEvent(merge);
             case WorkerEvent.StageHeld held -> current.execution().onStageHeld(worker, held);
             case WorkerEvent.JobAdopted adopted ->
                 current.execution().onJobAdopted(worker, adopted);

@@ -16,6 +16,7 @@ import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.TaskDemand;
 import io.willow.scheduler.TaskPlacement;
+import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkerSlots;
 import java.util.HashSet;
 import java.util.List;
@@ -51,6 +52,7 @@ final class JobExecution {
   private final StageGraph graph;
   private final JobAffinity affinity;
   private final WorkerLinks links;
+  private final PushMerges merges;
   private final Set<String> replicaWorkerIds = new HashSet<>();
   private final TaskInputs taskInputs;
   private final TaskPlacement placement;
@@ -78,6 +80,7 @@ final class JobExecution {
     this.affinity = affinity;
     this.changeListener = changeListener;
     links = new WorkerLinks(jobId, epoch);
+    merges = new PushMerges(context, links, jobId, firstAttemptNumber);
     taskInputs = new TaskInputs(context);
     placement = context.workers().getPlacement();
   }
@@ -88,6 +91,10 @@ final class JobExecution {
 
   JobAffinity getAffinity() {
     return affinity;
+  }
+
+  PushMerges getMerges() {
+    return merges;
   }
 
   boolean isAdopting() {
@@ -121,6 +128,9 @@ final class JobExecution {
   private @Nullable String tryStartAttempt(
       StageExecution stage, Task task, boolean mayExceedSlots, Predicate<WorkerSession> filter) {
     Map<Integer, TaskInput> inputs = taskInputs.createInputs(stage, task.slice);
+    if (task.slice instanceof TaskSlice.Partitions) {
+      inputs.replaceAll((_, input) -> merges.redirectInput(input));
+    }
     BlockId unavailable = TaskInputs.findUnavailableBlock(inputs);
     if (unavailable != null) {
       context.checkBlockExists(unavailable);
@@ -292,11 +302,13 @@ final class JobExecution {
   void releaseStage(StageExecution stage) {
     forgetTasks(stage, _ -> true, _ -> true);
     stage.getTasks().forEach(task -> task.failureCount = 0);
+    merges.releaseStage(stage.plan.id());
     links.releaseStage(stage.plan.id());
   }
 
   /** Discards an output that a consumer could not read, unless it was replaced already. */
   void discardOutput(TaskAttemptId id) {
+    merges.discardMerge(id);
     Task task = graph.findTask(id);
     if (task != null && task.output != null && task.output.id().equals(id)) {
       links.cancelAttempt(task.output.worker(), id);
@@ -317,6 +329,7 @@ final class JobExecution {
   }
 
   void onWorkerUnavailable(WorkerSession worker) {
+    merges.onWorkerUnavailable(worker);
     links.removeWorker(worker);
     replicaWorkerIds.remove(worker.getId());
     for (StageExecution stage : graph.getStages()) {

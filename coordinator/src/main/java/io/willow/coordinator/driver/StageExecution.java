@@ -51,6 +51,9 @@ final class StageExecution {
   /** Whether the job's result, or a consumer task that has yet to start, needs this stage. */
   boolean isNeeded;
 
+  /** Whether {@link PushMerges} may merge the output. Set before the first task starts. */
+  boolean mayBePushed;
+
   StageExecution(PreparedStage plan, List<StageExecution> producers) {
     this.plan = plan;
     this.producers = producers;

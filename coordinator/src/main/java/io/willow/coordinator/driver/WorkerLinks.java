@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.MergeTarget;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
@@ -109,6 +110,7 @@ final class WorkerLinks {
               stage.plan.id(),
               stage.plan.encodedStage(),
               stage.getPartitionCount(),
+              stage.mayBePushed,
               encodeLayoutId(stage)));
     }
     for (StageExecution producer : stage.producers) {
@@ -121,6 +123,33 @@ final class WorkerLinks {
       }
     }
     worker.send(new WorkerCommand.StartTasks(jobId, epoch, List.of(assignment)));
+  }
+
+  void startMerge(WorkerSession worker, MergeTarget target, int sourceCount) {
+    worker.send(
+        new WorkerCommand.StartMerge(
+            jobId,
+            epoch,
+            target.outputId(),
+            target.endPartition() - target.firstPartition(),
+            sourceCount));
+  }
+
+  void pushOutputs(Map<WorkerSession, List<TaskAttemptId>> sources, List<MergeTarget> targets) {
+    int sourceIndex = 0;
+    for (Map.Entry<WorkerSession, List<TaskAttemptId>> source : sources.entrySet()) {
+      List<TaskAttemptId> outputs = source.getValue();
+      source
+          .getKey()
+          .send(
+              new WorkerCommand.PushOutputs(
+                  jobId,
+                  epoch,
+                  sourceIndex++,
+                  outputs.stream().mapToInt(TaskAttemptId::taskIndex).toArray(),
+                  outputs.stream().mapToLong(TaskAttemptId::attempt).toArray(),
+                  targets));
+    }
   }
 
   void cancelAttempt(WorkerSession worker, TaskAttemptId id) {

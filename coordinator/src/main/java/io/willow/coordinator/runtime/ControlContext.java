@@ -8,6 +8,7 @@ import io.willow.coordinator.state.ClusterState;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.scheduler.DemandPredictor;
+import io.willow.scheduler.PushMergePolicy;
 import java.util.List;
 import java.util.Objects;
 
@@ -19,6 +20,7 @@ public record ControlContext(
     Proposer proposer,
     WorkerRegistry workers,
     long maxTaskBytes,
+    PushMergePolicy pushMergePolicy,
     DemandPredictor predictor) {
   private static final long LISTING_MILLIS = 20_000;
 

@@ -1,6 +1,7 @@
 package io.willow.coordinator.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.willow.api.JobState;
 import io.willow.coordinator.state.Command;
@@ -8,6 +9,7 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
+import io.willow.scheduler.PushMergePolicy;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -51,6 +53,38 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void commitsEveryJobExactlyOnceWithPushMergingUnderRandomFaults() {
+    int mergedReadCount = 0;
+    for (long seed = 0; seed < Long.getLong("willow.simulation.seeds", 100); seed++) {
+      SimulatedCluster cluster =
+          new SimulatedCluster(
+              seed, ProtocolBug.NONE, new PushMergePolicy(2, 1L << 40, 2), seed % 2 == 0 ? 1 : 16);
+      assertThatCode(new RandomFaultScenario(cluster)::run)
+          .as("seed %d", seed)
+          .doesNotThrowAnyException();
+      mergedReadCount += cluster.mergedReadCount;
+    }
+    assertThat(mergedReadCount).isGreaterThan(1_000);
+  }
+
+  @Test
+  void smallJobsOnABusyClusterShuffleWithinOneWorkerGroup() {
+    SimulatedCluster cluster =
+        new SimulatedCluster(1, ProtocolBug.NONE, new PushMergePolicy(Integer.MAX_VALUE), 16);
+    cluster.submitRun(createIndependentJobs(200));
+    cluster.waitForJobs();
+    // Each of the five workers is a group, so random placement would make a fifth local.
+    assertThat(cluster.localFetchCount).isGreaterThan(cluster.fetchCount * 3 / 4);
+  }
+
+  private static List<JobSpec> createIndependentJobs(int jobCount) {
+    return IntStream.range(0, jobCount)
+        .mapToObj(
+            index -> ModelJobs.createSpec(ModelJobs.Operation.REPLACE, "t" + index, List.of()))
+        .toList();
+  }
+
+  @Test
   void readerWaitsForCopiesThatAreMissingFromTheCatalog() {
     SimulatedCluster cluster = startReplacement();
     cluster.checkConvergence();
@@ -76,7 +110,7 @@ class ClusterSimulationTest {
 
   private static Optional<String> findViolation(long seed, ProtocolBug bug) {
     try {
-      new RandomFaultScenario(seed, bug).run();
+      new RandomFaultScenario(new SimulatedCluster(seed, bug)).run();
       return Optional.empty();
     } catch (AssertionError e) {
       return Optional.of("seed " + seed + ": " + e.getMessage());
@@ -213,12 +247,7 @@ class ClusterSimulationTest {
     for (long seed = 0; seed < 20; seed++) {
       SimulatedCluster cluster = new SimulatedCluster(seed, ProtocolBug.NONE);
       cluster.workers.forEach(worker -> worker.spillBudgetBytes = 16 * SimulatedWorker.ROW_BYTES);
-      cluster.submitRun(
-          IntStream.range(0, 9)
-              .mapToObj(
-                  index ->
-                      ModelJobs.createSpec(ModelJobs.Operation.REPLACE, "t" + index, List.of()))
-              .toList());
+      cluster.submitRun(createIndependentJobs(9));
       cluster.waitForJobs();
       assertThat(cluster.checker.state.catalog().listTables()).hasSize(9);
     }
@@ -239,11 +268,7 @@ class ClusterSimulationTest {
   @Test
   void backlogAboveTheAdmissionLimitDrains() {
     SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
-    cluster.submitRun(
-        IntStream.range(0, 200)
-            .mapToObj(
-                index -> ModelJobs.createSpec(ModelJobs.Operation.REPLACE, "t" + index, List.of()))
-            .toList());
+    cluster.submitRun(createIndependentJobs(200));
     cluster.time.runFor(5_000);
     cluster.consensus.leader.crash(1_000);
     cluster.checkConvergence();

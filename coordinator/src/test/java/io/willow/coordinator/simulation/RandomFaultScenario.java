@@ -24,8 +24,8 @@ final class RandomFaultScenario {
   /** The jobs that may have written files, not yet committed, to the last disk that was lost. */
   private List<Long> jobsAtLastDiskLoss = List.of();
 
-  RandomFaultScenario(long seed, ProtocolBug bug) {
-    cluster = new SimulatedCluster(seed, bug);
+  RandomFaultScenario(SimulatedCluster cluster) {
+    this.cluster = cluster;
     random = cluster.random;
   }
 

@@ -7,6 +7,7 @@ import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.rpc.WorkerAddress;
+import io.willow.scheduler.PushMergePolicy;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +26,8 @@ final class SimulatedCluster {
   final VirtualTime time = new VirtualTime();
   final SplittableRandom random;
   final ProtocolBug bug;
+  final int workerCoreCount;
+  final PushMergePolicy pushMergePolicy;
   final List<SimulatedCoordinator> coordinators;
   final List<SimulatedWorker> workers;
   final List<SimulatedNode> nodes = new ArrayList<>();
@@ -37,7 +40,18 @@ final class SimulatedCluster {
   /** Whether messages suffer random losses, duplicates and long delays. */
   boolean isNetworkFaulty;
 
+  int mergedReadCount;
+  int localFetchCount;
+  int fetchCount;
+
   SimulatedCluster(long seed, ProtocolBug bug) {
+    this(seed, bug, new PushMergePolicy(PushMergePolicy.DEFAULT_MIN_SOURCE_COUNT), 1);
+  }
+
+  SimulatedCluster(
+      long seed, ProtocolBug bug, PushMergePolicy pushMergePolicy, int workerCoreCount) {
+    this.workerCoreCount = workerCoreCount;
+    this.pushMergePolicy = pushMergePolicy;
     this.bug = bug;
     random = new SplittableRandom(seed);
     int hostCount = random.nextInt(2, 6);

@@ -37,6 +37,7 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog 
             environment,
             1,
             Long.MAX_VALUE,
+            cluster.pushMergePolicy,
             DemandPredictor.DEFAULT);
     controlPlane.start();
     process.repeat(200, this::catchUp);

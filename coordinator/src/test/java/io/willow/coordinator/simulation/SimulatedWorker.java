@@ -5,6 +5,7 @@ import io.willow.plan.ScanSplit;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.MapLocations;
+import io.willow.rpc.control.MergeTarget;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.TaskInput;
@@ -19,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -33,9 +35,16 @@ final class SimulatedWorker extends SimulatedNode {
     final Map<Integer, MapLocations> locations = new HashMap<>();
     final Set<TaskAttemptId> running = new LinkedHashSet<>();
     final Map<TaskAttemptId, Output> outputs = new LinkedHashMap<>();
+    final Map<TaskAttemptId, Merge> merges = new HashMap<>();
     long epoch;
     SimulatedChannel channel;
   }
+
+  private record Merge(
+      int sourceCount,
+      SimulatedChannel channel,
+      Set<Integer> sourceIndexes,
+      NavigableMap<Integer, List<Long>> rowsByPartition) {}
 
   private record Output(List<Long> rows, int partitionCount, WorkerEvent.TaskSucceeded event) {}
 
@@ -64,7 +73,8 @@ final class SimulatedWorker extends SimulatedNode {
   @Override
   void onStart() {
     WorkerInfo info =
-        StubMessages.createWorkerInfo(id, failureDomain, cluster.random.nextLong(), 1, 4);
+        StubMessages.createWorkerInfo(
+            id, failureDomain, cluster.random.nextLong(), cluster.workerCoreCount, 4);
     process.repeat(700, () -> maintainChannels(info));
   }
 
@@ -165,6 +175,18 @@ final class SimulatedWorker extends SimulatedNode {
       case WorkerCommand.DefineStage define -> job.stages.putIfAbsent(define.stageId(), define);
       case WorkerCommand.SetMapLocations set -> job.locations.put(set.stageId(), set.locations());
       case WorkerCommand.StartTasks start -> start.tasks().forEach(task -> startTask(job, task));
+      case WorkerCommand.StartMerge start -> {
+        job.merges.put(
+            start.outputId(),
+            new Merge(start.sourceCount(), job.channel, new HashSet<>(), new TreeMap<>()));
+        job.channel.send(new WorkerEvent.MergeStarted(start.outputId()));
+      }
+      case WorkerCommand.PushOutputs push -> {
+        SimulatedChannel channel = job.channel;
+        for (MergeTarget target : push.targets()) {
+          process.schedule(cluster.drawTaskMillis(), () -> pushRows(job, push, target, channel));
+        }
+      }
       case WorkerCommand.CancelTasks cancel -> dropAttempts(job, cancel.attempts()::contains);
       case WorkerCommand.ReleaseStage release -> {
         dropAttempts(job, attempt -> attempt.stageId() == release.stageId());
@@ -194,6 +216,7 @@ final class SimulatedWorker extends SimulatedNode {
 
   private static void dropAttempts(HeldJob job, Predicate<TaskAttemptId> filter) {
     job.running.removeIf(filter);
+    job.merges.keySet().removeIf(filter);
     job.outputs.keySet().removeIf(filter);
   }
 
@@ -234,6 +257,8 @@ final class SimulatedWorker extends SimulatedNode {
     for (TaskInput input : task.inputs().values()) {
       if (input instanceof TaskInput.Scan scan) {
         scan.splits().forEach(split -> inputRows.addAll(readSplit(scan, split)));
+      } else if (input instanceof TaskInput.Merged merged) {
+        inputRows.addAll(fetchMergedRows(merged));
       } else if (input instanceof TaskInput.Shuffle shuffle) {
         (shuffle.isBroadcast() ? broadcastRows : inputRows)
             .addAll(fetchRows(attempt.jobId(), shuffle, locations.get(shuffle.stageId())));
@@ -275,6 +300,8 @@ final class SimulatedWorker extends SimulatedNode {
           cluster.getWorker(locations.workers().get(locations.workerIndexes()[map]));
       TaskAttemptId attempt =
           new TaskAttemptId(jobId, shuffle.stageId(), map, locations.attempts()[map]);
+      cluster.fetchCount++;
+      cluster.localFetchCount += source.equals(this) ? 1 : 0;
       HeldJob job = source.jobs.get(jobId);
       Output output = job == null ? null : job.outputs.get(attempt);
       if (output == null || !canCall(source)) {
@@ -290,6 +317,58 @@ final class SimulatedWorker extends SimulatedNode {
       }
     }
     return rows;
+  }
+
+  private Merge findReachableMerge(MergeTarget target) {
+    SimulatedWorker merger = cluster.getWorker(target.worker());
+    HeldJob job = merger.jobs.get(target.outputId().jobId());
+    return job == null || !canCall(merger) ? null : job.merges.get(target.outputId());
+  }
+
+  private void pushRows(
+      HeldJob job, WorkerCommand.PushOutputs push, MergeTarget target, SimulatedChannel channel) {
+    Merge merge = findReachableMerge(target);
+    for (int index = 0; index < push.attempts().length; index++) {
+      Output output =
+          job.outputs.get(
+              new TaskAttemptId(
+                  push.jobId(),
+                  target.outputId().stageId(),
+                  push.taskIndexes()[index],
+                  push.attempts()[index]));
+      if (merge == null || output == null) {
+        channel.send(new WorkerEvent.MergeEnded(target.outputId(), "push failed"));
+        return;
+      }
+      for (long row : output.rows()) {
+        int partition = Math.floorMod(row, output.partitionCount());
+        if (partition >= target.firstPartition() && partition < target.endPartition()) {
+          merge.rowsByPartition().computeIfAbsent(partition, _ -> new ArrayList<>()).add(row);
+        }
+      }
+    }
+    if (merge.sourceIndexes().add(push.sourceIndex())
+        && merge.sourceIndexes().size() == merge.sourceCount()) {
+      merge.channel().send(new WorkerEvent.MergeEnded(target.outputId(), null));
+    }
+  }
+
+  private List<Long> fetchMergedRows(TaskInput.Merged input) {
+    Merge merge = findReachableMerge(input.merge());
+    if (merge == null) {
+      SimulatedWorker merger = cluster.getWorker(input.merge().worker());
+      throw new TaskFailureException(
+          new TaskFailure.InputLost(
+              merger.id, List.of(input.merge().outputId()), !canCall(merger), "fetch failed"));
+    }
+    cluster.mergedReadCount++;
+    return merge
+        .rowsByPartition()
+        .subMap(input.firstPartition(), input.endPartition())
+        .values()
+        .stream()
+        .flatMap(List::stream)
+        .toList();
   }
 
   private WrittenBlock writeReplicas(TaskAssignment task, List<Long> rows) {

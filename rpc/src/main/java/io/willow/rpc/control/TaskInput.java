@@ -32,4 +32,23 @@ public sealed interface TaskInput {
       int endMap,
       boolean isBroadcast)
       implements TaskInput {}
+
+  /** The partitions {@code [firstPartition, endPartition)} of all map tasks, on their merger. */
+  record Merged(MergeTarget merge, int firstPartition, int endPartition) implements TaskInput {
+    /** Returns this input as a read of the single map in {@link #getLocations()}. */
+    public Shuffle toShuffle() {
+      return new Shuffle(
+          merge.outputId().stageId(),
+          firstPartition - merge.firstPartition(),
+          endPartition - merge.firstPartition(),
+          0,
+          1,
+          false);
+    }
+
+    public MapLocations getLocations() {
+      return new MapLocations(
+          List.of(merge.worker()), new int[1], new long[] {merge.outputId().attempt()});
+    }
+  }
 }

@@ -22,6 +22,7 @@ public sealed interface WorkerCommand {
    *
    * @param encodedStage the plan's stage, which the driver encodes once with {@code RecordCodec}
    * @param partitionCount the number of output partitions; 1 unless the output is hash or range
+   * @param mayBePushed whether blocks must be readable without the dictionary of their worker
    * @param driverState opaque to the worker, which returns it to a driver that adopts the job
    */
   record DefineStage(
@@ -30,6 +31,7 @@ public sealed interface WorkerCommand {
       int stageId,
       byte[] encodedStage,
       int partitionCount,
+      boolean mayBePushed,
       byte[] driverState)
       implements JobCommand {}
 
@@ -44,7 +46,32 @@ public sealed interface WorkerCommand {
   /** Queues tasks. Each ends in one {@link WorkerEvent.TaskEnded}, unless it is cancelled. */
   record StartTasks(long jobId, long epoch, List<TaskAssignment> tasks) implements JobCommand {}
 
-  /** Stops attempts without an event, and frees their shuffle or result output. Blocks remain. */
+  /**
+   * Prepares for one push from each of {@code sourceCount} workers. The worker answers with {@link
+   * WorkerEvent.MergeStarted}, and after the last push with {@link WorkerEvent.MergeEnded}.
+   */
+  record StartMerge(
+      long jobId, long epoch, TaskAttemptId outputId, int partitionCount, int sourceCount)
+      implements JobCommand {}
+
+  /**
+   * Pushes the listed map outputs to each target. Each failure is a {@link WorkerEvent.MergeEnded}.
+   *
+   * @param attempts the attempt of each task in {@code taskIndexes}
+   */
+  record PushOutputs(
+      long jobId,
+      long epoch,
+      int sourceIndex,
+      int[] taskIndexes,
+      long[] attempts,
+      List<MergeTarget> targets)
+      implements JobCommand {}
+
+  /**
+   * Stops attempts or merges without an event, and frees their shuffle or result output. Blocks
+   * remain.
+   */
   record CancelTasks(long jobId, long epoch, List<TaskAttemptId> attempts) implements JobCommand {}
 
   /** Cancels all attempts of a stage, and drops its definition and map locations. */

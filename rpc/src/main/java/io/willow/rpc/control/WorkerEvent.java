@@ -53,6 +53,16 @@ public sealed interface WorkerEvent {
 
   record TaskFailed(TaskAttemptId attemptId, TaskFailure failure) implements TaskEnded {}
 
+  /** The progress of a {@link WorkerCommand.StartMerge}. */
+  sealed interface MergeEvent extends WorkerEvent {
+    TaskAttemptId outputId();
+  }
+
+  record MergeStarted(TaskAttemptId outputId) implements MergeEvent {}
+
+  /** The merged output is readable if {@code error} is null. */
+  record MergeEnded(TaskAttemptId outputId, @Nullable String error) implements MergeEvent {}
+
   /** Returns the values of a {@link WorkerCommand.DefineStage} to the driver with {@code epoch}. */
   record StageHeld(long jobId, long epoch, int stageId, int partitionCount, byte[] driverState)
       implements WorkerEvent {}

@@ -34,6 +34,12 @@ public sealed interface DataRequest {
     }
   }
 
+  /**
+   * Delivers one source's part of a merge. The sender follows the request with a chunk stream for
+   * each partition. The empty response means that the part is stored.
+   */
+  record PushShuffle(TaskAttemptId outputId, int sourceIndex) implements DataRequest {}
+
   /** Reads the strings that a stage's shuffle blocks on the worker refer to, and their checksum. */
   record FetchDictionary(long jobId, int stageId, int dictionaryId, long skipBytes)
       implements DataRequest {}

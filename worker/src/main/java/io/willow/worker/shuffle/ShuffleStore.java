@@ -30,6 +30,7 @@ public final class ShuffleStore implements AutoCloseable {
   private final Semaphore indexBudget;
   private final DictionaryRegistry dictionaries;
   private final MergedRuns mergedRuns;
+  private final PushMerger pushMerger;
   private final Map<TaskAttemptId, TaskOutput> outputs = new ConcurrentHashMap<>();
 
   /**
@@ -48,6 +49,19 @@ public final class ShuffleStore implements AutoCloseable {
     this.indexBudget = new Semaphore(indexEntryCount - indexEntryCount / 4);
     this.mergedRuns = new MergedRuns(memory, new Semaphore(indexEntryCount / 4));
     this.dictionaries = new DictionaryRegistry(memory);
+    this.pushMerger = new PushMerger(this, memory);
+  }
+
+  public PushMerger pushMerger() {
+    return pushMerger;
+  }
+
+  /** Makes the stage's writers use no dictionary, until the returned action is run. */
+  public Runnable disableDictionary(long jobId, int stageId) {
+    StageDictionary dictionary =
+        dictionaries.retainOrCreate(new StageDictionary.Key(jobId, stageId));
+    dictionary.disable();
+    return dictionary::release;
   }
 
   MergedRuns mergedRuns() {
@@ -149,18 +163,24 @@ public final class ShuffleStore implements AutoCloseable {
         connection);
   }
 
+  SliceCursor openCursor(DataRequest.FetchShuffle request) {
+    return new SliceCursor(this, request, pinner, CompletableFuture::join);
+  }
+
   public void serveFetch(DataRequest.FetchShuffle request, Connection connection)
       throws IOException {
     SliceCursor cursor;
     try {
-      cursor = new SliceCursor(this, request, pinner, CompletableFuture::join);
+      cursor = openCursor(request);
     } catch (InputLostException e) {
       ChunkStream.writeFailure(
           connection, new RemoteFailure("The task output does not exist", e.failure().attempts()));
       return;
     }
     try {
-      new SliceSender(connection).sendSlices(cursor);
+      SliceSender sender = new SliceSender(connection);
+      sender.appendStream(cursor);
+      sender.flushPending();
     } catch (InputLostException | SpillDiskFullException e) {
       // A chunk cannot be abandoned. The reader resumes on a new connection, and learns the cause.
       throw new IOException(e);
@@ -170,6 +190,7 @@ public final class ShuffleStore implements AutoCloseable {
   @Override
   public void close() {
     outputs.keySet().forEach(this::removeOutput);
+    pushMerger.close();
     mergedRuns.close();
     dictionaries.close();
     reservation.close();

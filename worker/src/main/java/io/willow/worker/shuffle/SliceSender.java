@@ -20,19 +20,24 @@ final class SliceSender {
     this.connection = connection;
   }
 
-  void sendSlices(SliceCursor cursor) throws IOException {
+  /** Sends one chunk stream, whose end stays buffered until {@link #flushPending}. */
+  void appendStream(SliceCursor cursor) throws IOException {
     for (int chunkBytes; (chunkBytes = cursor.fillLookahead()) > 0; ) {
       pending.putInt(chunkBytes);
       while (chunkBytes > 0) {
         chunkBytes -= cursor.consumeSlice(this::offerBytes);
         cursor.fillLookahead();
-        if (pending.remaining() < Integer.BYTES) {
-          flushPending();
-        }
+        ensureHeaderFits();
       }
     }
     pending.putInt(0);
-    flushPending();
+    ensureHeaderFits();
+  }
+
+  private void ensureHeaderFits() throws IOException {
+    if (pending.remaining() < Integer.BYTES) {
+      flushPending();
+    }
   }
 
   private int offerBytes(long address, int length) throws IOException {
@@ -45,7 +50,7 @@ final class SliceSender {
     return source.position();
   }
 
-  private void flushPending() throws IOException {
+  void flushPending() throws IOException {
     connection.writeFully(pending.flip());
     pending.clear();
   }

@@ -48,6 +48,7 @@ final class StageDictionary {
   private volatile @Nullable Page page;
   private volatile int usedBytes = ALIGNMENT;
   private int entryCount;
+  private boolean isDisabled;
 
   /** Guarded by the registry. */
   int referenceCount;
@@ -141,8 +142,13 @@ final class StageDictionary {
     }
   }
 
+  /** Keeps this dictionary empty, if it still is. */
+  synchronized void disable() {
+    isDisabled = true;
+  }
+
   private boolean tryEnsurePage() {
-    if (page == null && budgetBytes.get() >= MIN_ENTRY_BYTES) {
+    if (page == null && !isDisabled && budgetBytes.get() >= MIN_ENTRY_BYTES) {
       Page acquired = registry.pollFreePage();
       if (acquired != null) {
         NativeMemory.fill(

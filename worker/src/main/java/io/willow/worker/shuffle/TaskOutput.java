@@ -28,6 +28,10 @@ public final class TaskOutput {
     return partitionCount;
   }
 
+  boolean usesDictionary() {
+    return dictionary != null && dictionary.page() != null;
+  }
+
   long getEncodedBytes() {
     return runs.stream().mapToLong(Run::dataBytes).sum();
   }

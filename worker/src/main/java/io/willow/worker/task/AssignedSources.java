@@ -40,11 +40,22 @@ record AssignedSources(
 
   @Override
   public Operator createExchangeReader(OperatorContext context, PlanNode.Exchange exchange) {
+    if (assignment.inputs().get(exchange.id()) instanceof TaskInput.Merged merged) {
+      return createReader(context, exchange, merged.toShuffle(), merged.getLocations());
+    }
     TaskInput.Shuffle input = getInput(exchange.id(), TaskInput.Shuffle.class);
     MapLocations locations = mapLocations.get(input.stageId());
     if (locations == null) {
       throw new IllegalStateException("Stage " + input.stageId() + " has no map locations");
     }
+    return createReader(context, exchange, input, locations);
+  }
+
+  private Operator createReader(
+      OperatorContext context,
+      PlanNode.Exchange exchange,
+      TaskInput.Shuffle input,
+      MapLocations locations) {
     return new ShuffleReader(
         context,
         exchange.types(),
@@ -57,7 +68,8 @@ record AssignedSources(
 
   @Override
   public boolean isBroadcast(PlanNode.Exchange exchange) {
-    return getInput(exchange.id(), TaskInput.Shuffle.class).isBroadcast();
+    return assignment.inputs().get(exchange.id()) instanceof TaskInput.Shuffle shuffle
+        && shuffle.isBroadcast();
   }
 
   @Override

@@ -1,7 +1,6 @@
 package io.willow.worker.task;
 
 import io.willow.exec.StageResources;
-import io.willow.memory.MemoryManager;
 import io.willow.memory.TaskStatistics;
 import io.willow.plan.Stage;
 import io.willow.rpc.TaskAttemptId;
@@ -28,6 +27,9 @@ final class HeldStage {
   final WorkerCommand.DefineStage definition;
   final StageResources resources;
 
+  /** Run once, when the stage is released. */
+  final Runnable dictionaryRelease;
+
   /** Attempts whose outcome is still to be reported. */
   final Map<TaskAttemptId, TaskAttempt> unfinishedAttempts = new HashMap<>();
 
@@ -38,9 +40,13 @@ final class HeldStage {
 
   private volatile @Nullable Stage plan;
 
-  HeldStage(WorkerCommand.DefineStage definition, MemoryManager memory) {
+  HeldStage(WorkerCommand.DefineStage definition, TaskEnvironment environment) {
     this.definition = definition;
-    this.resources = new StageResources(memory);
+    this.resources = new StageResources(environment.memory());
+    this.dictionaryRelease =
+        definition.mayBePushed()
+            ? environment.shuffle().disableDictionary(definition.jobId(), definition.stageId())
+            : () -> {};
   }
 
   /** Returns the plan, decoding it if necessary. Needs no lock. */

@@ -7,6 +7,7 @@ import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
+import io.willow.worker.shuffle.PushSender;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -28,6 +29,7 @@ public final class TaskService {
   private static final long STAGE_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final TaskEnvironment environment;
+  private final PushSender pushSender;
 
   // Guarded by this.
   private final Map<Long, HeldJob> jobs = new HashMap<>();
@@ -37,6 +39,7 @@ public final class TaskService {
 
   public TaskService(TaskEnvironment environment) {
     this.environment = environment;
+    pushSender = new PushSender(environment.shuffle(), environment.connections());
   }
 
   /** Applies a command from the coordinator behind {@code sender}. Only an adoption blocks. */
@@ -49,14 +52,18 @@ public final class TaskService {
       }
       switch (command) {
         case WorkerCommand.DefineStage define ->
-            job.stages.computeIfAbsent(
-                define.stageId(), _ -> new HeldStage(define, environment.memory()));
+            job.stages.computeIfAbsent(define.stageId(), _ -> new HeldStage(define, environment));
         case WorkerCommand.SetMapLocations set ->
             job.mapLocations.put(set.stageId(), set.locations());
         case WorkerCommand.StartTasks start ->
             start.tasks().forEach(task -> startAttempt(job, task));
-        case WorkerCommand.CancelTasks cancel ->
-            cancel.attempts().forEach(id -> cancelAttempt(job.stages.get(id.stageId()), id));
+        case WorkerCommand.StartMerge merge ->
+            environment.shuffle().pushMerger().startMerge(merge, sender::send);
+        case WorkerCommand.PushOutputs push -> pushSender.startPushes(push, sender::send);
+        case WorkerCommand.CancelTasks cancel -> {
+          cancel.attempts().forEach(id -> cancelAttempt(job.stages.get(id.stageId()), id));
+          environment.shuffle().pushMerger().removeMerges(cancel.attempts()::contains);
+        }
         case WorkerCommand.ReleaseStage release -> releaseStage(job, release.stageId());
         case WorkerCommand.EndJob end -> endJob(job, end);
         case WorkerCommand.AdoptJob adopt -> answer = prepareAdoption(job, adopt, sender);
@@ -153,11 +160,17 @@ public final class TaskService {
     if (stage != null) {
       List.copyOf(stage.unfinishedAttempts.keySet()).forEach(id -> cancelAttempt(stage, id));
       List.copyOf(stage.succeededAttempts.keySet()).forEach(id -> cancelAttempt(stage, id));
+      stage.dictionaryRelease.run();
+      environment
+          .shuffle()
+          .pushMerger()
+          .removeMerges(id -> id.jobId() == stage.definition.jobId() && id.stageId() == stageId);
     }
   }
 
   private void endJob(HeldJob job, WorkerCommand.EndJob command) {
     List.copyOf(job.stages.keySet()).forEach(stageId -> releaseStage(job, stageId));
+    environment.shuffle().pushMerger().removeMerges(id -> id.jobId() == command.jobId());
     jobs.remove(command.jobId());
     endedJobEpochs.put(command.jobId(), command.epoch());
     if (endedJobEpochs.size() > MAX_REMEMBERED_ENDED_JOBS) {

@@ -20,8 +20,11 @@ import io.willow.plan.ShuffleMinimums;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.MapLocations;
+import io.willow.rpc.control.MergeTarget;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.TaskInput;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.transport.Connection;
@@ -38,10 +41,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -168,7 +175,6 @@ class ShuffleTest {
 
   private List<List<Object>> readRows(
       int firstPartition, int endPartition, int firstMap, int endMap, Runnable afterBatch) {
-    DataNode node = nodes.getFirst();
     MapLocations locations =
         new MapLocations(
             senders,
@@ -176,6 +182,12 @@ class ShuffleTest {
             new long[mapNodeIndexes.size()]);
     TaskInput.Shuffle input =
         new TaskInput.Shuffle(0, firstPartition, endPartition, firstMap, endMap, false);
+    return readInput(input, locations, afterBatch);
+  }
+
+  private List<List<Object>> readInput(
+      TaskInput.Shuffle input, MapLocations locations, Runnable afterBatch) {
+    DataNode node = nodes.getFirst();
     List<List<Object>> rows = new ArrayList<>();
     runTask(
         node,
@@ -184,7 +196,7 @@ class ShuffleTest {
             new ShuffleReader(
                     context,
                     types,
-                    new TaskAttemptId(1, 1, firstPartition, 0),
+                    new TaskAttemptId(1, 1, input.firstPartition(), 0),
                     input,
                     locations,
                     node.shuffle,
@@ -311,6 +323,49 @@ class ShuffleTest {
     assertThat(source.memory.getStatistics().pages().liveCount()).isGreaterThan(unmergedPageCount);
     IntStream.range(0, mapCount).forEach(map -> source.shuffle.removeOutput(getMapId(map)));
     assertThat(source.memory.getStatistics().pages().liveCount()).isEqualTo(idlePageCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void mergerPublishesOnlyAfterExactlyOnePushOfEachSource(boolean stress) throws Exception {
+    startNodes(stress);
+    DataNode merger = nodes.getFirst();
+    long idlePageCount = merger.memory.getStatistics().pages().liveCount();
+    Random random = new Random(1);
+    int sourceCount = 70;
+    var _ = nodes.get(1).shuffle.disableDictionary(1, 0);
+    for (int map = 0; map < sourceCount; map++) {
+      writeRows(1, 6, generateRows(random, map == 5 ? 3_000 : random.nextInt(20)), random);
+    }
+    MergeTarget target = new MergeTarget(new TaskAttemptId(1, 0, 0, -1), merger.address, 2, 5);
+    BlockingQueue<WorkerEvent> events = new LinkedBlockingQueue<>();
+    merger
+        .shuffle
+        .pushMerger()
+        .startMerge(
+            new WorkerCommand.StartMerge(1, 1, target.outputId(), 3, sourceCount), events::add);
+    assertThat(events.take()).isInstanceOf(WorkerEvent.MergeStarted.class);
+    PushSender sender = new PushSender(nodes.get(1).shuffle, nodes.get(1).connections);
+    IntConsumer pushMap =
+        map ->
+            sender.startPushes(
+                new WorkerCommand.PushOutputs(
+                    1, 1, map, new int[] {map}, new long[1], List.of(target)),
+                events::add);
+
+    IntStream.range(1, sourceCount).forEach(pushMap);
+    pushMap.accept(1);
+    assertThat(((WorkerEvent.MergeEnded) events.take()).error()).isNotNull();
+    TaskInput.Merged input = new TaskInput.Merged(target, 3, 5);
+    Supplier<List<List<Object>>> mergedReader =
+        () -> readInput(input.toShuffle(), input.getLocations(), () -> {});
+    assertThatThrownBy(mergedReader::get).hasCauseInstanceOf(InputLostException.class);
+
+    pushMap.accept(0);
+    assertThat(events.take()).isEqualTo(new WorkerEvent.MergeEnded(target.outputId(), null));
+    assertThat(countRows(mergedReader.get())).isEqualTo(countRows(readPartitions(3, 5)));
+    merger.shuffle.pushMerger().removeMerges(target.outputId()::equals);
+    assertThat(merger.memory.getStatistics().pages().liveCount()).isEqualTo(idlePageCount);
   }
 
   @Test

@@ -1,0 +1,13 @@
+package io.willow.rpc.control;
+
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.WorkerAddress;
+
+/**
+ * The worker that merges the partitions {@code [firstPartition, endPartition)} of all maps.
+ *
+ * @param outputId names the result as the output of map 0, with a negative attempt number. Its
+ *     partition 0 is {@code firstPartition}
+ */
+public record MergeTarget(
+    TaskAttemptId outputId, WorkerAddress worker, int firstPartition, int endPartition) {}

@@ -1,0 +1,140 @@
+package io.willow.worker.shuffle;
+
+import io.willow.memory.MemoryManager;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Page;
+import io.willow.memory.Reservation;
+import io.willow.plan.ShuffleMinimums;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.data.ChunkStream;
+import io.willow.rpc.data.DataRequest;
+import io.willow.rpc.data.RemoteFailure;
+import io.willow.rpc.transport.Connection;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Receives a partition range from every worker that has map output of a stage, and publishes it as
+ * one output, so that a reducer makes one request instead of one per worker. Thread-safe.
+ */
+public final class PushMerger implements AutoCloseable {
+  /** Each has reserved pages, so a push never waits for a task's memory. */
+  static final int MAX_CONCURRENT_PUSHES = 4;
+
+  private final ShuffleStore store;
+  private final int pageBytes;
+  private final Reservation reservation;
+  private final PagePinner pinner;
+  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_PUSHES, true);
+  private final Map<TaskAttemptId, PushedRuns> merges = new ConcurrentHashMap<>();
+
+  PushMerger(ShuffleStore store, MemoryManager memory) {
+    this.store = store;
+    pageBytes = memory.pageBytes();
+    reservation =
+        memory.newReservation(
+            "pushed shuffle", MAX_CONCURRENT_PUSHES * ShuffleMinimums.getRunWriterBytes(pageBytes));
+    pinner = new PagePinner(reservation, MAX_CONCURRENT_PUSHES);
+  }
+
+  public void startMerge(WorkerCommand.StartMerge command, Consumer<WorkerEvent> driver) {
+    TaskAttemptId outputId = command.outputId();
+    merges.putIfAbsent(
+        outputId,
+        new PushedRuns(
+            command,
+            pageBytes,
+            runs -> {
+              store.addOutput(outputId, new TaskOutput(runs, command.partitionCount(), 0, null));
+              driver.accept(new WorkerEvent.MergeEnded(outputId, null));
+            }));
+    driver.accept(new WorkerEvent.MergeStarted(outputId));
+  }
+
+  /** Frees the finished and unfinished merges whose output ID matches {@code filter}. */
+  public void removeMerges(Predicate<TaskAttemptId> filter) {
+    merges.forEach(
+        (outputId, merge) -> {
+          if (filter.test(outputId)) {
+            merges.remove(outputId);
+            merge.cancel();
+            store.removeOutput(outputId);
+          }
+        });
+  }
+
+  public void servePush(DataRequest.PushShuffle request, Connection connection) throws IOException {
+    permits.acquireUninterruptibly();
+    try {
+      PushedRuns merge = merges.get(request.outputId());
+      if (merge == null || !merge.tryClaimSource(request.sourceIndex())) {
+        throw new IllegalStateException("No merge expects " + request);
+      }
+      List<Run> group = merge.addRun(receiveRun(connection, merge.getPartitionCount()));
+      while (!group.isEmpty()) {
+        group = merge.addRun(combineRuns(group, merge.getPartitionCount()));
+      }
+    } catch (RuntimeException e) {
+      ChunkStream.writeFailure(connection, new RemoteFailure(e.toString(), List.of()));
+      throw new IOException(e); // Closes the connection, on which data may be unread.
+    } finally {
+      permits.release();
+    }
+    ChunkStream.writeEnd(connection);
+  }
+
+  private Run receiveRun(Connection connection, int partitionCount) throws IOException {
+    try (RunWriter writer = newRunWriter(partitionCount)) {
+      Page buffer = reservation.allocate(pageBytes);
+      try {
+        for (int partition = 0; partition < partitionCount; partition++) {
+          receivePartition(connection, buffer.address(), writer);
+          writer.endPartition(partition);
+        }
+      } finally {
+        reservation.free(buffer);
+      }
+      return writer.finish();
+    }
+  }
+
+  private void receivePartition(Connection connection, long buffer, RunWriter writer)
+      throws IOException {
+    for (int chunkBytes; (chunkBytes = ChunkStream.readChunkLength(connection)) > 0; ) {
+      if (chunkBytes > Run.MAX_BYTES - writer.sizeBytes()) {
+        throw new IllegalStateException("A push exceeds " + Run.MAX_BYTES + " bytes");
+      }
+      while (chunkBytes > 0) {
+        int length = Math.min(chunkBytes, pageBytes);
+        connection.readFully(NativeMemory.asByteBuffer(buffer, length));
+        writer.append(buffer, length);
+        chunkBytes -= length;
+      }
+    }
+  }
+
+  private Run combineRuns(List<Run> sources, int partitionCount) {
+    try (RunWriter writer = newRunWriter(partitionCount)) {
+      return new RunMerge(pinner, writer, _ -> {}).mergeRuns(sources, partitionCount);
+    } finally {
+      sources.forEach(Run::free);
+    }
+  }
+
+  private RunWriter newRunWriter(int partitionCount) {
+    return new RunWriter(reservation, pageBytes, partitionCount, store.indexBudget());
+  }
+
+  @Override
+  public void close() {
+    removeMerges(_ -> true);
+    reservation.close();
+  }
+}

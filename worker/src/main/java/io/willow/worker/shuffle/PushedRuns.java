@@ -1,0 +1,80 @@
+package io.willow.worker.shuffle;
+
+import io.willow.rpc.control.WorkerCommand;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The runs that one merge has received. They are published only when every source has delivered
+ * exactly one complete push, so a failed push leaves the merge unfinished forever. Thread-safe.
+ */
+final class PushedRuns {
+  /** Bounds the time for which a push waits for runs to be combined. */
+  private static final long MAX_SHORT_RUN_BYTES = 1 << 20;
+
+  private final WorkerCommand.StartMerge command;
+  private final long shortRunBytes;
+  private final Consumer<List<Run>> publisher;
+  private final BitSet claimedSources = new BitSet();
+  private final List<Run> shortRuns = new ArrayList<>();
+  private final List<Run> longRuns = new ArrayList<>();
+  private int finishedSourceCount;
+  private boolean isCancelled;
+
+  /** {@code publisher} takes ownership of the runs. */
+  PushedRuns(WorkerCommand.StartMerge command, int pageBytes, Consumer<List<Run>> publisher) {
+    this.command = command;
+    this.publisher = publisher;
+    shortRunBytes = Math.min(MAX_SHORT_RUN_BYTES, (long) command.partitionCount() * pageBytes / 4);
+  }
+
+  int getPartitionCount() {
+    return command.partitionCount();
+  }
+
+  /** Returns false if the source is unknown or has pushed before. */
+  synchronized boolean tryClaimSource(int sourceIndex) {
+    if (sourceIndex < 0
+        || sourceIndex >= command.sourceCount()
+        || claimedSources.get(sourceIndex)) {
+      return false;
+    }
+    claimedSources.set(sourceIndex);
+    return true;
+  }
+
+  /**
+   * Takes ownership of {@code run}. Returns an empty list, which ends the caller's push, or a group
+   * of runs with short segments, which the caller must combine into one and add again.
+   */
+  synchronized List<Run> addRun(Run run) {
+    if (isCancelled) {
+      run.free();
+      return List.of();
+    }
+    (run.dataBytes() < shortRunBytes ? shortRuns : longRuns).add(run);
+    if (shortRuns.size() == RunMerge.FAN_IN) {
+      return takeRuns(shortRuns);
+    }
+    if (++finishedSourceCount == command.sourceCount()) {
+      longRuns.addAll(takeRuns(shortRuns));
+      publisher.accept(takeRuns(longRuns));
+    }
+    return List.of();
+  }
+
+  private static List<Run> takeRuns(List<Run> runs) {
+    List<Run> taken = List.copyOf(runs);
+    runs.clear();
+    return taken;
+  }
+
+  /** Frees the unpublished runs, and those that are added later. */
+  synchronized void cancel() {
+    isCancelled = true;
+    takeRuns(shortRuns).forEach(Run::free);
+    takeRuns(longRuns).forEach(Run::free);
+  }
+}

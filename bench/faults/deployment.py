@@ -25,6 +25,7 @@ class Node:
         self.data_directory = host.directory / "data" / node_id
         self.log_directory = host.directory / "nodes" / node_id
         self.fault_lock = threading.Lock()
+        self.is_restartable = True
         self.pid: int | None = self.read_pid()  # None while the harness keeps the node down.
 
     def read_pid(self) -> int:
@@ -97,6 +98,12 @@ class Deployment:
         host = self.hosts[address]
         host.start()
         return [Node(path.name, address, host) for path in sorted((host.directory / "nodes").iterdir())]
+
+    def exempt_half_from_restarts(self) -> None:
+        """A restart hides a leak, so half the nodes of each role keep their first process."""
+        for nodes in (self.list_workers(), self.list_coordinators()):
+            for node in nodes[: len(nodes) // 2]:
+                node.is_restartable = False
 
     def list_workers(self) -> list[Node]:
         return [node for node in self.nodes if node.is_worker]

@@ -22,6 +22,7 @@ DURATIONS = (0.05, 0.2, 0.4, 0.6, 0.8, 1.3, 2.4)
 TARGETS = ["worker", "worker", "leader", "coordinator"]
 DISK_FAULTS = ("erased-disk", "old-disk", "flip-stored", "drain")
 WORKER_FAULTS = ("flip-stored", "flip-spilled", "drain")
+RESTARTING_FAULTS = ("kill", "kill-many", "restart", "erased-disk", "old-disk", "drain")
 FLIPPED_BLOCK_COUNT = 20
 REPAIR_CONFIRMATION_COUNT = 10
 
@@ -94,9 +95,11 @@ class FaultInjector:
         self.default_kinds = list(self.actions)
         self.actions["drain"] = self.drain_worker
 
-    def inject_faults(self, fault_count: int, interval_seconds: float, kinds: list[str] | None) -> None:
+    def inject_faults(self, fault_count: int, interval_seconds: float, kinds: list[str] | None, min_seconds: float = 0) -> None:
         remaining_kinds: list[str] = []
-        for _ in range(fault_count):
+        end_time = time.monotonic() + min_seconds
+        while fault_count > 0 or time.monotonic() < end_time:
+            fault_count -= 1
             if not remaining_kinds:
                 remaining_kinds = list(kinds or self.default_kinds)
                 self.generator.shuffle(remaining_kinds)
@@ -113,6 +116,8 @@ class FaultInjector:
     def draw_fault(self, kind: str, interval_seconds: float) -> Fault:
         role = "worker" if kind in WORKER_FAULTS else self.generator.choice(self.targets)
         candidates = self.deployment.list_workers() if role == "worker" else self.deployment.list_coordinators()
+        if kind in RESTARTING_FAULTS:
+            candidates = [candidate for candidate in candidates if candidate.is_restartable]
         node = self.generator.choice(candidates)
         if role == "leader":
             leader_id = self.client.find_leader_id()
@@ -145,7 +150,7 @@ class FaultInjector:
         """Kill, with the fault's node, all coordinators or all nodes that no other fault holds."""
         with ExitStack() as stack:
             for node in fault.generator.choice([self.deployment.list_coordinators(), self.deployment.nodes]):
-                if node.fault_lock.acquire(blocking=False):
+                if node.is_restartable and node.fault_lock.acquire(blocking=False):
                     stack.callback(node.fault_lock.release)
                     node.kill_process()
                     stack.callback(node.restart_process)

@@ -1,27 +1,86 @@
-"""Print the mean resource use per node in each quarter of a fault test, from its history.jsonl."""
+"""Print each node's median resource use in each quarter of a fault test, and fail if it grows."""
 
 import argparse
+import json
+import sys
+from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
+from statistics import mean, median
 
-import duckdb
+from faults.history import Event
 
-QUERY = """
-    SELECT split_part(node, '-', 1) AS role, quarter, count(DISTINCT pid) AS processes,
-           round((max(time) - min(time)) / 60, 1) AS minutes, round(avg(rss_bytes) / 2 ** 20) AS rss_mib,
-           round(max(peak_rss_bytes) / 2 ** 20) AS peak_rss_mib, round(avg(descriptor_count)) AS descriptors,
-           round(avg(thread_count)) AS threads, round(avg(disk_bytes) / 2 ** 20) AS disk_mib
-    FROM (SELECT *, ntile(4) OVER (ORDER BY time) AS quarter
-          FROM read_json($path, columns = {
-              type: 'TEXT', time: 'DOUBLE', node: 'TEXT', pid: 'INT', rss_bytes: 'BIGINT', peak_rss_bytes: 'BIGINT',
-              descriptor_count: 'INT', thread_count: 'INT', disk_bytes: 'BIGINT'})
-          WHERE type = 'sample')
-    GROUP BY ALL ORDER BY ALL"""
+MEBIBYTE = 1 << 20
+
+
+@dataclass(frozen=True)
+class Resource:
+    """An increase is growth if it exceeds both tolerances. The absolute one is in multiples of `unit`."""
+
+    field: str
+    unit: int
+    absolute_tolerance: float
+    relative_tolerance: float = 0.05
+
+
+PROCESS_RESOURCES = (
+    Resource("rss_bytes", MEBIBYTE, 0),
+    Resource("overhead_bytes", MEBIBYTE, 0),  # A worker's pool would shrink and hide a leak from rss_bytes.
+    Resource("heap_bytes", MEBIBYTE, 2),  # The JVM logs whole megabytes.
+    Resource("descriptor_count", 1, 4),
+    Resource("thread_count", 1, 2),
+)
+DISK = Resource("disk_bytes", MEBIBYTE, 4, 0.1)  # A Raft log segment has 4 MiB.
+
+
+@dataclass(frozen=True)
+class Trend:
+    subject: str
+    resource: Resource
+    quarters: list[float]
+
+    def is_growing(self) -> bool:
+        """Compare the last quarter with the second. In the first, code is compiled and bounded histories fill."""
+        baseline, resource = self.quarters[1], self.resource
+        return self.quarters[3] - baseline > max(resource.absolute_tolerance, resource.relative_tolerance * baseline)
+
+    def __str__(self) -> str:
+        name = self.resource.field.replace("_bytes", "_mib")
+        return f"{self.subject} {name}: " + ", ".join(f"{value:.0f}" for value in self.quarters)
+
+
+def compute_quarters(samples: list[Event], resource: Resource) -> list[float]:
+    values = [sample[resource.field] / resource.unit for sample in samples if sample[resource.field] is not None]
+    return [median(values[len(values) * index // 4 : len(values) * (index + 1) // 4]) for index in range(4)]
+
+
+def compute_trends(samples: list[Event]) -> Iterator[Trend]:
+    """Yield the trends of each process that never restarted, and of each role's disks, since files move."""
+    for role in ("coordinator", "worker"):
+        disk_quarters = []
+        for node in sorted({sample["node"] for sample in samples if sample["node"].startswith(role)}):
+            node_samples = [sample for sample in samples if sample["node"] == node]
+            disk_quarters.append(compute_quarters(node_samples, DISK))
+            if node_samples[0]["pid"] == node_samples[-1]["pid"]:
+                for resource in PROCESS_RESOURCES:
+                    if any(sample[resource.field] is not None for sample in node_samples):
+                        yield Trend(node, resource, compute_quarters(node_samples, resource))
+        yield Trend(f"mean {role}", DISK, [mean(values) for values in zip(*disk_quarters, strict=True)])
+
+
+def check_growth(samples: list[Event]) -> list[str]:
+    return [f"growth: {trend}" for trend in compute_trends(samples) if trend.is_growing()]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("history", type=Path)
-    duckdb.sql(QUERY, params={"path": str(parser.parse_args().history)}).show(max_width=200)
+    parser.add_argument("history", type=Path, help="the history.jsonl of a fault test")
+    with parser.parse_args().history.open() as lines:
+        samples = [event for event in map(json.loads, lines) if event["type"] == "sample"]
+    print(*compute_trends(samples), sep="\n")
+    peak_bytes = max(sample["peak_rss_bytes"] for sample in samples if sample["limit_bytes"] is not None)
+    print(f"peak resident size of any worker: {peak_bytes / MEBIBYTE:.0f} MiB")
+    sys.exit("\n".join(check_growth(samples)) or None)
 
 
 if __name__ == "__main__":

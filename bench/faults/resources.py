@@ -27,6 +27,19 @@ def measure_disk_bytes(directory: Path) -> int:
     return total_bytes
 
 
+def measure_overhead_bytes(pid: int) -> int:
+    """Return the resident bytes outside the pool, which is the only unreserved mapping with huge page advice."""
+    mappings = re.findall(r"^Rss: +(\d+) kB.*?^VmFlags:([^\n]*)", Path(f"/proc/{pid}/smaps").read_text(), re.M | re.S)
+    return sum(int(kilobytes) << 10 for kilobytes, flags in mappings if not re.search(r" nr.* (hg|nh)", flags))
+
+
+def read_heap_after_collection_bytes(node: Node) -> int | None:
+    with suppress(FileNotFoundError):  # The JVM creates and rotates the file.
+        if sizes := re.findall(rb"->(\d+)M", (node.log_directory / "heap.log").read_bytes()[-2000:]):
+            return int(sizes[-1]) << 20
+    return None
+
+
 def sample_node(node: Node, history: History) -> None:
     pid = node.pid
     if pid is None:
@@ -40,6 +53,8 @@ def sample_node(node: Node, history: History) -> None:
             limit_bytes=node.host.settings.worker_memory_mib << 20 if node.is_worker else None,
             peak_rss_bytes=read_peak_rss_bytes(pid),
             rss_bytes=process.memory_info().rss,
+            overhead_bytes=measure_overhead_bytes(pid) if node.is_worker else None,
+            heap_bytes=read_heap_after_collection_bytes(node),
             descriptor_count=process.num_fds(),
             thread_count=process.num_threads(),
             disk_bytes=measure_disk_bytes(node.data_directory),

@@ -19,6 +19,7 @@ from faults.ledger import WRITER_COUNT, Ledger, check_ledger
 from faults.network import Network
 from faults.nightly_client import NightlyClient, check_rounds
 from faults.ports import PortChecker
+from faults.resource_trend import check_growth
 from faults.resources import check_resources, count_checksum_failures, sample_resources, wait_for_exact_storage
 from faults.rest_client import RestClient
 from willow_cluster import ClusterClient, ClusterSettings
@@ -34,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="a new directory for data and logs")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, default=11, help="the number of faults")
+    parser.add_argument("--soak-minutes", type=float, default=0, help="inject faults for this long, never restart half the nodes, and fail if their resource use grows")
     parser.add_argument("--interval", type=float, default=10, help="seconds between faults")
     parser.add_argument("--kinds", nargs="+", help="the kinds of fault to draw; by default all except drain")
     parser.add_argument("--targets", nargs="+", choices=sorted(set(TARGETS)), default=TARGETS)
@@ -83,13 +85,15 @@ def run_on_local_cluster(arguments: argparse.Namespace, settings: ClusterSetting
     network = Network() if arguments.namespaces else None
     allowed_paths = [arguments.workload, arguments.out / "exports"]
     with Deployment(arguments.out, settings, allowed_paths, network) as deployment:
+        if arguments.soak_minutes:
+            deployment.exempt_half_from_restarts()
         client = RestClient(deployment.cluster.directory, history)
         injector = FaultInjector(deployment, client, arguments.seed, arguments.targets)
         stop_event = threading.Event()
         sampler = history.start_thread(partial(sample_resources, deployment, client, stop_event))
         try:
             PortChecker(deployment, client).check_ports()
-            inject_faults = partial(injector.inject_faults, arguments.faults, arguments.interval, arguments.kinds)
+            inject_faults = partial(injector.inject_faults, arguments.faults, arguments.interval, arguments.kinds, arguments.soak_minutes * 60)
             run_clients(arguments, deployment.cluster, client, inject_faults)
             if arguments.check_storage:
                 wait_for_exact_storage(deployment, client)
@@ -134,6 +138,7 @@ def main() -> None:
         *check_rounds(history),
         *check_ledger(history),
         *check_cancellations(history),
+        *(check_growth(history.list_events("sample")) if arguments.soak_minutes else ()),
     ]
     print(json.dumps({"seed": arguments.seed, "violation_count": len(violations), **summarize_history(history)}))
     if violations:

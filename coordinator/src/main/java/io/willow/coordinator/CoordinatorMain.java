@@ -20,7 +20,13 @@ public final class CoordinatorMain {
   private static final java.util.logging.Logger APPENDER_LOG =
       java.util.logging.Logger.getLogger("org.apache.ratis.server.leader.LogAppender");
 
-  private CoordinatorMain() {}
+  /**
+* G1 starts marking when the heap is nearly full and then sizes the heap by its use, garbage
+* included, so every cycle enlarges it. Periodic concurrent cycles keep it near the live size.
+*/
+private static final int COLLECTION_INTERVAL_SECONDS = 30;
+
+private CoordinatorMain() {}
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
@@ -33,8 +39,11 @@ public final class CoordinatorMain {
     CoordinatorNode node = new CoordinatorNode(config, CoordinatorMain::haltProcess);
     node.start();
     LOG.info("{} is serving", config.nodeId());
-    while (!node.hasFailed()) {
-      Thread.sleep(Duration.ofSeconds(1));
+    for (long seconds = 1; !node.hasFailed(); seconds++) {
+Thread.sleep(Duration.ofSeconds(1));
+if (seconds % COLLECTION_INTERVAL_SECONDS == 0) {
+System.gc();
+}
     }
     throw new IllegalStateException("The Raft server has stopped");
   }

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param quantum how long a task keeps its core while others wait
  * @param watchdogTimeout how long a task may make no progress before the watchdog reports it
  * @param spill the spill disks
+ * @param processLimit makes {@code poolBytes} the largest size of a pool that varies; null for a
+ *     fixed size
  * @param stress for tests: revoke at every safe point, move each page when it is unpinned, poison
  *     unused memory, and reject writes to read-only pins and allocations without a grant
  */
@@ -29,8 +31,7 @@ public record MemoryConfig(
     long scratchBytes,
     Duration quantum,
     Duration watchdogTimeout,
-    Spill spill,
-    boolean stress) {
+    Spill spill, @Nullable ProcessLimit processLimit, boolean stress) {
   public static final Duration DEFAULT_WATCHDOG_TIMEOUT = Duration.ofMinutes(2);
 
   /**
@@ -55,9 +56,17 @@ public record MemoryConfig(
     requirePositive("taskSlots", taskSlots);
     requirePageSize("pageBytes", pageBytes);
     requirePageSize("scratchBytes", scratchBytes);
+if (processLimit != null && processLimit.minPoolBytes() > poolBytes) {
+throw new IllegalArgumentException("minPoolBytes=%d exceeds poolBytes=%d".formatted(processLimit.minPoolBytes(), poolBytes));
+}
   }
 
-  public static Builder builder(long poolBytes, Path spillDirectory) {
+  /** Returns the size below which the pool never shrinks. */
+public long getMinPoolBytes() {
+return processLimit == null ? poolBytes : processLimit.minPoolBytes();
+}
+
+public static Builder builder(long poolBytes, Path spillDirectory) {
     return new Builder(poolBytes, spillDirectory);
   }
 
@@ -89,7 +98,8 @@ public record MemoryConfig(
     private long spillBudgetBytes = Long.MAX_VALUE;
     private long spillBytesPerSecond;
     private @Nullable SpillCodec spillCodec;
-    private boolean stress;
+    private @Nullable ProcessLimit processLimit;
+private boolean stress;
 
     private Builder(long poolBytes, Path spillDirectory) {
       this.poolBytes = poolBytes;
@@ -152,7 +162,12 @@ public record MemoryConfig(
       return this;
     }
 
-    public Builder stress(boolean stress) {
+    public Builder processLimit(ProcessLimit processLimit) {
+this.processLimit = processLimit;
+return this;
+}
+
+public Builder stress(boolean stress) {
       this.stress = stress;
       return this;
     }
@@ -160,7 +175,7 @@ public record MemoryConfig(
     public MemoryConfig build() {
       // Two regions per core take at most an eighth of the pool, if the 512 KB floor allows.
       long defaultScratchBytes =
-          poolBytes / cores < 32 << 20
+          poolBytes / cores <= 32 << 20
               ? 512 << 10
               : Math.clamp(Long.highestOneBit(poolBytes / (16L * cores + 8)), 1 << 20, 4 << 20);
       return new MemoryConfig(
@@ -172,8 +187,7 @@ public record MemoryConfig(
           scratchBytes == 0 ? defaultScratchBytes : scratchBytes,
           quantum,
           watchdogTimeout,
-          new Spill(spillDirectories, spillBudgetBytes, spillBytesPerSecond, spillCodec),
-          stress);
+          new Spill(spillDirectories, spillBudgetBytes, spillBytesPerSecond, spillCodec), processLimit, stress);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.willow.worker;
 
+import io.willow.memory.ProcessLimit;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryPolicy;
 import io.willow.rpc.NodeConfig;
@@ -26,8 +27,9 @@ public final class WorkerMain {
 
   private static MemoryConfig createMemoryConfig(NodeConfig config) {
     int cores = Math.toIntExact(config.getLong("worker.cores"));
-    return MemoryConfig.builder(
-            config.getLong("worker.pool.bytes"), config.dataDirectory().resolve("spill"))
+    long poolBytes = config.getLong("worker.pool.bytes");
+return MemoryConfig.builder(poolBytes, config.dataDirectory().resolve("spill"))
+.processLimit(new ProcessLimit(config.getLong("worker.memory.bytes"), config.getLong("worker.memory.slack-bytes", 0), Math.min(poolBytes, config.getLong("worker.pool.min-bytes", poolBytes))))
         .cores(cores)
         .taskSlots(
             Math.toIntExact(config.getLong("worker.task-slots", DEFAULT_SLOTS_PER_CORE * cores)))

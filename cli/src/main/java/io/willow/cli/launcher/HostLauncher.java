@@ -204,7 +204,9 @@ public final class HostLauncher {
     Properties configuration = createConfiguration(id, port);
     configuration.setProperty("worker.memory.bytes", Long.toString(settings.workerMemoryBytes()));
     configuration.putIfAbsent("worker.pool.bytes", Long.toString(options.getPoolBytes()));
-    configuration.setProperty("worker.cores", Integer.toString(settings.workerCores()));
+    configuration.putIfAbsent("worker.pool.min-bytes", Long.toString(options.getMinPoolBytes()));
+configuration.putIfAbsent("worker.memory.slack-bytes", Long.toString(options.getSlackBytes()));
+configuration.setProperty("worker.cores", Integer.toString(settings.workerCores()));
     if (settings.taskSlots() > 0) {
       configuration.setProperty("worker.task-slots", Integer.toString(settings.taskSlots()));
     }

@@ -6,8 +6,8 @@ import java.util.List;
 public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
   private static final long MEGABYTE = 1L << 20;
 
-  /** The classes and compiled code of TLS. See journal/fault-testing.md. */
-  private static final long TLS_OVERHEAD_BYTES = 36 * MEGABYTE;
+  /** The classes and compiled code of TLS. See journal/resident-size.md. */
+private static final long TLS_OVERHEAD_BYTES = 16 * MEGABYTE;
 
   public WorkerJvmOptions(long limitBytes, int cores) {
     this(limitBytes, cores, false);
@@ -18,14 +18,33 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
     return Math.min(20 * MEGABYTE + limitBytes / 16, 128 * MEGABYTE + limitBytes / 40);
   }
 
-  /** Covers metaspace, code cache, compiler arenas, thread stacks, mapped JDK files and slack. */
-  long getNativeOverheadBytes() {
-    return Math.min(100 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128)
-        + (usesTls ? TLS_OVERHEAD_BYTES : 0);
+  /** Covers metaspace, code cache, compiler arenas, thread stacks and mapped JDK files. */
+  private long getMaxNativeOverheadBytes() {
+    return Math.min(104 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128);
   }
 
+  /** A small worker commits only the heap that it uses, and lends the rest to the pool. */
+  private boolean isSmall() {
+    return limitBytes < 1024 * MEGABYTE;
+  }
+
+  /** Returns the largest size of the pool. The worker shrinks it as the JVM grows. */
   public long getPoolBytes() {
-    return (limitBytes - getHeapBytes() - getNativeOverheadBytes()) / MEGABYTE * MEGABYTE;
+    return getUnreservedBytes() + (isSmall() ? 34 * MEGABYTE : 0) - (usesTls ? TLS_OVERHEAD_BYTES : 0);
+  }
+
+  /** Returns the size below which the pool never shrinks. */
+  public long getMinPoolBytes() {
+    return isSmall() ? getUnreservedBytes() : getPoolBytes() / 8 * 7;
+  }
+
+  private long getUnreservedBytes() {
+    return (limitBytes - getHeapBytes() - getMaxNativeOverheadBytes()) / MEGABYTE * MEGABYTE;
+  }
+
+  /** Returns the memory that stays unused: the limit of one compilation, the JVM's largest burst. */
+  public long getSlackBytes() {
+    return (isSmall() ? 24 : 64) * MEGABYTE;
   }
 
   /**
@@ -45,14 +64,18 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
   public List<String> listFlags() {
     int thresholdDivisor = getCompileThresholdDivisor();
     long heapMegabytes = getHeapBytes() / MEGABYTE;
+long youngMegabytes = Math.min(heapMegabytes / 4, 256);
     return List.of(
         "-XX:+UseSerialGC",
-        "-Xms" + heapMegabytes + "m",
+        "-Xms" + (isSmall() ? youngMegabytes + heapMegabytes / 3 : heapMegabytes) + "m",
         "-Xmx" + heapMegabytes + "m",
-        "-Xmn" + Math.min(heapMegabytes / 4, 256) + "m",
+        "-Xmn" + youngMegabytes + "m",
+"-XX:MinHeapFreeRatio=35",
+"-XX:MaxHeapFreeRatio=45",
+"-XX:-ShrinkHeapInSteps",
         "-Xss512k",
         // The shared archive is resident as a whole, including classes that a worker never loads.
-        limitBytes < 1024 * MEGABYTE ? "-Xshare:off" : "-Xshare:auto",
+        isSmall() ? "-Xshare:off" : "-Xshare:auto",
         // Compiled code grows with the variety of queries, and must stay within the slack. Its own
         // segment keeps a full cache from failing the creation of adapters.
         "-XX:ReservedCodeCacheSize=" + (limitBytes < 512 * MEGABYTE && !usesTls ? "32m" : "48m"),
@@ -68,9 +91,9 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
         "-XX:CompileCommand=quiet",
         // TLS uses the processor's AES and GHASH instructions only from code that C2 has compiled.
         "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*,0.005",
-        "-XX:CompileCommand=MemLimit,*.*," + (limitBytes < 1024 * MEGABYTE ? "24m" : "64m"),
-        "-XX:TrimNativeHeapInterval=2000",
-        "-XX:ActiveProcessorCount=" + cores,
+        "-XX:CompileCommand=MemLimit,*.*," + getSlackBytes() / MEGABYTE + "m",
+        "-XX:TrimNativeHeapInterval=1000",
+"-XX:ActiveProcessorCount=" + cores,
         // Platform poller threads wake a blocked reader directly; the default takes two hops.
         "-Djdk.pollerMode=1",
         // Tasks hold at most one carrier per core; the others keep the network responsive.

@@ -26,17 +26,17 @@ record PoolLayout(
     long poolBytes = config.poolBytes();
     int regionCount =
         Math.clamp(
-            poolBytes / 4 / config.scratchBytes(), config.cores() + 1, 2 * config.cores() + 1);
+            config.getMinPoolBytes() / 4 / config.scratchBytes(), config.cores() + 1, 2 * config.cores() + 1);
     SpillBuffers buffers = SpillBuffers.forPool(poolBytes);
     long fixedBytes =
         regionCount * config.scratchBytes()
             + config.spill().directories().size() * buffers.getBytesPerDisk();
     long writeBackBytes = Math.min(poolBytes / 16, MAX_WRITE_BACK_BYTES);
     long grantableBytes = poolBytes - fixedBytes - writeBackBytes;
-    if (grantableBytes <= 0) {
+    if (fixedBytes + writeBackBytes >= config.getMinPoolBytes()) {
       throw new IllegalArgumentException(
           "poolBytes=%d does not cover %d bytes of scratch and spill buffers for cores=%d; enlarge the pool or use fewer cores"
-              .formatted(poolBytes, fixedBytes + writeBackBytes, config.cores()));
+              .formatted(config.getMinPoolBytes(), fixedBytes + writeBackBytes, config.cores()));
     }
     return new PoolLayout(regionCount, buffers, fixedBytes, writeBackBytes, grantableBytes);
   }

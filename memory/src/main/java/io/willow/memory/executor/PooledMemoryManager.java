@@ -1,5 +1,6 @@
 package io.willow.memory.executor;
 
+import io.willow.memory.AdmissionRefusedException;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryManager;
 import io.willow.memory.MemoryStatistics;
@@ -39,8 +40,10 @@ public final class PooledMemoryManager implements MemoryManager {
   private volatile boolean tickerIdle;
   private volatile boolean tickerStopped;
 
-  /** Guarded by the scheduler's lock. */
-  private boolean closed;
+  // Guarded by the scheduler's lock.
+private boolean closed;
+private long requestedBudgetBytes;
+private long poolReductionBytes;
 
   public PooledMemoryManager(MemoryConfig config) {
     this.config = config;
@@ -73,6 +76,9 @@ public final class PooledMemoryManager implements MemoryManager {
             new LatencyHistogram());
     watchdog = new Watchdog(schedulerLock);
     platformThreads.execute(this::runTicker);
+if (config.processLimit() != null) {
+platformThreads.execute(new ResidentSizeMonitor(config.processLimit(), config.poolBytes(), pool, this::resizePool, () -> tickerStopped));
+}
   }
 
   @Override
@@ -84,7 +90,11 @@ public final class PooledMemoryManager implements MemoryManager {
                 throw new IllegalStateException(
                     "Cannot submit task " + spec.name() + ": the memory manager is closed");
               }
-              Task<T> task = new Task<>(services, scheduler, spec, body);
+              long maxMinimumBytes = getMaxMinimumBytes(scheduler);
+if (spec.getTotalMinimumBytes() > maxMinimumBytes) {
+throw new AdmissionRefusedException("Task " + spec.name(), spec.getTotalMinimumBytes(), maxMinimumBytes);
+}
+Task<T> task = new Task<>(services, scheduler, spec, body);
               scheduler.submit(task.scheduled());
               return task;
             });
@@ -109,15 +119,37 @@ public final class PooledMemoryManager implements MemoryManager {
 
   @Override
   public long getMaxMinimumBytes() {
-    return schedulerLock.call(TaskScheduler::getMaxMinimumBytes);
-  }
+    return schedulerLock.call(this::getMaxMinimumBytes);
+}
+
+/** A minimum is never revoked, so it must fit the pool at its smallest. */
+private long getMaxMinimumBytes(TaskScheduler scheduler) {
+return scheduler.getMaxMinimumBytes() - (config.poolBytes() - config.getMinPoolBytes());
+}
 
   @Override
   public void setBudgetBytes(long budgetBytes) {
     schedulerLock.run(
-        scheduler -> scheduler.setBudgetBytes(Math.min(budgetBytes, layout.grantableBytes())));
-    wakeTicker();
-  }
+        scheduler -> {
+requestedBudgetBytes = budgetBytes;
+applyBudget(scheduler);
+});
+wakeTicker();
+}
+
+/** Evicts unpinned pages and revokes grants until at most {@code poolBytes} are resident. */
+void resizePool(long poolBytes) {
+pool.setTargetBytes(poolBytes);
+schedulerLock.run(scheduler -> {
+poolReductionBytes = config.poolBytes() - poolBytes;
+applyBudget(scheduler);
+});
+wakeTicker();
+}
+
+private void applyBudget(TaskScheduler scheduler) {
+scheduler.setBudgetBytes(Math.min(requestedBudgetBytes, layout.grantableBytes() - poolReductionBytes));
+}
 
   @Override
   public MemoryStatistics getStatistics() {

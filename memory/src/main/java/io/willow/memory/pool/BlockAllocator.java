@@ -22,23 +22,42 @@ final class BlockAllocator implements AutoCloseable {
   private static final long MAX_RETAINED_BYTES = 128 << 20;
   private static final int ADDRESS_SPACE_FACTOR = 64;
 
-  private final long capacityBytes;
+  private final boolean populatesRanges;
   private final AddressSpace addressSpace;
   private final FreeRanges smallBlockRanges = new FreeRanges();
   private final FreeRanges largeBlockRanges = new FreeRanges();
   private final FreeRanges uncommittedRanges = new FreeRanges();
-  private long allocatedBytes;
+  private long capacityBytes;
+private long allocatedBytes;
   private long residentBytes;
   private long peakResidentBytes;
 
-  BlockAllocator(long capacityBytes) {
+  /** {@code populatesRanges} makes {@link #getResidentBytes} exact instead of an upper bound. */
+BlockAllocator(long capacityBytes, boolean populatesRanges) {
+this.populatesRanges = populatesRanges;
     this.capacityBytes = capacityBytes & -Page.MIN_BYTES;
     long addressBytes = AddressSpace.roundUpToHugePage(capacityBytes) * ADDRESS_SPACE_FACTOR;
     addressSpace = new AddressSpace(addressBytes);
     uncommittedRanges.add(0, addressBytes);
   }
 
-  long getFreeBytes() {
+  /** Changes the capacity, up to the initial one. The free bytes may become negative. */
+void setCapacityBytes(long capacityBytes) {
+this.capacityBytes = capacityBytes & -Page.MIN_BYTES;
+}
+
+/** Returns the free memory above the capacity to the kernel. */
+void decommitExcessRanges() {
+decommitFreeRanges(residentBytes - Math.max(capacityBytes, allocatedBytes));
+}
+
+
+
+long getResidentBytes() {
+return residentBytes;
+}
+
+long getFreeBytes() {
     return capacityBytes - allocatedBytes;
   }
 
@@ -53,8 +72,7 @@ final class BlockAllocator implements AutoCloseable {
 
   /** Returns whether a small block of {@code bytes} would split a retained range or decommit. */
   boolean lacksSmallRange(long bytes) {
-    return bytes <= MAX_SMALL_BLOCK_BYTES
-        && !smallBlockRanges.canTake(bytes)
+    return bytes > 0 && bytes <= MAX_SMALL_BLOCK_BYTES && !smallBlockRanges.canTake(bytes)
         && residentBytes + bytes > capacityBytes
         && largeBlockRanges.totalBytes() == getRetainedBytes();
   }
@@ -119,6 +137,9 @@ final class BlockAllocator implements AutoCloseable {
     uncommittedRanges.add(paddedOffset, leadingBytes);
     uncommittedRanges.add(offset + bytes, paddingBytes - leadingBytes);
     addressSpace.commit(offset, bytes);
+if (populatesRanges) {
+addressSpace.populate(offset, bytes);
+}
     residentBytes += bytes;
     peakResidentBytes = Math.max(peakResidentBytes, residentBytes);
     return offset;

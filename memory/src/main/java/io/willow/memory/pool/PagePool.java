@@ -1,5 +1,6 @@
 package io.willow.memory.pool;
 
+import java.util.function.LongSupplier;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryStatistics;
 import io.willow.memory.Page;
@@ -34,7 +35,14 @@ public final class PagePool implements AutoCloseable {
   /** Handles of about 52 bytes take at most 40% of the heap, so spilling cannot exhaust it. */
   private static final long MAX_PAGE_COUNT = Runtime.getRuntime().maxMemory() / 128;
 
-  private final BlockAllocator allocator;
+  /**
+* Committed but untouched memory hides as much of the JVM's overhead. Smaller pools have no slack
+* for that, so they take their page faults at once, although the pool's lock is then held.
+*/
+private static final long MIN_LAZY_POOL_BYTES = 512 << 20;
+
+private final BlockAllocator allocator;
+private final long maxPoolBytes;
   private final SpillStore<Frame> spillStore;
   private final Consumer<CompletableFuture<?>> diskWaiter;
   private final long writeBackBytes;
@@ -52,7 +60,9 @@ public final class PagePool implements AutoCloseable {
   /** Pinned frames without memory. Served in order, so small pages cannot starve a large one. */
   private final FrameQueue waitingFrames = new FrameQueue();
 
-  private long livePageCount;
+  private long targetBytes;
+private long permanentBytes;
+private long livePageCount;
   private long pinnedBytes;
   private long writingBytes;
   private long readingBytes;
@@ -68,14 +78,16 @@ public final class PagePool implements AutoCloseable {
       SpillBuffers spillBuffers,
       long writeBackBytes,
       Consumer<CompletableFuture<?>> diskWaiter) {
-    this.allocator = new BlockAllocator(config.poolBytes());
+    this.maxPoolBytes = config.poolBytes();
+this.targetBytes = maxPoolBytes;
+this.allocator = new BlockAllocator(maxPoolBytes, config.processLimit() != null && maxPoolBytes < MIN_LAZY_POOL_BYTES);
     this.diskWaiter = diskWaiter;
     this.writeBackBytes = writeBackBytes;
     this.maxPrefetchBytes = config.poolBytes() / 8;
     this.stress = config.stress();
     try {
       this.spillStore =
-          new SpillStore<>(config.spill(), spillBuffers, allocator::allocate, new WriteBack());
+          new SpillStore<>(config.spill(), spillBuffers, this::allocatePermanentBlock, new WriteBack());
     } catch (RuntimeException e) {
       allocator.close();
       throw e;
@@ -84,8 +96,24 @@ public final class PagePool implements AutoCloseable {
 
   /** Returns the address of a block that lives as long as the pool. Only before any page exists. */
   public synchronized long allocatePermanentBlock(long bytes) {
-    return allocator.allocate(bytes);
-  }
+    permanentBytes += bytes;
+return allocator.allocate(bytes);
+}
+
+/** Resizes the pool. It stays larger than {@code targetBytes} only while more is pinned. */
+public synchronized void setTargetBytes(long targetBytes) {
+this.targetBytes = targetBytes;
+serveWaitingFrames();
+}
+
+public synchronized long getResidentBytes() {
+return allocator.getResidentBytes();
+}
+
+/** Returns the resident bytes outside the pool, whose size is constant during the reading. */
+public synchronized long measureOverheadBytes(LongSupplier processResidentBytes) {
+return processResidentBytes.getAsLong() - allocator.getResidentBytes();
+}
 
   /**
    * Returns a new pinned page; {@code sizeBytes} is a page size. Each write of the page is added to
@@ -304,8 +332,18 @@ public final class PagePool implements AutoCloseable {
     return true;
   }
 
-  /** Each iteration serves, evicts or fails one frame. The loop exits early only if I/O is due. */
+  /** Dirty pages above the target put the pool below its watermark, and go after their write. */
+private void shrinkToTarget() {
+allocator.setCapacityBytes(Math.clamp(permanentBytes + pinnedBytes, targetBytes, maxPoolBytes));
+if (allocator.getResidentBytes() > targetBytes && !closed) {
+tryEvict(Math.min(0, getObtainableBytes()));
+allocator.decommitExcessRanges();
+}
+}
+
+/** Each iteration serves, evicts or fails one frame. The loop exits early only if I/O is due. */
   private void serveWaitingFrames() {
+shrinkToTarget();
     while (!waitingFrames.isEmpty()) {
       Frame frame = waitingFrames.getFirst();
       ageRecentFrames();

@@ -1,0 +1,98 @@
+package io.willow.memory.executor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.memory.AdmissionRefusedException;
+import io.willow.memory.MemoryConfig;
+import io.willow.memory.MemoryManager;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Page;
+import io.willow.memory.ProcessLimit;
+import io.willow.memory.Reservation;
+import io.willow.memory.TaskSpec;
+import io.willow.memory.pool.PagePool;
+import io.willow.memory.spill.SpillBuffers;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class ProcessLimitTest {
+  private static final long MEGABYTE = 1 << 20;
+  private static final long SECOND_NANOS = 1_000_000_000;
+  private static final int PAGE_BYTES = 64 << 10;
+
+  @TempDir Path directory;
+
+  @Test
+  void poolSizeFallsAtOnceAndRisesAfterDelay() {
+    var controller =
+        new ResidentSizeController(
+            new ProcessLimit(256 * MEGABYTE, 24 * MEGABYTE, 90 * MEGABYTE), 128 * MEGABYTE, 0);
+    assertThat(controller.updatePoolBytes(80 * MEGABYTE, 1)).isEqualTo(128 * MEGABYTE);
+    assertThat(controller.updatePoolBytes(121 * MEGABYTE, 2)).isEqualTo(110 * MEGABYTE);
+    assertThat(controller.updatePoolBytes(200 * MEGABYTE, 3)).isEqualTo(90 * MEGABYTE);
+    assertThat(controller.updatePoolBytes(112 * MEGABYTE, 4)).isEqualTo(90 * MEGABYTE);
+    assertThat(controller.updatePoolBytes(80 * MEGABYTE, 2 * SECOND_NANOS)).isEqualTo(120 * MEGABYTE);
+    assertThat(controller.updatePoolBytes(80 * MEGABYTE, 3 * SECOND_NANOS)).isEqualTo(128 * MEGABYTE);
+  }
+
+  @Test
+  void shrinkingPoolKeepsContentAndHonorsPinsAboveTarget() throws InterruptedException {
+    MemoryConfig config = MemoryConfig.builder(32 * MEGABYTE, directory).cores(1).build();
+    try (PagePool pool =
+        new PagePool(config, SpillBuffers.forPool(config.poolBytes()), MEGABYTE, CompletableFuture::join)) {
+      List<Page> pages = new ArrayList<>();
+      for (int index = 0; index < 24 * MEGABYTE / PAGE_BYTES; index++) {
+        pages.add(pool.allocate(PAGE_BYTES, new AtomicLong()));
+        NativeMemory.putInt(pages.getLast().address(), index);
+        pool.unpin(pages.getLast(), PagePool.Retention.KEEP);
+      }
+      assertThat(pool.getResidentBytes()).isGreaterThan(24 * MEGABYTE);
+
+      pool.setTargetBytes(8 * MEGABYTE);
+      while (pool.getResidentBytes() > 8 * MEGABYTE) {
+        Thread.sleep(1);
+      }
+
+      for (int index = 0; index < pages.size(); index++) {
+        pool.pin(pages.get(index), false);
+        assertThat(NativeMemory.getInt(pages.get(index).address())).isEqualTo(index);
+      }
+      pages.forEach(page -> pool.unpin(page, PagePool.Retention.FREE));
+      assertThat(pool.getResidentBytes()).isLessThanOrEqualTo(8 * MEGABYTE);
+    }
+  }
+
+  @Test
+  void processAboveItsLimitGrantsOnlyTheSmallestPool() throws InterruptedException {
+    MemoryConfig config =
+        MemoryConfig.builder(64 * MEGABYTE, directory)
+            .cores(1)
+            .processLimit(new ProcessLimit(MEGABYTE, 0, 16 * MEGABYTE))
+            .build();
+    try (MemoryManager manager = MemoryManager.create(config)) {
+      while (isGrantable(manager, 16 * MEGABYTE)) {
+        Thread.sleep(1);
+      }
+      assertThat(isGrantable(manager, 4 * MEGABYTE)).isTrue();
+      long maxBytes = manager.getMaxMinimumBytes();
+      assertThat(maxBytes).isBetween(8 * MEGABYTE, 16 * MEGABYTE);
+      assertThat(manager.submit(TaskSpec.of("largest", maxBytes), _ -> 1).result().join()).isOne();
+      assertThatThrownBy(() -> manager.submit(TaskSpec.of("too large", maxBytes + 1), _ -> 1))
+          .isInstanceOf(AdmissionRefusedException.class);
+    }
+  }
+
+  private static boolean isGrantable(MemoryManager manager, long bytes) {
+    try (Reservation reservation = manager.newReservation("probe", 0)) {
+      return reservation.tryEnsureAvailable(bytes);
+    }
+  }
+}

@@ -1,5 +1,6 @@
 package io.willow.exec;
 
+import java.util.IdentityHashMap;
 import io.willow.exec.aggregate.HashAggregateOperator;
 import io.willow.exec.join.BloomBuildOperator;
 import io.willow.exec.join.BloomFilterOperator;
@@ -26,13 +27,23 @@ import org.jspecify.annotations.Nullable;
 public final class OperatorFactory {
   private final OperatorContext context;
   private final TaskSources sources;
+private final IdentityHashMap<PlanNode, Operator> replacements = new IdentityHashMap<>(1);
 
   public OperatorFactory(OperatorContext context, TaskSources sources) {
     this.context = context;
     this.sources = sources;
   }
 
-  public Operator createOperator(PlanNode node) {
+  /** Makes {@code operator} stand for {@code node} and its inputs. */
+public void replaceNode(PlanNode node, Operator operator) {
+replacements.put(node, operator);
+}
+
+public Operator createOperator(PlanNode node) {
+Operator replacement = replacements.get(node);
+if (replacement != null) {
+return replacement;
+}
     return switch (node) {
       case PlanNode.Scan scan -> new ScanOperator(context, scan, sources.getSplits(scan), sources);
       case PlanNode.Exchange exchange -> sources.createExchangeReader(context, exchange);
@@ -99,7 +110,7 @@ public final class OperatorFactory {
   }
 
   private @Nullable SharedJoinTable findSharedTable(PlanNode.Join join) {
-    if (join.build() instanceof PlanNode.Exchange exchange && sources.isBroadcast(exchange)) {
+    if (join.build() instanceof PlanNode.Exchange exchange && sources.isBroadcast(exchange) && !replacements.containsKey(exchange)) {
       return sources
           .stageResources()
           .getOrCreate(exchange.id(), SharedJoinTable.class, SharedJoinTable::new);

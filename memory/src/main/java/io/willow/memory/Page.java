@@ -25,7 +25,13 @@ public interface Page {
     return Math.max(MIN_BYTES, (bytes + stepBytes - 1) & -stepBytes);
   }
 
-  /** Returns the smallest page size of at least {@code bytes} that is a power of two. */
+  /** Returns the largest page size of at most {@code bytes}, which is at least {@link #MIN_BYTES}. */
+static long roundDownSize(long bytes) {
+long powerOfTwo = Long.highestOneBit(bytes);
+return Math.min(MAX_BYTES, bytes & -(roundUpSize(powerOfTwo + 1) - powerOfTwo));
+}
+
+/** Returns the smallest page size of at least {@code bytes} that is a power of two. */
   static long roundUpToPowerOfTwo(long bytes) {
     return bytes <= MIN_BYTES ? MIN_BYTES : Long.highestOneBit(bytes - 1) << 1;
   }

@@ -5,11 +5,15 @@ import java.util.List;
 import java.util.function.Function;
 
 /** A task's minimum reservation: the sum of the minimums of the operators that run together. */
-public record MemoryMinimums(int pageBytes, long maxRowBytes) {
+public record MemoryMinimums(int pageBytes, long maxRowBytes, long maxValueBytes) {
   /** The row size that a task is admitted for unless its input is known to have wider rows. */
   public static final long DEFAULT_MAX_ROW_BYTES = 16 << 10;
 
-  /** Returns the minimum of a task of {@code stage}, whose scans read {@code splits}. */
+  public MemoryMinimums(int pageBytes, long maxRowBytes) {
+this(pageBytes, maxRowBytes, maxRowBytes);
+}
+
+/** Returns the minimum of a task of {@code stage}, whose scans read {@code splits}. */
   public long getTaskBytes(Stage stage, Function<PlanNode.Scan, List<ScanSplit>> splits) {
     return getTreeBytes(stage.root(), splits)
         + getOutputBytes(stage.output(), stage.root().types());
@@ -25,7 +29,8 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes) {
     return inputBytes + getNodeBytes(node, splits);
   }
 
-  private long getNodeBytes(PlanNode node, Function<PlanNode.Scan, List<ScanSplit>> splits) {
+  /** Returns the minimum of the operator of {@code node} alone. */
+public long getNodeBytes(PlanNode node, Function<PlanNode.Scan, List<ScanSplit>> splits) {
     SortMinimums sort = new SortMinimums(pageBytes, maxRowBytes);
     HashMinimums hash = new HashMinimums(pageBytes, maxRowBytes);
     return switch (node) {
@@ -38,7 +43,7 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes) {
       case PlanNode.PartitionTopN top -> sort.getTopNBytes(top.types(), top.keys());
       case PlanNode.KeySample sample -> sort.getKeySampleBytes(sample.partial());
       case PlanNode.Window window ->
-          new WindowMinimums(pageBytes, maxRowBytes).getWindowBytes(window);
+          new WindowMinimums(pageBytes, maxRowBytes, maxValueBytes).getWindowBytes(window);
       case PlanNode.Values _,
           PlanNode.Filter _,
           PlanNode.Project _,
@@ -58,7 +63,7 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes) {
     return ShuffleMinimums.getReaderBytes(exchange.types(), pageBytes, maxRowBytes);
   }
 
-  private long getOutputBytes(StageOutput output, List<DataType> types) {
+  public long getOutputBytes(StageOutput output, List<DataType> types) {
     long shuffleBytes = ShuffleMinimums.getWriterBytes(types.size(), pageBytes, maxRowBytes);
     return switch (output) {
       case StageOutput.Hash _, StageOutput.Single _ -> shuffleBytes;

@@ -1,5 +1,6 @@
 package io.willow.plan;
 
+import io.willow.columnar.PhysicalType;
 import io.willow.columnar.DataType;
 import io.willow.columnar.row.RowLayout;
 import io.willow.memory.Page;
@@ -10,11 +11,15 @@ import java.util.Objects;
  * The minimum reservation of a window operator, which is all that it ever pins: one page for each
  * spool cursor and for each retained row.
  */
-public record WindowMinimums(int pageBytes, long maxRowBytes) {
+public record WindowMinimums(int pageBytes, long maxRowBytes, long maxValueBytes) {
   /** Bounds the fixed-size state of any aggregate. */
   private static final int MAX_STATE_BYTES = 16 << 10;
 
-  public long getWindowBytes(PlanNode.Window node) {
+  public WindowMinimums(int pageBytes, long maxRowBytes) {
+this(pageBytes, maxRowBytes, maxRowBytes);
+}
+
+public long getWindowBytes(PlanNode.Window node) {
     List<DataType> types = node.input().types();
     long bytes = getPageBytes(node.partitionKeys().stream().map(types::get).toList());
     if (node.calls().stream().anyMatch(WindowCall::usesPeers)) {
@@ -60,7 +65,8 @@ public record WindowMinimums(int pageBytes, long maxRowBytes) {
   /** Returns the size of a page that holds any row of {@code types}. */
   private long getPageBytes(List<DataType> types) {
     RowLayout layout = new RowLayout(types);
-    return Page.roundUpSize(
-        Math.max(pageBytes, layout.isFixedWidth() ? layout.getFixedBytes() : maxRowBytes));
+    long stringCount = types.stream().filter(type -> type.physicalType() == PhysicalType.VIEW).count();
+long rowBytes = layout.getFixedBytes() + stringCount * maxValueBytes;
+return Page.roundUpSize(Math.max(pageBytes, stringCount == 0 ? rowBytes : Math.min(rowBytes, maxRowBytes)));
   }
 }

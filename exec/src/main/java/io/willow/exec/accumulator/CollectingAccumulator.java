@@ -31,8 +31,8 @@ import io.willow.plan.AggregateCall;
  * intermediate is the concatenated entries.
  */
 final class CollectingAccumulator implements Accumulator {
-  /** The limit on one group's entries, which keeps a spilled group within an 8 MB page. */
-  static final int MAX_GROUP_BYTES = 8_000_000;
+  /** The limit on one group's entries, which has room for one encoded value of 8 MiB. */
+static final int MAX_GROUP_BYTES = 9_000_000;
 
   private static final int TOTAL_OFFSET = 8;
   private static final int USED_OFFSET = 8;

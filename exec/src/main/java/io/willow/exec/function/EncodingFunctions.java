@@ -65,14 +65,27 @@ final class EncodingFunctions {
       case UNHEX -> EncodingFunctions::decodeHex;
       case BASE64 -> call -> transferBase64(call, true);
       case UNBASE64 -> call -> transferBase64(call, false);
-      case URL_ENCODE -> call -> call.setString(URLEncoder.encode(call.getString(0), UTF_8));
-      case URL_DECODE -> call -> call.setString(URLDecoder.decode(call.getString(0), UTF_8));
+      case URL_ENCODE -> call -> {
+TextChunks.writeConverted(call, 0, text -> URLEncoder.encode(text, UTF_8));
+call.setWritten();
+};
+      case URL_DECODE -> call -> {
+TextChunks.writeConverted(call, 0, EncodingFunctions::startsEncodedCharacter, text -> URLDecoder.decode(text, UTF_8));
+call.setWritten();
+};
       case PARSE_URL -> call -> call.setString(extractUrlPart(call));
       default -> null;
     };
   }
 
-  private static void deriveUuid(Invocation call) {
+  private static boolean startsEncodedCharacter(long address) {
+if (NativeMemory.getByte(address) == '%') {
+return Character.digit(NativeMemory.getByte(address + 1), 16) >> 2 != 0b10;
+}
+return !Utf8.isContinuation(address) && NativeMemory.getByte(address - 1) != '%' && NativeMemory.getByte(address - 2) != '%';
+}
+
+private static void deriveUuid(Invocation call) {
     ArrayFunctions.encodeArguments(call);
     long high = SparkHash.XXHASH64.hashBytes(call.writer().address(), call.writer().length(), 1);
     long low = SparkHash.XXHASH64.hashBytes(call.writer().address(), call.writer().length(), 2);

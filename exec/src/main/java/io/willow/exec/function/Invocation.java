@@ -1,5 +1,6 @@
 package io.willow.exec.function;
 
+import io.willow.memory.HeapLease;
 import io.willow.columnar.Batch;
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
@@ -20,18 +21,19 @@ final class Invocation implements AutoCloseable {
   /** The largest value that is decoded to a String, which takes several times its size in heap. */
   static final int MAX_STRING_BYTES = 1 << 20;
 
-  private static final int MAX_UNLOCKED_COPY_BYTES = 64 << 10;
+  /** Larger values are processed in chunks, or copied to the heap under a lease. */
+static final int MAX_SMALL_VALUE_BYTES = 64 << 10;
 
-  /** A small worker's heap has room for the copies of one large value at a time. */
-  private static final ReentrantLock LARGE_COPY_LOCK = new ReentrantLock();
+  /** Covers the bytes, their UTF-16 string, and a result of the same size in both forms. */
+private static final int STRING_HEAP_FACTOR = 6;
 
   private final Vector[] arguments;
   private final Vector result;
   private final Scratch scratch;
   private final ValueBuffer buffer;
   private final @Nullable Elements[] elements;
-  private int row;
-  private boolean holdsLargeCopyLock;
+  private final HeapLease heapLease = new HeapLease();
+private int row;
 
   Invocation(Batch arguments, Vector result, Scratch scratch) {
     this.arguments = arguments.columns();
@@ -101,19 +103,16 @@ final class Invocation implements AutoCloseable {
     return StringView.length(address(index));
   }
 
-  /** Must precede a heap copy of an argument. A kernel never waits while it holds the lock. */
-  void reserveHeapCopy(int index) {
-    if (length(index) > MAX_UNLOCKED_COPY_BYTES && !holdsLargeCopyLock) {
-      LARGE_COPY_LOCK.lock();
-      holdsLargeCopyLock = true;
+  /** Must precede temporary heap objects of {@code bytes}. The lease lasts until the batch ends. */
+  void reserveHeap(long bytes) {
+    if (bytes > MAX_SMALL_VALUE_BYTES) {
+      heapLease.ensureBytes(bytes);
     }
   }
 
   @Override
   public void close() {
-    if (holdsLargeCopyLock) {
-      LARGE_COPY_LOCK.unlock();
-    }
+    heapLease.close();
   }
 
   /** Returns a non-null argument as an object of {@link Values}. */
@@ -123,9 +122,9 @@ final class Invocation implements AutoCloseable {
         throw new RowException(
             ErrorCode.LIMIT_EXCEEDED, row, "An argument exceeds " + MAX_STRING_BYTES + " bytes");
       }
-      reserveHeapCopy(index);
-    }
-    return Values.read(type(index), address(index));
+      reserveHeap(length(index) > MAX_SMALL_VALUE_BYTES ? (long) STRING_HEAP_FACTOR * length(index) : 0);
+}
+return Values.read(type(index), address(index));
   }
 
   String getString(int index) {
@@ -133,8 +132,11 @@ final class Invocation implements AutoCloseable {
   }
 
   byte[] getBytes(int index) {
-    reserveHeapCopy(index);
-    return StringView.toBytes(address(index));
+    if (length(index) > HeapLease.CAPACITY_BYTES) {
+throw new RowException(ErrorCode.LIMIT_EXCEEDED, row, "An argument exceeds %d bytes, the limit for this --worker-memory,".formatted(HeapLease.CAPACITY_BYTES));
+}
+reserveHeap(length(index));
+return StringView.toBytes(address(index));
   }
 
   /** Returns the elements of a nested argument. The next call for {@code index} reuses the list. */

@@ -31,7 +31,9 @@ final class JsonFunctions {
                   .build())
           .build();
 
-  /** Sets the result from a parser that is at the first token of argument 0. */
+  static final JsonFactory UTF8_FACTORY = FACTORY.rebuild().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
+
+/** Sets the result from a parser that is at the first token of argument 0. */
   @FunctionalInterface
   private interface DocumentReader {
     void read(Invocation call, JsonParser parser) throws IOException;
@@ -62,7 +64,7 @@ final class JsonFunctions {
 
   private static RowFunction readDocument(DocumentReader reader) {
     return call -> {
-      call.reserveHeapCopy(0);
+      
       try (JsonParser parser =
           FACTORY.createParser(new OffHeapInput(call.data(0), call.length(0)))) {
         if (parser.nextToken() == null) {

@@ -1,5 +1,6 @@
 package io.willow.exec.function;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -91,7 +92,7 @@ final class JsonPath {
 
   private void writeValue(JsonParser parser, ByteWriter writer) throws IOException {
     if (parser.hasToken(JsonToken.VALUE_STRING) && !hasWildcard) {
-      writer.writeUtf8(parser.getText());
+      JsonStrings.readText(parser, writer::writeUtf8);
     } else {
       copyValue(parser, writer);
     }
@@ -101,7 +102,18 @@ final class JsonPath {
   static void copyValue(JsonParser parser, ByteWriter writer) throws IOException {
     try (JsonGenerator generator =
         JsonFunctions.FACTORY.createGenerator(new OffHeapOutput(writer))) {
-      generator.copyCurrentStructure(parser);
+      int depth = 0;
+do {
+if (JsonStrings.isChunked(parser)) {
+generator.writeRawValue("\"");
+generator.flush();
+JsonStrings.readText(parser, text -> writer.writeUtf8(new String(JsonStringEncoder.getInstance().quoteAsString(text))));
+writer.writeByte('"');
+} else {
+generator.copyCurrentEvent(parser);
+}
+depth += parser.currentToken().isStructStart() ? 1 : parser.currentToken().isStructEnd() ? -1 : 0;
+} while (depth > 0 && parser.nextToken() != null);
     }
   }
 }

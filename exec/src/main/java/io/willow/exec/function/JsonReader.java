@@ -34,12 +34,12 @@ final class JsonReader {
         }
       }
       case STRUCT -> appendFields(parser, type, buffer);
-      case BINARY -> buffer.writer().writeBytes(parser.getBinaryValue());
+      case BINARY -> parser.readBinaryValue(new OffHeapOutput(buffer.writer()));
       default -> {
         if (parser.currentToken().isStructStart()) {
           JsonPath.copyValue(parser, buffer.writer());
         } else {
-          buffer.writer().writeUtf8(parser.getText());
+          JsonStrings.readText(parser, buffer.writer()::writeUtf8);
         }
       }
     }

@@ -13,7 +13,14 @@ import org.safere.Utf8Matcher;
 
 /** Regular expressions, matched in linear time by SafeRE on UTF-8, so all offsets are in bytes. */
 final class RegexFunctions {
-  private RegexFunctions() {}
+  private record Regex(int heapBytes, Pattern pattern) {
+Utf8Matcher createMatcher(Invocation call, Utf8Input text) {
+call.reserveHeap(heapBytes);
+return pattern.matcher(text);
+}
+}
+
+private RegexFunctions() {}
 
   static @Nullable RowFunction create(BoundCall bound) {
     return switch (bound.function()) {
@@ -25,14 +32,14 @@ final class RegexFunctions {
       case REGEXP_REPLACE -> withMatcher(RegexFunctions::replaceAll);
       case SPLIT -> withMatcher(RegexFunctions::split);
       case STR_TO_MAP -> {
-        ParsedArgument<Pattern> entryDelimiter =
+        ParsedArgument<Regex> entryDelimiter =
             new ParsedArgument<>(1, ",", RegexFunctions::compile);
-        ParsedArgument<Pattern> keyDelimiter =
+        ParsedArgument<Regex> keyDelimiter =
             new ParsedArgument<>(2, ":", RegexFunctions::compile);
         yield call ->
             splitToMap(
                 call,
-                createMatcher(entryDelimiter.get(call), call.getBytes(0)),
+                entryDelimiter.get(call),
                 keyDelimiter.get(call));
       }
       default -> null;
@@ -40,22 +47,20 @@ final class RegexFunctions {
   }
 
   private static RowFunction withMatcher(BiConsumer<Invocation, Utf8Matcher> body) {
-    ParsedArgument<Pattern> pattern = new ParsedArgument<>(1, RegexFunctions::compile);
-    return call -> body.accept(call, createMatcher(pattern.get(call), call.getBytes(0)));
+    ParsedArgument<Regex> regex = new ParsedArgument<>(1, RegexFunctions::compile);
+return call -> body.accept(call, regex.get(call).createMatcher(call, Utf8Input.trusted(call.getBytes(0))));
   }
 
-  private static Pattern compile(String pattern) {
+  private static Regex compile(String pattern) {
     try {
-      return Pattern.compile(pattern);
+      return new Regex(RegexBudget.checkPattern(pattern), Pattern.compile(pattern));
     } catch (PatternSyntaxException e) {
       throw new IllegalArgumentException(
           "Invalid regular expression (" + e.getDescription() + ")", e);
     }
   }
 
-  private static Utf8Matcher createMatcher(Pattern pattern, byte[] text) {
-    return pattern.matcher(Utf8Input.trusted(text));
-  }
+  
 
   private static int checkGroup(int group, Utf8Matcher matcher) {
     if (group < 0 || group > matcher.groupCount()) {
@@ -151,19 +156,21 @@ final class RegexFunctions {
   }
 
   private static void splitToMap(
-      Invocation call, Utf8Matcher entryDelimiter, Pattern keyDelimiter) {
-    int offset = 0;
+      Invocation call, Regex entryRegex, Regex keyDelimiter) {
+byte[] text = call.getBytes(0);
+Utf8Matcher entryDelimiter = entryRegex.createMatcher(call, Utf8Input.trusted(text));
+int offset = 0;
     while (entryDelimiter.find()) {
-      writeEntry(call, offset, entryDelimiter.start(), keyDelimiter);
+      writeEntry(call, text, offset, entryDelimiter.start(), keyDelimiter);
       offset = entryDelimiter.end();
     }
-    writeEntry(call, offset, call.length(0), keyDelimiter);
+    writeEntry(call, text, offset, call.length(0), keyDelimiter);
     MapFunctions.setWrittenMap(call);
   }
 
-  private static void writeEntry(Invocation call, int start, int end, Pattern keyDelimiter) {
+  private static void writeEntry(Invocation call, byte[] text, int start, int end, Regex keyDelimiter) {
     Utf8Matcher matcher =
-        createMatcher(keyDelimiter, NativeMemory.toByteArray(call.data(0) + start, end - start));
+        keyDelimiter.createMatcher(call, Utf8Input.trusted(text, start, end - start));
     if (matcher.find()) {
       writeElement(call, start, start + matcher.start());
       writeElement(call, start + matcher.end(), end);

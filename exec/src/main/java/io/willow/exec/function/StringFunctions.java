@@ -1,5 +1,7 @@
 package io.willow.exec.function;
 
+import java.util.Formatter;
+import io.willow.columnar.TypeKind;
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
 import io.willow.memory.NativeMemory;
@@ -318,11 +320,15 @@ final class StringFunctions {
     return format;
   }
 
+  /** Writes the result up to its last large argument, and returns the rest. */
   private static String formatArguments(Invocation call, String format) {
     @Nullable Object[] values = new Object[call.argumentCount() - 1];
-    for (int index = 0; index < values.length; index++) {
-      values[index] = call.isNull(index + 1) ? null : call.getObject(index + 1);
+    for (int index = 1; index < call.argumentCount(); index++) {
+      if (!call.isNull(index)) {
+        boolean isLarge = call.type(index).kind() == TypeKind.VARCHAR && call.length(index) > Invocation.MAX_SMALL_VALUE_BYTES;
+        values[index - 1] = isLarge ? new LargeFormatArgument(call, index) : call.getObject(index);
+      }
     }
-    return String.format(Locale.US, format, values);
+    return new Formatter(new StringBuilder(), Locale.US).format(format, values).toString();
   }
 }

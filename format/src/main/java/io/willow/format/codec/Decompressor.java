@@ -25,9 +25,11 @@ public final class Decompressor {
     zstdWorkspace = allocator.newBuffer();
   }
 
-  public static boolean supportsStreaming(CompressionCodec codec) {
+  /** Returns whether a large page of {@code pageBytes} takes less memory as a stream. */
+public static boolean prefersStreaming(CompressionCodec codec, int pageBytes) {
     return switch (codec) {
-      case ZSTD, SNAPPY, GZIP -> true;
+      case ZSTD, SNAPPY, GZIP, LZ4, LZ4_RAW -> true;
+case BROTLI -> pageBytes > Brotli.DEFAULT_STREAM_BYTES;
       default -> false;
     };
   }
@@ -43,7 +45,12 @@ public final class Decompressor {
       case ZSTD -> new ZstdStream(inputOpener.get(), workspace);
       case SNAPPY -> new SnappyStream(inputOpener, totalBytes, workspace);
       case GZIP -> new InputStreamSource(Decompressor::openGzip, inputOpener.get(), totalBytes);
-      default -> throw new IllegalArgumentException(codec + " does not support streaming");
+      case LZ4, LZ4_RAW -> {
+ByteWindow input = inputOpener.get();
+yield new Lz4Stream(input, codec == CompressionCodec.LZ4 && isHadoopFrame(input), workspace);
+}
+case BROTLI -> Brotli.openStream(inputOpener.get(), totalBytes, workspace);
+default -> throw new IllegalArgumentException(codec + " does not support streaming");
     };
   }
 
@@ -61,10 +68,12 @@ public final class Decompressor {
               decompressBlock(
                   new Lz4NativeDecompressor(), source, sourceBytes, target, targetBytes);
           case LZ4 -> decompressLegacyLz4(input, target, targetBytes);
-          case GZIP, BROTLI -> {
-            InputStreamSource.StreamCodec streamCodec =
-                codec == CompressionCodec.GZIP ? Decompressor::openGzip : BrotliInputStream::new;
-            new InputStreamSource(streamCodec, input, targetBytes).readFully(target, targetBytes);
+          case BROTLI -> {
+Brotli.decompress(input, target, targetBytes);
+yield targetBytes;
+}
+case GZIP -> {
+new InputStreamSource(Decompressor::openGzip, input, targetBytes).readFully(target, targetBytes);
             yield targetBytes;
           }
           default -> throw new MalformedDataException("the " + codec + " codec is not supported");
@@ -105,8 +114,7 @@ public final class Decompressor {
    */
   private static int decompressLegacyLz4(ByteWindow input, long target, int capacity) {
     Lz4NativeDecompressor codec = new Lz4NativeDecompressor();
-    // A raw block starts with a literal count in the high four bits; a frame's length does not.
-    if ((NativeMemory.getByte(input.peek(1)) & 0xF0) != 0) {
+    if (!isHadoopFrame(input)) {
       return decompressBlock(
           codec, input.position(), (int) input.remainingBytes(), target, capacity);
     }
@@ -121,7 +129,12 @@ public final class Decompressor {
     return done;
   }
 
-  static void checkLength(long actualBytes, long expectedBytes) {
+  /** A raw block starts with a literal count in the high four bits; a frame's length does not. */
+private static boolean isHadoopFrame(ByteWindow input) {
+return (NativeMemory.getByte(input.peek(1)) & 0xF0) == 0;
+}
+
+static void checkLength(long actualBytes, long expectedBytes) {
     if (actualBytes != expectedBytes) {
       throw new MalformedDataException(
           "a page decompresses to " + actualBytes + " bytes, but its header says " + expectedBytes);

@@ -1,5 +1,6 @@
 package io.willow.worker.task;
 
+import io.willow.memory.MemoryManager;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.TaskHandle;
 import io.willow.memory.TaskSpec;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt on this worker. If a row is too wide for its minimum, the attempt releases all memory
- * and runs again with its age and a larger minimum, which its driver does not notice. Thread-safe.
+ * and runs again with its age and a larger minimum, which its driver does not notice. If that exceeds the pool, its operators run one after another. Thread-safe.
  */
 final class TaskAttempt {
   private final TaskAssignment assignment;
@@ -60,10 +61,12 @@ final class TaskAttempt {
               runner.computeMinimumBytes(sizing.maxRowBytes()),
               sizing.privateScratchBytes(),
               resources().predictedPeakBytes());
-      TaskHandle<TaskResult> submitted =
-          environment
-              .memory()
-              .submit(spec, task -> runner.run(new OperatorContext(task, sizing.maxRowBytes())));
+      MemoryManager memory = environment.memory();
+long maxMinimumBytes = memory.getMaxMinimumBytes();
+boolean isSequential = spec.getTotalMinimumBytes() > maxMinimumBytes;
+TaskHandle<TaskResult> submitted = isSequential
+? memory.submit(new TaskSpec(spec.name(), spec.age(), maxMinimumBytes, 0, 0), runner::runSequentially)
+: memory.submit(spec, task -> runner.run(new OperatorContext(task, sizing.maxRowBytes())));
       if (!trySetHandle(submitted)) {
         submitted.cancel();
       }

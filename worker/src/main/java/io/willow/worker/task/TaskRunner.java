@@ -1,5 +1,6 @@
 package io.willow.worker.task;
 
+import io.willow.exec.sequential.SequentialExecution;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.OperatorFactory;
@@ -42,7 +43,17 @@ final class TaskRunner {
   }
 
   TaskResult run(OperatorContext context) {
-    Operator root = new OperatorFactory(context, sources).createOperator(stage.root());
+    return writeRows(context, new OperatorFactory(context, sources).createOperator(stage.root()));
+}
+
+/** Runs one operator at a time, each with the task's whole minimum. */
+TaskResult runSequentially(TaskContext task) {
+try (SequentialExecution execution = new SequentialExecution(task, sources, sources.assignment().resources().maxRowBytes())) {
+return execution.runStage(stage, this::writeRows);
+}
+}
+
+private TaskResult writeRows(OperatorContext context, Operator root) {
     return switch (stage.output()) {
       case StageOutput.Single _ -> writeShuffle(context, root, Partitioner.SINGLE);
       case StageOutput.Hash hash ->

@@ -1,0 +1,151 @@
+package io.willow.exec.sequential;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.exec.Operator;
+import io.willow.exec.OperatorContext;
+import io.willow.exec.OperatorFactory;
+import io.willow.exec.TaskSources;
+import io.willow.memory.MinimumTooSmallException;
+import io.willow.memory.Page;
+import io.willow.memory.Reservation;
+import io.willow.memory.Scratch;
+import io.willow.memory.ScratchExhaustedException;
+import io.willow.memory.TaskContext;
+import io.willow.plan.MemoryMinimums;
+import io.willow.plan.PlanNode;
+import io.willow.plan.Stage;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.ArrayList;
+
+/**
+ * Runs a task's operators one after another, each from spools into a spool. A pipeline needs room
+ * for a few rows in every operator at once; here each operator has the task's whole minimum. For
+ * rows that are too wide for the pipeline. See journal/wide-rows.md.
+ */
+public final class SequentialExecution implements AutoCloseable {
+  /** Covers the headers that operators add to a row, and is the precision of the size search. */
+  private static final long ROW_SLACK_BYTES = 64 << 10;
+
+  
+
+  private final TaskContext task;
+  private final TaskSources sources;
+  private final long maxExchangeRowBytes;
+  private final Reservation spoolReservation;
+  private final List<BatchSpool> spools = new ArrayList<>();
+
+  /** {@code maxExchangeRowBytes} is the size of the widest row in the task's shuffled inputs. */
+  public SequentialExecution(TaskContext task, TaskSources sources, long maxExchangeRowBytes) {
+    this.task = task;
+    this.sources = sources;
+    this.maxExchangeRowBytes = maxExchangeRowBytes;
+    this.spoolReservation = task.newReservation("operator spools", task.pageBytes());
+  }
+
+  /** Passes the stage's rows to {@code writer}, which is called again if its memory is short. */
+  public <T> T runStage(Stage stage, BiFunction<OperatorContext, Operator, T> writer) {
+    BatchSpool rows = materializeNode(stage.root());
+    return runStep(
+        "output",
+        rows.maxRowBytes(),
+        rows.maxValueBytes(),
+        minimums -> minimums.getOutputBytes(stage.output(), stage.root().types()),
+        context -> writer.apply(context, sink -> rows.pushBatches(context.task(), sink)));
+  }
+
+  private BatchSpool materializeNode(PlanNode node) {
+    IdentityHashMap<PlanNode, BatchSpool> inputs = new IdentityHashMap<>();
+    long rowBytes = node instanceof PlanNode.Exchange ? maxExchangeRowBytes : 0;
+    long valueBytes = 0;
+    for (PlanNode input : node.inputs()) {
+      BatchSpool spool = materializeNode(input);
+      inputs.put(input, spool);
+      rowBytes = Math.max(rowBytes, spool.maxRowBytes());
+      valueBytes = Math.max(valueBytes, spool.maxValueBytes());
+    }
+    BatchSpool output = new BatchSpool(node.types(), spoolReservation, task.pageBytes());
+    spools.add(output);
+    runStep(
+        node.getClass().getSimpleName(),
+        rowBytes,
+        valueBytes,
+        minimums -> minimums.getNodeBytes(node, sources::getSplits),
+        context -> {
+          output.close();
+          OperatorFactory factory = new OperatorFactory(context, sources);
+          inputs.forEach((input, spool) -> factory.replaceNode(input, sink -> spool.pushBatches(context.task(), sink)));
+          factory.createOperator(node).produce(batch -> output.appendBatch(batch, context.scratch()));
+          return output;
+        });
+    inputs.values().forEach(BatchSpool::close);
+    return output;
+  }
+
+  /**
+   * Divides the memory between the operator's minimum and scratch. The operator's own rows, such as
+   * groups, can be wider than its input, so a binary search finds how much wider.
+   */
+  private <T> T runStep(
+      String name,
+      long inputRowBytes,
+      long inputValueBytes,
+      ToLongFunction<MemoryMinimums> minimum,
+      Function<OperatorContext, T> step) {
+    long tooSmallBytes = 0;
+    long tooLargeBytes = task.unassignedMinimumBytes();
+    for (long extraBytes = ROW_SLACK_BYTES;
+        tooLargeBytes - tooSmallBytes > ROW_SLACK_BYTES;
+        extraBytes = (tooSmallBytes + tooLargeBytes) / 2) {
+      MemoryMinimums minimums =
+          new MemoryMinimums(task.pageBytes(), inputRowBytes + extraBytes, inputValueBytes + extraBytes);
+      try {
+        return runWithScratch(task.unassignedMinimumBytes() - minimum.applyAsLong(minimums), minimums, step);
+      } catch (MinimumTooSmallException _) {
+        tooSmallBytes = extraBytes;
+      } catch (ScratchExhaustedException _) {
+        tooLargeBytes = extraBytes;
+      }
+    }
+    throw new WillowException(
+        ErrorCode.LIMIT_EXCEEDED,
+        String.format(
+            Locale.ROOT,
+            "A row exceeds the row size limit in the %s operator, whose widest input row has %.1f MB."
+                + " This worker has %d MB for a row and the values computed from it; a sorted, joined or aggregated row may take a quarter of that."
+                + " Select fewer large values per row, or increase --worker-memory",
+            name,
+            inputRowBytes / (double) (1 << 20),
+            task.unassignedMinimumBytes() >> 20));
+  }
+
+  private <T> T runWithScratch(long maxScratchBytes, MemoryMinimums minimums, Function<OperatorContext, T> step) {
+    if (maxScratchBytes < task.scratch().capacityBytes()) {
+      throw new ScratchExhaustedException(task.scratch().capacityBytes(), 0, maxScratchBytes);
+    }
+    long scratchBytes = Page.roundDownSize(maxScratchBytes);
+    try (Reservation reservation = task.newReservation("operator scratch", scratchBytes)) {
+      Page page = reservation.allocate(scratchBytes);
+      try {
+        return step.apply(
+            new OperatorContext(
+                new StepContext(task, new Scratch(page.address(), scratchBytes)),
+                minimums.maxRowBytes(),
+                minimums.maxValueBytes()));
+      } finally {
+        reservation.free(page);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    spools.forEach(BatchSpool::close);
+    spoolReservation.close();
+  }
+}

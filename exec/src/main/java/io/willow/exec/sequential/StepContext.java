@@ -10,26 +10,47 @@ import org.jspecify.annotations.Nullable;
 /** A task with another scratch arena. */
 record StepContext(TaskContext task, Scratch scratch) implements TaskContext {
   @Override
-  public int pageBytes() { return task.pageBytes(); }
+  public int pageBytes() {
+    return task.pageBytes();
+  }
 
   @Override
-  public Reservation newReservation(String name, long minimumBytes) { return task.newReservation(name, minimumBytes); }
+  public Reservation newReservation(String name, long minimumBytes) {
+    return task.newReservation(name, minimumBytes);
+  }
 
   @Override
-  public long unassignedMinimumBytes() { return task.unassignedMinimumBytes(); }
+  public long unassignedMinimumBytes() {
+    return task.unassignedMinimumBytes();
+  }
 
   @Override
-  public long estimateGrantableBytes() { return task.estimateGrantableBytes() - scratch.capacityBytes(); }
+  public long estimateGrantableBytes() {
+    return task.estimateGrantableBytes() - scratch.capacityBytes();
+  }
 
   @Override
-  public void safePoint() { task.safePoint(); }
+  public void runWithoutPausing(Runnable action) {
+    task.runWithoutPausing(action);
+  }
 
   @Override
-  public <T extends @Nullable Object> T await(CompletableFuture<T> future) { return task.await(future); }
+  public void safePoint() {
+    task.safePoint();
+  }
 
   @Override
-  public <T extends @Nullable Object> T awaitUninterruptibly(CompletableFuture<T> future) { return task.awaitUninterruptibly(future); }
+  public <T extends @Nullable Object> T await(CompletableFuture<T> future) {
+    return task.await(future);
+  }
 
   @Override
-  public <T extends @Nullable Object> T callBlocking(BlockingCall<T> call) throws IOException { return task.callBlocking(call); }
+  public <T extends @Nullable Object> T awaitUninterruptibly(CompletableFuture<T> future) {
+    return task.awaitUninterruptibly(future);
+  }
+
+  @Override
+  public <T extends @Nullable Object> T callBlocking(BlockingCall<T> call) throws IOException {
+    return task.callBlocking(call);
+  }
 }

@@ -1,7 +1,10 @@
 package io.willow.format.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.airlift.compress.v3.lz4.Lz4Compressor;
+import io.willow.format.MalformedDataException;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.ByteSource;
 import io.willow.format.buffer.ByteWindow;
@@ -10,6 +13,7 @@ import io.willow.memory.Reservation;
 import io.willow.memory.testing.TaskHarness;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
@@ -43,7 +47,43 @@ class DecompressorTest {
     }
   }
 
+  @Test
+  void streamsAnLz4BlockThatExceedsItsBuffer() {
+    Random random = new Random(1);
+    byte[] expected = new byte[3 << 20];
+    random.nextBytes(expected);
+    for (int start = 1 << 16; start < expected.length - (1 << 19); ) {
+      int distance = 1 + random.nextInt(1 << random.nextInt(17));
+      for (int end = start + random.nextInt(1 << random.nextInt(19)); start < end; start++) {
+        expected[start] = expected[start - distance];
+      }
+      start += random.nextInt(1 << random.nextInt(12));
+    }
+    Lz4Compressor compressor = Lz4Compressor.create();
+    byte[] block = new byte[compressor.maxCompressedLength(expected.length)];
+    int blockBytes = compressor.compress(expected, 0, expected.length, block, 0, block.length);
+
+    assertThat(
+            decompress(CompressionCodec.LZ4_RAW, Arrays.copyOf(block, blockBytes), expected.length))
+        .isEqualTo(expected);
+    assertThatThrownBy(
+            () ->
+                decompress(
+                    CompressionCodec.LZ4_RAW,
+                    Arrays.copyOf(block, blockBytes / 2),
+                    expected.length,
+                    true))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
   private static byte[] decompress(CompressionCodec codec, byte[] block, int length) {
+    byte[] streamed = decompress(codec, block, length, true);
+    assertThat(decompress(codec, block, length, false)).isEqualTo(streamed);
+    return streamed;
+  }
+
+  private static byte[] decompress(
+      CompressionCodec codec, byte[] block, int length, boolean isStreamed) {
     return TaskHarness.ample()
         .call(
             task -> {
@@ -53,7 +93,7 @@ class DecompressorTest {
                 long source = allocator.newBuffer().ensureCapacity(block.length);
                 long target = allocator.newBuffer().ensureCapacity(length);
                 NativeMemory.copyFromArray(block, 0, source, block.length);
-                if (Decompressor.supportsStreaming(codec)) {
+                if (isStreamed) {
                   ByteSource stream =
                       Decompressor.openStream(
                           codec,

@@ -1,11 +1,12 @@
 package io.willow.worker.task;
 
-import io.willow.exec.sequential.SequentialExecution;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.OperatorFactory;
+import io.willow.exec.sequential.SequentialExecution;
 import io.willow.exec.sort.RangePartitioner;
 import io.willow.exec.write.TableWriter;
+import io.willow.memory.TaskContext;
 import io.willow.plan.MemoryMinimums;
 import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
@@ -44,16 +45,17 @@ final class TaskRunner {
 
   TaskResult run(OperatorContext context) {
     return writeRows(context, new OperatorFactory(context, sources).createOperator(stage.root()));
-}
+  }
 
-/** Runs one operator at a time, each with the task's whole minimum. */
-TaskResult runSequentially(TaskContext task) {
-try (SequentialExecution execution = new SequentialExecution(task, sources, sources.assignment().resources().maxRowBytes())) {
-return execution.runStage(stage, this::writeRows);
-}
-}
+  /** Runs one operator at a time, each with the task's whole minimum. */
+  TaskResult runSequentially(TaskContext task) {
+    try (SequentialExecution execution =
+        new SequentialExecution(task, sources, sources.assignment().resources().maxRowBytes())) {
+      return execution.runStage(stage, this::writeRows);
+    }
+  }
 
-private TaskResult writeRows(OperatorContext context, Operator root) {
+  private TaskResult writeRows(OperatorContext context, Operator root) {
     return switch (stage.output()) {
       case StageOutput.Single _ -> writeShuffle(context, root, Partitioner.SINGLE);
       case StageOutput.Hash hash ->

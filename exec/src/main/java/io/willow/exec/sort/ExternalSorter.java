@@ -110,7 +110,12 @@ public final class ExternalSorter implements AutoCloseable {
         throw new MinimumTooSmallException(
             RowScatter.computeFirstRowBytes(layout, remainder, scratch));
       }
-      spillIfNeeded(/* isBufferFull= */ appendedCount == 0);
+      long bufferedRowCount = buffer.getRowCount();
+      if (appendedCount == 0) {
+        // A refusal may come with a revocation, which frees memory sooner than writing a run.
+        task.safePoint();
+      }
+      spillIfNeeded(appendedCount == 0 && buffer.getRowCount() == bufferedRowCount);
       start += appendedCount;
     }
     inputRowCount += batch.rowCount();

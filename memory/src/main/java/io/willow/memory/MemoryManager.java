@@ -28,6 +28,9 @@ public interface MemoryManager extends AutoCloseable {
    */
   Reservation newReservation(String name, long minimumBytes);
 
+  /** Returns an empty, unpinned gather page. */
+  GatherPage newGatherPage();
+
   /** Returns the standard page size. */
   int pageBytes();
 

@@ -25,13 +25,15 @@ public interface Page {
     return Math.max(MIN_BYTES, (bytes + stepBytes - 1) & -stepBytes);
   }
 
-  /** Returns the largest page size of at most {@code bytes}, which is at least {@link #MIN_BYTES}. */
-static long roundDownSize(long bytes) {
-long powerOfTwo = Long.highestOneBit(bytes);
-return Math.min(MAX_BYTES, bytes & -(roundUpSize(powerOfTwo + 1) - powerOfTwo));
-}
+  /**
+   * Returns the largest page size of at most {@code bytes}, which is at least {@link #MIN_BYTES}.
+   */
+  static long roundDownSize(long bytes) {
+    long powerOfTwo = Long.highestOneBit(bytes);
+    return Math.min(MAX_BYTES, bytes & -(roundUpSize(powerOfTwo + 1) - powerOfTwo));
+  }
 
-/** Returns the smallest page size of at least {@code bytes} that is a power of two. */
+  /** Returns the smallest page size of at least {@code bytes} that is a power of two. */
   static long roundUpToPowerOfTwo(long bytes) {
     return bytes <= MIN_BYTES ? MIN_BYTES : Long.highestOneBit(bytes - 1) << 1;
   }
@@ -47,6 +49,11 @@ return Math.min(MAX_BYTES, bytes & -(roundUpSize(powerOfTwo + 1) - powerOfTwo));
 
   /** Sets {@link #usedBytes()}. The page must be pinned for writing. */
   void setUsedBytes(int usedBytes);
+
+  /**
+   * Excludes the page from spill compression, so that a {@link GatherPage} can read parts of it.
+   */
+  void disableCompression();
 
   /** Returns whether any reservation has this page pinned. */
   boolean isPinned();

@@ -68,6 +68,40 @@ class PageSpillTest extends ManagerTestBase {
   }
 
   @Test
+  void gatherPageReadsOnlyTheBlocksOfItsRanges() {
+    start(newConfig());
+    addPages(2 * POOL_PAGE_COUNT);
+    GatherPage gathered = manager.newGatherPage();
+    // Each range crosses a block boundary, so eight of them fill the page.
+    int[] offsets =
+        IntStream.range(0, 9)
+            .map(index -> gathered.tryAddRange(pages.get(index).page(), 4090, 10))
+            .toArray();
+    assertThat(offsets[8]).isEqualTo(GatherPage.NOT_ADDED);
+    reservation.pinReadOnly(gathered);
+    for (int index = 0; index < 8; index++) {
+      assertThat(NativeMemory.getByte(gathered.address() + offsets[index] + 9))
+          .isEqualTo(pages.get(index).value());
+    }
+    reservation.free(gathered);
+    assertThat(manager.getStatistics().spill().readBytes()).isEqualTo(PAGE_BYTES);
+    assertThat(manager.getStatistics().pages().liveCount()).isEqualTo(pages.size());
+  }
+
+  @Test
+  void gatherPageFailsAfterItsSourceIsFreed() {
+    start(newConfig());
+    addPages(2 * POOL_PAGE_COUNT);
+    GatherPage gathered = manager.newGatherPage();
+    assertThat(gathered.tryAddRange(pages.getLast().page(), 0, 10))
+        .as("a resident source")
+        .isEqualTo(GatherPage.NOT_ADDED);
+    assertThat(gathered.tryAddRange(pages.getFirst().page(), 0, 10)).isZero();
+    pages.getFirst().page().free();
+    assertThatThrownBy(() -> reservation.pinReadOnly(gathered)).hasMessageContaining("was freed");
+  }
+
+  @Test
   void concurrentRandomOperationsPreserveContent() {
     startManager(newConfig().spillCodec(new RepeatedByteCodec()));
     IntStream.range(0, 5)

@@ -1,6 +1,7 @@
 package io.willow.memory.executor;
 
 import io.willow.memory.AdmissionRefusedException;
+import io.willow.memory.GatherPage;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryManager;
 import io.willow.memory.MemoryStatistics;
@@ -41,9 +42,9 @@ public final class PooledMemoryManager implements MemoryManager {
   private volatile boolean tickerStopped;
 
   // Guarded by the scheduler's lock.
-private boolean closed;
-private long requestedBudgetBytes;
-private long poolReductionBytes;
+  private boolean closed;
+  private long requestedBudgetBytes;
+  private long poolReductionBytes;
 
   public PooledMemoryManager(MemoryConfig config) {
     this.config = config;
@@ -76,9 +77,15 @@ private long poolReductionBytes;
             new LatencyHistogram());
     watchdog = new Watchdog(schedulerLock);
     platformThreads.execute(this::runTicker);
-if (config.processLimit() != null) {
-platformThreads.execute(new ResidentSizeMonitor(config.processLimit(), config.poolBytes(), pool, this::resizePool, () -> tickerStopped));
-}
+    if (config.processLimit() != null) {
+      platformThreads.execute(
+          new ResidentSizeMonitor(
+              config.processLimit(),
+              config.poolBytes(),
+              pool,
+              this::resizePool,
+              () -> tickerStopped));
+    }
   }
 
   @Override
@@ -91,10 +98,11 @@ platformThreads.execute(new ResidentSizeMonitor(config.processLimit(), config.po
                     "Cannot submit task " + spec.name() + ": the memory manager is closed");
               }
               long maxMinimumBytes = getMaxMinimumBytes(scheduler);
-if (spec.getTotalMinimumBytes() > maxMinimumBytes) {
-throw new AdmissionRefusedException("Task " + spec.name(), spec.getTotalMinimumBytes(), maxMinimumBytes);
-}
-Task<T> task = new Task<>(services, scheduler, spec, body);
+              if (spec.getTotalMinimumBytes() > maxMinimumBytes) {
+                throw new AdmissionRefusedException(
+                    "Task " + spec.name(), spec.getTotalMinimumBytes(), maxMinimumBytes);
+              }
+              Task<T> task = new Task<>(services, scheduler, spec, body);
               scheduler.submit(task.scheduled());
               return task;
             });
@@ -105,6 +113,11 @@ Task<T> task = new Task<>(services, scheduler, spec, body);
   @Override
   public Reservation newReservation(String name, long minimumBytes) {
     return new SharedReservation(name, minimumBytes, services, this::wakeTicker);
+  }
+
+  @Override
+  public GatherPage newGatherPage() {
+    return pool.newGatherPage(pageBytes());
   }
 
   @Override
@@ -120,36 +133,38 @@ Task<T> task = new Task<>(services, scheduler, spec, body);
   @Override
   public long getMaxMinimumBytes() {
     return schedulerLock.call(this::getMaxMinimumBytes);
-}
+  }
 
-/** A minimum is never revoked, so it must fit the pool at its smallest. */
-private long getMaxMinimumBytes(TaskScheduler scheduler) {
-return scheduler.getMaxMinimumBytes() - (config.poolBytes() - config.getMinPoolBytes());
-}
+  /** A minimum is never revoked, so it must fit the pool at its smallest. */
+  private long getMaxMinimumBytes(TaskScheduler scheduler) {
+    return scheduler.getMaxMinimumBytes() - (config.poolBytes() - config.getMinPoolBytes());
+  }
 
   @Override
   public void setBudgetBytes(long budgetBytes) {
     schedulerLock.run(
         scheduler -> {
-requestedBudgetBytes = budgetBytes;
-applyBudget(scheduler);
-});
-wakeTicker();
-}
+          requestedBudgetBytes = budgetBytes;
+          applyBudget(scheduler);
+        });
+    wakeTicker();
+  }
 
-/** Evicts unpinned pages and revokes grants until at most {@code poolBytes} are resident. */
-void resizePool(long poolBytes) {
-pool.setTargetBytes(poolBytes);
-schedulerLock.run(scheduler -> {
-poolReductionBytes = config.poolBytes() - poolBytes;
-applyBudget(scheduler);
-});
-wakeTicker();
-}
+  /** Evicts unpinned pages and revokes grants until at most {@code poolBytes} are resident. */
+  void resizePool(long poolBytes) {
+    pool.setTargetBytes(poolBytes);
+    schedulerLock.run(
+        scheduler -> {
+          poolReductionBytes = config.poolBytes() - poolBytes;
+          applyBudget(scheduler);
+        });
+    wakeTicker();
+  }
 
-private void applyBudget(TaskScheduler scheduler) {
-scheduler.setBudgetBytes(Math.min(requestedBudgetBytes, layout.grantableBytes() - poolReductionBytes));
-}
+  private void applyBudget(TaskScheduler scheduler) {
+    scheduler.setBudgetBytes(
+        Math.min(requestedBudgetBytes, layout.grantableBytes() - poolReductionBytes));
+  }
 
   @Override
   public MemoryStatistics getStatistics() {

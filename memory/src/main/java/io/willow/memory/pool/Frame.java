@@ -24,6 +24,9 @@ final class Frame {
   /** In stress mode, the content's checksum if every pin since it was taken is read-only. */
   @Nullable Integer readOnlyChecksum;
 
+  /** The {@link System#nanoTime} of the last prefetch. */
+  long prefetchNanos;
+
   @Nullable FrameQueue queue;
   @Nullable Frame previous;
   @Nullable Frame next;

@@ -1,13 +1,12 @@
 package io.willow.memory.pool;
 
-import java.util.function.LongSupplier;
+import io.willow.memory.GatherPage;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryStatistics;
 import io.willow.memory.Page;
 import io.willow.memory.PageLostException;
 import io.willow.memory.SpillDiskFullException;
 import io.willow.memory.spill.DiskCopy;
-import io.willow.memory.spill.PageRead;
 import io.willow.memory.spill.PageWrite;
 import io.willow.memory.spill.SpillBuffers;
 import io.willow.memory.spill.SpillStore;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,21 +28,24 @@ import org.jspecify.annotations.Nullable;
  * pages are written back, least recently unpinned first, once less than {@code writeBackBytes} is
  * obtainable without a write; they stay resident until their memory is needed.
  *
- * <p>Thread-safe. No I/O happens under the pool's lock. Waking a task takes the scheduler's lock
- * under it, and the scheduler never calls the pool.
+ * <p>Thread-safe. No I/O happens and no thread is woken under the pool's lock.
  */
 public final class PagePool implements AutoCloseable {
   /** Handles of about 52 bytes take at most 40% of the heap, so spilling cannot exhaust it. */
   private static final long MAX_PAGE_COUNT = Runtime.getRuntime().maxMemory() / 128;
 
   /**
-* Committed but untouched memory hides as much of the JVM's overhead. Smaller pools have no slack
-* for that, so they take their page faults at once, although the pool's lock is then held.
-*/
-private static final long MIN_LAZY_POOL_BYTES = 512 << 20;
+   * Committed but untouched memory hides as much of the JVM's overhead. Smaller pools have no slack
+   * for that, so they take their page faults at once, although the pool's lock is then held.
+   */
+  private static final long MIN_LAZY_POOL_BYTES = 512 << 20;
 
-private final BlockAllocator allocator;
-private final long maxPoolBytes;
+  /** A prefetched page that nobody pins for this long loses its protection from eviction. */
+  private static final long PREFETCH_TIMEOUT_NANOS = 500_000_000;
+
+  private final PoolLock lock = new PoolLock();
+  private final BlockAllocator allocator;
+  private final long maxPoolBytes;
   private final SpillStore<Frame> spillStore;
   private final Consumer<CompletableFuture<?>> diskWaiter;
   private final long writeBackBytes;
@@ -61,8 +64,8 @@ private final long maxPoolBytes;
   private final FrameQueue waitingFrames = new FrameQueue();
 
   private long targetBytes;
-private long permanentBytes;
-private long livePageCount;
+  private long permanentBytes;
+  private long livePageCount;
   private long pinnedBytes;
   private long writingBytes;
   private long readingBytes;
@@ -79,15 +82,22 @@ private long livePageCount;
       long writeBackBytes,
       Consumer<CompletableFuture<?>> diskWaiter) {
     this.maxPoolBytes = config.poolBytes();
-this.targetBytes = maxPoolBytes;
-this.allocator = new BlockAllocator(maxPoolBytes, config.processLimit() != null && maxPoolBytes < MIN_LAZY_POOL_BYTES);
+    this.targetBytes = maxPoolBytes;
+    this.allocator =
+        new BlockAllocator(
+            maxPoolBytes, config.processLimit() != null && maxPoolBytes < MIN_LAZY_POOL_BYTES);
     this.diskWaiter = diskWaiter;
     this.writeBackBytes = writeBackBytes;
     this.maxPrefetchBytes = config.poolBytes() / 8;
     this.stress = config.stress();
     try {
       this.spillStore =
-          new SpillStore<>(config.spill(), spillBuffers, this::allocatePermanentBlock, new WriteBack());
+          new SpillStore<>(
+              config.spill(),
+              spillBuffers,
+              this::allocatePermanentBlock,
+              new WriteBack(),
+              lock::deferWakeup);
     } catch (RuntimeException e) {
       allocator.close();
       throw e;
@@ -95,25 +105,35 @@ this.allocator = new BlockAllocator(maxPoolBytes, config.processLimit() != null 
   }
 
   /** Returns the address of a block that lives as long as the pool. Only before any page exists. */
-  public synchronized long allocatePermanentBlock(long bytes) {
-    permanentBytes += bytes;
-return allocator.allocate(bytes);
-}
+  public long allocatePermanentBlock(long bytes) {
+    return lock.call(
+        () -> {
+          permanentBytes += bytes;
+          return allocator.allocate(bytes);
+        });
+  }
 
-/** Resizes the pool. It stays larger than {@code targetBytes} only while more is pinned. */
-public synchronized void setTargetBytes(long targetBytes) {
-this.targetBytes = targetBytes;
-serveWaitingFrames();
-}
+  /** Resizes the pool. It stays larger than {@code targetBytes} only while more is pinned. */
+  public void setTargetBytes(long targetBytes) {
+    lock.run(
+        () -> {
+          this.targetBytes = targetBytes;
+          serveWaitingFrames();
+        });
+  }
 
-public synchronized long getResidentBytes() {
-return allocator.getResidentBytes();
-}
+  public long getResidentBytes() {
+    return lock.call(allocator::getResidentBytes);
+  }
 
-/** Returns the resident bytes outside the pool, whose size is constant during the reading. */
-public synchronized long measureOverheadBytes(LongSupplier processResidentBytes) {
-return processResidentBytes.getAsLong() - allocator.getResidentBytes();
-}
+  /** Returns the resident bytes outside the pool, whose size is constant during the reading. */
+  public long measureOverheadBytes(LongSupplier processResidentBytes) {
+    return lock.call(() -> processResidentBytes.getAsLong() - allocator.getResidentBytes());
+  }
+
+  public GatherPage newGatherPage(int sizeBytes) {
+    return new PoolGatherPage(this, lock, sizeBytes);
+  }
 
   /**
    * Returns a new pinned page; {@code sizeBytes} is a page size. Each write of the page is added to
@@ -121,15 +141,16 @@ return processResidentBytes.getAsLong() - allocator.getResidentBytes();
    */
   public Page allocate(int sizeBytes, AtomicLong spilledBytesCounter) {
     PoolPage page = new PoolPage(this, sizeBytes, spilledBytesCounter);
-    CompletableFuture<?> loaded;
-    synchronized (this) {
-      if (livePageCount >= MAX_PAGE_COUNT) {
-        throw new SpillDiskFullException(
-            "The heap cannot index more than " + MAX_PAGE_COUNT + " pages");
-      }
-      livePageCount++;
-      loaded = addPin(page);
-    }
+    CompletableFuture<?> loaded =
+        lock.<@Nullable CompletableFuture<?>>call(
+            () -> {
+              if (livePageCount >= MAX_PAGE_COUNT) {
+                throw new SpillDiskFullException(
+                    "The heap cannot index more than " + MAX_PAGE_COUNT + " pages");
+              }
+              livePageCount++;
+              return addPin(page);
+            });
     if (loaded != null) {
       try {
         diskWaiter.accept(loaded);
@@ -144,28 +165,30 @@ return processResidentBytes.getAsLong() - allocator.getResidentBytes();
   /** Adds a pin, waiting for memory and for the page's content if it was evicted. */
   public void pin(Page handle, boolean writable) {
     PoolPage page = (PoolPage) handle;
-    CompletableFuture<?> loaded;
-    synchronized (this) {
-      if (page.freed) {
-        throw new IllegalStateException("Cannot pin a page that was freed");
-      }
-      loaded = addPin(page);
-      if (loaded == null && writable) {
-        markModified(page);
-      }
-    }
+    CompletableFuture<?> loaded =
+        lock.<@Nullable CompletableFuture<?>>call(
+            () -> {
+              if (page.freed) {
+                throw new IllegalStateException("Cannot pin a page that was freed");
+              }
+              CompletableFuture<?> load = addPin(page);
+              if (load == null && writable) {
+                markModified(page);
+              }
+              return load;
+            });
     if (loaded != null) {
       diskWaiter.accept(loaded);
       if (writable) {
-        markModified(page);
+        lock.run(() -> markModified(page));
       }
     }
   }
 
   /** Adds a read-only pin if that needs no I/O. */
-  public synchronized boolean pinIfResident(Page handle) {
+  public boolean pinIfResident(Page handle) {
     PoolPage page = (PoolPage) handle;
-    return !page.freed && page.isResident() && addPin(page) == null;
+    return lock.call(() -> !page.freed && page.isResident() && addPin(page) == null);
   }
 
   /** What happens to a page when its last pin is dropped. */
@@ -176,8 +199,11 @@ return processResidentBytes.getAsLong() - allocator.getResidentBytes();
   }
 
   /** Drops one pin. */
-  public synchronized void unpin(Page handle, Retention retention) {
-    PoolPage page = (PoolPage) handle;
+  public void unpin(Page page, Retention retention) {
+    lock.run(() -> dropPin((PoolPage) page, retention));
+  }
+
+  private void dropPin(PoolPage page, Retention retention) {
     Frame frame = Objects.requireNonNull(page.frame);
     page.discardable |= retention == Retention.DISCARDABLE;
     if (retention == Retention.FREE) {
@@ -195,7 +221,12 @@ return processResidentBytes.getAsLong() - allocator.getResidentBytes();
     serveWaitingFrames();
   }
 
-  synchronized void prefetch(PoolPage page) {
+  void prefetch(PoolPage page) {
+    lock.run(() -> startPrefetch(page, System.nanoTime()));
+  }
+
+  private void startPrefetch(PoolPage page, long nowNanos) {
+    expirePrefetches(nowNanos);
     if (closed
         || page.freed
         || prefetchedFrames.totalBytes() + readingBytes + page.sizeBytes() > maxPrefetchBytes) {
@@ -203,27 +234,42 @@ return processResidentBytes.getAsLong() - allocator.getResidentBytes();
     }
     Frame frame = page.frame;
     if (frame == null) {
-      startPrefetchRead(page);
+      startPrefetchRead(page, nowNanos);
     } else if (cleanFrames.equals(frame.queue) || recentFrames.equals(frame.queue)) {
       // Otherwise it could be evicted before the pin.
       frame.leaveQueue();
+      frame.prefetchNanos = nowNanos;
       prefetchedFrames.addLast(frame);
       startWriteBack();
     }
   }
 
-  private void startPrefetchRead(PoolPage page) {
+  private void expirePrefetches(long nowNanos) {
+    while (!prefetchedFrames.isEmpty()
+        && nowNanos - prefetchedFrames.getFirst().prefetchNanos > PREFETCH_TIMEOUT_NANOS) {
+      Frame frame = prefetchedFrames.getFirst();
+      frame.leaveQueue();
+      cleanFrames.addLast(frame);
+    }
+  }
+
+  private void startPrefetchRead(PoolPage page, long nowNanos) {
     if (!waitingFrames.isEmpty() || !tryEvict(page.sizeBytes())) {
       return;
     }
     Frame frame = new Frame(page);
     page.frame = frame;
+    frame.prefetchNanos = nowNanos;
     frame.loaded = new CompletableFuture<>();
     assignBlock(frame);
     startWriteBack();
   }
 
-  synchronized void free(PoolPage page) {
+  void free(PoolPage page) {
+    lock.run(() -> freePage(page));
+  }
+
+  private void freePage(PoolPage page) {
     markFreed(page);
     Frame frame = page.frame;
     if (frame == null) {
@@ -260,7 +306,7 @@ return processResidentBytes.getAsLong() - allocator.getResidentBytes();
     return page.isResident() ? null : loaded;
   }
 
-  private synchronized void markModified(PoolPage page) {
+  private void markModified(PoolPage page) {
     Frame frame = Objects.requireNonNull(page.frame);
     frame.modified = true;
     frame.readOnlyChecksum = null;
@@ -270,7 +316,7 @@ return processResidentBytes.getAsLong() - allocator.getResidentBytes();
   private void markFreed(PoolPage page) {
     if (!page.freed) {
       page.freed = true;
-      livePageCount--;
+      livePageCount -= page instanceof GatherPage ? 0 : 1;
     }
   }
 
@@ -291,7 +337,7 @@ return processResidentBytes.getAsLong() - allocator.getResidentBytes();
       releaseFrame(frame);
     } else if (frame.page.discardable) {
       discardableFrames.addLast(frame);
-    } else if (frame.page.hasDiskCopy()) {
+    } else if (frame.page.isOnDisk()) {
       queueIfClean.addLast(frame);
     } else {
       dirtyFrames.addLast(frame);
@@ -333,17 +379,17 @@ return processResidentBytes.getAsLong() - allocator.getResidentBytes();
   }
 
   /** Dirty pages above the target put the pool below its watermark, and go after their write. */
-private void shrinkToTarget() {
-allocator.setCapacityBytes(Math.clamp(permanentBytes + pinnedBytes, targetBytes, maxPoolBytes));
-if (allocator.getResidentBytes() > targetBytes && !closed) {
-tryEvict(Math.min(0, getObtainableBytes()));
-allocator.decommitExcessRanges();
-}
-}
+  private void shrinkToTarget() {
+    allocator.setCapacityBytes(Math.clamp(permanentBytes + pinnedBytes, targetBytes, maxPoolBytes));
+    if (allocator.getResidentBytes() > targetBytes && !closed) {
+      tryEvict(Math.min(0, getObtainableBytes()));
+      allocator.decommitExcessRanges();
+    }
+  }
 
-/** Each iteration serves, evicts or fails one frame. The loop exits early only if I/O is due. */
+  /** Each iteration serves, evicts or fails one frame. The loop exits early only if I/O is due. */
   private void serveWaitingFrames() {
-shrinkToTarget();
+    shrinkToTarget();
     while (!waitingFrames.isEmpty()) {
       Frame frame = waitingFrames.getFirst();
       ageRecentFrames();
@@ -380,23 +426,21 @@ shrinkToTarget();
     if (stress) {
       StressChecks.poisonBlock(frame);
     }
-    if (page.hasDiskCopy()) {
+    if (page.isOnDisk()) {
       readingBytes += frame.sizeBytes();
       spillStore.read(
-          new PageRead(
-              page.getDiskCopy(),
-              frame.address,
-              page.usedBytes(),
-              failure -> finishRead(frame, failure)),
+          page.createRead(frame.address, failure -> lock.run(() -> finishRead(frame, failure))),
           /* urgent= */ frame.pinCount > 0);
     } else {
       completeLoad(frame);
     }
   }
 
-  private synchronized void finishRead(Frame frame, @Nullable Throwable failure) {
+  private void finishRead(Frame frame, @Nullable Throwable failure) {
     readingBytes -= frame.sizeBytes();
-    if (failure == null) {
+    if (frame.page.isDiskSpaceReleased()) {
+      failLoad(frame, new IllegalStateException("A source of the gather page was freed"));
+    } else if (failure == null) {
       completeLoad(frame);
       enqueueIfIdle(frame, prefetchedFrames);
     } else {
@@ -405,10 +449,10 @@ shrinkToTarget();
     serveWaitingFrames();
   }
 
-  private static void completeLoad(Frame frame) {
+  private void completeLoad(Frame frame) {
     CompletableFuture<@Nullable Void> loaded = Objects.requireNonNull(frame.loaded);
     frame.loaded = null;
-    loaded.complete(null);
+    lock.deferWakeup(() -> loaded.complete(null));
   }
 
   /** Drops the frame with all its pins; each pinning caller receives {@code failure}. */
@@ -417,7 +461,8 @@ shrinkToTarget();
       pinnedBytes -= frame.sizeBytes();
     }
     releaseFrame(frame);
-    Objects.requireNonNull(frame.loaded).completeExceptionally(failure);
+    CompletableFuture<?> loaded = Objects.requireNonNull(frame.loaded);
+    lock.deferWakeup(() -> loaded.completeExceptionally(failure));
   }
 
   private boolean isBelowWatermark() {
@@ -455,63 +500,74 @@ shrinkToTarget();
   private final class WriteBack implements WriteSource<Frame> {
     @Override
     public List<PageWrite<Frame>> takeBatch(int maxBytes) {
+      return lock.call(() -> takeDirtyFrames(maxBytes));
+    }
+
+    private List<PageWrite<Frame>> takeDirtyFrames(int maxBytes) {
       List<PageWrite<Frame>> batch = new ArrayList<>();
-      synchronized (PagePool.this) {
-        if (!isBatchDue()) {
-          return batch;
-        }
-        long batchBytes = 0;
-        while (!dirtyFrames.isEmpty()) {
-          Frame frame = dirtyFrames.getFirst();
-          batchBytes += DiskCopy.alignToBlock(frame.page.usedBytes());
-          if (batchBytes > maxBytes && !batch.isEmpty()) {
-            break;
-          }
-          frame.leaveQueue();
-          frame.writeInProgress = true;
-          frame.modified = false;
-          writingBytes += frame.sizeBytes();
-          batch.add(new PageWrite<>(frame, frame.address, frame.page.usedBytes()));
-        }
-        startWriteBack();
+      if (!isBatchDue()) {
+        return batch;
       }
+      long batchBytes = 0;
+      while (!dirtyFrames.isEmpty()) {
+        Frame frame = dirtyFrames.getFirst();
+        batchBytes += DiskCopy.alignToBlock(frame.page.usedBytes());
+        if (batchBytes > maxBytes && !batch.isEmpty()) {
+          break;
+        }
+        frame.leaveQueue();
+        frame.writeInProgress = true;
+        frame.modified = false;
+        writingBytes += frame.sizeBytes();
+        batch.add(
+            new PageWrite<>(frame, frame.address, frame.page.usedBytes(), frame.page.compressible));
+      }
+      startWriteBack();
       return batch;
     }
 
     @Override
     public void finishBatch(
         List<PageWrite<Frame>> batch, List<DiskCopy> copies, @Nullable Throwable failure) {
-      synchronized (PagePool.this) {
-        writeFailure = failure;
-        for (int index = 0; index < batch.size(); index++) {
-          Frame frame = batch.get(index).owner();
-          frame.writeInProgress = false;
-          writingBytes -= frame.sizeBytes();
-          if (index < copies.size()) {
-            frame.page.setDiskCopy(copies.get(index));
-            frame.page.spilledBytesCounter.addAndGet(batch.get(index).usedBytes());
-            if (frame.modified) {
-              // Pins do not wait for writes, so this copy may be torn.
-              dropDiskCopy(frame.page);
-            }
+      lock.run(() -> recordCopies(batch, copies, failure));
+    }
+
+    private void recordCopies(
+        List<PageWrite<Frame>> batch, List<DiskCopy> copies, @Nullable Throwable failure) {
+      writeFailure = failure;
+      for (int index = 0; index < batch.size(); index++) {
+        Frame frame = batch.get(index).owner();
+        frame.writeInProgress = false;
+        writingBytes -= frame.sizeBytes();
+        if (index < copies.size()) {
+          frame.page.setDiskCopy(copies.get(index));
+          frame.page.spilledBytesCounter.addAndGet(batch.get(index).usedBytes());
+          if (frame.modified) {
+            // Pins do not wait for writes, so this copy may be torn.
+            dropDiskCopy(frame.page);
           }
-          enqueueIfIdle(frame, cleanFrames);
         }
-        serveWaitingFrames();
+        enqueueIfIdle(frame, cleanFrames);
       }
+      serveWaitingFrames();
     }
 
     @Override
     public boolean pollCallersWaited() {
-      synchronized (PagePool.this) {
-        boolean waited = callerWaited;
-        callerWaited = false;
-        return waited;
-      }
+      return lock.call(
+          () -> {
+            boolean waited = callerWaited;
+            callerWaited = false;
+            return waited;
+          });
     }
   }
 
-  public synchronized MemoryStatistics.Pages getPageStatistics() {
+  public MemoryStatistics.Pages getPageStatistics() {
+    return lock.call(this::collectPageStatistics);
+  }
+
+  private MemoryStatistics.Pages collectPageStatistics() {
     long unpinnedBytes =
         discardableFrames.totalBytes()
             + cleanFrames.totalBytes()
@@ -523,7 +579,11 @@ shrinkToTarget();
   }
 
   /** The budget includes the limit on the page count, at the current mean size of a page. */
-  public synchronized MemoryStatistics.Spill getSpillStatistics() {
+  public MemoryStatistics.Spill getSpillStatistics() {
+    return lock.call(this::collectSpillStatistics);
+  }
+
+  private MemoryStatistics.Spill collectSpillStatistics() {
     MemoryStatistics.Spill spill = spillStore.getStatistics();
     if (livePageCount < MAX_PAGE_COUNT / 2) {
       return spill;
@@ -547,17 +607,20 @@ shrinkToTarget();
   /** Deletes the spill files and, unless a page is still pinned and so in use, unmaps the pool. */
   @Override
   public void close() {
-    synchronized (this) {
-      closed = true;
-      while (!waitingFrames.isEmpty()) {
-        failLoad(waitingFrames.getFirst(), new IllegalStateException("The page pool is closed"));
-      }
-    }
+    lock.run(
+        () -> {
+          closed = true;
+          while (!waitingFrames.isEmpty()) {
+            failLoad(
+                waitingFrames.getFirst(), new IllegalStateException("The page pool is closed"));
+          }
+        });
     spillStore.close();
-    synchronized (this) {
-      if (pinnedBytes == 0) {
-        allocator.close();
-      }
-    }
+    lock.run(
+        () -> {
+          if (pinnedBytes == 0) {
+            allocator.close();
+          }
+        });
   }
 }

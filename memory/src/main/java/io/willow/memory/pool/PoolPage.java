@@ -2,6 +2,7 @@ package io.willow.memory.pool;
 
 import io.willow.memory.Page;
 import io.willow.memory.spill.DiskCopy;
+import io.willow.memory.spill.DiskRead;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * A page handle. It is all the heap that an evicted page costs (about 48 bytes), so the disk copy
  * is stored inline and resident state is in {@link Frame}. Guarded by the pool.
  */
-final class PoolPage implements Page {
+sealed class PoolPage implements Page permits PoolGatherPage {
   private final PagePool pool;
   private final byte sizeMantissa;
   private final byte sizeExponent;
@@ -24,6 +25,7 @@ final class PoolPage implements Page {
 
   final AtomicLong spilledBytesCounter;
   @Nullable Frame frame;
+  boolean compressible = true;
   boolean discardable;
   boolean freed;
 
@@ -68,6 +70,11 @@ final class PoolPage implements Page {
   }
 
   @Override
+  public void disableCompression() {
+    compressible = false;
+  }
+
+  @Override
   public boolean isPinned() {
     Frame current = frame;
     return current != null && current.pinCount > 0;
@@ -81,7 +88,7 @@ final class PoolPage implements Page {
 
   @Override
   public void prefetch() {
-    if (hasDiskCopy()) {
+    if (isOnDisk()) {
       pool.prefetch(this);
     }
   }
@@ -89,6 +96,20 @@ final class PoolPage implements Page {
   @Override
   public void free() {
     pool.free(this);
+  }
+
+  /** Returns whether the content can be read from disk, so that eviction needs no write. */
+  boolean isOnDisk() {
+    return hasDiskCopy();
+  }
+
+  DiskRead createRead(long address, DiskRead.Callback callback) {
+    return new DiskRead.WholePage(getDiskCopy(), address, usedBytes, callback);
+  }
+
+  /** Returns whether a read may have seen other data. A page keeps its own copy during a read. */
+  boolean isDiskSpaceReleased() {
+    return false;
   }
 
   boolean hasDiskCopy() {

@@ -13,7 +13,7 @@ import java.util.zip.CRC32C;
  */
 public record DiskCopy(int diskIndex, long offset, int storedBytes, int checksum) {
   /** The alignment that O_DIRECT requires of addresses, offsets and lengths. */
-  private static final int BLOCK_BYTES = 4096;
+  static final int BLOCK_BYTES = 4096;
 
   /** Returns the disk space that {@code bytes} take: at least one block. */
   public static int alignToBlock(int bytes) {
@@ -28,9 +28,5 @@ public record DiskCopy(int diskIndex, long offset, int storedBytes, int checksum
 
   int extentBytes() {
     return alignToBlock(storedBytes);
-  }
-
-  long endOffset() {
-    return offset + extentBytes();
   }
 }

@@ -73,6 +73,7 @@ final class DiskWriter {
   private int compressPage(PageWrite<?> write, long target, long capacityBytes) {
     int usedBytes = write.usedBytes();
     if (codec == null
+        || !write.isCompressible()
         || usedBytes == 0
         || usedBytes > buffers.readBytes()
         || codec.getMaxCompressedBytes(usedBytes) > capacityBytes) {

@@ -2,6 +2,7 @@ package io.willow.memory.spill;
 
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Phaser;
 import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 
@@ -10,6 +11,9 @@ final class IoThreadGroup {
   private final Executor executor;
   private final LongPredicate step;
   private final ArrayDeque<Long> idleBuffers = new ArrayDeque<>();
+
+  /** One party for each busy buffer, and one for {@link #awaitIdle}. */
+  private final Phaser activeThreads = new Phaser(1);
 
   /** Set when work arrives while every buffer is busy, so that a finishing thread checks again. */
   private boolean signalPending;
@@ -34,6 +38,7 @@ final class IoThreadGroup {
     if (bufferAddress == null) {
       signalPending = true;
     } else {
+      activeThreads.register();
       executor.execute(() -> runSteps(bufferAddress));
     }
   }
@@ -51,6 +56,12 @@ final class IoThreadGroup {
       return false;
     }
     idleBuffers.push(bufferAddress);
+    activeThreads.arriveAndDeregister();
     return true;
+  }
+
+  /** Waits until no thread is running or about to start. Nobody may signal work any more. */
+  void awaitIdle() {
+    activeThreads.awaitAdvance(activeThreads.arriveAndDeregister());
   }
 }

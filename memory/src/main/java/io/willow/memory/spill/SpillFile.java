@@ -15,6 +15,8 @@ import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -24,12 +26,16 @@ import java.util.concurrent.locks.ReentrantLock;
  * the process's cgroup. Thread-safe.
  */
 final class SpillFile implements Closeable {
+  /** An extent and the memory that it is read into. */
+  record Transfer(Extent extent, long address) {}
+
   static final long NO_SPACE = -1;
 
   private static final String FILE_NAME = "pages.spill";
 
   private final Path path;
   private final FileChannel channel;
+  private final int readDescriptor;
   private final long budgetBytes;
   private final long bytesPerSecond;
   private final FreeRanges freeRanges = new FreeRanges();
@@ -55,6 +61,7 @@ final class SpillFile implements Closeable {
     // Discards what a crashed process left.
     channel.truncate(0);
     path.toFile().deleteOnExit();
+    readDescriptor = SystemCall.openForDirectReads(path);
     // A tenth of the free space is left for data that cannot be recomputed.
     budgetBytes = Math.min(config.budgetBytes(), directory.toFile().getUsableSpace() / 10 * 9);
     bytesPerSecond = config.bytesPerSecond();
@@ -103,16 +110,33 @@ final class SpillFile implements Closeable {
     writtenBytes.addAndGet(bytes);
   }
 
-  void read(long address, int bytes, long offset) throws IOException {
+  /** Reads that AIO does not complete are repeated on the channel, which also names a failure. */
+  void readExtents(List<Transfer> transfers) throws IOException {
+    int bytes = 0;
+    for (Transfer transfer : transfers) {
+      bytes += transfer.extent.bytes();
+    }
     long endNanos = reserveBandwidth(bytes);
-    ByteBuffer buffer = NativeMemory.asByteBuffer(address, bytes);
-    while (buffer.hasRemaining()) {
-      if (channel.read(buffer, offset + buffer.position()) < 0) {
-        throw new EOFException(path + " ends before offset " + (offset + bytes));
+    BitSet completeIndexes =
+        transfers.size() > 1
+            ? AsyncReadContext.readExtents(readDescriptor, transfers)
+            : new BitSet();
+    for (int index = 0; index < transfers.size(); index++) {
+      if (!completeIndexes.get(index)) {
+        readExtent(transfers.get(index).extent, transfers.get(index).address);
       }
     }
     sleepUntil(endNanos);
     readBytes.addAndGet(bytes);
+  }
+
+  private void readExtent(Extent extent, long address) throws IOException {
+    ByteBuffer buffer = NativeMemory.asByteBuffer(address, extent.bytes());
+    while (buffer.hasRemaining()) {
+      if (channel.read(buffer, extent.offset() + buffer.position()) < 0) {
+        throw new EOFException(path + " ends before offset " + (extent.offset() + extent.bytes()));
+      }
+    }
   }
 
   /** Returns when a transfer that starts now ends on the throttled disk. */
@@ -154,6 +178,9 @@ final class SpillFile implements Closeable {
   @Override
   public void close() throws IOException {
     try (channel) {
+      if (channel.isOpen()) {
+        SystemCall.CLOSE.invoke(readDescriptor, 0, 0, 0);
+      }
       Files.deleteIfExists(path);
     }
   }

@@ -8,6 +8,7 @@ import java.lang.System.Logger.Level;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,20 +24,26 @@ import java.util.function.ToLongFunction;
  */
 public final class SpillStore<T> implements AutoCloseable {
   /** Waking a thread costs as much CPU as a read, and a reader drains the whole queue. */
-  private static final int PREFETCHES_PER_READER = 4;
+  private static final int PREFETCHES_PER_READER = 8;
 
   private final WriteSource<T> source;
+  private final Executor threadStarter;
   private final List<Disk> disks = new ArrayList<>();
   private final AtomicLong spilledBytes = new AtomicLong();
   private final ExecutorService executor =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("spill-io-", 0).daemon().factory());
 
-  /** Creates the spill files; {@code allocator} maps a size to the address of a new I/O buffer. */
+  /**
+   * Creates the spill files; {@code allocator} maps a size to the address of a new I/O buffer. I/O
+   * threads are woken through {@code wakeupExecutor}.
+   */
   public SpillStore(
       MemoryConfig.Spill config,
       SpillBuffers buffers,
       LongUnaryOperator allocator,
-      WriteSource<T> source) {
+      WriteSource<T> source,
+      Executor wakeupExecutor) {
+    this.threadStarter = task -> wakeupExecutor.execute(() -> executor.execute(task));
     this.source = source;
     if (config.directories().size() > Byte.MAX_VALUE) {
       throw new IllegalArgumentException(
@@ -64,8 +71,8 @@ public final class SpillStore<T> implements AutoCloseable {
   }
 
   /** Queues a read; {@code urgent} means that a caller waits for it. */
-  public void read(PageRead read, boolean urgent) {
-    Disk disk = disks.get(read.copy().diskIndex());
+  public void read(DiskRead read, boolean urgent) {
+    Disk disk = disks.get(read.diskIndex());
     if (disk.reader.enqueue(read, urgent) % PREFETCHES_PER_READER == 1 || urgent) {
       disk.readerThreads.signalWork();
     }
@@ -108,6 +115,10 @@ public final class SpillStore<T> implements AutoCloseable {
   /** Waits for I/O in progress and deletes the files. */
   @Override
   public void close() {
+    for (Disk disk : disks) {
+      disk.readerThreads.awaitIdle();
+      disk.writerThreads.awaitIdle();
+    }
     executor.close();
     for (Disk disk : disks) {
       try {
@@ -143,10 +154,14 @@ public final class SpillStore<T> implements AutoCloseable {
       writer = new DiskWriter(disks.size(), file, buffers, config.codec());
       readerThreads =
           new IoThreadGroup(
-              executor, buffers.readerCount(), buffers.readBytes(), allocator, reader::readBatch);
+              threadStarter,
+              buffers.readerCount(),
+              buffers.readBytes(),
+              allocator,
+              reader::readBatch);
       writerThreads =
           new IoThreadGroup(
-              executor, buffers.writerCount(), batchBytes, allocator, this::writeBatch);
+              threadStarter, buffers.writerCount(), batchBytes, allocator, this::writeBatch);
     }
 
     boolean acceptsWrites() {

@@ -51,8 +51,17 @@ final class BlockEncoder {
     return blockBytes + 6 * 8L * Batch.MAX_ROWS;
   }
 
-  /** Appends one block with a prefix of the sorted rows {@code [start, end)}; returns its end. */
-  int encodeBlock(int start, int end, RunWriter output) {
+  /** Receives an encoded block, which is valid during the call. */
+  @FunctionalInterface
+  interface BlockSink {
+    boolean tryAppendBlock(long block, int length);
+  }
+
+  /**
+   * Appends one block with a prefix of the sorted rows {@code [start, end)}. Returns the end of
+   * that prefix, which is {@code start} if {@code output} refuses the block.
+   */
+  int encodeBlock(int start, int end, BlockSink output) {
     int limit = Math.min(end - start, maxRowCount);
     buffer.copyRowAddresses(start, limit, rows);
     selectRows(limit);
@@ -69,9 +78,9 @@ final class BlockEncoder {
     int length = (int) (position - block);
     BlockFormat.writeHeader(
         block, length, rowCount, (int) rowBytes, hasCodes ? dictionary.id() : 0);
-    output.append(block, length);
+    boolean isAppended = output.tryAppendBlock(block, length);
     scratch.release(mark);
-    return start + rowCount;
+    return isAppended ? start + rowCount : start;
   }
 
   /** Returns the size of the last block's values. It is positive even without columns. */

@@ -15,8 +15,17 @@ final class DictionaryCodes {
   /** Bounds the heap of one task. Larger dictionaries would not fit the stage dictionary anyway. */
   private static final int MAX_CACHED_ENTRIES = 16 << 10;
 
-  /** Shorter strings cost about as much as their codes. */
+  /** Shorter strings do not repay the readers' requests for a dictionary. */
   private static final int MIN_MEAN_LENGTH = 16;
+
+  /** This many shorter strings of a column may join a dictionary that exists anyway. */
+  private static final int MAX_SHORT_ENTRIES = 256;
+
+  /**
+   * A literal byte is buffered, encoded and perhaps spilled before it is sent, whereas a dictionary
+   * byte is only sent, and once for all of a reader's partitions.
+   */
+  private static final int LITERAL_COST_FACTOR = 8;
 
   private static final int LENGTH_SAMPLE_SIZE = 64;
 
@@ -54,7 +63,7 @@ final class DictionaryCodes {
     if (cache == null) {
       return null;
     }
-    dictionary.addBudget((long) rowCount * cache.meanLength / partitionCount);
+    dictionary.addBudget((long) rowCount * cache.meanLength * LITERAL_COST_FACTOR / partitionCount);
     return cache.codes;
   }
 
@@ -63,7 +72,8 @@ final class DictionaryCodes {
     cachedEntryCount -= previous == null ? 0 : previous.codes.length;
     caches[column] = null;
     int meanLength = estimateMeanLength(vector);
-    if (meanLength >= MIN_MEAN_LENGTH
+    if ((meanLength >= MIN_MEAN_LENGTH
+            || (dictionary.address() != 0 && vector.dictionarySize() <= MAX_SHORT_ENTRIES))
         && vector.dictionarySize() <= MAX_CACHED_ENTRIES - cachedEntryCount) {
       char[] codes = new char[vector.dictionarySize()];
       Arrays.fill(codes, UNKNOWN);

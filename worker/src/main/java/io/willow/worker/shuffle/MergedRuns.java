@@ -26,6 +26,9 @@ final class MergedRuns implements AutoCloseable {
   /** Shorter segments cost more to locate than to merge, even in memory. */
   private static final int MIN_RESIDENT_SEGMENT_BYTES = 512;
 
+  /** Shorter segments cost more in disk requests than a merge costs in bandwidth. */
+  private static final int MIN_SPILLED_SEGMENT_BYTES = 3 << 10;
+
   private final int pageBytes;
   private final long poolBytes;
   private final Semaphore indexBudget;
@@ -55,7 +58,8 @@ final class MergedRuns implements AutoCloseable {
   boolean shouldMerge(int runCount, long meanSegmentBytes) {
     boolean exceedsCache = (long) runCount * pageBytes > poolBytes / 4;
     return runCount >= 2 * RunMerge.FAN_IN
-        && meanSegmentBytes < (exceedsCache ? pageBytes / 8 : MIN_RESIDENT_SEGMENT_BYTES);
+        && meanSegmentBytes
+            < (exceedsCache ? MIN_SPILLED_SEGMENT_BYTES : MIN_RESIDENT_SEGMENT_BYTES);
   }
 
   /** Returns the end index of the group that starts at {@code start}. */
@@ -84,7 +88,9 @@ final class MergedRuns implements AutoCloseable {
   }
 
   private Run mergeGroup(List<Run> sources, int partitionCount) {
-    try (RunWriter writer = new RunWriter(reservation, pageBytes, partitionCount, indexBudget)) {
+    long totalBytes = sources.stream().mapToLong(Run::dataBytes).sum();
+    try (RunWriter writer =
+        new RunWriter(reservation, pageBytes, partitionCount, totalBytes, indexBudget)) {
       return new RunMerge(pinner, writer, _ -> {}).mergeRuns(sources, partitionCount);
     }
   }

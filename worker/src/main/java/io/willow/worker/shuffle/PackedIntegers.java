@@ -4,11 +4,22 @@ import io.willow.memory.NativeMemory;
 
 /**
  * Frame-of-reference encoding of 64-bit integers: a width byte, the 8-byte minimum, and each
- * value's difference from the minimum in {@code width} bytes. Whole bytes make each value one
- * unaligned access. Encoding writes, and decoding reads, up to 8 bytes past the end.
+ * value's difference from the minimum in {@code width} bits. The width is at most 56, or 64, which
+ * makes each value one unaligned access. Encoding writes, and decoding reads, up to 8 bytes past
+ * the end.
  */
 final class PackedIntegers {
   static final int HEADER_BYTES = 9;
+
+  private static final int MAX_UNALIGNED_WIDTH = 56;
+
+  /** Set in the width byte if the differences are divided by {@link #SCALE}. */
+  private static final int IS_SCALED = 0x80;
+
+  /** Timestamps count microseconds, but most are recorded in milliseconds or seconds. */
+  private static final long SCALE = 1000;
+
+  private static final long INVERSE_OF_125 = 0x1CAC083126E978D5L;
 
   private PackedIntegers() {}
 
@@ -26,18 +37,48 @@ final class PackedIntegers {
 
   /** Encodes values whose minimum and maximum the caller has computed. */
   static long encode(long values, int count, long min, long max, long target) {
-    int width = (Long.SIZE + 7 - Long.numberOfLeadingZeros(max - min)) >>> 3;
-    NativeMemory.putByte(target, (byte) width);
-    NativeMemory.putLong(target + 1, min);
-    return packDifferences(values, count, min, width, target + HEADER_BYTES);
+    long range = max - min;
+    boolean isScaled = range > 0 && range % SCALE == 0 && areMultiplesOfScale(values, count, min);
+    int width = Long.SIZE - Long.numberOfLeadingZeros(isScaled ? range / SCALE : range);
+    boolean isRaw = width > MAX_UNALIGNED_WIDTH;
+    NativeMemory.putByte(target, (byte) (isRaw ? Long.SIZE : isScaled ? width | IS_SCALED : width));
+    NativeMemory.putLong(target + 1, isRaw ? 0 : min);
+    long packed = target + HEADER_BYTES;
+    if (isRaw) {
+      NativeMemory.copy(values, packed, 8L * count);
+      return packed + 8L * count;
+    }
+    if (width > 0) {
+      packBits(values, count, min, isScaled ? 3 : 0, isScaled ? INVERSE_OF_125 : 1, width, packed);
+    }
+    return packed + getPackedBytes(width, count);
   }
 
-  private static long packDifferences(long values, int count, long min, int width, long target) {
+  private static long getPackedBytes(int width, int count) {
+    return ((long) width * count + 7) >>> 3;
+  }
+
+  /** The multiplication and rotation are a bijection that maps each multiple to its quotient. */
+  private static boolean areMultiplesOfScale(long values, int count, long min) {
+    long quotientBits = 0;
     for (int i = 0; i < count; i++) {
-      NativeMemory.putLong(target, NativeMemory.getLong(values + 8L * i) - min);
-      target += width;
+      quotientBits |= (NativeMemory.getLong(values + 8L * i) - min) * INVERSE_OF_125;
     }
-    return target;
+    return Long.rotateRight(quotientBits, 3) >>> 54 == 0;
+  }
+
+  private static void packBits(
+      long values, int count, long min, int shift, long factor, int width, long target) {
+    long word = 0;
+    int bitCount = 0;
+    for (int i = 0; i < count; i++) {
+      word |= (((NativeMemory.getLong(values + 8L * i) - min) >>> shift) * factor) << bitCount;
+      NativeMemory.putLong(target, word);
+      bitCount += width;
+      target += bitCount >>> 3;
+      word >>>= bitCount & ~7;
+      bitCount &= 7;
+    }
   }
 
   /**
@@ -46,40 +87,50 @@ final class PackedIntegers {
    * @param stride the distance between values at {@code target}; 1 and 4 truncate them to that size
    */
   static long decode(long source, int count, long target, int stride) {
-    int width = NativeMemory.getByte(source);
+    int width = NativeMemory.getByte(source) & (IS_SCALED - 1);
+    long scale = (NativeMemory.getByte(source) & IS_SCALED) == 0 ? 1 : SCALE;
     long min = NativeMemory.getLong(source + 1);
-    long mask = width == Long.BYTES ? -1 : (1L << (8 * width)) - 1;
     long packed = source + HEADER_BYTES;
     switch (stride) {
-      case 1 -> unpackBytes(packed, width, mask, min, count, target);
-      case 4 -> unpackInts(packed, width, mask, min, count, target);
-      default -> unpackLongs(packed, width, mask, min, count, target, stride);
+      case 1 -> unpackBytes(packed, width, min, count, target);
+      case 4 -> unpackInts(packed, width, min, scale, count, target);
+      default -> unpackLongs(packed, width, min, scale, count, target, stride);
     }
-    return packed + (long) width * count;
+    return packed + getPackedBytes(width, count);
   }
 
-  private static void unpackBytes(
-      long packed, int width, long mask, long min, int count, long target) {
-    for (int i = 0; i < count; i++) {
-      NativeMemory.putByte(target + i, (byte) (min + (NativeMemory.getLong(packed) & mask)));
-      packed += width;
+  private static long getMask(int width) {
+    return width == Long.SIZE ? -1 : (1L << width) - 1;
+  }
+
+  private static long loadBits(long packed, long bitOffset) {
+    return NativeMemory.getLong(packed + (bitOffset >>> 3)) >>> (bitOffset & 7);
+  }
+
+  private static void unpackBytes(long packed, int width, long min, int count, long target) {
+    long mask = getMask(width);
+    long bitOffset = 0;
+    for (int i = 0; i < count; i++, bitOffset += width) {
+      NativeMemory.putByte(target + i, (byte) (min + (loadBits(packed, bitOffset) & mask)));
     }
   }
 
   private static void unpackInts(
-      long packed, int width, long mask, long min, int count, long target) {
-    for (int i = 0; i < count; i++) {
-      NativeMemory.putInt(target + 4L * i, (int) (min + (NativeMemory.getLong(packed) & mask)));
-      packed += width;
+      long packed, int width, long min, long scale, int count, long target) {
+    long mask = getMask(width);
+    long bitOffset = 0;
+    for (int i = 0; i < count; i++, bitOffset += width) {
+      NativeMemory.putInt(
+          target + 4L * i, (int) (min + scale * (loadBits(packed, bitOffset) & mask)));
     }
   }
 
   private static void unpackLongs(
-      long packed, int width, long mask, long min, int count, long target, int stride) {
-    for (int i = 0; i < count; i++) {
-      NativeMemory.putLong(target, min + (NativeMemory.getLong(packed) & mask));
-      packed += width;
-      target += stride;
+      long packed, int width, long min, long scale, int count, long target, int stride) {
+    long mask = getMask(width);
+    long bitOffset = 0;
+    for (int i = 0; i < count; i++, bitOffset += width, target += stride) {
+      NativeMemory.putLong(target, min + scale * (loadBits(packed, bitOffset) & mask));
     }
   }
 }

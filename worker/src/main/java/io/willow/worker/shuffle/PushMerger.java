@@ -129,7 +129,8 @@ public final class PushMerger implements AutoCloseable {
   }
 
   private RunWriter newRunWriter(int partitionCount) {
-    return new RunWriter(reservation, pageBytes, partitionCount, store.indexBudget());
+    return new RunWriter(
+        reservation, pageBytes, partitionCount, Run.MAX_BYTES, store.indexBudget());
   }
 
   @Override

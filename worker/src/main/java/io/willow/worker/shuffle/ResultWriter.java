@@ -18,7 +18,7 @@ public final class ResultWriter implements OutputWriter {
   public ResultWriter(TaskContext task, ShuffleStore store) {
     this.scratch = task.scratch();
     this.runs = new RunList(task, 1, store);
-    this.writer = runs.newRunWriter();
+    this.writer = runs.newRunWriter(Run.MAX_BYTES);
   }
 
   @Override
@@ -29,7 +29,7 @@ public final class ResultWriter implements OutputWriter {
     for (int index = 0; index < batch.rowCount(); index++) {
       if (writer.sizeBytes() > Run.MAX_BYTES) {
         finishRun();
-        writer = runs.newRunWriter();
+        writer = runs.newRunWriter(Run.MAX_BYTES);
       }
       long view = batch.column(0).valueAddress(batch.rowAt(index));
       writer.append(StringView.dataAddress(view), StringView.length(view));

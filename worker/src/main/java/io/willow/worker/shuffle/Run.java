@@ -44,6 +44,10 @@ final class Run {
     return dataBytes;
   }
 
+  boolean hasCachedIndex() {
+    return cachedIndex != null;
+  }
+
   /** Returns the offset of {@code partition}, which may be the partition count. */
   int readStartOffset(int partition, PagePinner pinner) {
     if (partition == 0) {

@@ -8,7 +8,7 @@ import java.util.List;
 
 /**
  * The runs of one unfinished task. Runs with short segments are merged by concatenating each
- * partition's segments, because reading a spilled segment costs at least one whole page.
+ * partition's segments, because each spilled segment costs one disk request.
  */
 final class RunList implements AutoCloseable {
   private final TaskContext task;
@@ -30,8 +30,9 @@ final class RunList implements AutoCloseable {
     this.pinner = new PagePinner(reservation, 1);
   }
 
-  RunWriter newRunWriter() {
-    return new RunWriter(reservation, task.pageBytes(), partitionCount, store.indexBudget());
+  RunWriter newRunWriter(long expectedBytes) {
+    return new RunWriter(
+        reservation, task.pageBytes(), partitionCount, expectedBytes, store.indexBudget());
   }
 
   void addRun(Run run) {
@@ -64,10 +65,11 @@ final class RunList implements AutoCloseable {
     List<Run> sources = runs.subList(first, runs.size());
     long totalBytes = sources.stream().mapToLong(Run::dataBytes).sum();
     if (totalBytes > Run.MAX_BYTES
-        || totalBytes / sources.size() / partitionCount >= store.getMinSegmentBytes()) {
+        || totalBytes / sources.size() / partitionCount
+            >= store.getMinSegmentBytes(sources.getLast())) {
       return false;
     }
-    Run merged = mergeRuns(sources);
+    Run merged = mergeRuns(sources, totalBytes);
     sources.forEach(Run::free);
     sources.clear();
     runs.add(merged);
@@ -76,8 +78,8 @@ final class RunList implements AutoCloseable {
     return true;
   }
 
-  private Run mergeRuns(List<Run> sources) {
-    try (RunWriter writer = newRunWriter()) {
+  private Run mergeRuns(List<Run> sources, long totalBytes) {
+    try (RunWriter writer = newRunWriter(totalBytes)) {
       return new RunMerge(pinner, writer, this::freeCopiedPage).mergeRuns(sources, partitionCount);
     }
   }

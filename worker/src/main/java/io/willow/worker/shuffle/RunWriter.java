@@ -14,9 +14,20 @@ final class RunWriter implements AutoCloseable {
   private final Semaphore indexBudget;
   private final int[] partitionEnds;
   private final List<Page> pages = new ArrayList<>();
+  private final boolean isCompressible;
   private int sizeBytes;
 
-  RunWriter(Reservation reservation, int pageBytes, int partitionCount, Semaphore indexBudget) {
+  /**
+   * If {@code expectedBytes} gives segments shorter than a page, they are read as parts of pages,
+   * which therefore stay uncompressed on disk.
+   */
+  RunWriter(
+      Reservation reservation,
+      int pageBytes,
+      int partitionCount,
+      long expectedBytes,
+      Semaphore indexBudget) {
+    this.isCompressible = expectedBytes / partitionCount >= pageBytes;
     this.reservation = reservation;
     this.pageBytes = pageBytes;
     this.indexBudget = indexBudget;
@@ -48,6 +59,9 @@ final class RunWriter implements AutoCloseable {
         reservation.unpin(pages.getLast());
       }
       pages.add(reservation.allocate(pageBytes));
+      if (!isCompressible) {
+        pages.getLast().disableCompression();
+      }
     }
     sizeBytes += bytes;
     return pages.getLast().address() + offset;

@@ -1,7 +1,7 @@
 package io.willow.worker.shuffle;
 
+import io.willow.memory.GatherPage;
 import io.willow.memory.MemoryManager;
-import io.willow.memory.MemoryStatistics;
 import io.willow.memory.PageLostException;
 import io.willow.memory.Reservation;
 import io.willow.memory.SpillDiskFullException;
@@ -22,6 +22,9 @@ import java.util.concurrent.Semaphore;
 public final class ShuffleStore implements AutoCloseable {
   /** Below this size a segment costs more to locate and send than to copy in a merge. */
   private static final int MIN_RESIDENT_SEGMENT_BYTES = 2 << 10;
+
+  /** Below this size a segment's disk request costs more than writing and reading it again. */
+  private static final int MIN_SPILLED_SEGMENT_BYTES = 3 << 10;
 
   private final String workerId;
   private final MemoryManager memory;
@@ -83,9 +86,15 @@ public final class ShuffleStore implements AutoCloseable {
   /**
    * Returns the mean segment size below which runs are merged: more if they are likely to spill.
    */
-  int getMinSegmentBytes() {
-    MemoryStatistics statistics = memory.getStatistics();
-    return statistics.spill().usedBytes() > 0 ? memory.pageBytes() / 4 : MIN_RESIDENT_SEGMENT_BYTES;
+  int getMinSegmentBytes(Run run) {
+    if (memory.getStatistics().spill().usedBytes() == 0) {
+      return MIN_RESIDENT_SEGMENT_BYTES;
+    }
+    return run.hasCachedIndex() ? MIN_SPILLED_SEGMENT_BYTES : memory.pageBytes() / 2;
+  }
+
+  GatherPage newGatherPage() {
+    return memory.newGatherPage();
   }
 
   /** Takes ownership of {@code output}. */

@@ -15,12 +15,17 @@ import java.util.List;
 /** Writes a map task's rows as runs of blocks. Revocation ends the current run early. */
 public final class ShuffleWriter implements OutputWriter {
   /** Above this size the buffer's cache misses cost more than longer segments save. */
-  private static final long MAX_BUFFER_BYTES = 16 << 20;
+  private static final long MAX_BUFFER_BYTES = 4 << 20;
 
   /** With few partitions the buffer stays in the L2 cache. See journal/shuffle.md. */
   private static final long MIN_BUFFER_BYTES = 384 << 10;
 
-  private static final long BUFFER_BYTES_PER_PARTITION = 16 << 10;
+  private static final long BUFFER_BYTES_PER_PARTITION = 6 << 10;
+
+  /** Reading a segment of this size costs little more than its bytes. */
+  private static final long TARGET_SEGMENT_BYTES = 32 << 10;
+
+  private static final long MAX_RUN_BYTES = 32 << 20;
 
   private final TaskContext task;
   private final Partitioner partitioner;
@@ -29,6 +34,7 @@ public final class ShuffleWriter implements OutputWriter {
   private final BufferedRowLayout layout;
   private final Reservation reservation;
   private final RowBuffer buffer;
+  private final BlockBuffer blocks;
   private final RunList runs;
   private final StageDictionary dictionary;
   private long rowCount;
@@ -59,19 +65,20 @@ public final class ShuffleWriter implements OutputWriter {
             .dictionaries()
             .retainOrCreate(new StageDictionary.Key(writerId.jobId(), writerId.stageId()));
     this.buffer = new RowBuffer(layout, partitionCount, dictionary, reservation, task);
+    this.blocks = new BlockBuffer(partitionCount, reservation, task.pageBytes());
     reservation.setRevocable(_ -> revokeBuffer());
   }
 
   private void revokeBuffer() {
     if (task.scratch().availableBytes()
         >= BlockEncoder.getScratchBytes(layout, buffer.maxRowBytes())) {
-      flushBuffer(false);
+      flushRows(true, false);
     }
   }
 
   @Override
   public void push(Batch batch) {
-    if (buffer.isEmpty()) {
+    if (isEmpty()) {
       runs.mergeFullLevels(); // A revocation does not merge, so that it frees memory sooner.
     }
     Scratch scratch = task.scratch();
@@ -81,42 +88,39 @@ public final class ShuffleWriter implements OutputWriter {
     long sizes = buffer.computeRowSizes(batch);
     for (int offset = 0; offset < batch.rowCount(); ) {
       int count = buffer.appendRows(batch, offset, partitions, sizes);
-      if (count == 0 && buffer.isEmpty()) {
+      if (count == 0 && isEmpty()) {
         throw new MinimumTooSmallException(Selection.get(sizes, offset));
       }
       if (count == 0) {
-        flushBuffer(true);
+        flushRows(true, true);
       }
       offset += count;
     }
     scratch.release(mark);
     rowCount += batch.rowCount();
     if (buffer.sizeBytes() > targetBufferBytes) {
-      flushBuffer(true);
+      flushRows(
+          blocks.sizeBytes() + buffer.sizeBytes() / 4
+              >= Math.min(partitionCount * TARGET_SEGMENT_BYTES, MAX_RUN_BYTES),
+          true);
     }
   }
 
-  private void flushBuffer(boolean hasSafePoints) {
-    if (isFlushing || buffer.isEmpty()) {
+  private boolean isEmpty() {
+    return buffer.isEmpty() && blocks.isEmpty();
+  }
+
+  /** Encodes the buffered rows. The run ends if {@code endsRun}, or if its blocks do not fit. */
+  private void flushRows(boolean endsRun, boolean hasSafePoints) {
+    if (isFlushing || isEmpty()) {
       return;
     }
     isFlushing = true;
     buffer.sortByPartition();
     long mark = task.scratch().mark();
-    BlockEncoder encoder = new BlockEncoder(layout, buffer, dictionary, task.scratch());
-    try (RunWriter writer = runs.newRunWriter()) {
-      int position = 0;
-      for (int partition = 0; partition < partitionCount; partition++) {
-        for (int end = buffer.getPartitionEnd(partition); position < end; ) {
-          position = encoder.encodeBlock(position, end, writer);
-          decodedBytes += encoder.getDecodedBytes();
-          if (hasSafePoints) {
-            task.safePoint();
-          }
-        }
-        writer.endPartition(partition);
-      }
-      runs.addRun(writer.finish());
+    Flush flush = new Flush(hasSafePoints);
+    if (endsRun || !flush.tryBufferBlocks()) {
+      flush.writeRun();
     }
     task.scratch().release(mark);
     buffer.clear();
@@ -126,9 +130,72 @@ public final class ShuffleWriter implements OutputWriter {
     }
   }
 
+  /** One pass over the sorted rows. */
+  private final class Flush {
+    private final BlockEncoder encoder =
+        new BlockEncoder(layout, buffer, dictionary, task.scratch());
+    private final boolean hasSafePoints;
+
+    /** The number of rows that are encoded. */
+    private int position;
+
+    Flush(boolean hasSafePoints) {
+      this.hasSafePoints = hasSafePoints;
+    }
+
+    boolean tryBufferBlocks() {
+      for (int partition = 0; partition < partitionCount; partition++) {
+        int target = partition;
+        if (!tryEncodePartition(
+            partition, (block, length) -> blocks.tryAppendBlock(target, block, length))) {
+          return false;
+        }
+      }
+      return true;
+    }
+
+    /** Writes the buffered blocks and the remaining rows. */
+    void writeRun() {
+      try (RunWriter writer = runs.newRunWriter(blocks.sizeBytes() + buffer.sizeBytes())) {
+        BlockEncoder.BlockSink sink =
+            (block, length) -> {
+              writer.append(block, length);
+              return true;
+            };
+        blocks.startDraining();
+        for (int partition = 0; partition < partitionCount; partition++) {
+          blocks.drainPartition(partition, writer);
+          tryEncodePartition(partition, sink);
+          writer.endPartition(partition);
+          reachSafePoint();
+        }
+        runs.addRun(writer.finish());
+      }
+    }
+
+    private boolean tryEncodePartition(int partition, BlockEncoder.BlockSink sink) {
+      for (int end = buffer.getPartitionEnd(partition); position < end; ) {
+        int blockEnd = encoder.encodeBlock(position, end, sink);
+        if (blockEnd == position) {
+          return false;
+        }
+        position = blockEnd;
+        decodedBytes += encoder.getDecodedBytes();
+        reachSafePoint();
+      }
+      return true;
+    }
+
+    private void reachSafePoint() {
+      if (hasSafePoints) {
+        task.safePoint();
+      }
+    }
+  }
+
   @Override
   public TaskOutput finish() {
-    flushBuffer(true);
+    flushRows(true, true);
     reservation.releaseUnused();
     return new TaskOutput(runs.finish(), partitionCount, decodedBytes, dictionary.retain());
   }
@@ -146,6 +213,7 @@ public final class ShuffleWriter implements OutputWriter {
   @Override
   public void close() {
     buffer.clear();
+    blocks.clear();
     reservation.close();
     runs.close();
     dictionary.release();

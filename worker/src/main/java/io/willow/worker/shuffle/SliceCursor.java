@@ -34,6 +34,7 @@ final class SliceCursor {
   private final List<TaskOutput> outputs;
   private final List<Run> runs = new ArrayList<>();
   private final boolean isMerging;
+  private final SlicePrefetcher prefetcher;
   private final ArrayDeque<Entry> lookahead = new ArrayDeque<>();
   private int lookaheadBytes;
   private long skipBytes;
@@ -61,6 +62,9 @@ final class SliceCursor {
     this.waiter = waiter;
     this.skipBytes = request.skipBytes();
     this.outputs = store.getOutputs(request);
+    // A query result, which is one partition, has no block checksums.
+    this.prefetcher =
+        new SlicePrefetcher(store, !outputs.isEmpty() && outputs.getFirst().partitionCount() > 1);
     long estimatedBytes = 0;
     for (TaskOutput output : outputs) {
       for (Run run : output.runs()) {
@@ -91,10 +95,10 @@ final class SliceCursor {
         && findNextSegment()) {
       PageSlice slice = requireNonNull(currentRun).getSlice(position, end);
       position += slice.length();
-      slice.page().prefetch();
-      lookahead.add(new Entry(slice, firstRun, endRun));
+      lookahead.add(new Entry(prefetcher.addSlice(slice), firstRun, endRun));
       lookaheadBytes += slice.length();
     }
+    prefetcher.startReads();
     return lookaheadBytes;
   }
 
@@ -175,6 +179,8 @@ final class SliceCursor {
     }
     if (consumed < slice.length()) {
       lookahead.addFirst(new Entry(slice.skip(consumed), entry.firstRun, entry.endRun));
+    } else {
+      prefetcher.releaseSlice(slice);
     }
     lookaheadBytes -= consumed;
     return consumed;

@@ -13,6 +13,7 @@ import io.willow.exec.BatchSink;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.NativeMemory;
+import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
 import io.willow.memory.TaskSpec;
@@ -32,7 +33,9 @@ import io.willow.worker.DataNode;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -523,6 +526,44 @@ class ShuffleTest {
       assertThat(readUntilLost().attempts()).as("bit %d", bit).containsExactly(getMapId(0));
       flipBit(node, run, bit);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void readsSpilledSegmentsAndDetectsTheirCorruption(int nodeIndex) throws IOException {
+    startNodes(false);
+    Random random = new Random(1);
+    List<List<Object>> expected = generateRows(random, 20_000);
+    for (int start = 0; start < expected.size(); start += 4000) {
+      writeRows(nodeIndex, 40, expected.subList(start, start + 4000), random);
+    }
+    DataNode node = nodes.get(nodeIndex);
+    evictAllPages(node);
+
+    List<List<Object>> actual = readPartitions(0, 1);
+    assertThat(node.memory.getStatistics().spill().readBytes())
+        .as("less than half a page from each of the five maps")
+        .isBetween(1L, 5L * node.memory.pageBytes() / 2);
+    actual.addAll(readPartitions(1, 3));
+    actual.addAll(readPartitions(3, 40));
+    assertThat(countRows(actual)).isEqualTo(countRows(expected));
+
+    Path spillFile = directory.resolve("worker-" + nodeIndex + "/spill/pages.spill");
+    Files.write(spillFile, new byte[8 << 20], StandardOpenOption.WRITE);
+    assertThatThrownBy(() -> readPartitions(0, 1)).hasCauseInstanceOf(InputLostException.class);
+  }
+
+  private static void evictAllPages(DataNode node) {
+    int pageBytes = node.memory.pageBytes();
+    long pageCount = node.memory.getStatistics().grants().poolBytes() * 5 / 4 / pageBytes;
+    List<Page> pages = new ArrayList<>();
+    try (Reservation reservation = node.memory.newReservation("test", pageBytes)) {
+      while (pages.size() < pageCount) {
+        pages.add(reservation.allocate(pageBytes));
+        reservation.unpin(pages.getLast());
+      }
+    }
+    pages.forEach(Page::free);
   }
 
   private static void flipBit(DataNode node, Run run, int bit) {

@@ -1,0 +1,43 @@
+package io.willow.memory.spill;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request to fill the page at {@link #address()} from one disk. */
+public sealed interface DiskRead {
+  /** Receives the outcome on a reader thread. */
+  @FunctionalInterface
+  interface Callback {
+    void finishRead(@Nullable Throwable failure);
+  }
+
+  int diskIndex();
+
+  List<Extent> extents();
+
+  long address();
+
+  Callback callback();
+
+  /** Restores {@code usedBytes} bytes from {@code copy}, and verifies its checksum. */
+  record WholePage(DiskCopy copy, long address, int usedBytes, Callback callback)
+      implements DiskRead {
+    @Override
+    public int diskIndex() {
+      return copy.diskIndex();
+    }
+
+    @Override
+    public List<Extent> extents() {
+      return List.of(new Extent(copy.offset(), copy.extentBytes()));
+    }
+
+    boolean isCompressed() {
+      return copy.storedBytes() < usedBytes;
+    }
+  }
+
+  /** Concatenates {@code extents}, without verification. */
+  record Gather(int diskIndex, List<Extent> extents, long address, Callback callback)
+      implements DiskRead {}
+}

@@ -36,6 +36,7 @@ final class LeafReader implements ColumnReader {
       @Nullable RleDecoder indices,
       @Nullable ValueDecoder values) {}
 
+  private final ReadContext context;
   private final Leaf leaf;
   private final DataType type;
   private final BufferAllocator allocator;
@@ -52,6 +53,7 @@ final class LeafReader implements ColumnReader {
   private long pendingSkipCount;
 
   LeafReader(ReadContext context, Leaf leaf, DataType type) {
+    this.context = context;
     this.leaf = leaf;
     this.type = type;
     allocator = context.allocator();
@@ -73,6 +75,7 @@ final class LeafReader implements ColumnReader {
     while (pendingSkipCount >= pageRemaining) {
       pendingSkipCount -= pageRemaining;
       advancePage(scratch);
+      context.offerSafePoint();
     }
     while (pendingSkipCount > 0) {
       int count = preparePage((int) Math.min(pendingSkipCount, STEP_VALUES));
@@ -80,6 +83,7 @@ final class LeafReader implements ColumnReader {
       read(count, scratch);
       scratch.release(mark);
       pendingSkipCount -= count;
+      context.offerSafePoint();
     }
     return preparePage(Math.min(maxRows, pageRemaining));
   }

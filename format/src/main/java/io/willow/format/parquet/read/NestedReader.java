@@ -196,7 +196,7 @@ final class NestedReader implements ColumnReader {
 
     LeafCursor(ReadContext context, Leaf leaf, DataType tableType) {
       reader = new LeafReader(context, leaf, tableType);
-      taskScratch = context.scratch();
+      taskScratch = context.task().scratch();
       buffer = context.allocator().newBuffer();
       entryBytes = leaf.storedWidth() + (long) ENTRY_OVERHEAD_BYTES;
       unreadCount = context.rowGroup().getChunk(leaf).valueCount();

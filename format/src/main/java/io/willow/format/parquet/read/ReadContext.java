@@ -7,6 +7,7 @@ import io.willow.format.codec.Decompressor;
 import io.willow.format.io.InputFile;
 import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.memory.Scratch;
+import io.willow.memory.TaskContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ record ReadContext(
     int readAheadBytes,
     int maxWholePageBytes,
     RowGroupMetadata rowGroup,
-    Scratch scratch,
+    TaskContext task,
     BufferAllocator allocator,
     @Nullable PagedBytes dictionaryStorage,
     Decompressor decompressor,
@@ -31,7 +32,7 @@ record ReadContext(
       int readAheadBytes,
       int maxWholePageBytes,
       RowGroupMetadata rowGroup,
-      Scratch scratch,
+      TaskContext task,
       BufferAllocator allocator,
       @Nullable PagedBytes dictionaryStorage) {
     this(
@@ -39,10 +40,18 @@ record ReadContext(
         readAheadBytes,
         maxWholePageBytes,
         rowGroup,
-        scratch,
+        task,
         allocator,
         dictionaryStorage,
         new Decompressor(allocator),
         allocator.newBuffer());
+  }
+
+  /** A safe point inside a batch, unless too little scratch is left for revocation callbacks. */
+  void offerSafePoint() {
+    Scratch scratch = task.scratch();
+    if (scratch.availableBytes() >= scratch.capacityBytes() / 4 * 3) {
+      task.safePoint();
+    }
   }
 }

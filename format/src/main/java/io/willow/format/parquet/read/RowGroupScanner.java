@@ -244,7 +244,13 @@ final class RowGroupScanner {
         Math.max(
             Page.MIN_BYTES, Integer.highestOneBit(file.getPreferredReadBytes() / sharingFactor));
     return new ReadContext(
-        file, readAheadBytes, maxWholePageBytes, rowGroup, scratch, allocator, dictionaryStorage);
+        file,
+        readAheadBytes,
+        maxWholePageBytes,
+        rowGroup,
+        context.task(),
+        allocator,
+        dictionaryStorage);
   }
 
   private ColumnReader openColumn(ReadContext readContext, int column, DataType type) {

@@ -3,11 +3,13 @@ package io.willow.api;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Statistics of one stage. The ratio of the maximum to the mean task time shows skew.
  *
  * @param plan the stage's operator tree as text
+ * @param usage null in a report of release 0.1.0
  * @param waitReasons the number of queued or paused tasks by reason
  */
 public record StageStatus(
@@ -28,6 +30,7 @@ public record StageStatus(
     long meanPredictionErrorBytes,
     long spilledBytes,
     long pauseCount,
+    @Nullable StageUsage usage,
     Map<String, Integer> waitReasons) {
   public StageStatus withWaitReasons(Map<String, Integer> reasons) {
     return new StageStatus(
@@ -48,6 +51,7 @@ public record StageStatus(
         meanPredictionErrorBytes,
         spilledBytes,
         pauseCount,
+        usage,
         reasons);
   }
 

@@ -2,6 +2,7 @@ package io.willow.cli;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import io.willow.api.JobDetail;
 import io.willow.api.JobState;
 import io.willow.api.Json;
 import io.willow.api.RunReport;
@@ -85,11 +86,9 @@ final class RunCommand implements Callable<Integer> {
       if (reportsStages) {
         WillowClient client = cluster.createClient();
         for (JsonElement job : json.getAsJsonArray("jobs")) {
-          job.getAsJsonObject()
-              .add(
-                  "stages",
-                  Json.GSON.toJsonTree(
-                      client.getJob(job.getAsJsonObject().get("id").getAsString()).stages()));
+          JobDetail detail = client.getJob(job.getAsJsonObject().get("id").getAsString());
+          job.getAsJsonObject().add("inputs", Json.GSON.toJsonTree(detail.inputs()));
+          job.getAsJsonObject().add("stages", Json.GSON.toJsonTree(detail.stages()));
         }
       }
       Files.writeString(

@@ -5,7 +5,7 @@ import io.willow.api.StageStatus;
 import io.willow.cli.launcher.ByteSizes;
 import io.willow.cli.launcher.WorkerJvmOptions;
 import io.willow.memory.MemoryPolicy;
-import io.willow.scheduler.TaskDemand;
+import io.willow.memory.TaskDemand;
 import io.willow.scheduler.simulation.ClusterModel;
 import io.willow.scheduler.simulation.NightSimulation;
 import io.willow.scheduler.simulation.StageModel;

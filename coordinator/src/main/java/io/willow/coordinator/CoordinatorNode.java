@@ -132,6 +132,7 @@ public final class CoordinatorNode implements AutoCloseable {
                         PushMergePolicy.DEFAULT_MIN_SOURCE_COUNT))),
             new DemandPredictor(
                 config.memoryPolicy().equals("peak"),
+                config.getLong("scheduler.history-nights", 1) > 0,
                 config.getLong("scheduler.prediction-percent", 100) / 100.0));
     access = new ControlAccess(loop, controlPlane);
     inspector = new TaskInspector(access);

@@ -1,10 +1,11 @@
 package io.willow.coordinator;
 
+import io.willow.memory.Forecast;
+import io.willow.memory.MemoryCurve;
 import io.willow.memory.MemoryStatistics;
 import io.willow.memory.TaskStatistics;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
-import io.willow.rpc.control.Forecast;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
@@ -37,8 +38,8 @@ public final class StubMessages {
         new MemoryStatistics(
             new MemoryStatistics.Grants(POOL_BYTES, 0, 0, 0, 0, 0, 0),
             new MemoryStatistics.Tasks(0, 0, 0, 0, 0, 0, 0, 0, 0),
-            null,
-            new MemoryStatistics.Spill(0, 0, 0, spillBytes, spillBudgetBytes),
+            new MemoryStatistics.Pages(0, 0, 0, 0),
+            new MemoryStatistics.Spill(0, 0, 0, spillBytes, spillBudgetBytes, 0),
             null);
     return new WorkerEvent.Heartbeat(memory, 1L << 40, 0, Forecast.IDLE);
   }
@@ -49,8 +50,10 @@ public final class StubMessages {
         attempt,
         1,
         partitionBytes,
+        0,
         8,
         blocks,
-        new TaskStatistics("", null, 0, 0, 1 << 20, 100_000_000, 0, 0, 0, 0, 0, 0, 0));
+        new TaskStatistics(
+            "", null, 0, 0, 1 << 20, MemoryCurve.ZERO, 100_000_000, 0, 0, 0, 0, 0, 0, 0));
   }
 }

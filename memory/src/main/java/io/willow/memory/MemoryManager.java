@@ -48,6 +48,9 @@ public interface MemoryManager extends AutoCloseable {
 
   MemoryStatistics getStatistics();
 
+  /** Predicts the demand of the unfinished tasks from their specifications and their progress. */
+  Forecast computeForecast();
+
   /** Returns a snapshot of every unfinished task, oldest first. */
   List<TaskStatistics> listTasks();
 

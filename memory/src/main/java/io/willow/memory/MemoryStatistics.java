@@ -66,9 +66,15 @@ public record MemoryStatistics(
    * @param readBytes bytes read from disk
    * @param usedBytes disk space that holds live pages
    * @param budgetBytes the limit of {@code usedBytes}
+   * @param writeBytesPerSecond the bandwidth that recent writes achieved, or 0 before the first
    */
   public record Spill(
-      long spilledBytes, long writtenBytes, long readBytes, long usedBytes, long budgetBytes) {}
+      long spilledBytes,
+      long writtenBytes,
+      long readBytes,
+      long usedBytes,
+      long budgetBytes,
+      long writeBytesPerSecond) {}
 
   /**
    * Latency distributions.

@@ -9,17 +9,26 @@ package io.willow.memory;
  * @param minimumBytes the sum of the minimums of the reservations that are open at the same time
  * @param privateScratchBytes 0 to use the executor's scratch regions; otherwise the capacity of a
  *     scratch of the task's own, rounded up to a page size and added to the minimum
- * @param predictedPeakBytes the expected peak reservation, or 0 if unknown. {@link
- *     MemoryPolicy#PEAK} reserves it at admission
+ * @param demand the prediction. {@link MemoryPolicy#PEAK} reserves its peak at admission
  */
 public record TaskSpec(
-    String name, long age, long minimumBytes, long privateScratchBytes, long predictedPeakBytes) {
+    String name, long age, long minimumBytes, long privateScratchBytes, TaskDemand demand) {
   public TaskSpec {
-    if (minimumBytes < 0 || privateScratchBytes < 0 || predictedPeakBytes < 0) {
+    if (minimumBytes < 0 || privateScratchBytes < 0) {
       throw new IllegalArgumentException(
-          "Task %s has a negative size: minimumBytes=%d, privateScratchBytes=%d, predictedPeakBytes=%d"
-              .formatted(name, minimumBytes, privateScratchBytes, predictedPeakBytes));
+          "Task %s has a negative size: minimumBytes=%d, privateScratchBytes=%d"
+              .formatted(name, minimumBytes, privateScratchBytes));
     }
+  }
+
+  /** Creates a task whose only prediction is its peak reservation, or 0 if that is unknown. */
+  public TaskSpec(
+      String name, long age, long minimumBytes, long privateScratchBytes, long predictedPeakBytes) {
+    this(name, age, minimumBytes, privateScratchBytes, new TaskDemand(0, predictedPeakBytes));
+  }
+
+  public long predictedPeakBytes() {
+    return demand.getPeakBytes();
   }
 
   /** Returns a task that is ranked by submission order and has no prediction. */

@@ -8,6 +8,7 @@ package io.willow.memory;
  * @param minimumBytes the irrevocable part of the grant
  * @param grantedBytes the current grant, including the minimum
  * @param peakBytes the most that the task has needed at once, including the minimum
+ * @param memoryCurve the need over time, once the task has finished
  * @param cpuNanos time holding a core
  * @param queuedNanos time waiting for admission or a core
  * @param diskWaitNanos time waiting for disk I/O
@@ -23,6 +24,7 @@ public record TaskStatistics(
     long minimumBytes,
     long grantedBytes,
     long peakBytes,
+    MemoryCurve memoryCurve,
     long cpuNanos,
     long queuedNanos,
     long diskWaitNanos,

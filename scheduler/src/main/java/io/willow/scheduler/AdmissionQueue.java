@@ -1,5 +1,7 @@
 package io.willow.scheduler;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -10,14 +12,17 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Admits ready jobs in rank order, within each run's limit and the cluster's. */
+/**
+ * Admits ready jobs in the order of a {@link JobQueue}, within each run's limit and the cluster's.
+ */
 public final class AdmissionQueue {
   /**
    * A job that waits for no other job.
    *
    * @param maxRunJobs the most jobs of its run that execute at once, or 0 for no limit
    */
-  public record Candidate(long jobId, long rank, int priority, String runId, int maxRunJobs) {}
+  public record Candidate(
+      long jobId, JobRank rank, WorkEstimate work, int priority, String runId, int maxRunJobs) {}
 
   /** An admitted job holds no worker resources until its tasks start, so the limit is generous. */
   private static final int MIN_JOB_LIMIT = 128;
@@ -26,10 +31,11 @@ public final class AdmissionQueue {
   private static final int MAX_JOB_LIMIT = 4_096;
 
   private static final Comparator<Candidate> ORDER =
-      Comparator.comparingLong(Candidate::rank).thenComparingLong(Candidate::jobId);
+      Comparator.<Candidate>comparingLong(candidate -> candidate.rank.millis())
+          .thenComparingLong(Candidate::jobId);
 
   private static final class RunQueue {
-    final NavigableSet<Candidate> candidates = new TreeSet<>(ORDER);
+    final JobQueue<Candidate> candidates = new JobQueue<>();
     int runningCount;
     @Nullable Candidate head;
   }
@@ -49,7 +55,11 @@ public final class AdmissionQueue {
   public void addCandidate(Candidate candidate) {
     if (!runningJobIds.contains(candidate.jobId())
         && queued.putIfAbsent(candidate.jobId(), candidate) == null) {
-      updateRun(candidate.runId(), run -> run.candidates.add(candidate));
+      updateRun(
+          candidate.runId(),
+          run ->
+              run.candidates.putJob(
+                  candidate.jobId, candidate, candidate.rank, candidate.work, true));
     }
   }
 
@@ -58,7 +68,8 @@ public final class AdmissionQueue {
     if (heads.isEmpty()) {
       return null;
     }
-    Candidate next = heads.first();
+    Candidate next =
+        requireNonNull(runs.get(heads.first().runId)).candidates.getNextJob(capacity.coreCount());
     int limit = getJobLimit(capacity) * (next.priority() > 0 ? 2 : 1);
     if (runningJobIds.size() >= limit) {
       return null;
@@ -76,7 +87,7 @@ public final class AdmissionQueue {
   public void removeJob(long jobId, String runId) {
     Candidate candidate = queued.remove(jobId);
     if (candidate != null) {
-      updateRun(runId, run -> run.candidates.remove(candidate));
+      updateRun(runId, run -> run.candidates.removeJob(jobId));
     } else if (runningJobIds.remove(jobId)) {
       updateRun(runId, run -> run.runningCount--);
     }
@@ -89,8 +100,8 @@ public final class AdmissionQueue {
       run.head = null;
     }
     change.accept(run);
-    if (!run.candidates.isEmpty()) {
-      Candidate first = run.candidates.first();
+    if (!run.candidates.getRunnableJobs().isEmpty()) {
+      Candidate first = run.candidates.getRunnableJobs().iterator().next();
       if (first.maxRunJobs() == 0 || run.runningCount < first.maxRunJobs()) {
         run.head = first;
         heads.add(first);

@@ -1,32 +1,41 @@
 package io.willow.scheduler;
 
+import io.willow.memory.TaskDemand;
+
 /**
- * Predicts a task's demand from finished tasks of its stage, or else from the stage's last run.
- * Predictions affect speed, never safety: a worker's arbiter decides every grant.
+ * Predicts a task's demand from finished tasks of its stage, or else from the stage's last run, or
+ * else from its input size. Predictions affect speed, never safety: a worker decides every grant.
  *
  * @param usesStagePeak for the {@code peak} baseline: every task gets its stage's largest peak
+ * @param usesHistory true in production. Benchmarks clear it to time a first night with a warm JIT
  * @param errorFactor 1 in production. Benchmarks set 0 to place by task count alone, or another
  *     value to make every prediction wrong by that factor; see journal/packing.md
  */
-public record DemandPredictor(boolean usesStagePeak, double errorFactor) {
-  public static final DemandPredictor DEFAULT = new DemandPredictor(false, 1);
+public record DemandPredictor(boolean usesStagePeak, boolean usesHistory, double errorFactor) {
+  public static final DemandPredictor DEFAULT = new DemandPredictor(false, true, 1);
 
-  public TaskDemand predictDemand(StageProfile current, StageProfile history, long inputBytes) {
-    TaskDemand demand = (current.taskCount() > 0 ? current : history).predictDemand(inputBytes);
-    long peakBytes =
-        usesStagePeak
-            ? Math.max(current.maxPeakBytes(), history.maxPeakBytes())
-            : demand.peakBytes();
-    return new TaskDemand(
-        Math.max(1, (long) (demand.cpuNanos() * errorFactor)), (long) (peakBytes * errorFactor));
+  public TaskDemand predictDemand(StageProfile current, StageProfile history, TaskSlice slice) {
+    if (errorFactor == 0) {
+      return new TaskDemand(1, 0);
+    }
+    StageProfile profile = current.taskCount() > 0 || !usesHistory ? current : history;
+    TaskDemand demand = profile.predictDemand(slice.inputBytes());
+    if (usesStagePeak) {
+      demand =
+          new TaskDemand(
+              demand.cpuNanos(), Math.max(current.maxPeakBytes(), history.maxPeakBytes()));
+    } else if (profile.taskCount() == 0 && slice instanceof TaskSlice.Partitions) {
+      demand = new TaskDemand(demand.cpuNanos(), slice.inputBytes());
+    }
+    return demand.scaleBy(errorFactor, errorFactor);
   }
 
-  /**
-   * Returns the input that {@code coreCount} cores process while a stage's longest task runs. It
-   * adds to a job's critical path, so that a job with a hot key starts early.
-   */
-  public long predictStragglerBytes(StageProfile history, int coreCount) {
-    return (long)
-        (history.maxCpuNanos() * errorFactor * coreCount / StageProfile.DEFAULT_NANOS_PER_BYTE);
+  /** Predicts a stage or a job from its last run, or else from {@code estimatedInputBytes}. */
+  public WorkEstimate predictWork(StageProfile history, long estimatedInputBytes) {
+    return history.taskCount() == 0 || !usesHistory || errorFactor == 0
+        ? WorkEstimate.ofInputBytes(estimatedInputBytes)
+        : new WorkEstimate(
+            (long) (history.cpuNanos() * errorFactor),
+            (long) (history.maxCpuNanos() * errorFactor));
   }
 }

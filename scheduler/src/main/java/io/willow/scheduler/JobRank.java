@@ -1,21 +1,21 @@
 package io.willow.scheduler;
 
 /**
- * Orders jobs for admission and their tasks for cores. A rank is a virtual submission time, and
- * lower runs first. Priority and critical path move it earlier by a bounded amount, so a waiting
- * job eventually precedes every newer one.
+ * A job's virtual submission time; lower runs first. Priority and size move it by a bounded amount,
+ * so a waiting job eventually precedes every newer one.
+ *
+ * @param runMillis the submission time, adjusted by the priority; equal for all jobs of a run
+ * @param millis {@code runMillis}, adjusted by the job's size
  */
-public final class JobRank {
+public record JobRank(long runMillis, long millis) {
   private static final long MILLIS_PER_PRIORITY = 600_000;
-  private static final long MILLIS_PER_DOUBLING = 1_000;
 
-  private JobRank() {}
+  /** Keeps the adjustment for size below the five minutes at which a worker preempts a task. */
+  private static final long MILLIS_PER_DOUBLING = 5_000;
 
-  /** {@code criticalPathBytes} is the work of the job and of its longest chain of dependents. */
-  public static long computeRank(long submittedAtMillis, int priority, long criticalPathBytes) {
-    double doublings = Math.log1p((double) criticalPathBytes) / Math.log(2);
-    return submittedAtMillis
-        - priority * MILLIS_PER_PRIORITY
-        - (long) (doublings * MILLIS_PER_DOUBLING);
+  public static JobRank of(long submittedAtMillis, int priority, WorkEstimate work) {
+    long runMillis = submittedAtMillis - priority * MILLIS_PER_PRIORITY;
+    double doublings = Math.log1p(work.cpuNanos() / 1e6) / Math.log(2);
+    return new JobRank(runMillis, runMillis + (long) (doublings * MILLIS_PER_DOUBLING));
   }
 }

@@ -1,5 +1,6 @@
 package io.willow.scheduler;
 
+import io.willow.memory.TaskDemand;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -17,9 +18,6 @@ public final class TaskPlacement {
 
   /** The assumed slowdown of a task that reads its input from another worker. */
   private static final double REMOTE_READ_FACTOR = 1.2;
-
-  /** The assumed extra time of a task that spills all of its state. */
-  private static final double SPILL_SLOWDOWN = 1;
 
   private final RandomGenerator random;
   private final List<WorkerSlots> freeWorkers = new ArrayList<>();
@@ -40,7 +38,7 @@ public final class TaskPlacement {
   /** Returns the best sampled worker that is {@code eligible}, or null. */
   public @Nullable WorkerSlots chooseWorker(
       TaskDemand demand, List<WorkerSlots> preferred, Predicate<WorkerSlots> eligible) {
-    long cpuNanos = demand.cpuNanos();
+
     List<WorkerSlots> candidates = new ArrayList<>(preferred);
     // A partial Fisher-Yates shuffle samples without replacement.
     for (int index = 0; index < Math.min(SAMPLE_SIZE, freeWorkers.size()); index++) {
@@ -51,13 +49,8 @@ public final class TaskPlacement {
     double bestNanos = Double.POSITIVE_INFINITY;
     for (int index = 0; index < candidates.size(); index++) {
       WorkerSlots worker = candidates.get(index);
-      double queueNanos =
-          (worker.cpuNanos + (double) worker.foreignTaskCount * cpuNanos) / worker.coreCount;
       double finishNanos =
-          queueNanos
-              + cpuNanos
-                  * (index < preferred.size() ? 1 : REMOTE_READ_FACTOR)
-                  * (1 + SPILL_SLOWDOWN * worker.predictSpillFraction(demand));
+          worker.load.predictFinishNanos(demand, index < preferred.size() ? 1 : REMOTE_READ_FACTOR);
       if (worker.freeIndex >= 0 && finishNanos < bestNanos && eligible.test(worker)) {
         best = worker;
         bestNanos = finishNanos;
@@ -87,21 +80,19 @@ public final class TaskPlacement {
 
   public void addTask(WorkerSlots worker, TaskDemand demand) {
     worker.taskCount++;
-    worker.cpuNanos += demand.cpuNanos();
-    worker.byteNanos += demand.getByteNanos();
+    worker.load.addTask(demand);
     updateFreeWorkers(worker);
   }
 
   public void removeTask(WorkerSlots worker, TaskDemand demand) {
     worker.taskCount--;
-    worker.cpuNanos -= demand.cpuNanos();
-    worker.byteNanos -= demand.getByteNanos();
+    worker.load.removeTask(demand);
     updateFreeWorkers(worker);
   }
 
-  /** Records the number of unfinished tasks of all coordinators that a heartbeat reported. */
-  public void setReportedTaskCount(WorkerSlots worker, int taskCount) {
-    worker.foreignTaskCount = Math.max(0, taskCount - worker.taskCount);
+  public void applyReport(WorkerSlots worker, WorkerReport report) {
+    worker.foreignTaskCount = Math.max(0, report.taskCount() - worker.taskCount);
+    worker.load.applyReport(report);
   }
 
   private void updateFreeWorkers(WorkerSlots worker) {

@@ -12,9 +12,9 @@ class AdmissionQueueTest {
 
   @Test
   void runAtItsLimitDoesNotBlockOtherRuns() {
-    queue.addCandidate(new AdmissionQueue.Candidate(1, 20, 0, "limited", 1));
-    queue.addCandidate(new AdmissionQueue.Candidate(2, 10, 0, "limited", 1));
-    queue.addCandidate(new AdmissionQueue.Candidate(3, 30, 0, "other", 0));
+    queue.addCandidate(createCandidate(1, 20, 0, "limited", 1));
+    queue.addCandidate(createCandidate(2, 10, 0, "limited", 1));
+    queue.addCandidate(createCandidate(3, 30, 0, "other", 0));
 
     assertThat(queue.admitNext(CAPACITY).jobId()).isEqualTo(2);
     assertThat(queue.admitNext(CAPACITY).jobId()).isEqualTo(3);
@@ -27,10 +27,8 @@ class AdmissionQueueTest {
   void higherPriorityIsAdmittedToSaturatedCluster() {
     IntStream.range(0, AdmissionQueue.getJobLimit(CAPACITY))
         .forEach(jobId -> queue.markRunning(jobId, "night"));
-    queue.addCandidate(
-        new AdmissionQueue.Candidate(1_000, JobRank.computeRank(0, 0, 1L << 40), 0, "night", 0));
-    queue.addCandidate(
-        new AdmissionQueue.Candidate(1_001, JobRank.computeRank(60_000, 1, 1), 1, "urgent", 0));
+    queue.addCandidate(createCandidate(1_000, 0, 0, "night", 0));
+    queue.addCandidate(createCandidate(1_001, 60_000, 1, "urgent", 0));
 
     assertThat(queue.admitNext(CAPACITY).jobId()).isEqualTo(1_001);
     assertThat(queue.admitNext(CAPACITY)).isNull();
@@ -38,7 +36,18 @@ class AdmissionQueueTest {
 
   @Test
   void waitingJobEventuallyPrecedesNewerUrgentJobs() {
-    assertThat(JobRank.computeRank(0, 0, 1))
-        .isLessThan(JobRank.computeRank(3_600_000, 1, 1L << 50));
+    assertThat(JobRank.of(0, 0, new WorkEstimate(Long.MAX_VALUE, 0)).millis())
+        .isLessThan(JobRank.of(3_600_000, 1, WorkEstimate.ZERO).millis());
+  }
+
+  private static AdmissionQueue.Candidate createCandidate(
+      long jobId, long submittedAtMillis, int priority, String runId, int maxRunJobs) {
+    return new AdmissionQueue.Candidate(
+        jobId,
+        JobRank.of(submittedAtMillis, priority, WorkEstimate.ZERO),
+        WorkEstimate.ZERO,
+        priority,
+        runId,
+        maxRunJobs);
   }
 }

@@ -2,6 +2,9 @@ package io.willow.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.memory.Forecast;
+import io.willow.memory.MemoryCurve;
+import io.willow.memory.TaskDemand;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -44,6 +47,43 @@ class TaskPlacementTest {
         .isSameAs(empty);
     assertThat(placement.chooseWorker(new TaskDemand(1_000, 10), List.of(), _ -> true))
         .isSameAs(full);
+  }
+
+  @Test
+  void avoidsWorkerWhoseForecastShowsTasksOfAnotherCoordinator() {
+    List<WorkerSlots> workers = addWorkers(2);
+    placement.addTask(workers.getLast(), DEMAND);
+    placement.applyReport(
+        workers.getFirst(), new WorkerReport(1, new Forecast(5_000, 1, new long[0], 0), 0, 0));
+    assertThat(placement.chooseWorker(DEMAND, List.of(), _ -> true)).isSameAs(workers.getLast());
+  }
+
+  @Test
+  void alignsThePeakOfATaskWithTheTroughOfAForecast() {
+    List<WorkerSlots> workers = addWorkers(2);
+    placement.applyReport(
+        workers.getFirst(),
+        new WorkerReport(1, new Forecast(0, 500, new long[] {900, 0}, 0), 0, 0));
+    placement.applyReport(
+        workers.getLast(), new WorkerReport(1, new Forecast(0, 500, new long[] {0, 900}, 0), 0, 0));
+    TaskDemand latePeak = new TaskDemand(1_000, new MemoryCurve(0, 0, 900, 900), 1, 0);
+    TaskDemand earlyPeak = new TaskDemand(1_000, new MemoryCurve(900, 900, 0, 0), 1, 0);
+    assertThat(placement.chooseWorker(latePeak, List.of(), _ -> true)).isSameAs(workers.getFirst());
+    assertThat(placement.chooseWorker(earlyPeak, List.of(), _ -> true)).isSameAs(workers.getLast());
+  }
+
+  @Test
+  void sendsOnlyTasksWithoutOutputToAFullWorkerWithASlowDisk() {
+    List<WorkerSlots> workers = addWorkers(2);
+    placement.applyReport(workers.getFirst(), new WorkerReport(0, Forecast.IDLE, 1_000, 1_000_000));
+    placement.applyReport(
+        workers.getLast(), new WorkerReport(0, Forecast.IDLE, 1_000, 1_000_000_000));
+    placement.addTask(workers.getLast(), DEMAND);
+    assertThat(
+            placement.chooseWorker(
+                new TaskDemand(1_000, MemoryCurve.ZERO, 1, 500), List.of(), _ -> true))
+        .isSameAs(workers.getLast());
+    assertThat(placement.chooseWorker(DEMAND, List.of(), _ -> true)).isSameAs(workers.getFirst());
   }
 
   private List<WorkerSlots> addWorkers(int count) {

@@ -178,7 +178,7 @@ public final class Worker implements AutoCloseable {
         environment.memory().getStatistics(),
         Path.of(info.dataDirectory()).toFile().getUsableSpace(),
         environment.blocks().getStoredBytes(),
-        tasks.computeForecast(info.cores()));
+        environment.memory().computeForecast());
   }
 
   private void broadcastEvent(WorkerEvent event) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.columnar.DataType;
 import io.willow.memory.MemoryConfig;
+import io.willow.memory.TaskDemand;
 import io.willow.plan.Expression;
 import io.willow.plan.PlanNode;
 import io.willow.plan.ScalarFunction;
@@ -102,7 +103,9 @@ class WorkerTest {
           new WorkerCommand.StartTasks(
               JOB_ID,
               epoch,
-              List.of(new TaskAssignment(id, inputs, new TaskResources(0, 0, 0, 0), List.of()))));
+              List.of(
+                  new TaskAssignment(
+                      id, inputs, new TaskResources(0, 0, new TaskDemand(0, 0)), List.of()))));
       return id;
     }
 

@@ -7,19 +7,19 @@ import io.willow.coordinator.runtime.ControlContext;
 import io.willow.coordinator.state.Job;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerEvent;
+import io.willow.scheduler.JobQueue;
 import io.willow.scheduler.WorkerSlots;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,8 @@ public final class DriverManager implements WorkerRegistry.Listener {
   private final JobPreparer preparer;
   private final Runnable queryListener;
   private final Map<Long, JobDriver> drivers = new LinkedHashMap<>();
-  private final NavigableSet<JobDriver> runnableDrivers = new TreeSet<>(RANK_ORDER);
+  private final JobQueue<JobDriver> queue = new JobQueue<>();
+  private final Collection<JobDriver> runnableDrivers = queue.getRunnableJobs();
   private final SequencedMap<Long, JobProgress> endedJobs = new LinkedHashMap<>();
 
   /** Kept until their job ends, to release it on workers that no later driver has reached. */
@@ -121,11 +122,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
   }
 
   private void onDriverChanged(JobDriver driver) {
-    if (driver.hasRunnableTask()) {
-      runnableDrivers.add(driver);
-    } else {
-      runnableDrivers.remove(driver);
-    }
+    driver.updateQueue(queue);
     preparingDrivers.remove(driver);
     if (canPrepareJob()) {
       preparationRound.request();
@@ -153,8 +150,11 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   private boolean canStartTask() {
     return !runnableDrivers.isEmpty()
-        && (context.workers().getPlacement().hasFreeSlot()
-            || runnableDrivers.first().mayExceedSlots());
+        && (context.workers().getPlacement().hasFreeSlot() || getNextDriver().mayExceedSlots());
+  }
+
+  private JobDriver getNextDriver() {
+    return queue.getNextJob(context.workers().getCapacity().coreCount());
   }
 
   private void startTasks() {
@@ -169,11 +169,11 @@ public final class DriverManager implements WorkerRegistry.Listener {
         context.workers().getTopology().getGroupCount() > 1
             ? context.workers().getPlacement().sampleFreeWorker()
             : null;
-    return runnableDrivers.stream()
+    return Stream.concat(Stream.of(getNextDriver()), runnableDrivers.stream())
         .limit(getBacklogLimit())
         .filter(driver -> worker == null || driver.acceptsWorker(worker))
         .findFirst()
-        .orElseGet(runnableDrivers::first);
+        .orElseGet(this::getNextDriver);
   }
 
   private int getBacklogLimit() {

@@ -3,7 +3,7 @@ package io.willow.coordinator.driver;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.membership.WorkerTopology;
 import io.willow.coordinator.runtime.ControlContext;
-import io.willow.scheduler.TaskDemand;
+import io.willow.memory.TaskDemand;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.WorkerSlots;
 import java.util.ArrayList;

@@ -20,8 +20,10 @@ import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.ClusterCapacity;
+import io.willow.scheduler.JobQueue;
 import io.willow.scheduler.JobRank;
 import io.willow.scheduler.StageSizing;
+import io.willow.scheduler.WorkEstimate;
 import io.willow.scheduler.WorkerSlots;
 import java.util.Collection;
 import java.util.Collections;
@@ -76,7 +78,7 @@ public final class JobDriver {
   private @Nullable Prepared prepared;
   private List<StageExecution> runnableStages = List.of();
   private @Nullable String waitReason = "Not planned yet";
-  private long rank;
+  private JobRank rank = new JobRank(0, 0);
 
   JobDriver(
       ControlContext context, JobPreparer preparer, Job job, Consumer<JobDriver> changeListener) {
@@ -98,7 +100,22 @@ public final class JobDriver {
 
   /** Constant once the job is prepared. */
   long getRank() {
-    return rank;
+    return rank.millis();
+  }
+
+  /** Records the job's remaining work, and whether it has a runnable task, in {@code queue}. */
+  void updateQueue(JobQueue<JobDriver> queue) {
+    if (phase == Phase.RUNNING) {
+      WorkEstimate work =
+          requireNonNull(prepared)
+              .graph()
+              .getRemainingWork()
+              .addDependents(
+                  job.spec().downstreamBytes(), context.workers().getCapacity().coreCount());
+      queue.putJob(job.id(), this, rank, work, hasRunnableTask());
+    } else {
+      queue.removeJob(job.id());
+    }
   }
 
   boolean isQuery() {
@@ -157,27 +174,16 @@ public final class JobDriver {
     if (assignment.planFingerprint() == preparedJob.fingerprint()) {
       assignment.layouts().forEach((stageId, layout) -> graph.getStage(stageId).setLayout(layout));
     }
-    long stragglerBytes =
-        graph.getStages().stream()
-            .mapToLong(
-                stage ->
-                    context
-                        .predictor()
-                        .predictStragglerBytes(
-                            context.state().profiles().getProfile(stage.profileKey),
-                            context.workers().getCapacity().coreCount()))
-            .sum();
-    rank =
-        JobRank.computeRank(
-            run.submittedAtMillis(),
-            run.spec().priority(),
-            graph.getScanBytes() + stragglerBytes + job.spec().downstreamBytes());
+    graph
+        .getStages()
+        .forEach(stage -> stage.predictWork(context.predictor(), context.state().profiles()));
+    rank = JobRank.of(run.submittedAtMillis(), run.spec().priority(), graph.getRemainingWork());
     JobExecution execution =
         new JobExecution(
             context,
             job.id(),
             assignment.epoch(),
-            rank,
+            rank.millis(),
             graph,
             new JobAffinity(context, graph.getScanBytes(), run.spec().priority()),
             () -> applyEvent(() -> {}));
@@ -254,7 +260,11 @@ public final class JobDriver {
       return;
     }
     if (current.graph().isComplete() && !isQuery()) {
-      context.proposer().propose(new Command.SaveProfiles(current.graph().collectProfiles()));
+      context
+          .proposer()
+          .propose(
+              new Command.SaveProfiles(
+                  current.graph().collectProfiles(job.spec().getProfileKey())));
       List<WrittenBlock> blocks =
           current.graph().getFinalOutputs().stream()
               .flatMap(output -> output.blocks().stream())

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.ControlContext;
 import io.willow.coordinator.state.JobOutcome;
+import io.willow.memory.TaskDemand;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
@@ -14,7 +15,6 @@ import io.willow.rpc.control.TaskResources;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.ClusterCapacity;
-import io.willow.scheduler.TaskDemand;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkerSlots;
@@ -182,10 +182,7 @@ final class JobExecution {
         worker,
         stage,
         new TaskAssignment(
-            id,
-            inputs,
-            new TaskResources(rank, maxRowBytes, demand.peakBytes(), demand.cpuNanos()),
-            replicaCandidates));
+            id, inputs, new TaskResources(rank, maxRowBytes, demand), replicaCandidates));
     startedTaskCount++;
     taskRetryCount += task.startCount++ > 0 ? 1 : 0;
     addAttempt(stage, task, id, worker);
@@ -198,7 +195,7 @@ final class JobExecution {
         .predictDemand(
             stage.statistics.profile,
             context.state().profiles().getProfile(stage.profileKey),
-            task.slice.inputBytes());
+            task.slice);
   }
 
   private WorkerSession getSession(WorkerSlots slots) {
@@ -271,7 +268,7 @@ final class JobExecution {
     if (!task.isCounted) {
       task.isCounted = true;
       stage.statistics.addTask(
-          task.slice, attempt == null ? 0 : attempt.demand().peakBytes(), result);
+          task.slice, attempt == null ? 0 : attempt.demand().getPeakBytes(), result);
     }
     if (stage.isComplete()) {
       stage.producers.forEach(this::releaseIfConsumed);

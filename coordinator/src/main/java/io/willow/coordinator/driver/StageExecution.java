@@ -8,7 +8,10 @@ import io.willow.coordinator.planning.Fingerprints;
 import io.willow.coordinator.state.StageLayout;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.MapLocations;
+import io.willow.scheduler.DemandPredictor;
+import io.willow.scheduler.ProfileStore;
 import io.willow.scheduler.TaskSlice;
+import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -31,6 +34,8 @@ final class StageExecution {
   /** Matches the literals in a plan's text, and the digits in table names, but no column index. */
   private static final Pattern LITERAL = Pattern.compile("'[^']*'|(?<![#\\d])\\d+");
 
+  private static final int SMALL_PAGE_BYTES = 64 << 10;
+
   final PreparedStage plan;
 
   /** Equal for this stage on another night, whose statement differs only in its literals. */
@@ -45,6 +50,11 @@ final class StageExecution {
   private List<Task> tasks = List.of();
   private @Nullable StageLayout layout;
   private @Nullable MapLocations locations;
+  private WorkEstimate work = WorkEstimate.ZERO;
+
+  /** Each stage is assumed to halve its input, since exact sizes are known only when it ends. */
+  private final long estimatedInputBytes;
+
   private int outputCount;
   private int outputVersion;
 
@@ -57,6 +67,9 @@ final class StageExecution {
   StageExecution(PreparedStage plan, List<StageExecution> producers) {
     this.plan = plan;
     this.producers = producers;
+    estimatedInputBytes =
+        plan.getSplitBytes().sum()
+            + producers.stream().mapToLong(producer -> producer.estimatedInputBytes / 2).sum();
     // A daily and a monthly job may share a statement, but not their largest task.
     int sizeClass = Long.numberOfLeadingZeros(plan.getSplitBytes().sum());
     profileKey =
@@ -66,6 +79,14 @@ final class StageExecution {
                         + producers.stream().map(producer -> producer.profileKey).toList()
                         + sizeClass)
                     .getBytes(UTF_8)));
+  }
+
+  void predictWork(DemandPredictor predictor, ProfileStore profiles) {
+    work = predictor.predictWork(profiles.getProfile(profileKey), estimatedInputBytes);
+  }
+
+  WorkEstimate getRemainingWork() {
+    return layout == null ? work : work.getRemainder(pendingTasks.size(), tasks.size());
   }
 
   void setLayout(StageLayout newLayout) {
@@ -183,6 +204,7 @@ final class StageExecution {
         statistics.predictionErrorBytes / Math.max(1, statistics.profile.taskCount()),
         statistics.spilledBytes,
         statistics.pauseCount,
+        statistics.getUsage(plan.minimumBytes().applyAsLong(SMALL_PAGE_BYTES)),
         waitReasons);
   }
 }

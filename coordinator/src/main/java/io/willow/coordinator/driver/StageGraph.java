@@ -8,6 +8,7 @@ import io.willow.scheduler.StageProfile;
 import io.willow.scheduler.StageShape;
 import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.TaskSlice;
+import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -136,11 +137,26 @@ final class StageGraph {
         .toList();
   }
 
-  Map<Long, StageProfile> collectProfiles() {
+  WorkEstimate getRemainingWork() {
+    WorkEstimate work = WorkEstimate.ZERO;
+    for (StageExecution stage : stages.values()) {
+      work = work.append(stage.getRemainingWork());
+    }
+    return work;
+  }
+
+  /** Returns the profile of each stage, and the size of the whole job under {@code jobKey}. */
+  Map<Long, StageProfile> collectProfiles(long jobKey) {
     Map<Long, StageProfile> profiles = new LinkedHashMap<>();
-    stages.values().stream()
-        .filter(stage -> stage.statistics.profile.taskCount() > 0)
-        .forEach(stage -> profiles.put(stage.profileKey, stage.statistics.profile));
+    WorkEstimate work = WorkEstimate.ZERO;
+    for (StageExecution stage : stages.values()) {
+      StageProfile profile = stage.statistics.profile;
+      if (profile.taskCount() > 0) {
+        work = work.append(new WorkEstimate(profile.cpuNanos(), profile.maxCpuNanos()));
+        profiles.put(stage.profileKey, profile);
+        profiles.put(jobKey, work.toProfile());
+      }
+    }
     return profiles;
   }
 

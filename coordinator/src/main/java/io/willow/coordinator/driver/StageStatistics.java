@@ -1,11 +1,14 @@
 package io.willow.coordinator.driver;
 
+import io.willow.api.StageUsage;
+import io.willow.memory.MemoryCurve;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.StageProfile;
-import io.willow.scheduler.TaskDemand;
+import io.willow.scheduler.TaskObservation;
 import io.willow.scheduler.TaskSlice;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /** Totals over the first successful attempt of each task of a stage. */
 final class StageStatistics {
@@ -14,6 +17,9 @@ final class StageStatistics {
 
   StageProfile profile = StageProfile.EMPTY;
   long predictionErrorBytes;
+  long inputBytes;
+  long scanBytes;
+  long maxTaskInputBytes;
   long outputRows;
   long outputBytes;
   long maxRowBytes;
@@ -38,19 +44,45 @@ final class StageStatistics {
     }
     var task = result.statistics();
     long taskActiveNanos = task.cpuNanos() + task.diskWaitNanos() + task.inputWaitNanos();
+    boolean wasShort = task.shrinkCount() > 0;
     // A reducer that had to shrink would have held about its whole input.
     long peakBytes =
-        task.shrinkCount() > 0 && slice instanceof TaskSlice.Partitions
+        wasShort && slice instanceof TaskSlice.Partitions
             ? Math.max(task.peakBytes(), slice.inputBytes())
             : task.peakBytes();
-    profile = profile.addTask(slice.inputBytes(), new TaskDemand(task.cpuNanos(), peakBytes));
+    profile =
+        profile.addTask(
+            new TaskObservation(
+                slice.inputBytes(),
+                task.cpuNanos(),
+                task.cpuNanos() + task.diskWaitNanos(),
+                task.memoryCurve().scaleToPeak(peakBytes),
+                wasShort,
+                result.encodedBytes()));
     predictionErrorBytes += Math.abs(predictedPeakBytes - peakBytes);
+    inputBytes += slice.inputBytes();
+    scanBytes += slice instanceof TaskSlice.Splits ? slice.inputBytes() : 0;
+    maxTaskInputBytes = Math.max(maxTaskInputBytes, slice.inputBytes());
     outputRows += result.rowCount();
     maxRowBytes = Math.max(maxRowBytes, result.maxRowBytes());
     activeNanos += taskActiveNanos;
     maxActiveNanos = Math.max(maxActiveNanos, taskActiveNanos);
     pauseCount += task.pauseCount();
     spilledBytes += task.spilledBytes();
+  }
+
+  StageUsage getUsage(long minimumBytes) {
+    MemoryCurve memory = profile.totalMemory();
+    return new StageUsage(
+        inputBytes,
+        scanBytes,
+        maxTaskInputBytes,
+        profile.outputBytes(),
+        minimumBytes,
+        LongStream.range(0, MemoryCurve.PHASE_COUNT)
+            .mapToObj(phase -> memory.getBytes(phase) / Math.max(1, profile.taskCount()))
+            .toList(),
+        profile.sensitivity().shortGrant().taskCount());
   }
 
   /** Predicts the time on a core or waiting for I/O, which excludes queueing and pauses. */

@@ -1,9 +1,9 @@
 package io.willow.coordinator.driver;
 
 import io.willow.coordinator.membership.WorkerSession;
+import io.willow.memory.TaskDemand;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WrittenBlock;
-import io.willow.scheduler.TaskDemand;
 import io.willow.scheduler.TaskSlice;
 import java.util.ArrayList;
 import java.util.List;

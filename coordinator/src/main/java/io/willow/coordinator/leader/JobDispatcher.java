@@ -11,6 +11,7 @@ import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.scheduler.AdmissionQueue;
 import io.willow.scheduler.JobRank;
+import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -82,14 +83,17 @@ public final class JobDispatcher {
               .filter(Objects::nonNull)
               .mapToLong(TableVersion::getSizeBytes)
               .sum();
-      long rank =
-          JobRank.computeRank(
-              run.submittedAtMillis(),
-              run.spec().priority(),
-              inputBytes + job.spec().downstreamBytes());
+      WorkEstimate work =
+          context
+              .predictor()
+              .predictWork(
+                  context.state().profiles().getProfile(job.spec().getProfileKey()), inputBytes)
+              .addDependents(
+                  job.spec().downstreamBytes(), context.workers().getCapacity().coreCount());
+      JobRank rank = JobRank.of(run.submittedAtMillis(), run.spec().priority(), work);
       queue.addCandidate(
           new AdmissionQueue.Candidate(
-              job.id(), rank, run.spec().priority(), job.runId(), run.spec().maxJobs()));
+              job.id(), rank, work, run.spec().priority(), job.runId(), run.spec().maxJobs()));
     }
     admissionRound.request();
   }

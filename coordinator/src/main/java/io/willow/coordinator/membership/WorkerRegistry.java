@@ -7,6 +7,7 @@ import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.TaskPlacement;
+import io.willow.scheduler.WorkerReport;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -175,8 +176,13 @@ public final class WorkerRegistry {
       worker.heartbeat = heartbeat;
       adjustHeartbeatInterval(worker);
       var tasks = heartbeat.memory().tasks();
-      placement.setReportedTaskCount(
-          worker.getSlots(), tasks.queuedCount() + tasks.admittedCount());
+      placement.applyReport(
+          worker.getSlots(),
+          new WorkerReport(
+              tasks.queuedCount() + tasks.admittedCount(),
+              heartbeat.forecast(),
+              heartbeat.memory().pages().unpinnedBytes(),
+              heartbeat.memory().spill().writeBytesPerSecond()));
     }
     return true;
   }

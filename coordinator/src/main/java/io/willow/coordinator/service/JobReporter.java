@@ -99,6 +99,7 @@ final class JobReporter {
     return new JobDetail(
         access.call(control -> createStatus(control, job, progress)),
         job.spec().describeStatement(),
+        job.spec().inputs(),
         progress == null ? List.of() : inspector.addWaitReasons(job.id(), progress.stages()));
   }
 

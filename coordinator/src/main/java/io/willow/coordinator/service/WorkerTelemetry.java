@@ -92,12 +92,12 @@ public final class WorkerTelemetry {
     long nowMillis = loop.getWallClockMillis();
     if (history.samples.isEmpty()
         || nowMillis - history.samples.getLast().timeMillis() >= SAMPLE_INTERVAL_MILLIS) {
-      long[] forecast = heartbeat.forecast().memoryBytes();
+
       history.samples.add(
           new MemorySample(
               nowMillis,
               grants.grantedBytes(),
-              forecast.length == 0 ? 0 : forecast[0],
+              heartbeat.forecast().getMemoryBytesAfter(0),
               grants.poolBytes(),
               history.total.spilledBytes(),
               history.total.pauseCount()));

@@ -1,6 +1,9 @@
 package io.willow.coordinator.state;
 
+import io.willow.memory.MemoryCurve;
 import io.willow.rpc.codec.RecordMigration;
+import io.willow.scheduler.GrantSensitivity;
+import io.willow.scheduler.StageProfile;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -8,9 +11,32 @@ import java.util.Map;
 /** The versions of the stored format of log entries and snapshots. See docs/stored-formats.md. */
 final class FormatHistory {
   /** Append only: element {@code i} is the record whose change created version {@code i + 2}. */
-  private static final List<RecordMigration<?, ?>> CHANGES = List.of();
+  private static final List<RecordMigration<?, ?>> CHANGES =
+      List.of(
+          new RecordMigration<>(StageProfile.class, StageProfileV1.class, StageProfileV1::migrate));
 
   static final int CURRENT_VERSION = CHANGES.size() + 1;
+
+  private record StageProfileV1(
+      int taskCount,
+      long inputBytes,
+      long cpuNanos,
+      long maxCpuNanos,
+      long totalPeakBytes,
+      long maxPeakBytes) {
+    StageProfile migrate() {
+      return new StageProfile(
+          taskCount,
+          inputBytes,
+          cpuNanos,
+          maxCpuNanos,
+          totalPeakBytes,
+          maxPeakBytes,
+          MemoryCurve.ofConstant(totalPeakBytes),
+          GrantSensitivity.UNKNOWN,
+          0);
+    }
+  }
 
   private FormatHistory() {}
 

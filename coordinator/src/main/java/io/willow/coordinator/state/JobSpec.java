@@ -33,6 +33,11 @@ public record JobSpec(
   /** A statement that failed before submission. It is recorded so that dependents are skipped. */
   public record Invalid(String text, String error) implements Statement {}
 
+  /** Returns the key of the job's size on its last run. A collision only affects the job order. */
+  public long getProfileKey() {
+    return name.hashCode();
+  }
+
   public String describeStatement() {
     return switch (statement) {
       case Sql sql -> sql.text();

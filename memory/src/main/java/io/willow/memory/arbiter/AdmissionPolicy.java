@@ -3,6 +3,7 @@ package io.willow.memory.arbiter;
 import io.willow.memory.MemoryPolicy;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskState;
+import java.util.function.LongSupplier;
 
 /** Decides when a queued task starts and when a paused task resumes. */
 final class AdmissionPolicy {
@@ -15,11 +16,20 @@ final class AdmissionPolicy {
   private final ArbiterSettings settings;
   private final Arbiter arbiter;
   private final TaskTable tasks;
+  private final Forecaster forecaster;
+  private final LongSupplier clock;
 
-  AdmissionPolicy(ArbiterSettings settings, Arbiter arbiter, TaskTable tasks) {
+  AdmissionPolicy(
+      ArbiterSettings settings,
+      Arbiter arbiter,
+      TaskTable tasks,
+      Forecaster forecaster,
+      LongSupplier clock) {
     this.settings = settings;
     this.arbiter = arbiter;
     this.tasks = tasks;
+    this.forecaster = forecaster;
+    this.clock = clock;
   }
 
   /** Returns the irrevocable reservation of a task, given the budget for all tasks. */
@@ -73,16 +83,18 @@ final class AdmissionPolicy {
     if (minimumsBytes > arbiter.budgetBytes() / OPTIONAL_MINIMUMS_DIVISOR) {
       return false;
     }
-    long growthBytes = Math.max(task.minimumBytes, capPrediction(task));
-    for (ScheduledTask admitted : tasks.getAdmittedTasks()) {
-      growthBytes +=
-          Math.max(0, capPrediction(admitted) - admitted.minimumBytes - admitted.revocableBytes);
-    }
-    return growthBytes <= arbiter.getUnclaimedBytes();
+    return isPredictedToFit(task);
   }
 
-  private long capPrediction(ScheduledTask task) {
-    return Math.min(task.spec.predictedPeakBytes(), settings.capacityBytes());
+  /** Returns whether the memory curves of {@code task} and the admitted tasks fit at all times. */
+  private boolean isPredictedToFit(ScheduledTask task) {
+    long availableBytes = arbiter.getUnclaimedBytes();
+    for (ScheduledTask admitted : tasks.getAdmittedTasks()) {
+      availableBytes += admitted.minimumBytes + admitted.revocableBytes;
+    }
+    return task.minimumBytes <= arbiter.getUnclaimedBytes()
+        && forecaster.predictCombinedPeak(task, tasks.getAdmittedTasks(), clock.getAsLong())
+            <= availableBytes;
   }
 
   /** Returns whether {@code task}, the oldest paused task, is now among those that never pause. */

@@ -25,6 +25,12 @@ public final class ScheduledTask extends Account {
   /** Whether the task has yet to see a revocation or cancellation, and so gets the next core. */
   boolean urgent;
 
+  /** The most revocable memory that the task has asked to hold. */
+  long peakRequestedBytes;
+
+  /** Whether a request of the task was not granted at once, or its memory was revoked. */
+  boolean wasShort;
+
   ScheduledTask(TaskSpec spec, long sequence, long minimumBytes, TaskDriver driver, long nowNanos) {
     super(spec.age(), sequence, minimumBytes, 1);
     this.spec = spec;

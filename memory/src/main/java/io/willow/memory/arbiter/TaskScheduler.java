@@ -10,6 +10,7 @@ import static io.willow.memory.TaskState.WAITING_FOR_GRANT;
 import static io.willow.memory.TaskState.WAITING_FOR_INPUT;
 
 import io.willow.memory.AdmissionRefusedException;
+import io.willow.memory.Forecast;
 import io.willow.memory.MemoryPolicy;
 import io.willow.memory.MemoryStatistics;
 import io.willow.memory.TaskSpec;
@@ -41,6 +42,7 @@ public final class TaskScheduler {
   private final Arbiter arbiter;
   private final TaskTable tasks;
   private final AdmissionPolicy admission;
+  private final Forecaster forecaster = new Forecaster();
 
   /** A stack, so that the region most likely to be in a CPU cache is reused first. */
   private final ArrayDeque<Integer> freeScratchRegions = new ArrayDeque<>();
@@ -54,7 +56,7 @@ public final class TaskScheduler {
     this.clock = clock;
     this.arbiter = new Arbiter(settings, clock);
     this.tasks = new TaskTable(clock);
-    this.admission = new AdmissionPolicy(settings, arbiter, tasks);
+    this.admission = new AdmissionPolicy(settings, arbiter, tasks, forecaster, clock);
     for (int region = 0; region < settings.scratchRegionCount(); region++) {
       freeScratchRegions.add(region);
     }
@@ -93,6 +95,7 @@ public final class TaskScheduler {
     }
     releaseScratchRegion(task);
     tasks.transition(task, FINISHED);
+    forecaster.observeFinishedTask(task, clock.getAsLong());
     arbiter.closeAccount(task);
     if (tasks.countTasks(PAUSED) > 0 && admission.mustResume(tasks.getTasks(PAUSED).first())) {
       resume(tasks.getTasks(PAUSED).first());
@@ -136,7 +139,12 @@ public final class TaskScheduler {
    * GrantResult#PENDING} a task suspends as {@code WAITING_FOR_GRANT}.
    */
   public GrantResult request(Account account, long bytes, long preferredBytes) {
+    long requestedBytes = account.revocableBytes + bytes;
     GrantResult result = arbiter.request(account, bytes, preferredBytes);
+    if (account instanceof ScheduledTask task) {
+      task.peakRequestedBytes = Math.max(task.peakRequestedBytes, requestedBytes);
+      task.wasShort |= result != GrantResult.GRANTED;
+    }
     if (result != GrantResult.GRANTED) {
       assignCores();
     }
@@ -237,6 +245,7 @@ public final class TaskScheduler {
       tasks.transition(task, RUNNABLE);
     }
     if (task.isVictim()) {
+      task.wasShort = true;
       signalUrgently(task);
     }
   }
@@ -432,6 +441,10 @@ public final class TaskScheduler {
     List<ScheduledTask> result = new ArrayList<>(tasks.getAdmittedTasks());
     result.addAll(tasks.getTasks(QUEUED));
     return result;
+  }
+
+  public Forecast computeForecast() {
+    return forecaster.computeForecast(listTasks(), settings.cores(), clock.getAsLong());
   }
 
   /** Returns the ledger, with {@code fixedBytes} of permanent buffers counted as minimums. */

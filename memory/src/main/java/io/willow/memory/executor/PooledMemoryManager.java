@@ -1,6 +1,7 @@
 package io.willow.memory.executor;
 
 import io.willow.memory.AdmissionRefusedException;
+import io.willow.memory.Forecast;
 import io.willow.memory.GatherPage;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryManager;
@@ -192,6 +193,11 @@ public final class PooledMemoryManager implements MemoryManager {
   @Override
   public List<TaskStatistics> listTasks() {
     return listHandles().stream().map(TaskHandle::getStatistics).toList();
+  }
+
+  @Override
+  public Forecast computeForecast() {
+    return schedulerLock.call(TaskScheduler::computeForecast);
   }
 
   private List<TaskHandle<?>> listHandles() {

@@ -334,6 +334,7 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
                 scheduled.minimumBytes(),
                 getGrantedBytes(),
                 memory.peakBytes(),
+                memory.memoryCurve(),
                 sumNanos(TaskState.RUNNING),
                 sumNanos(TaskState.QUEUED, TaskState.RUNNABLE),
                 sumNanos(TaskState.WAITING_FOR_DISK),

@@ -1,6 +1,8 @@
 package io.willow.memory.executor;
 
+import io.willow.memory.MemoryCurve;
 import io.willow.memory.Reservation;
+import io.willow.memory.TaskState;
 import io.willow.memory.arbiter.GrantResult;
 import io.willow.memory.arbiter.ScheduledTask;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ final class TaskMemory {
   private final List<TaskReservation> reservations = new ArrayList<>();
   private final AtomicLong spilledBytes = new AtomicLong();
 
+  private final MemoryCurveRecorder curveRecorder = new MemoryCurveRecorder();
   private long unassignedMinimumBytes;
 
   /** The sum of the reservations' bytes above their minimums. */
@@ -34,6 +37,7 @@ final class TaskMemory {
   private boolean revoking;
 
   private volatile long peakBytes;
+  private volatile MemoryCurve memoryCurve = MemoryCurve.ZERO;
   private volatile long shrinkCount;
 
   /** {@code grantWaiter} suspends the task until its pending request is decided. */
@@ -47,6 +51,7 @@ final class TaskMemory {
     this.revocationTimer = new RevocationTimer(services, account);
     this.unassignedMinimumBytes = minimumBytes;
     this.peakBytes = minimumBytes;
+    curveRecorder.recordBytes(0, minimumBytes);
   }
 
   Reservation newReservation(String name, long reservationMinimumBytes) {
@@ -121,11 +126,20 @@ final class TaskMemory {
         return false;
       }
     }
-    assignedBytes += bytes;
+    addAssignedBytes(bytes);
     if (minimumBytes + assignedBytes > peakBytes) {
       peakBytes = minimumBytes + assignedBytes;
     }
     return true;
+  }
+
+  private void addAssignedBytes(long bytes) {
+    assignedBytes += bytes;
+    curveRecorder.recordBytes(getCpuNanos(), minimumBytes + assignedBytes);
+  }
+
+  private long getCpuNanos() {
+    return account.getNanosIn(TaskState.RUNNING, schedulerLock.getNowNanos());
   }
 
   private void requestFromArbiter(long bytes) {
@@ -139,7 +153,7 @@ final class TaskMemory {
   }
 
   private void release(long bytes) {
-    assignedBytes -= bytes;
+    addAssignedBytes(-bytes);
     if (account.isVictim()) {
       releaseSurplus(0);
     } else if (getSurplusBytes() > 2 * getTargetSurplusBytes()) {
@@ -175,6 +189,7 @@ final class TaskMemory {
 
   void closeReservations() {
     List.copyOf(reservations).forEach(Reservation::close);
+    memoryCurve = curveRecorder.createCurve(getCpuNanos());
   }
 
   boolean isRevoking() {
@@ -183,6 +198,10 @@ final class TaskMemory {
 
   long unassignedMinimumBytes() {
     return unassignedMinimumBytes;
+  }
+
+  MemoryCurve memoryCurve() {
+    return memoryCurve;
   }
 
   long peakBytes() {

@@ -596,7 +596,8 @@ public final class PagePool implements AutoCloseable {
         spill.writtenBytes(),
         spill.readBytes(),
         spill.usedBytes(),
-        budgetBytes);
+        budgetBytes,
+        spill.writeBytesPerSecond());
   }
 
   /** Returns unused spill file space to the file system, in the background. */

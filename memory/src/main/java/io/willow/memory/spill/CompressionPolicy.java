@@ -32,6 +32,11 @@ final class CompressionPolicy {
         || 2 * savedFraction * diskNanosPerByte > codecNanosPerByte;
   }
 
+  /** Returns 0 before the first write. */
+  synchronized long getDiskBytesPerSecond() {
+    return diskNanosPerByte == 0 ? 0 : (long) (1e9 / diskNanosPerByte);
+  }
+
   synchronized void recordWrite(long bytes, long nanos) {
     diskNanosPerByte += SAMPLE_WEIGHT * ((double) nanos / bytes - diskNanosPerByte);
   }

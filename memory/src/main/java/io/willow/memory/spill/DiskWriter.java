@@ -35,6 +35,10 @@ final class DiskWriter {
     this.codec = codec;
   }
 
+  long getBytesPerSecond() {
+    return compressionPolicy.getDiskBytesPerSecond();
+  }
+
   /** Writes {@code batch} in order, adding to {@code copies}; after a failure that is a prefix. */
   void writeBatch(
       List<? extends PageWrite<?>> batch,

@@ -101,7 +101,8 @@ public final class SpillStore<T> implements AutoCloseable {
         sumOverFiles(SpillFile::writtenBytes),
         sumOverFiles(SpillFile::readBytes),
         sumOverFiles(SpillFile::usedBytes),
-        sumOverFiles(SpillFile::budgetBytes));
+        sumOverFiles(SpillFile::budgetBytes),
+        disks.stream().mapToLong(disk -> disk.writer.getBytesPerSecond()).sum());
   }
 
   private long sumOverFiles(ToLongFunction<SpillFile> getter) {

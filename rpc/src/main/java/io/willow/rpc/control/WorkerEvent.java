@@ -1,5 +1,6 @@
 package io.willow.rpc.control;
 
+import io.willow.memory.Forecast;
 import io.willow.memory.MemoryStatistics;
 import io.willow.memory.TaskStatistics;
 import io.willow.rpc.BlockId;
@@ -39,6 +40,7 @@ public sealed interface WorkerEvent {
    *
    * @param partitionBytes the estimated decoded size of each shuffle partition, 0 only if it is
    *     empty; or the size of the query result
+   * @param encodedBytes the size of all partitions in memory or on disk
    * @param maxRowBytes an upper bound on the size of an output row
    * @param blocks the table files, in row order
    */
@@ -46,6 +48,7 @@ public sealed interface WorkerEvent {
       TaskAttemptId attemptId,
       long rowCount,
       long[] partitionBytes,
+      long encodedBytes,
       long maxRowBytes,
       List<WrittenBlock> blocks,
       TaskStatistics statistics)

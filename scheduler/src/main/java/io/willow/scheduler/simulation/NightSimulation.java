@@ -3,13 +3,13 @@ package io.willow.scheduler.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.memory.MemoryPolicy;
+import io.willow.memory.TaskDemand;
 import io.willow.memory.TaskSpec;
 import io.willow.scheduler.AdmissionQueue;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.JobRank;
-import io.willow.scheduler.StageProfile;
-import io.willow.scheduler.TaskDemand;
 import io.willow.scheduler.TaskPlacement;
+import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -104,19 +104,18 @@ public final class NightSimulation {
 
   private void submitJob(List<StageModel> stages) {
     int jobIndex = jobs.size();
-    long rank =
-        JobRank.computeRank(
-            0,
-            0,
+    WorkEstimate work =
+        new WorkEstimate(
             stages.stream()
-                    .mapToLong(stage -> stage.taskCount() * stage.meanTask().cpuNanos())
-                    .sum()
-                / StageProfile.DEFAULT_NANOS_PER_BYTE);
+                .mapToLong(stage -> stage.taskCount() * stage.meanTask().cpuNanos())
+                .sum(),
+            0);
+    JobRank rank = JobRank.of(0, 0, work);
     jobs.add(
         IntStream.range(0, stages.size())
-            .mapToObj(index -> new StageState(jobIndex, index, rank, stages.get(index)))
+            .mapToObj(index -> new StageState(jobIndex, index, rank.millis(), stages.get(index)))
             .toList());
-    admission.addCandidate(new AdmissionQueue.Candidate(jobIndex, rank, 0, RUN_ID, 0));
+    admission.addCandidate(new AdmissionQueue.Candidate(jobIndex, rank, work, 0, RUN_ID, 0));
   }
 
   private void startTasks() {
@@ -138,7 +137,7 @@ public final class NightSimulation {
     TaskDemand predicted =
         cluster.policy() == MemoryPolicy.PEAK
             ? new TaskDemand(
-                stage.model.meanTask().cpuNanos(), stage.model.largestTask().peakBytes())
+                stage.model.meanTask().cpuNanos(), stage.model.largestTask().getPeakBytes())
             : switch (cluster.prediction()) {
               case NONE -> new TaskDemand(1, 0);
               case PROFILES -> stage.model.meanTask();
@@ -156,7 +155,7 @@ public final class NightSimulation {
         stage.index == job.size() - 1 ? 0 : stage.model.outputBytes() / stage.model.taskCount();
     new TaskModel(
             worker,
-            new TaskSpec("task", stage.rank, TaskModel.MINIMUM_BYTES, 0, predicted.peakBytes()),
+            new TaskSpec("task", stage.rank, TaskModel.MINIMUM_BYTES, 0, predicted.getPeakBytes()),
             demand,
             shuffleBytes,
             residentBytes -> {

@@ -1,6 +1,6 @@
 package io.willow.scheduler.simulation;
 
-import io.willow.scheduler.TaskDemand;
+import io.willow.memory.TaskDemand;
 import java.util.List;
 
 /**
@@ -30,7 +30,7 @@ public record StageModel(
         ? largestTask
         : new TaskDemand(
             computeRemainder(meanTask.cpuNanos(), largestTask.cpuNanos()),
-            computeRemainder(meanTask.peakBytes(), largestTask.peakBytes()));
+            computeRemainder(meanTask.getPeakBytes(), largestTask.getPeakBytes()));
   }
 
   private long computeRemainder(long mean, long largest) {

@@ -1,12 +1,12 @@
 package io.willow.scheduler.simulation;
 
+import io.willow.memory.TaskDemand;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskState;
 import io.willow.memory.arbiter.GrantResult;
 import io.willow.memory.arbiter.ScheduledTask;
 import io.willow.memory.arbiter.TaskDriver;
 import io.willow.memory.arbiter.TaskScheduler;
-import io.willow.scheduler.TaskDemand;
 import java.util.function.LongConsumer;
 
 /** A task that grows linearly to its peak in a few steps, with a safe point before each. */
@@ -67,7 +67,7 @@ final class TaskModel implements TaskDriver {
     if (!awaitsGrant && serveRequests()) {
       return;
     }
-    long neededBytes = usedBytes + demand.peakBytes() / STEP_COUNT;
+    long neededBytes = usedBytes + demand.getPeakBytes() / STEP_COUNT;
     long missingBytes = neededBytes - getGrantedBytes();
     awaitsGrant =
         missingBytes > 0

@@ -3,7 +3,7 @@ package io.willow.scheduler.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.memory.MemoryPolicy;
-import io.willow.scheduler.TaskDemand;
+import io.willow.memory.TaskDemand;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;

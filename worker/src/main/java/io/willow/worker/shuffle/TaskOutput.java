@@ -32,7 +32,7 @@ public final class TaskOutput {
     return dictionary != null && dictionary.page() != null;
   }
 
-  long getEncodedBytes() {
+  public long getEncodedBytes() {
     return runs.stream().mapToLong(Run::dataBytes).sum();
   }
 

@@ -19,6 +19,7 @@ final class HeldStage {
   /** What an adopting driver is told about an attempt, except the sizes that its output has. */
   record Success(
       long rowCount,
+      long encodedBytes,
       long maxRowBytes,
       boolean hasOutput,
       List<WrittenBlock> blocks,

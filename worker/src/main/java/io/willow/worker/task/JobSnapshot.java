@@ -53,6 +53,7 @@ record JobSnapshot(List<StageSnapshot> stages, List<TaskAttemptId> unfinishedAtt
             id,
             success.rowCount(),
             partitionBytes,
+            success.encodedBytes(),
             success.maxRowBytes(),
             success.blocks(),
             success.statistics()));

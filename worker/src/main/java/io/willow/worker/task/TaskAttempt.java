@@ -1,7 +1,7 @@
 package io.willow.worker.task;
 
-import io.willow.memory.MemoryManager;
 import io.willow.exec.OperatorContext;
+import io.willow.memory.MemoryManager;
 import io.willow.memory.TaskHandle;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskStatistics;
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt on this worker. If a row is too wide for its minimum, the attempt releases all memory
- * and runs again with its age and a larger minimum, which its driver does not notice. If that exceeds the pool, its operators run one after another. Thread-safe.
+ * and runs again with its age and a larger minimum, which its driver does not notice. If that
+ * exceeds the pool, its operators run one after another. Thread-safe.
  */
 final class TaskAttempt {
   private final TaskAssignment assignment;
@@ -60,13 +61,18 @@ final class TaskAttempt {
               resources().age(),
               runner.computeMinimumBytes(sizing.maxRowBytes()),
               sizing.privateScratchBytes(),
-              resources().predictedPeakBytes());
+              resources().demand());
       MemoryManager memory = environment.memory();
-long maxMinimumBytes = memory.getMaxMinimumBytes();
-boolean isSequential = spec.getTotalMinimumBytes() > maxMinimumBytes;
-TaskHandle<TaskResult> submitted = isSequential
-? memory.submit(new TaskSpec(spec.name(), spec.age(), maxMinimumBytes, 0, 0), runner::runSequentially)
-: memory.submit(spec, task -> runner.run(new OperatorContext(task, sizing.maxRowBytes())));
+      long maxMinimumBytes = memory.getMaxMinimumBytes();
+      boolean isSequential = spec.getTotalMinimumBytes() > maxMinimumBytes;
+      TaskHandle<TaskResult> submitted =
+          isSequential
+              ? memory.submit(
+                  new TaskSpec(spec.name(), spec.age(), maxMinimumBytes, 0, 0),
+                  runner::runSequentially)
+              : memory.submit(
+                  spec, task -> runner.run(new OperatorContext(task, sizing.maxRowBytes())));
+
       if (!trySetHandle(submitted)) {
         submitted.cancel();
       }
@@ -111,6 +117,7 @@ TaskHandle<TaskResult> submitted = isSequential
                         id(),
                         result.rowCount(),
                         storeOutput(result.output()),
+                        result.output() == null ? 0 : result.output().getEncodedBytes(),
                         result.maxRowBytes(),
                         blocks,
                         statistics))

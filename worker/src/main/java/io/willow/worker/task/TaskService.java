@@ -2,13 +2,11 @@ package io.willow.worker.task;
 
 import io.willow.memory.TaskStatistics;
 import io.willow.rpc.TaskAttemptId;
-import io.willow.rpc.control.Forecast;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.worker.shuffle.PushSender;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -134,6 +132,7 @@ public final class TaskService {
           attempt.id(),
           new HeldStage.Success(
               event.rowCount(),
+              event.encodedBytes(),
               event.maxRowBytes(),
               event.partitionBytes().length > 0,
               event.blocks(),
@@ -242,14 +241,5 @@ public final class TaskService {
     Map<TaskAttemptId, TaskStatistics> result = new LinkedHashMap<>();
     collectStatistics().forEach((attempt, statistics) -> result.put(attempt.id(), statistics));
     return result;
-  }
-
-  public Forecast computeForecast(int cores) {
-    List<Forecaster.Demand> demands = new ArrayList<>();
-    collectStatistics()
-        .forEach(
-            (attempt, statistics) ->
-                demands.add(Forecaster.Demand.of(attempt.resources(), statistics)));
-    return Forecaster.computeForecast(demands, cores);
   }
 }

@@ -1,13 +1,14 @@
 package io.willow.bench.controlplane;
 
+import io.willow.memory.Forecast;
 import io.willow.memory.LatencySummary;
+import io.willow.memory.MemoryCurve;
 import io.willow.memory.MemoryStatistics;
 import io.willow.memory.TaskState;
 import io.willow.memory.TaskStatistics;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
-import io.willow.rpc.control.Forecast;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
@@ -32,7 +33,8 @@ final class StubWorker {
   private static final long MAP_OUTPUT_BYTES = 1 << 20;
   private static final int CORE_COUNT = 4;
   private static final TaskStatistics TASK_STATISTICS =
-      new TaskStatistics("", TaskState.FINISHED, 0, 0, 1 << 20, 1_000_000, 0, 0, 0, 0, 0, 0, 0);
+      new TaskStatistics(
+          "", TaskState.FINISHED, 0, 0, 1 << 20, MemoryCurve.ZERO, 1_000_000, 0, 0, 0, 0, 0, 0, 0);
 
   private final StubFleet fleet;
   private final WorkerInfo info;
@@ -72,7 +74,7 @@ final class StubWorker {
             new MemoryStatistics.Grants(POOL_BYTES, 0, 0, 0, 0, 0, 0),
             new MemoryStatistics.Tasks(0, taskCount.get(), 0, 0, 0, 0, 0, 0, 0),
             new MemoryStatistics.Pages(0, 0, 0, 0),
-            new MemoryStatistics.Spill(0, 0, 0, 0, DISK_BYTES),
+            new MemoryStatistics.Spill(0, 0, 0, 0, DISK_BYTES, 0),
             new MemoryStatistics.Latencies(latency, latency, latency));
     return new WorkerEvent.Heartbeat(memory, DISK_BYTES, 0, Forecast.IDLE);
   }
@@ -127,7 +129,7 @@ final class StubWorker {
             freedSlotNanos.add(System.nanoTime());
             channel.send(
                 new WorkerEvent.TaskSucceeded(
-                    id, 1, partitionBytes, 0, writeBlocks(task), TASK_STATISTICS));
+                    id, 1, partitionBytes, 0, 0, writeBlocks(task), TASK_STATISTICS));
           });
     }
   }

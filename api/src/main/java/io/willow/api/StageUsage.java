@@ -1,0 +1,21 @@
+package io.willow.api;
+
+import java.util.List;
+
+/**
+ * What the finished tasks of a stage read, held and wrote.
+ *
+ * @param inputBytes the decoded size of their input, of which {@code scanBytes} came from tables
+ * @param encodedOutputBytes the size of their shuffle output in memory or on disk
+ * @param minimumTaskBytes a task's minimum reservation on a worker with less than 1 GB of pool
+ * @param meanMemoryBytes the mean need of a task in each quarter of its CPU time
+ * @param shortTaskCount how many of them were refused memory or had to give some back
+ */
+public record StageUsage(
+    long inputBytes,
+    long scanBytes,
+    long maxTaskInputBytes,
+    long encodedOutputBytes,
+    long minimumTaskBytes,
+    List<Long> meanMemoryBytes,
+    int shortTaskCount) {}

@@ -40,6 +40,7 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
   private volatile boolean signalled;
 
   private volatile boolean cancelled;
+  private volatile @Nullable CompletableFuture<?> awaitedDiskOperation;
 
   /** Whether a request that was examined is still unserved, so every safe point must retry it. */
   private boolean requestDeferred;
@@ -133,6 +134,10 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
   @Override
   public void signal() {
     signalled = true;
+    CompletableFuture<?> operation = awaitedDiskOperation;
+    if (operation != null && scheduled.isVictim()) {
+      schedulerLock.deferWakeup(() -> services.pool().expedite(operation));
+    }
   }
 
   /** Returns a counter that advances at the first safe point after each {@link #signal}. */
@@ -242,10 +247,15 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
 
   @Override
   public <T extends @Nullable Object> T awaitUninterruptibly(CompletableFuture<T> future) {
+    awaitedDiskOperation = future;
+    if (scheduled.isVictim()) {
+      services.pool().expedite(future);
+    }
     wakeOnCompletion(future);
     while (!future.isDone()) {
       suspendUnless(TaskState.WAITING_FOR_DISK, future::isDone);
     }
+    awaitedDiskOperation = null;
     return Futures.joinUnwrapped(future);
   }
 

@@ -43,6 +43,9 @@ public final class PagePool implements AutoCloseable {
   /** A prefetched page that nobody pins for this long loses its protection from eviction. */
   private static final long PREFETCH_TIMEOUT_NANOS = 500_000_000;
 
+  /** While writes are in progress, this fraction of their share is kept for {@link #expedite}. */
+  private static final int RESERVE_DIVISOR = 4;
+
   private final PoolLock lock = new PoolLock();
   private final BlockAllocator allocator;
   private final long maxPoolBytes;
@@ -183,6 +186,25 @@ public final class PagePool implements AutoCloseable {
         lock.run(() -> markModified(page));
       }
     }
+  }
+
+  /**
+   * Serves the pin that waits for {@code load}, if any, out of order and from the reserve. A victim
+   * of a revocation must not wait for writes, because other tasks wait for it.
+   */
+  public void expedite(CompletableFuture<?> load) {
+    lock.run(
+        () -> {
+          Frame frame = waitingFrames.isEmpty() ? null : waitingFrames.getFirst();
+          while (frame != null && !load.equals(frame.loaded)) {
+            frame = frame.next;
+          }
+          if (frame != null && tryEvict(frame.sizeBytes())) {
+            frame.leaveQueue();
+            assignBlock(frame);
+            serveWaitingFrames();
+          }
+        });
   }
 
   /** Adds a read-only pin if that needs no I/O. */
@@ -393,7 +415,9 @@ public final class PagePool implements AutoCloseable {
     while (!waitingFrames.isEmpty()) {
       Frame frame = waitingFrames.getFirst();
       ageRecentFrames();
-      if (tryEvict(frame.sizeBytes())) {
+      boolean needsReserve =
+          getObtainableBytes() < frame.sizeBytes() + writeBackBytes / RESERVE_DIVISOR;
+      if (!(needsReserve && writingBytes > 0) && tryEvict(frame.sizeBytes())) {
         frame.leaveQueue();
         assignBlock(frame);
       } else if (writingBytes > 0 || (!dirtyFrames.isEmpty() && writeFailure == null)) {

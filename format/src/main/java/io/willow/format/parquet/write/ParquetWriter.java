@@ -114,6 +114,7 @@ public final class ParquetWriter implements AutoCloseable {
     for (int column = 0; column < columns.size(); column++) {
       columns.get(column).writeRows(batch.column(column), batch, scratch);
       scratch.release(mark);
+      task.safePoint();
     }
     long pinnedBytes = columnReservation.pinnedBytes();
     if (pinnedBytes > UNCHECKED_COLUMN_BYTES && pinnedBytes > task.estimateGrantableBytes() / 3) {
@@ -157,6 +158,7 @@ public final class ParquetWriter implements AutoCloseable {
     for (int index = 0; index < leaves.size(); index++) {
       chunks.add(leaves.get(index).finishChunk(sink, schema.getLeafPaths().get(index)));
       uncompressedBytes += chunks.getLast().getMeta_data().getTotal_uncompressed_size();
+      task.safePoint();
     }
     RowGroup rowGroup = new RowGroup(chunks, uncompressedBytes, rowGroupRowCount);
     rowGroup.setFile_offset(start).setTotal_compressed_size(sink.position() - start);
@@ -175,6 +177,9 @@ public final class ParquetWriter implements AutoCloseable {
     if (file == null) {
       return;
     }
+    // Syncing and replicating the file take long, and are not safe points.
+    releaseColumnMemory();
+    columnReservation.releaseUnused();
     try (FileSink sink = file) {
       file = null;
       FooterWriter footer = new FooterWriter(schema, fileRowCount, rowGroupCount);

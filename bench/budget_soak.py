@@ -7,6 +7,7 @@ a resident size above the limit, or a page or file that outlives its round. Prin
 import argparse
 import json
 import random
+import re
 import shutil
 import tempfile
 import time
@@ -92,6 +93,15 @@ def verify_workers(cluster: WillowCluster, initial_pids: list[int]) -> dict[str,
     }
 
 
+def count_attempt_failures(cluster: WillowCluster) -> Counter[str]:
+    """Count failed task attempts by cause, because a retry would hide a defect."""
+    return Counter(
+        re.sub(r"\d+", "N", cause)
+        for path in cluster.directory.rglob("*.log")
+        for cause in re.findall(r"Attempt .* failed on \S+: (.*)", path.read_text(errors="replace"))
+    )
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--workload", type=Path, required=True, metavar="DIR")
@@ -129,6 +139,7 @@ def main() -> None:
                 "seconds": round(time.monotonic() - start_time),
                 **totals,
                 **verify_workers(cluster, initial_pids),
+                "attempt_failures": count_attempt_failures(cluster),
                 "job_seconds": {job["name"]: round(job["seconds"]) for job in report["jobs"]},
             }
             print(json.dumps(summary), flush=True)

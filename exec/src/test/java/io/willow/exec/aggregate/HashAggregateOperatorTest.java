@@ -217,8 +217,10 @@ class HashAggregateOperatorTest {
     assertThat(output.size()).isBetween(180_001, 180_300);
   }
 
-  /** The states are 10 times the budget, and each is spilled about once. */
-  /** {@code -Dwillow.groups=1000000} needs 11 GB of disk. */
+  /**
+   * 4,000 states are 10 times the budget, and need one pass. {@code -Dwillow.groups=1000000} needs
+   * 11 GB of disk.
+   */
   static IntStream listWideGroupCounts() {
     return IntStream.of(4000, Integer.getInteger("willow.groups", 20_000));
   }

@@ -437,7 +437,7 @@ class ShuffleTest {
     int senderCount = 1000;
     int rowsPerSender = 1000;
     List<List<Object>> expected =
-        new Random(1).longs(senderCount * rowsPerSender).mapToObj(List::<Object>of).toList();
+        new Random(1).longs((long) senderCount * rowsPerSender).mapToObj(List::<Object>of).toList();
     WorkerAddress server = nodes.get(1).address;
     for (int sender = 0; sender < senderCount; sender++) {
       List<List<Object>> rows =

@@ -20,9 +20,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /** Reports the state of every node as this coordinator sees it. */
 final class ClusterReporter {
+  private static final int BLOCKS_PER_BATCH = 4_096;
+
   private final ControlAccess access;
   private final PeerNetwork peers;
   private final NodeConfig config;
@@ -39,6 +42,7 @@ final class ClusterReporter {
         peers.broadcastRequest(new PeerRequest.CheckReady(), PeerReply.Ready.class).stream()
             .map(PeerReply.Ready::coordinatorId)
             .collect(Collectors.toSet());
+    long underReplicatedCount = countUnderReplicatedBlocks();
     return access.call(
         control -> {
           ControlContext context = control.getContext();
@@ -51,12 +55,26 @@ final class ClusterReporter {
                   Comparator.<WorkerInfo>comparingInt(worker -> worker.id().length())
                       .thenComparing(WorkerInfo::id))
               .forEach(worker -> nodes.add(describeWorker(context, worker)));
-          return new ClusterStatus(
-              nodes,
-              context.state().catalog().getBlockIds().stream()
-                  .filter(blockId -> BlockRepairer.isUnderReplicated(context, blockId))
-                  .count());
+          return new ClusterStatus(nodes, underReplicatedCount);
         });
+  }
+
+  /** Counts in batches, between which the event loop starts tasks. */
+  private long countUnderReplicatedBlocks() {
+    return access.call(control -> List.copyOf(control.getState().catalog().getBlockIds())).stream()
+        .gather(Gatherers.windowFixed(BLOCKS_PER_BATCH))
+        .mapToLong(
+            batch ->
+                access.call(
+                    control ->
+                        batch.stream()
+                            .filter(
+                                blockId ->
+                                    control.getState().catalog().isReferenced(blockId)
+                                        && BlockRepairer.isUnderReplicated(
+                                            control.getContext(), blockId))
+                            .count()))
+        .sum();
   }
 
   private NodeStatus describeCoordinator(

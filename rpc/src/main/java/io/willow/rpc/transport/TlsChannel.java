@@ -85,7 +85,7 @@ final class TlsChannel {
     if (input != null) {
       ByteBuffer plaintext = input.plaintext;
       int count = Math.min(plaintext.remaining(), target.remaining());
-      target.put(plaintext.array(), plaintext.position(), count);
+      target.put(plaintext.slice(plaintext.position(), count));
       plaintext.position(plaintext.position() + count);
     }
   }

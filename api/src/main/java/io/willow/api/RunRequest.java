@@ -16,7 +16,7 @@ import java.util.Map;
 public record RunRequest(
     String id, List<JobSource> jobs, int maxJobs, int priority, Map<String, String> parameters) {
   /**
-   * One SQL statement.
+   * A SQL script. Each of its statements becomes a job.
    *
    * @param name the job's name if the statement names no table or does not parse
    */

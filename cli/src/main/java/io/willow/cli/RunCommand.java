@@ -36,7 +36,7 @@ final class RunCommand implements Callable<Integer> {
   @Parameters(
       arity = "1..*",
       paramLabel = "PATH",
-      description = "A .sql file with one statement, or a directory of them.")
+      description = "A .sql file, or a directory of them.")
   List<Path> paths = new ArrayList<>();
 
   @Option(

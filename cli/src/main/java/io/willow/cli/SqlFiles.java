@@ -16,7 +16,9 @@ import java.util.stream.Stream;
 final class SqlFiles {
   private SqlFiles() {}
 
-  /** Returns one job per file. A directory contributes the .sql files beneath it in name order. */
+  /**
+   * Returns one script per file. A directory contributes the .sql files beneath it in name order.
+   */
   static List<JobSource> readJobs(List<Path> paths) throws IOException {
     Set<Path> files = new LinkedHashSet<>();
     for (Path path : paths) {

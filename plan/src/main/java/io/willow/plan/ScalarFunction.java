@@ -163,8 +163,10 @@ public enum ScalarFunction {
   FORMAT_STRING("format_string printf", "VARCHAR, ANY?... -> VARCHAR"),
   FORMAT_NUMBER("format_number", "N, INTEGER -> VARCHAR"),
   PARSE_URL("parse_url", "VARCHAR, VARCHAR, VARCHAR? -> VARCHAR"),
+  TRY_PARSE_URL("try_parse_url", "VARCHAR, VARCHAR, VARCHAR? -> VARCHAR"),
   URL_ENCODE("url_encode", "VARCHAR -> VARCHAR"),
   URL_DECODE("url_decode", "VARCHAR -> VARCHAR"),
+  TRY_URL_DECODE("try_url_decode", "VARCHAR -> VARCHAR"),
 
   // Regular expressions.
   REGEXP_LIKE("regexp_like regexp rlike", "VARCHAR, VARCHAR -> BOOLEAN"),
@@ -172,6 +174,7 @@ public enum ScalarFunction {
   REGEXP_EXTRACT_ALL("regexp_extract_all", "VARCHAR, VARCHAR, INTEGER? -> ARRAY<VARCHAR>"),
   REGEXP_REPLACE("regexp_replace", "VARCHAR, VARCHAR, VARCHAR -> VARCHAR"),
   REGEXP_COUNT("regexp_count", "VARCHAR, VARCHAR -> INTEGER"),
+  REGEXP_INSTR("regexp_instr", "VARCHAR, VARCHAR -> INTEGER"),
   REGEXP_SUBSTR("regexp_substr", "VARCHAR, VARCHAR -> VARCHAR"),
   SPLIT("split", "VARCHAR, VARCHAR, INTEGER? -> ARRAY<VARCHAR>"),
   STR_TO_MAP("str_to_map", "VARCHAR, VARCHAR?, VARCHAR? -> MAP<VARCHAR,VARCHAR>"),
@@ -188,6 +191,8 @@ public enum ScalarFunction {
   SEEDED_UUID("", "ANY... -> VARCHAR"),
   HEX("hex", "BINARY -> VARCHAR", "BIGINT -> VARCHAR"),
   CONV("conv", "VARCHAR, INTEGER, INTEGER -> VARCHAR"),
+  ENCODE("encode", "VARCHAR, VARCHAR -> BINARY"),
+  DECODE("decode", "BINARY, VARCHAR -> VARCHAR"),
   UNHEX("unhex", "VARCHAR -> BINARY"),
   BASE64("base64", "BINARY -> VARCHAR"),
   UNBASE64("unbase64", "VARCHAR -> BINARY"),
@@ -290,6 +295,8 @@ public enum ScalarFunction {
   SLICE("slice", "ARRAY<T>, INTEGER, INTEGER -> ARRAY<T>"),
   FLATTEN("flatten", "ARRAY<ARRAY<T>> -> ARRAY<T>"),
   SEQUENCE("sequence", "I, I, I? -> ARRAY<I>", "DATE, DATE -> ARRAY<DATE>"),
+  /** Takes the start, the stop, and the months and microseconds of the step. */
+  TIMESTAMP_SEQUENCE("", "TIMESTAMP, TIMESTAMP, BIGINT, BIGINT -> ARRAY<TIMESTAMP>"),
   ARRAY_REPEAT("array_repeat", "T, INTEGER -> ARRAY<T>"),
   /** Takes one array per field of the call's array of structs. */
   ARRAYS_ZIP(""),

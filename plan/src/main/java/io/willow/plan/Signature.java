@@ -62,7 +62,10 @@ public final class Signature {
       DataType argument = argumentTypes.get(index);
       String pattern = getPattern(index);
       DataType parameter =
-          argument != null && pattern.equals("ANY") ? argument : substitute(pattern, variables);
+          TypeCoercion.resolveNullTypes(
+              argument != null && pattern.equals("ANY")
+                  ? argument
+                  : substitute(pattern, variables));
       int cost = argument == null ? 0 : TypeCoercion.getImplicitCastCost(argument, parameter);
       if (cost == TypeCoercion.NO_IMPLICIT_CAST) {
         return Optional.empty();
@@ -71,7 +74,10 @@ public final class Signature {
       parameterTypes.add(parameter);
     }
     return Optional.of(
-        new Binding(List.copyOf(parameterTypes), substitute(result, variables), totalCost));
+        new Binding(
+            List.copyOf(parameterTypes),
+            TypeCoercion.resolveNullTypes(substitute(result, variables)),
+            totalCost));
   }
 
   private String getPattern(int argumentIndex) {
@@ -81,6 +87,9 @@ public final class Signature {
 
   /** Widens the variables in {@code pattern} to cover {@code type}; returns false if impossible. */
   private static boolean unify(String pattern, DataType type, Map<String, DataType> variables) {
+    if (type.equals(TypeCoercion.NULL_TYPE)) {
+      return true;
+    }
     if (pattern.length() == 1) {
       return unifyVariable(pattern, type, variables);
     }

@@ -16,6 +16,13 @@ import java.util.stream.IntStream;
 
 /** The implicit casts of Spark SQL in ANSI mode. */
 public final class TypeCoercion {
+  /**
+   * The type of NULL, also inside a constructor such as {@code array(NULL)}, until its context
+   * gives it one.
+   */
+  public static final DataType NULL_TYPE =
+      DataType.struct(List.of(new Field("$null", DataType.BOOLEAN)));
+
   static final int NO_IMPLICIT_CAST = -1;
 
   private static final int WIDENING_COST = 1;
@@ -25,8 +32,14 @@ public final class TypeCoercion {
 
   /** Returns the least common type of two types, if they have one. */
   public static Optional<DataType> findCommonType(DataType left, DataType right) {
-    if (left.equals(right)) {
+    if (left.equals(right) || right.equals(NULL_TYPE)) {
       return Optional.of(left);
+    }
+    if (left.equals(NULL_TYPE)) {
+      return Optional.of(right);
+    }
+    if (IntervalUnit.findByType(left).orElse(null) instanceof IntervalUnit unit) {
+      return IntervalUnit.findByType(right).map(other -> unit.selectSmaller(other).getType());
     }
     // TypeKind declares each type before the types that it widens to.
     if (left.kind().compareTo(right.kind()) > 0) {
@@ -78,6 +91,22 @@ public final class TypeCoercion {
       children.add(new Field(child.name(), common.get()));
     }
     return Optional.of(new DataType(left.kind(), 0, 0, children));
+  }
+
+  /** Replaces each {@link #NULL_TYPE} in {@code type} by VARCHAR. */
+  public static DataType resolveNullTypes(DataType type) {
+    if (type.equals(NULL_TYPE)) {
+      return DataType.VARCHAR;
+    }
+    return type.isNested()
+        ? new DataType(
+            type.kind(),
+            0,
+            0,
+            type.children().stream()
+                .map(child -> new Field(child.name(), resolveNullTypes(child.type())))
+                .toList())
+        : type;
   }
 
   /** Returns the decimal type that holds every value of an integer or decimal type. */

@@ -1,7 +1,6 @@
 package io.willow.sql;
 
 import static io.willow.sql.logical.Expressions.createCast;
-import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
@@ -14,9 +13,7 @@ import io.willow.plan.Expression.Literal;
 import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.Statement;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,44 +23,43 @@ import org.jspecify.annotations.Nullable;
 
 /** Assigns the partition constants and the query columns of an INSERT to the table's columns. */
 final class InsertMapping {
-  private final Statement.Insert insert;
+  private final String tableName;
   private final Schema schema;
   private final List<Integer> partitionIndexes;
   private final Map<Integer, Expression> constants = new HashMap<>();
 
-  InsertMapping(Statement.Insert insert, CatalogEntry.Table table) {
-    this.insert = insert;
+  InsertMapping(
+      String tableName, CatalogEntry.Table table, Map<String, Expression> partitionConstants) {
+    this.tableName = tableName;
     this.schema = table.schema();
     this.partitionIndexes = Lists.map(table.partitionColumns(), schema::indexOf);
-    insert.partitionConstants().forEach(this::addConstant);
+    partitionConstants.forEach(this::addConstant);
   }
 
   private void addConstant(String column, Expression value) {
     int index = SqlPlanner.getColumnIndex(schema, column);
     if (!partitionIndexes.contains(index)) {
       throw new WillowException(
-          ErrorCode.INVALID_QUERY, column + " is not a partition column of " + insert.target());
+          ErrorCode.INVALID_QUERY, column + " is not a partition column of " + tableName);
     }
     constants.put(index, convertPartitionValue(value, schema.field(index)));
   }
 
   /** Returns {@link PlannedStatement.Insert#staticPartition}. */
-  List<@Nullable String> formatStaticPartition() {
-    List<@Nullable String> texts = new ArrayList<>();
-    if (constants.size() == partitionIndexes.size()) {
-      partitionIndexes.forEach(
-          index -> texts.add(formatConstant(requireNonNull(constants.get(index)))));
-    }
+  Map<String, @Nullable String> formatConstants() {
+    Map<String, @Nullable String> texts = new HashMap<>();
+    constants.forEach(
+        (index, value) -> texts.put(schema.field(index).name(), formatConstant(value)));
     return texts;
   }
 
   /** Returns a value for each column of the table, and NULL where the statement gives none. */
-  List<Expression> createRow(List<Expression> queryValues) {
+  List<Expression> createRow(List<String> columns, List<Expression> queryValues) {
     List<Integer> indexes = IntStream.range(0, schema.size()).boxed().toList();
     List<Integer> targets =
-        insert.columns().isEmpty()
+        columns.isEmpty()
             ? Lists.filter(indexes, index -> !constants.containsKey(index))
-            : Lists.map(insert.columns(), name -> SqlPlanner.getColumnIndex(schema, name));
+            : Lists.map(columns, name -> SqlPlanner.getColumnIndex(schema, name));
     if (targets.size() != queryValues.size()) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY,

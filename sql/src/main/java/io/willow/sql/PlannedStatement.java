@@ -3,6 +3,7 @@ package io.willow.sql;
 import io.willow.columnar.Schema;
 import io.willow.plan.JobPlan;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A validated statement. {@link StatementSummary#target} names what it changes. */
@@ -26,13 +27,16 @@ public sealed interface PlannedStatement {
   /**
    * Adds rows in the target's schema.
    *
-   * @param overwrite whether existing rows are replaced: all rows of an unpartitioned table, or
-   *     else those of the partitions that receive rows and of {@code staticPartition}
-   * @param staticPartition the values as text, if the statement gives every partition column a
-   *     constant; otherwise empty
+   * @param overwrite whether existing rows are replaced
+   * @param staticPartition the values, as text, of the partitions to replace; if null, the
+   *     partitions that receive rows are replaced
    */
-  record Insert(JobPlan plan, boolean overwrite, List<@Nullable String> staticPartition)
+  record Insert(
+      JobPlan plan, boolean overwrite, @Nullable Map<String, @Nullable String> staticPartition)
       implements PlannedStatement {}
+
+  /** {@code schema} is empty if the files determine it. */
+  record AttachTable(String path, Schema schema, IfExists ifExists) implements PlannedStatement {}
 
   record CreateView(String query, Schema schema, IfExists ifExists) implements PlannedStatement {}
 

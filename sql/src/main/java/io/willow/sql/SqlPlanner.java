@@ -13,6 +13,7 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
+import io.willow.plan.IntervalUnit;
 import io.willow.plan.JobPlan;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.Stage;
@@ -38,6 +39,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Plans SQL statements. A plan depends only on the text and the {@link PlanningContext}. */
 public final class SqlPlanner {
@@ -53,10 +55,10 @@ public final class SqlPlanner {
     return limitRecursion(
         () -> {
           Statement statement = StatementParser.parseStatement(sql, parameters);
-          ParsedQuery query = statement.query();
+
           return new StatementSummary(
               statement.target(),
-              query == null ? List.of() : query.listTableNames(),
+              statement.listInputs(),
               statement instanceof Statement.Drop,
               statement instanceof Statement.CreateView);
         });
@@ -92,6 +94,20 @@ public final class SqlPlanner {
               requireDistinctNames(getSchema(bindQuery(view.query()))),
               view.ifExists());
       case Statement.Insert insert -> planInsert(insert);
+      case Statement.CreateTableLike like -> {
+        CatalogEntry.Table source = getTable(like.source());
+        yield planCreateTable(
+            new Statement.CreateTable(
+                like.target(),
+                like.ifExists(),
+                source.schema().fields(),
+                source.partitionColumns(),
+                null));
+      }
+      case Statement.AttachTable attach ->
+          new PlannedStatement.AttachTable(
+              attach.path(), requireDistinctNames(new Schema(attach.columns())), attach.ifExists());
+      case Statement.DeletePartitions delete -> planDeletion(delete);
       case Statement.Drop drop -> new PlannedStatement.Drop(drop.view(), drop.ifExists());
     };
   }
@@ -110,15 +126,7 @@ public final class SqlPlanner {
 
   private PlannedStatement planCreateTable(Statement.CreateTable create) {
     BoundQuery query =
-        create.query() != null
-            ? bindQuery(create.query())
-            : new BoundQuery(
-                new Relation.Values(List.of(), List.of()),
-                Lists.map(
-                    create.columns(),
-                    field ->
-                        new NamedColumn("", field.name(), new Literal(null, field.type()), false)),
-                List.of());
+        create.query() != null ? bindQuery(create.query()) : createEmptyQuery(create.columns());
     Schema querySchema = requireDistinctNames(getSchema(query));
     List<Integer> partitionIndexes =
         create.partitionColumns().stream()
@@ -152,21 +160,51 @@ public final class SqlPlanner {
         create.ifExists());
   }
 
-  private PlannedStatement planInsert(Statement.Insert insert) {
-    if (!(context.findEntry(insert.target()).orElse(null) instanceof CatalogEntry.Table table)) {
-      throw new WillowException(
-          ErrorCode.TABLE_NOT_FOUND, "Table " + insert.target() + " does not exist");
+  private static BoundQuery createEmptyQuery(List<Field> columns) {
+    return new BoundQuery(
+        new Relation.Values(List.of(), List.of()),
+        Lists.map(
+            columns,
+            field -> new NamedColumn("", field.name(), new Literal(null, field.type()), false)),
+        List.of());
+  }
+
+  private CatalogEntry.Table getTable(String name) {
+    if (!(context.findEntry(name).orElse(null) instanceof CatalogEntry.Table table)) {
+      throw new WillowException(ErrorCode.TABLE_NOT_FOUND, "Table " + name + " does not exist");
     }
+    return table;
+  }
+
+  private PlannedStatement planInsert(Statement.Insert insert) {
+    CatalogEntry.Table table = getTable(insert.target());
     BoundQuery query = bindQuery(insert.query());
-    InsertMapping mapping = new InsertMapping(insert, table);
+    InsertMapping mapping = new InsertMapping(insert.target(), table, insert.partitionConstants());
+    List<Expression> row =
+        mapping.createRow(
+            insert.byName() ? Lists.map(query.columns(), NamedColumn::name) : insert.columns(),
+            Lists.map(query.columns(), NamedColumn::value));
+    Map<String, @Nullable String> constants = mapping.formatConstants();
+    boolean isStatic =
+        insert.mode() == Statement.InsertMode.STATIC_OVERWRITE
+            || constants.size() == table.partitionColumns().size();
+    return new PlannedStatement.Insert(
+        planWrite(query, row, table.schema(), table.partitionColumns()),
+        insert.mode() != Statement.InsertMode.APPEND,
+        isStatic ? constants : null);
+  }
+
+  private PlannedStatement planDeletion(Statement.DeletePartitions delete) {
+    CatalogEntry.Table table = getTable(delete.target());
+    BoundQuery noRows = createEmptyQuery(table.schema().fields());
     return new PlannedStatement.Insert(
         planWrite(
-            query,
-            mapping.createRow(Lists.map(query.columns(), NamedColumn::value)),
+            noRows,
+            Lists.map(noRows.columns(), NamedColumn::value),
             table.schema(),
             table.partitionColumns()),
-        insert.overwrite(),
-        mapping.formatStaticPartition());
+        /* overwrite= */ true,
+        new InsertMapping(delete.target(), table, delete.partitionConstants()).formatConstants());
   }
 
   private JobPlan planWrite(
@@ -213,7 +251,22 @@ public final class SqlPlanner {
     return new Schema(
         Lists.map(
             query.columns(),
-            column -> new Field(column.name(), requireValue(column.value()).type())));
+            column ->
+                new Field(
+                    column.name(),
+                    requireStorable(column.name(), requireValue(column.value()).type()))));
+  }
+
+  private static DataType requireStorable(String column, DataType type) {
+    if (IntervalUnit.findByType(type).isPresent()) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "The result column "
+              + column
+              + " is an interval; CAST(... AS BIGINT) counts its smallest unit");
+    }
+    type.children().forEach(child -> requireStorable(column, child.type()));
+    return type;
   }
 
   private static Schema requireDistinctNames(Schema schema) {

@@ -82,4 +82,13 @@ class AggregateFunctionTest {
         FROM measurements WHERE sensor > 0 GROUP BY sensor\
         """);
   }
+
+  @Test
+  void extremesByKeyOverSlidingFramesMatchDuckDb() throws SQLException {
+    oracle.assertQueryMatches(
+        """
+        SELECT id, max_by(sensor, id * 7 % 1009) OVER w AS a, min_by(id, -id) OVER (ORDER BY id) AS b
+        FROM measurements WHERE id < 1000 WINDOW w AS (ORDER BY id ROWS BETWEEN 3 PRECEDING AND 1 FOLLOWING)
+        """);
+  }
 }

@@ -9,7 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import io.willow.api.ApiException;
 import io.willow.api.QueryResult;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 
@@ -25,6 +28,26 @@ class SparkCompatibilityTest {
       """;
 
   private final TestCluster cluster = TestCluster.getShared();
+
+  @BeforeAll
+  static void createTables() throws IOException {
+    try (InputStream script =
+        SparkCompatibilityTest.class.getResourceAsStream("/spark-job-tables.sql")) {
+      TestCluster.getShared().queryRows(new String(script.readAllBytes(), UTF_8));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "/spark-jobs.txt", delimiterString = " => ", quoteCharacter = '\0')
+  void jobQueryMatchesSpark(String query, String expectedRows) {
+    List<List<String>> rows =
+        assertDoesNotThrow(
+            () -> cluster.queryRows("SELECT CAST(struct(*) AS STRING) FROM (" + query + ")"),
+            query);
+    assertThat(rows.stream().map(List::getFirst).sorted().collect(joining(" ", "[", "]")))
+        .as("%s", query)
+        .isEqualTo(expectedRows);
+  }
 
   @ParameterizedTest
   @CsvFileSource(resources = "/spark-queries.txt", delimiterString = " => ", quoteCharacter = '\0')

@@ -6,6 +6,7 @@ import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.sql.SqlPlanner;
 import io.willow.sql.StatementSummary;
+import io.willow.sql.parser.Script;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -24,7 +25,7 @@ import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Puts the statements of a run in a serial order that follows their table names.
@@ -32,23 +33,29 @@ import java.util.stream.IntStream;
  * <p>The writers of a table keep their listed order, and a reader keeps its position among them. A
  * reader listed before all of them runs after them instead, because files are listed by name and
  * not by dependency. That does not apply to a final DROP or to a writer from the reader's own file.
+ * The statements of one file run one after another.
  */
 public final class JobOrdering {
   /** The assumed ratio of a table's decoded size to its stored size. */
   private static final int DECODED_SIZE_FACTOR = 3;
 
   private static final class Node {
-    final int index;
+
     final String sourceName;
     final StatementSummary summary;
     final Set<Node> predecessors = new LinkedHashSet<>();
     final List<Node> successors = new ArrayList<>();
+    int index;
     JobSpec.Statement statement;
     long inputBytes;
+
+    /** The target of the preceding statement of the same file. */
+    @Nullable String precedingTarget;
+
     long downstreamBytes;
 
-    Node(int index, String sourceName, JobSpec.Statement statement, StatementSummary summary) {
-      this.index = index;
+    Node(String sourceName, JobSpec.Statement statement, StatementSummary summary) {
+
       this.sourceName = sourceName;
       this.statement = statement;
       this.summary = summary;
@@ -56,6 +63,15 @@ public final class JobOrdering {
 
     String getName() {
       return Objects.requireNonNullElse(summary.target(), sourceName);
+    }
+
+    /** Reading the preceding target makes the job wait for that statement, and fail with it. */
+    List<String> listLockedInputs() {
+      Set<String> inputs = new LinkedHashSet<>(summary.inputs());
+      if (precedingTarget != null && !precedingTarget.equals(summary.target())) {
+        inputs.add(precedingTarget);
+      }
+      return statement instanceof JobSpec.Invalid ? List.of() : List.copyOf(inputs);
     }
 
     void addSuccessor(Node successor) {
@@ -70,28 +86,52 @@ public final class JobOrdering {
   /** {@code storedViewInputs} has the names that each view of the catalog reads. */
   public JobOrdering(RunRequest request, Map<String, List<String>> storedViewInputs) {
     List<Node> nodes =
-        IntStream.range(0, request.jobs().size())
-            .parallel()
-            .mapToObj(index -> parseNode(index, request))
+        request.jobs().parallelStream()
+            .flatMap(source -> parseScript(source, request.parameters()).stream())
             .toList();
+    for (int index = 0; index < nodes.size(); index++) {
+      nodes.get(index).index = index;
+    }
     addEdges(nodes, storedViewInputs);
     orderedNodes = sortTopologically(nodes);
   }
 
-  private static Node parseNode(int index, RunRequest request) {
-    RunRequest.JobSource source = request.jobs().get(index);
+  private static List<Node> parseScript(
+      RunRequest.JobSource source, Map<String, String> parameters) {
+    List<Script.Job> jobs = Script.splitJobs(source.sql());
+    List<Node> nodes = new ArrayList<>();
+    for (Script.Job job : jobs) {
+      // A query, such as a data check, locks a name of its own for the next statement to wait on.
+      String defaultTarget =
+          nodes.size() + 1 < jobs.size() ? source.name() + ":" + (nodes.size() + 1) : null;
+      Node node = parseNode(source.name(), job, defaultTarget, parameters);
+      if (!nodes.isEmpty()) {
+        nodes.getLast().addSuccessor(node);
+        node.precedingTarget = nodes.getLast().summary.target();
+      }
+      nodes.add(node);
+    }
+    return nodes;
+  }
+
+  private static Node parseNode(
+      String sourceName,
+      Script.Job job,
+      @Nullable String defaultTarget,
+      Map<String, String> parameters) {
     try {
+      StatementSummary summary = SqlPlanner.summarizeStatement(job.sql(), parameters);
       return new Node(
-          index,
-          source.name(),
-          new JobSpec.Sql(source.sql()),
-          SqlPlanner.summarizeStatement(source.sql(), request.parameters()));
+          sourceName,
+          new JobSpec.Sql(job.sql()),
+          summary.target() != null
+              ? summary
+              : new StatementSummary(defaultTarget, summary.inputs(), false, false));
     } catch (WillowException e) {
       return new Node(
-          index,
-          source.name(),
-          new JobSpec.Invalid(source.sql(), String.valueOf(e.getMessage())),
-          new StatementSummary(guessTarget(source), List.of(), false, false));
+          sourceName,
+          new JobSpec.Invalid(job.sql(), String.valueOf(e.getMessage())),
+          new StatementSummary(guessTarget(sourceName, job.statement()), List.of(), false, false));
     }
   }
 
@@ -100,9 +140,9 @@ public final class JobOrdering {
           "(?i)\\b(?:table|view|into|overwrite)\\s+(?:table\\s+)?(?:if\\s+(?:not\\s+)?exists\\s+)?((?:`[^`]*+`|[\\p{L}\\w.\"])++)");
 
   /** Finds the target of a statement that does not parse, so that its dependents are skipped. */
-  private static String guessTarget(RunRequest.JobSource source) {
-    Matcher matcher = TARGET.matcher(source.sql().replaceAll("--.*|(?s:/\\*.*?(?:\\*/|\\z))", " "));
-    return (matcher.find() ? matcher.group(1).replaceAll("[`\"]", "") : source.name())
+  private static String guessTarget(String sourceName, String statement) {
+    Matcher matcher = TARGET.matcher(statement.replaceAll("--.*|(?s:/\\*.*?(?:\\*/|\\z))", " "));
+    return (matcher.find() ? matcher.group(1).replaceAll("[`\"]", "") : sourceName)
         .toLowerCase(Locale.ROOT);
   }
 
@@ -231,7 +271,7 @@ public final class JobOrdering {
                     node.getName(),
                     node.statement,
                     node.summary.target(),
-                    node.statement instanceof JobSpec.Invalid ? List.of() : node.summary.inputs(),
+                    node.listLockedInputs(),
                     node.downstreamBytes))
         .toList();
   }

@@ -4,6 +4,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
+import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
@@ -64,6 +65,10 @@ final class JobPreparation {
           shouldCreate(create.ifExists(), /* isView= */ false)
               ? prepareCreate(create.plan(), create.partitionColumns())
               : NO_EFFECT;
+      case PlannedStatement.AttachTable attach ->
+          shouldCreate(attach.ifExists(), /* isView= */ false)
+              ? prepareDeclaredFiles(attach)
+              : NO_EFFECT;
       case PlannedStatement.CreateView view ->
           shouldCreate(view.ifExists(), /* isView= */ true) ? prepareView(view) : NO_EFFECT;
       case PlannedStatement.Insert insert -> prepareWrite(insert.plan(), getInsertChange(insert));
@@ -84,15 +89,20 @@ final class JobPreparation {
   }
 
   private PreparedJob prepareView(PlannedStatement.CreateView view) {
-    List<String> inputs =
-        SqlPlanner.summarizeStatement(view.query(), request.run().parameters()).inputs();
-    // The job's inputs include the names that it reaches through other views.
-    if (spec.inputs().contains(spec.target())) {
+    List<String> inputs = SqlPlanner.summarizeStatement(view.query(), Map.of()).inputs();
+    if (Catalog.expandViews(inputs, this::listViewInputs).contains(spec.target())) {
       throw new WillowException(
           ErrorCode.DEPENDENCY_CYCLE, "View " + spec.target() + " refers to itself");
     }
     return PreparedJob.ofChange(
         new CatalogChange.Put(new TableDefinition.View(view.schema(), view.query(), inputs)));
+  }
+
+  private List<String> listViewInputs(String name) {
+    return request.tables().get(name) instanceof TableVersion table
+            && table.definition() instanceof TableDefinition.View view
+        ? view.referencedTables()
+        : List.of();
   }
 
   private CatalogChange getInsertChange(PlannedStatement.Insert insert) {
@@ -106,13 +116,13 @@ final class JobPreparation {
     if (!insert.overwrite()) {
       return new CatalogChange.Append();
     }
-    if (insert.staticPartition().size() < stored.partitionColumns().size()) {
+    Map<String, @Nullable String> staticPartition = insert.staticPartition();
+    if (staticPartition == null) {
       return new CatalogChange.OverwriteWrittenPartitions();
     }
     Map<String, String> values = new TreeMap<>();
-    for (int index = 0; index < stored.partitionColumns().size(); index++) {
-      String column = stored.partitionColumns().get(index);
-      String text = insert.staticPartition().get(index);
+    for (String column : staticPartition.keySet()) {
+      String text = staticPartition.get(column);
       Object value =
           text == null
               ? null
@@ -150,17 +160,29 @@ final class JobPreparation {
         source.replace() ? PlannedStatement.IfExists.REPLACE : PlannedStatement.IfExists.FAIL,
         /* isView= */ false);
     TableListing listing = context.attachFiles(IMPORT_SOURCE, source.path(), source.options());
-    if (source.isImport()) {
-      return prepareCreate(planCopy(IMPORT_SOURCE), List.of());
-    }
+    return source.isImport()
+        ? prepareCreate(planCopy(IMPORT_SOURCE), List.of())
+        : prepareAttach(listing, source.path(), source.options());
+  }
+
+  private PreparedJob prepareDeclaredFiles(PlannedStatement.AttachTable attach) {
+    TableListing listing = context.attachFiles(IMPORT_SOURCE, attach.path(), Map.of());
+    return attach.schema().size() == 0
+        ? prepareAttach(listing, attach.path(), Map.of())
+        : prepareAttach(
+            listing.withSchema(attach.schema()), attach.path(), SnapshotContext.DECLARED_SCHEMA);
+  }
+
+  private PreparedJob prepareAttach(
+      TableListing listing, String path, Map<String, String> options) {
     CatalogEntry.Table table = (CatalogEntry.Table) context.findEntry(IMPORT_SOURCE).orElseThrow();
     return PreparedJob.ofChange(
         new CatalogChange.Put(
             new TableDefinition.Attached(
-                table.schema(),
-                table.partitionColumns(),
-                source.path(),
-                source.options(),
+                listing.schema(),
+                listing.partitionColumns(),
+                path,
+                options,
                 table.rowCount(),
                 table.sizeBytes(),
                 listing.files().size())));

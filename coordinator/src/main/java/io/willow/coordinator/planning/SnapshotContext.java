@@ -20,6 +20,7 @@ import io.willow.plan.PlanNode;
 import io.willow.plan.ScanSplit;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
+import io.willow.sql.parser.TableScope;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -30,6 +31,11 @@ import java.util.Optional;
 
 /** One job's view of its tables. Each attached table is listed once, on first use. */
 final class SnapshotContext implements PlanningContext {
+  /**
+   * The options of an attached table whose columns come from CREATE TABLE and not from its files.
+   */
+  static final Map<String, String> DECLARED_SCHEMA = Map.of("schema", "declared");
+
   private static final long MIN_SPLIT_BYTES = 2L << 20;
 
   /** Splits grow with the table so that their number stays near this. */
@@ -66,11 +72,17 @@ final class SnapshotContext implements PlanningContext {
   @Override
   public Optional<CatalogEntry> findEntry(String name) {
     TableVersion table = request.tables().get(name);
+    if (table == null && !listings.containsKey(name)) {
+      TableScope.findPath(name).ifPresent(path -> attachFiles(name, path, Map.of()));
+    }
     if (table != null && !listings.containsKey(name)) {
       switch (table.definition()) {
         case TableDefinition.View view -> {
           return Optional.of(new CatalogEntry.View(view.sql()));
         }
+        case TableDefinition.Attached attached when attached.options().equals(DECLARED_SCHEMA) ->
+            listings.put(
+                name, attachFiles(name, attached.path(), Map.of()).withSchema(attached.schema()));
         case TableDefinition.Attached attached ->
             attachFiles(name, attached.path(), attached.options());
         case TableDefinition.Stored stored ->
@@ -139,7 +151,7 @@ final class SnapshotContext implements PlanningContext {
   private List<ScanSplit> computeSplits(PlanNode.Scan scan) {
     TableListing listing = getListing(scan);
     return files.planSplits(
-        listing.files(),
+        PartitionPruner.listMatchingFiles(listing, scan),
         new Schema(scan.columns()),
         statistics -> StatisticsPruner.mayMatch(scan.filters(), statistics),
         Math.max(MIN_SPLIT_BYTES, sumFileBytes(listing) / MAX_SPLIT_COUNT));

@@ -13,8 +13,12 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.rpc.data.DataClient;
 import io.willow.sql.SqlPlanner;
 import io.willow.sql.StatementSummary;
+import io.willow.sql.parser.Script;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +37,24 @@ final class QueryRunner {
     this.dataClient = dataClient;
   }
 
+  /** Runs the statements of a script in order, and returns the result of the last one. */
   QueryResult executeQuery(QueryRequest request) {
+    List<Script.Job> jobs = Script.splitJobs(request.sql());
+    for (int index = 0; index < jobs.size() - 1; index++) {
+      try (QueryResult result =
+          executeStatement(
+              new QueryRequest(
+                  request.id() + "-" + index, jobs.get(index).sql(), request.parameters()))) {
+        result.rows().transferTo(OutputStream.nullOutputStream());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+    return executeStatement(
+        new QueryRequest(request.id(), jobs.getLast().sql(), request.parameters()));
+  }
+
+  private QueryResult executeStatement(QueryRequest request) {
     StatementSummary summary;
     try {
       summary = SqlPlanner.summarizeStatement(request.sql(), request.parameters());

@@ -3,7 +3,10 @@ package io.willow.exec.function;
 import static io.willow.exec.function.Dates.MICROS_PER_DAY;
 import static io.willow.exec.function.Dates.MICROS_PER_SECOND;
 
+import io.willow.columnar.DataType;
+import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.Values;
+import io.willow.memory.NativeMemory;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
@@ -17,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Functions of dates and timestamps. */
 final class DateFunctions {
+  private static final int MAX_SEQUENCE_LENGTH = 800_000;
+
   private DateFunctions() {}
 
   static @Nullable RowFunction create(BoundCall bound) {
@@ -48,6 +53,7 @@ final class DateFunctions {
               (call, day) -> getDate(call).with(TemporalAdjusters.next(day)).toEpochDay());
       case MONTHS_BETWEEN -> DateFunctions::countMonthsBetween;
       case MAKE_DATE -> call -> call.setInteger(makeDate(call).toEpochDay());
+      case TIMESTAMP_SEQUENCE -> DateFunctions::generateSequence;
       case MAKE_TIMESTAMP -> DateFunctions::makeTimestamp;
       case UNIX_DATE, UNIX_MICROS, TIMESTAMP_MICROS, DATE_FROM_UNIX_DATE ->
           call -> call.setToArgument(0);
@@ -144,5 +150,31 @@ final class DateFunctions {
     }
     long minuteStart = Values.toEpochMicros(makeDate(call).atTime(call.getInt(3), call.getInt(4)));
     call.setInteger(Math.addExact(minuteStart, Math.round(seconds * 1e6)));
+  }
+
+  /** Each element is computed from the start, so that the 31st stays the last day of each month. */
+  private static void generateSequence(Invocation call) {
+    long start = call.getLong(0);
+    long stop = call.getLong(1);
+    long months = call.getLong(2);
+    long microseconds = call.getLong(3);
+    int direction = Long.signum(months != 0 ? months : microseconds);
+    if (direction == 0 || Long.compare(start, stop) == direction) {
+      throw new IllegalArgumentException("The step does not lead from the start to the stop");
+    }
+    long slot = call.buffer().slot();
+    for (long index = 1, value = start; Long.compare(value, stop) != direction; index++) {
+      if (index > MAX_SEQUENCE_LENGTH) {
+        throw new IllegalArgumentException(
+            "The result exceeds " + MAX_SEQUENCE_LENGTH + " elements");
+      }
+      NativeMemory.putLong(slot, value);
+      NestedEncoding.writeElement(DataType.TIMESTAMP, slot, call.writer());
+      value =
+          Math.addExact(
+              DateUnit.MONTH.add(start, Math.multiplyExact(index, months)),
+              Math.multiplyExact(index, microseconds));
+    }
+    call.setWritten();
   }
 }

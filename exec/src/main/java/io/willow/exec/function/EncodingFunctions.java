@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
+import java.nio.charset.Charset;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
@@ -65,27 +66,56 @@ final class EncodingFunctions {
       case UNHEX -> EncodingFunctions::decodeHex;
       case BASE64 -> call -> transferBase64(call, true);
       case UNBASE64 -> call -> transferBase64(call, false);
-      case URL_ENCODE -> call -> {
-TextChunks.writeConverted(call, 0, text -> URLEncoder.encode(text, UTF_8));
-call.setWritten();
-};
-      case URL_DECODE -> call -> {
-TextChunks.writeConverted(call, 0, EncodingFunctions::startsEncodedCharacter, text -> URLDecoder.decode(text, UTF_8));
-call.setWritten();
-};
+      case URL_ENCODE ->
+          call -> {
+            TextChunks.writeConverted(call, 0, text -> URLEncoder.encode(text, UTF_8));
+            call.setWritten();
+          };
+      case URL_DECODE -> EncodingFunctions::decodeUrl;
+      case TRY_URL_DECODE -> returnNullIfInvalid(EncodingFunctions::decodeUrl);
       case PARSE_URL -> call -> call.setString(extractUrlPart(call));
+      case TRY_PARSE_URL -> returnNullIfInvalid(call -> call.setString(extractUrlPart(call)));
+      case ENCODE -> {
+        ParsedArgument<Charset> charset = new ParsedArgument<>(1, Charset::forName);
+        yield call -> {
+          call.writer().writeBytes(call.getString(0).getBytes(charset.get(call)));
+          call.setWritten();
+        };
+      }
+      case DECODE -> {
+        ParsedArgument<Charset> charset = new ParsedArgument<>(1, Charset::forName);
+        yield call -> call.setString(new String((byte[]) call.getObject(0), charset.get(call)));
+      }
       default -> null;
     };
   }
 
   private static boolean startsEncodedCharacter(long address) {
-if (NativeMemory.getByte(address) == '%') {
-return Character.digit(NativeMemory.getByte(address + 1), 16) >> 2 != 0b10;
-}
-return !Utf8.isContinuation(address) && NativeMemory.getByte(address - 1) != '%' && NativeMemory.getByte(address - 2) != '%';
-}
+    if (NativeMemory.getByte(address) == '%') {
+      return Character.digit(NativeMemory.getByte(address + 1), 16) >> 2 != 0b10;
+    }
+    return !Utf8.isContinuation(address)
+        && NativeMemory.getByte(address - 1) != '%'
+        && NativeMemory.getByte(address - 2) != '%';
+  }
 
-private static void deriveUuid(Invocation call) {
+  private static void decodeUrl(Invocation call) {
+    TextChunks.writeConverted(
+        call, 0, EncodingFunctions::startsEncodedCharacter, text -> URLDecoder.decode(text, UTF_8));
+    call.setWritten();
+  }
+
+  private static RowFunction returnNullIfInvalid(RowFunction function) {
+    return call -> {
+      try {
+        function.compute(call);
+      } catch (IllegalArgumentException invalid) {
+        call.setNull();
+      }
+    };
+  }
+
+  private static void deriveUuid(Invocation call) {
     ArrayFunctions.encodeArguments(call);
     long high = SparkHash.XXHASH64.hashBytes(call.writer().address(), call.writer().length(), 1);
     long low = SparkHash.XXHASH64.hashBytes(call.writer().address(), call.writer().length(), 2);

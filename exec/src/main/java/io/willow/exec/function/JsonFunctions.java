@@ -31,9 +31,10 @@ final class JsonFunctions {
                   .build())
           .build();
 
-  static final JsonFactory UTF8_FACTORY = FACTORY.rebuild().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
+  static final JsonFactory UTF8_FACTORY =
+      FACTORY.rebuild().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
 
-/** Sets the result from a parser that is at the first token of argument 0. */
+  /** Sets the result from a parser that is at the first token of argument 0. */
   @FunctionalInterface
   private interface DocumentReader {
     void read(Invocation call, JsonParser parser) throws IOException;
@@ -47,7 +48,8 @@ final class JsonFunctions {
         ParsedArgument<JsonPath> path = new ParsedArgument<>(1, JsonPath::new);
         yield readDocument((call, parser) -> path.get(call).extract(parser, call));
       }
-      case FROM_JSON -> readDocument(new JsonReader()::readDocument);
+      case FROM_JSON ->
+          readDocument(new JsonReader()::readDocument, JsonReader::setMalformedResult);
       case JSON_ARRAY_LENGTH -> readDocument(JsonFunctions::countElements);
       case JSON_OBJECT_KEYS -> readDocument(JsonFunctions::listKeys);
       case TO_JSON -> {
@@ -63,8 +65,11 @@ final class JsonFunctions {
   }
 
   private static RowFunction readDocument(DocumentReader reader) {
+    return readDocument(reader, Invocation::setNull);
+  }
+
+  private static RowFunction readDocument(DocumentReader reader, RowFunction ifMalformed) {
     return call -> {
-      
       try (JsonParser parser =
           FACTORY.createParser(new OffHeapInput(call.data(0), call.length(0)))) {
         if (parser.nextToken() == null) {
@@ -75,7 +80,7 @@ final class JsonFunctions {
       } catch (StreamConstraintsException e) {
         throw new RowException(ErrorCode.LIMIT_EXCEEDED, call.row(), e.getOriginalMessage());
       } catch (IOException e) {
-        call.setNull();
+        ifMalformed.compute(call);
       }
     };
   }

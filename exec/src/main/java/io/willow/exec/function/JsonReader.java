@@ -6,7 +6,9 @@ import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.TypeKind;
+import io.willow.memory.NativeMemory;
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Converts JSON to a nested type, for {@code from_json}. An absent field, or a value that does not
@@ -16,16 +18,37 @@ final class JsonReader {
   private final TextScanner scanner = new TextScanner();
 
   void readDocument(Invocation call, JsonParser parser) throws IOException {
-    if (!tryRead(parser, call.resultType(), call.resultAddress(), call.buffer())) {
-      call.setNull();
+    DataType type = call.resultType();
+    if (type.kind() == TypeKind.ARRAY
+        && type.elementType().kind() == TypeKind.STRUCT
+        && parser.isExpectedStartObjectToken()) {
+      appendElement(parser, type.elementType(), call.buffer());
+      call.setWritten();
+    } else if (!tryRead(parser, type, call.resultAddress(), call.buffer())) {
+      setMalformedResult(call);
     }
+  }
+
+  /** As in Spark, a malformed document gives a struct of NULLs, or NULL for another type. */
+  static void setMalformedResult(Invocation call) {
+    if (call.resultType().kind() != TypeKind.STRUCT) {
+      call.setNull();
+      return;
+    }
+    call.buffer().discardUnfinished();
+    call.resultType().children().forEach(_ -> call.writer().writeByte(NestedEncoding.NULL));
+    call.setWritten();
   }
 
   /** Stores the parser's current value at {@code target}; returns false for NULL. */
   private boolean tryRead(JsonParser parser, DataType type, long target, ValueBuffer buffer)
       throws IOException {
-    if (!accepts(type, parser.currentToken())) {
+    if (!accepts(type, parser)) {
       return false;
+    }
+    if (type.kind() == TypeKind.TIMESTAMP && parser.hasToken(JsonToken.VALUE_NUMBER_INT)) {
+      NativeMemory.putLong(target, TimeUnit.SECONDS.toMicros(parser.getLongValue()));
+      return true;
     }
     switch (type.kind()) {
       case ARRAY, MAP -> {
@@ -36,7 +59,8 @@ final class JsonReader {
       case STRUCT -> appendFields(parser, type, buffer);
       case BINARY -> parser.readBinaryValue(new OffHeapOutput(buffer.writer()));
       default -> {
-        if (parser.currentToken().isStructStart()) {
+        if (parser.currentToken().isStructStart()
+            || (type.kind() == TypeKind.VARCHAR && parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT))) {
           JsonPath.copyValue(parser, buffer.writer());
         } else {
           JsonStrings.readText(parser, buffer.writer()::writeUtf8);
@@ -50,16 +74,18 @@ final class JsonReader {
         || scanner.tryParse(target, type, target);
   }
 
-  private static boolean accepts(DataType type, JsonToken token) {
+  private static boolean accepts(DataType type, JsonParser parser) throws IOException {
+    JsonToken token = parser.currentToken();
     return switch (type.kind()) {
       case VARCHAR -> token != JsonToken.VALUE_NULL;
       case ARRAY -> token == JsonToken.START_ARRAY;
       case STRUCT, MAP -> token == JsonToken.START_OBJECT;
       case BOOLEAN -> token.isBoolean();
       case TINYINT, SMALLINT, INTEGER, BIGINT -> token == JsonToken.VALUE_NUMBER_INT;
-      case FLOAT, DOUBLE -> token.isNumeric();
+      case FLOAT, DOUBLE -> token.isNumeric() || parser.getText().matches("NaN|-?Infinity");
       case DECIMAL -> token.isNumeric() || token == JsonToken.VALUE_STRING;
-      case BINARY, DATE, TIMESTAMP -> token == JsonToken.VALUE_STRING;
+      case TIMESTAMP -> token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT;
+      case BINARY, DATE -> token == JsonToken.VALUE_STRING;
     };
   }
 

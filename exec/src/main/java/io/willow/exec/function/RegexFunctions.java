@@ -14,13 +14,13 @@ import org.safere.Utf8Matcher;
 /** Regular expressions, matched in linear time by SafeRE on UTF-8, so all offsets are in bytes. */
 final class RegexFunctions {
   private record Regex(int heapBytes, Pattern pattern) {
-Utf8Matcher createMatcher(Invocation call, Utf8Input text) {
-call.reserveHeap(heapBytes);
-return pattern.matcher(text);
-}
-}
+    Utf8Matcher createMatcher(Invocation call, Utf8Input text) {
+      call.reserveHeap(heapBytes);
+      return pattern.matcher(text);
+    }
+  }
 
-private RegexFunctions() {}
+  private RegexFunctions() {}
 
   static @Nullable RowFunction create(BoundCall bound) {
     return switch (bound.function()) {
@@ -28,19 +28,21 @@ private RegexFunctions() {}
       case REGEXP_EXTRACT -> withMatcher(RegexFunctions::extractFirst);
       case REGEXP_EXTRACT_ALL -> withMatcher(RegexFunctions::extractAll);
       case REGEXP_SUBSTR -> withMatcher(RegexFunctions::extractMatch);
+      case REGEXP_INSTR ->
+          withMatcher(
+              (call, matcher) ->
+                  call.setInteger(
+                      matcher.find()
+                          ? 1L + Utf8.countCharacters(call.data(0), matcher.start())
+                          : 0));
       case REGEXP_COUNT -> withMatcher(RegexFunctions::countMatches);
       case REGEXP_REPLACE -> withMatcher(RegexFunctions::replaceAll);
       case SPLIT -> withMatcher(RegexFunctions::split);
       case STR_TO_MAP -> {
         ParsedArgument<Regex> entryDelimiter =
             new ParsedArgument<>(1, ",", RegexFunctions::compile);
-        ParsedArgument<Regex> keyDelimiter =
-            new ParsedArgument<>(2, ":", RegexFunctions::compile);
-        yield call ->
-            splitToMap(
-                call,
-                entryDelimiter.get(call),
-                keyDelimiter.get(call));
+        ParsedArgument<Regex> keyDelimiter = new ParsedArgument<>(2, ":", RegexFunctions::compile);
+        yield call -> splitToMap(call, entryDelimiter.get(call), keyDelimiter.get(call));
       }
       default -> null;
     };
@@ -48,7 +50,8 @@ private RegexFunctions() {}
 
   private static RowFunction withMatcher(BiConsumer<Invocation, Utf8Matcher> body) {
     ParsedArgument<Regex> regex = new ParsedArgument<>(1, RegexFunctions::compile);
-return call -> body.accept(call, regex.get(call).createMatcher(call, Utf8Input.trusted(call.getBytes(0))));
+    return call ->
+        body.accept(call, regex.get(call).createMatcher(call, Utf8Input.trusted(call.getBytes(0))));
   }
 
   private static Regex compile(String pattern) {
@@ -59,8 +62,6 @@ return call -> body.accept(call, regex.get(call).createMatcher(call, Utf8Input.t
           "Invalid regular expression (" + e.getDescription() + ")", e);
     }
   }
-
-  
 
   private static int checkGroup(int group, Utf8Matcher matcher) {
     if (group < 0 || group > matcher.groupCount()) {
@@ -155,11 +156,10 @@ return call -> body.accept(call, regex.get(call).createMatcher(call, Utf8Input.t
     call.setWritten();
   }
 
-  private static void splitToMap(
-      Invocation call, Regex entryRegex, Regex keyDelimiter) {
-byte[] text = call.getBytes(0);
-Utf8Matcher entryDelimiter = entryRegex.createMatcher(call, Utf8Input.trusted(text));
-int offset = 0;
+  private static void splitToMap(Invocation call, Regex entryRegex, Regex keyDelimiter) {
+    byte[] text = call.getBytes(0);
+    Utf8Matcher entryDelimiter = entryRegex.createMatcher(call, Utf8Input.trusted(text));
+    int offset = 0;
     while (entryDelimiter.find()) {
       writeEntry(call, text, offset, entryDelimiter.start(), keyDelimiter);
       offset = entryDelimiter.end();
@@ -168,7 +168,8 @@ int offset = 0;
     MapFunctions.setWrittenMap(call);
   }
 
-  private static void writeEntry(Invocation call, byte[] text, int start, int end, Regex keyDelimiter) {
+  private static void writeEntry(
+      Invocation call, byte[] text, int start, int end, Regex keyDelimiter) {
     Utf8Matcher matcher =
         keyDelimiter.createMatcher(call, Utf8Input.trusted(text, start, end - start));
     if (matcher.find()) {

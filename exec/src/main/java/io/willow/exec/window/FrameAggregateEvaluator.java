@@ -1,7 +1,6 @@
 package io.willow.exec.window;
 
 import io.willow.columnar.Batch;
-import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Vector;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowLayout;
@@ -52,7 +51,7 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
     this.arguments = new ArgumentSpool(storage, input.getTypes());
     this.narrowFrames = new DoublingFrameAggregator(accumulator, input, arguments, scratch);
     this.back =
-        arguments.isFixedWidth() && call.type().physicalType() != PhysicalType.VIEW
+        accumulator.isSelfContained()
             ? new FrameState.Direct(storage, accumulator)
             : new FrameState.Serialized(storage, accumulator);
     this.front = storage.createSpool(back.getLayout());

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
@@ -53,28 +54,37 @@ record AggregationBinder(ExpressionBinder binder) {
       return;
     }
     List<List<Expression>> sets = List.of(List.of());
-    for (SqlNode item : listGroupItems(select)) {
-      sets =
-          multiplySets(sets, binder.environment.locateErrors(item, () -> bindSets(item, select)));
-    }
     Map<Expression, ColumnReference> keys = new LinkedHashMap<>();
+    for (SqlNode item : listGroupItems(select)) {
+      if (Operators.isMarker(item, "$sets")) {
+        // In GROUP BY a, b GROUPING SETS (...), the list only orders the bits of grouping_id.
+        sets.getFirst().forEach(key -> keys.put(key, binder.assignColumn(key)));
+        sets = List.of(List.of());
+      } else {
+        sets =
+            multiplySets(sets, binder.environment.locateErrors(item, () -> bindSets(item, select)));
+      }
+    }
     sets.forEach(set -> set.forEach(key -> keys.put(key, binder.assignColumn(key))));
     Map<Measure, ColumnReference> measureColumns = new LinkedHashMap<>();
     Map<SqlNode, Expression> results = new HashMap<>();
+    boolean isPlain = sets.size() == 1 && sets.getFirst().containsAll(keys.keySet());
+    List<ColumnReference> groupKeys = isPlain ? List.copyOf(keys.values()) : null;
+    Function<Measure, Expression> evaluator =
+        measure ->
+            measureColumns.computeIfAbsent(
+                measure, _ -> binder.environment.allocator().createColumn(measure.getType()));
     for (SqlCall call : calls) {
-      Measure measure =
-          binder.environment.locateErrors(
-              call, () -> AggregateSyntax.parse(call).bindMeasure(binder));
       results.put(
           call,
-          measureColumns.computeIfAbsent(
-              measure, _ -> binder.environment.allocator().createColumn(measure.getType())));
+          binder.environment.locateErrors(
+              call, () -> AggregateSyntax.parse(call).bindResult(binder, groupKeys, evaluator)));
     }
     SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>();
     measureColumns.forEach((measure, column) -> measures.put(column, measure));
     Aggregate aggregate =
         new Aggregate(binder.getRelation(), keys.values().stream().distinct().toList(), measures);
-    if (sets.size() == 1) {
+    if (isPlain) {
       binder.setAggregation(aggregate, new Grouping(keys, results, sets, createInteger(0)));
       return;
     }

@@ -1,10 +1,7 @@
 package io.willow.sql.binder;
 
-import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createInteger;
-import static io.willow.sql.logical.Expressions.createLong;
-import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
@@ -14,7 +11,6 @@ import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Expressions;
-import io.willow.sql.logical.Interval;
 import java.math.BigDecimal;
 import java.util.List;
 
@@ -26,33 +22,12 @@ final class Arithmetic {
   private Arithmetic() {}
 
   static Expression createOperation(ScalarFunction function, Expression left, Expression right) {
-    if (function == ScalarFunction.MULTIPLY
-        && (isIntervalLiteral(left) || isIntervalLiteral(right))) {
-      List<Expression> factors =
-          isIntervalLiteral(left) ? List.of(left, right) : List.of(right, left);
-      if (!requireValue(factors.getLast()).type().isInteger()) {
-        throw Errors.createUnsupported("Multiplying an interval by " + factors.getLast().type());
-      }
-      return new Call(function, factors, Interval.TYPE);
-    }
-    if (function == ScalarFunction.ADD
-        && (left.type().equals(Interval.TYPE) || right.type().equals(DataType.DATE))) {
-      return createDateOperation(false, right, left);
-    }
-    if ((function == ScalarFunction.ADD || function == ScalarFunction.SUBTRACT)
-        && (right.type().equals(Interval.TYPE) || left.type().equals(DataType.DATE))) {
-      return createDateOperation(function == ScalarFunction.SUBTRACT, left, right);
+    if (DateArithmetic.findOperation(function, left, right) instanceof Expression operation) {
+      return operation;
     }
     DataType commonType = Expressions.findCommonType(List.of(left, right));
     if (!commonType.isNumeric()) {
-      throw Errors.createInvalid(
-          "Cannot apply "
-              + function
-              + " to "
-              + commonType
-              + (commonType.equals(DataType.TIMESTAMP)
-                  ? "; use timestampdiff or an INTERVAL"
-                  : ""));
+      throw Errors.createInvalid("Cannot apply " + function + " to " + commonType);
     }
     if (commonType.isDecimal()) {
       List<Expression> operands = List.of(castToDecimal(left), castToDecimal(right));
@@ -100,7 +75,7 @@ final class Arithmetic {
     if (!commonType.isInteger()) {
       throw Errors.createInvalid("DIV needs integers or decimals, got " + commonType);
     }
-    return new Call(
+    return Expressions.createTypedCall(
         ScalarFunction.DIVIDE,
         List.of(createCast(left, DataType.BIGINT), createCast(right, DataType.BIGINT)),
         DataType.BIGINT);
@@ -132,60 +107,6 @@ final class Arithmetic {
             && arguments.size() == 1
             && !type.isDecimal();
     return returnsInteger ? createCast(rounded, DataType.BIGINT) : rounded;
-  }
-
-  private static Expression createDateOperation(
-      boolean subtracts, Expression value, Expression amount) {
-    List<Expression> factors =
-        amount instanceof Call product && product.type().equals(Interval.TYPE)
-            ? product.arguments()
-            : List.of(amount);
-    if (!(factors.getFirst() instanceof Literal literal
-        && literal.value() instanceof Interval interval)) {
-      return createCall(
-          !subtracts
-              ? ScalarFunction.DATE_ADD
-              : amount.type().equals(DataType.DATE)
-                  ? ScalarFunction.DATE_DIFF
-                  : ScalarFunction.DATE_SUB,
-          value,
-          amount);
-    }
-    int sign = subtracts ? -1 : 1;
-    boolean staysDate =
-        value.type().equals(DataType.DATE)
-            && !interval.hasTimeUnit()
-            && (factors.size() == 1 || interval.microseconds() == 0);
-    Expression result = value;
-    if (interval.months() != 0) {
-      Expression months = scaleAmount(sign * interval.months(), factors);
-      result =
-          staysDate
-              ? createCall(ScalarFunction.ADD_MONTHS, result, months)
-              : createCall(ScalarFunction.TIMESTAMP_ADD, createString("MONTH"), months, result);
-    }
-    long microseconds = sign * interval.microseconds();
-    return staysDate
-        ? createCall(
-            ScalarFunction.DATE_ADD,
-            result,
-            scaleAmount(microseconds / Interval.MICROSECONDS_PER_DAY, factors))
-        : createCall(
-            ScalarFunction.TIMESTAMP_ADD,
-            createString("MICROSECOND"),
-            scaleAmount(microseconds, factors),
-            result);
-  }
-
-  private static boolean isIntervalLiteral(Expression value) {
-    return value instanceof Literal literal && literal.value() instanceof Interval;
-  }
-
-  /** {@code factors} are an interval and, optionally, the integer that multiplies it. */
-  private static Expression scaleAmount(long amount, List<Expression> factors) {
-    return factors.size() == 1
-        ? createLong(amount)
-        : createOperation(ScalarFunction.MULTIPLY, factors.getLast(), createLong(amount));
   }
 
   private static Expression castToDecimal(Expression operand) {

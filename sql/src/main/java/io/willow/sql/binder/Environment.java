@@ -4,6 +4,7 @@ import io.willow.columnar.WillowException;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.parser.TableScope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outer the binder of the enclosing query's expression, inside a subquery
  * @param enclosingViews the views that are being expanded
+ * @param isMacro whether {@code source} is the body of a macro, whose positions mean nothing to
+ *     users
  */
 record Environment(
     PlanningContext context,
@@ -25,7 +28,8 @@ record Environment(
     ParsedQuery source,
     Map<String, CommonTable> commonTables,
     @Nullable ExpressionBinder outer,
-    List<String> enclosingViews) {
+    List<String> enclosingViews,
+    boolean isMacro) {
   /** A WITH item. Each reference binds it again; equal stages are merged later. */
   record CommonTable(SqlWithItem item, Environment environment) {}
 
@@ -37,14 +41,19 @@ record Environment(
         throw Errors.createUnsupported("WITH RECURSIVE");
       }
       Map<String, CommonTable> tables = new HashMap<>(environment.commonTables);
-      tables.put(ParsedQuery.getTableName(item.name), new CommonTable(item, environment));
-      environment = new Environment(context, allocator, source, tables, outer, enclosingViews);
+      tables.put(TableScope.joinName(item.name.names), new CommonTable(item, environment));
+      environment =
+          new Environment(context, allocator, source, tables, outer, enclosingViews, false);
     }
     return environment;
   }
 
   Environment withOuter(ExpressionBinder binder) {
-    return new Environment(context, allocator, source, commonTables, binder, enclosingViews);
+    return new Environment(context, allocator, source, commonTables, binder, enclosingViews, false);
+  }
+
+  Environment withMacro(ParsedQuery body) {
+    return new Environment(context, allocator, body, Map.of(), null, enclosingViews, true);
   }
 
   /** Gives an error of {@code action} the position of {@code node}, unless it has one. */
@@ -53,7 +62,7 @@ record Environment(
       return action.get();
     } catch (WillowException error) {
       String message = String.valueOf(error.getMessage());
-      throw message.startsWith("At line ")
+      throw isMacro || message.startsWith("At line ")
           ? error
           : source.createError(error.code(), node, message);
     }

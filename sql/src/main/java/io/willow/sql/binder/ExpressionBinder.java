@@ -1,5 +1,6 @@
 package io.willow.sql.binder;
 
+import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createInteger;
 import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.findColumns;
@@ -7,6 +8,7 @@ import static io.willow.sql.logical.Expressions.readsOnly;
 import static io.willow.sql.logical.Expressions.requireValue;
 import static io.willow.sql.logical.Expressions.splitConjuncts;
 import static io.willow.sql.logical.Expressions.substitute;
+import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
@@ -15,12 +17,14 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
+import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.Token;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -30,11 +34,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
@@ -48,8 +56,10 @@ final class ExpressionBinder {
   /** Workers decode and evaluate expressions recursively. */
   private static final int MAX_EXPRESSION_DEPTH = 200;
 
-  final Environment environment;
   final Scope scope;
+
+  /** Replaced while the body of a macro is bound. */
+  Environment environment;
 
   /** Set once the relation is aggregated. */
   @Nullable Grouping grouping;
@@ -57,8 +67,10 @@ final class ExpressionBinder {
   private final Map<String, SqlNode> aliases = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<Expression, ColumnReference> assignedColumns = new HashMap<>();
   private final Map<ColumnReference, Expression> pendingAssignments = new LinkedHashMap<>();
+  private final Map<SqlCall, Expression> boundValues = new HashMap<>();
   private final HigherOrderFunctions lambdas = new HigherOrderFunctions(this);
   private @Nullable WindowBinder windowBinder;
+  private @Nullable Function<SqlCall, Expression> aggregateBinder;
   private Relation relation;
   private boolean prefersAliases;
   private int depth;
@@ -103,6 +115,20 @@ final class ExpressionBinder {
         aliases.putIfAbsent(call.<SqlIdentifier>operand(1).getSimple(), call.operand(0));
       }
     }
+    for (SqlNode key : requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY)) {
+      // Spark names a time window after its function, and drops the rows that have no time.
+      if (key instanceof SqlCall call
+          && FunctionCalls.getName(call).equals("window")
+          && call.operandCount() > 0) {
+        aliases.putIfAbsent("window", key);
+        addFilter(createCall(ScalarFunction.IS_NOT_NULL, bindExpression(call.operand(0))));
+      }
+    }
+  }
+
+  /** Gives the value of a subquery that an input of the relation computes. */
+  void setBoundValue(SqlCall subquery, Expression value) {
+    boundValues.put(subquery, value);
   }
 
   void enterOrderBy() {
@@ -227,9 +253,9 @@ final class ExpressionBinder {
   }
 
   private Expression bindCall(SqlCall call) {
-    Expression constant = environment.source().findConstant(call);
-    if (constant != null) {
-      return constant;
+    if (boundValues.getOrDefault(call, environment.source().findConstant(call))
+        instanceof Expression known) {
+      return known;
     }
     if (SubqueryBinder.hasSubqueryOperand(call)) {
       return new SubqueryBinder(this).bindPredicate(call);
@@ -245,6 +271,9 @@ final class ExpressionBinder {
       return windowBinder.bindWindow(call);
     }
     if (AggregateSyntax.parse(call).isAggregate()) {
+      if (aggregateBinder != null) {
+        return aggregateBinder.apply(call);
+      }
       Expression result = grouping == null ? null : grouping.results().get(call);
       if (result == null) {
         throw Errors.createInvalid("An aggregate function is not allowed here");
@@ -264,13 +293,60 @@ final class ExpressionBinder {
     if (name.equals("struct") || name.equals("arrays_zip")) {
       return NestedValues.bindNamedFields(call, this);
     }
-    if (Set.of("rand", "random", "uuid").contains(name)) {
+    if (Set.of("rand", "random", "uuid", "monotonically_increasing_id").contains(name)) {
       return RandomFunctions.bindCall(call, this);
     }
-    List<Expression> arguments = Lists.map(call.getOperandList(), this::bindOperand);
+    List<Expression> arguments = bindArguments(call.getOperandList());
+    if (FunctionMacros.findMacro(name, arguments.size()) instanceof FunctionMacros.Macro macro) {
+      return expandMacro(macro, arguments);
+    }
     return grouping != null && (name.equals("grouping") || name.equals("grouping_id"))
         ? grouping.createGroupingId(arguments)
         : FunctionCalls.createFunctionCall(name, arguments, environment.context().getStartTime());
+  }
+
+  /** Binds the operands of a function, among which a star stands for its columns. */
+  List<Expression> bindArguments(List<SqlNode> operands) {
+    return operands.stream()
+        .flatMap(
+            operand ->
+                findStarColumns(operand) instanceof List<NamedColumn> columns
+                    ? columns.stream().map(NamedColumn::value)
+                    : Stream.of(bindOperand(operand)))
+        .toList();
+  }
+
+  @Nullable List<NamedColumn> findStarColumns(SqlNode node) {
+    return node instanceof SqlIdentifier name && (name.isStar() || Operators.isMarker(name, "$all"))
+        ? scope.expandStar(name.names.subList(0, name.names.size() - 1))
+        : null;
+  }
+
+  Expression expandMacro(FunctionMacros.Macro macro, List<Expression> arguments) {
+    return bindSelectItem(macro.parseBody(), macro.createScope(arguments));
+  }
+
+  /** Binds the only select item of a query that was parsed separately. */
+  Expression bindSelectItem(ParsedQuery query, Scope parameters) {
+    if (!(query.getRoot() instanceof SqlSelect select)
+        || select.getSelectList().size() != 1
+        || select.getFrom() != null) {
+      throw Errors.createInvalid("Expected one expression");
+    }
+    Environment caller = environment;
+    environment = caller.withMacro(query);
+    Expression result = lambdas.bindWithParameters(select.getSelectList().getFirst(), parameters);
+    environment = caller;
+    return result;
+  }
+
+  /** Runs {@code action}, during which {@code binder} gives the value of each aggregate call. */
+  Expression bindWithAggregates(Function<SqlCall, Expression> binder, Supplier<Expression> action) {
+    Function<SqlCall, Expression> previous = aggregateBinder;
+    aggregateBinder = binder;
+    Expression result = action.get();
+    aggregateBinder = previous;
+    return result;
   }
 
   private Expression bindIdentifier(SqlIdentifier identifier) {
@@ -287,8 +363,18 @@ final class ExpressionBinder {
         column.isPresent()
             && grouping != null
             && !readsOnly(column.get(), findColumns(grouping.keys().keySet().stream()));
+    Token token = environment.source().getFirstToken(identifier);
+    boolean mayBeString = identifier.isSimple() && token.kind() == Token.Kind.DOUBLE_QUOTED;
+    // In IF(type = "click", 1, 0) AS click, the alias is not defined yet.
+    boolean seesAlias =
+        aliases.get(name) instanceof SqlNode definition
+            && (!mayBeString
+                || definition.getParserPosition().getEndLineNum()
+                    < identifier.getParserPosition().getLineNum());
     SqlNode aliased =
-        column.isEmpty() || isUngrouped || prefersAliases ? aliases.remove(name) : null;
+        seesAlias && (column.isEmpty() || isUngrouped || prefersAliases)
+            ? aliases.remove(name)
+            : null;
     if (aliased != null) {
       // Inside an aliased expression, names mean what they mean in the select list.
       boolean previousPreference = prefersAliases;
@@ -306,12 +392,20 @@ final class ExpressionBinder {
     if (column.isPresent()) {
       return column.get();
     }
+    if (!identifier.isSimple()
+        && !identifier.isStar()
+        && aliases.containsKey(identifier.names.getFirst())) {
+      return NestedValues.createFieldAccess(
+          bindOperand(identifier.skipLast(1)), identifier.names.getLast());
+    }
     if (name.matches("(?i)current_date|current_timestamp")) {
       return FunctionCalls.createFunctionCall(
           name.toLowerCase(Locale.ROOT), List.of(), environment.context().getStartTime());
     }
-    Token token = environment.source().getFirstToken(identifier);
-    if (identifier.isSimple() && token.kind() == Token.Kind.DOUBLE_QUOTED) {
+    if (grouping != null && name.equalsIgnoreCase("grouping__id")) {
+      return grouping.createGroupingId(List.of());
+    }
+    if (mayBeString) {
       return createString(token.text());
     }
     throw Errors.createInvalid(

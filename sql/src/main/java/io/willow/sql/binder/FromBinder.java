@@ -2,7 +2,6 @@ package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.requireValue;
-import static io.willow.sql.logical.Expressions.splitConjuncts;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
@@ -15,15 +14,16 @@ import io.willow.sql.CatalogEntry;
 import io.willow.sql.logical.Decorrelator;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
-import io.willow.sql.logical.Relation.Filter;
-import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.StatementParser;
+import io.willow.sql.parser.TableScope;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -47,7 +47,7 @@ final class FromBinder {
         node,
         () ->
             switch (node) {
-              case SqlIdentifier name -> bindTable(ParsedQuery.getTableName(name), environment);
+              case SqlIdentifier name -> bindTable(name.names, environment);
               case SqlPivot pivot -> new Pivots(pivot.query, environment).bindPivot(pivot);
               case SqlUnpivot unpivot ->
                   new Pivots(unpivot.query, environment).bindUnpivot(unpivot);
@@ -72,12 +72,18 @@ final class FromBinder {
         SqlIdentifier.simpleNames(operands.subList(2, operands.size())));
   }
 
-  private static BoundQuery bindTable(String name, Environment environment) {
-    Environment.CommonTable commonTable = environment.commonTables().get(name);
+  private static BoundQuery bindTable(List<String> parts, Environment environment) {
+    String writtenName = TableScope.joinName(parts);
+    Environment.CommonTable commonTable = environment.commonTables().get(writtenName);
     if (commonTable != null) {
       SqlNodeList names = commonTable.item().columnList;
       return QueryBinder.bindQuery(commonTable.item().query, commonTable.environment())
-          .applyAlias(name, names == null ? List.of() : SqlIdentifier.simpleNames(names));
+          .applyAlias(writtenName, names == null ? List.of() : SqlIdentifier.simpleNames(names));
+    }
+    TableScope scope = environment.source().getScope();
+    String name = scope.resolveName(parts);
+    if (scope.temporaryViews().get(name) instanceof ParsedQuery view) {
+      return bindView(name, view, environment);
     }
     return switch (environment
         .context()
@@ -98,23 +104,31 @@ final class FromBinder {
                 name, table, Lists.map(columns, column -> (ColumnReference) column.value())),
             columns);
       }
-      case CatalogEntry.View view -> {
-        List<String> views = Lists.concat(environment.enclosingViews(), List.of(name));
-        if (environment.enclosingViews().contains(name)) {
-          throw new WillowException(
-              ErrorCode.DEPENDENCY_CYCLE, "The views form a cycle: " + String.join(" -> ", views));
-        }
-        ParsedQuery query =
-            requireNonNull(
-                StatementParser.parseStatement(view.query(), environment.context().getParameters())
-                    .query());
-        yield QueryBinder.bindQuery(
-                query.getRoot(),
-                new Environment(
-                    environment.context(), environment.allocator(), query, Map.of(), null, views))
-            .applyAlias(name, List.of());
-      }
+      case CatalogEntry.View view ->
+          bindView(
+              name,
+              requireNonNull(StatementParser.parseStatement(view.query(), Map.of()).query()),
+              environment);
     };
+  }
+
+  private static BoundQuery bindView(String name, ParsedQuery query, Environment environment) {
+    List<String> views = Lists.concat(environment.enclosingViews(), List.of(name));
+    if (environment.enclosingViews().contains(name)) {
+      throw new WillowException(
+          ErrorCode.DEPENDENCY_CYCLE, "The views form a cycle: " + String.join(" -> ", views));
+    }
+    return QueryBinder.bindQuery(
+            query.getRoot(),
+            new Environment(
+                environment.context(),
+                environment.allocator(),
+                query,
+                Map.of(),
+                null,
+                views,
+                false))
+        .applyAlias(name, List.of());
   }
 
   private static BoundQuery bindJoin(SqlJoin join, Environment environment) {
@@ -135,8 +149,7 @@ final class FromBinder {
             generated.relation(), Lists.concat(left.columns(), generated.columns()));
       }
       BoundQuery subquery =
-          applyAlias(
-              QueryBinder.bindQuery(lateral, environment.withOuter(leftBinder)), join.getRight());
+          applyAlias(bindFrom(lateral, environment.withOuter(leftBinder)), join.getRight());
       Decorrelator.Result result =
           new Decorrelator(environment.allocator(), left.relation())
               .decorrelate(subquery.relation());
@@ -171,40 +184,44 @@ final class FromBinder {
           new NamedColumn(
               "", name, environment.allocator().assignColumn(requireValue(merged), mergedValues)));
     }
-    columns.forEach(
-        column ->
-            outputs.add(
-                sharedNames.stream().anyMatch(column.name()::equalsIgnoreCase)
-                    ? new NamedColumn(column.qualifier(), column.name(), column.value(), true)
-                    : column));
-    Relation pairs = new Join(JoinType.INNER, left.relation(), right.relation(), List.of());
-    ExpressionBinder binder = new ExpressionBinder(new BoundQuery(pairs, columns), environment);
-    if (sharedNames.isEmpty() && join.getCondition() != null) {
-      conjuncts.addAll(splitConjuncts(binder.bindPredicate(join.getCondition())));
-    }
+    // As in Spark, the shared columns also come first in the expansion of a qualified star.
+    Predicate<NamedColumn> isShared =
+        column -> sharedNames.stream().anyMatch(column.name()::equalsIgnoreCase);
+    List<NamedColumn> visible =
+        Set.of(JoinType.PROBE_SEMI, JoinType.PROBE_ANTI).contains(getJoinType(join))
+            ? left.columns()
+            : columns;
+    Lists.filter(visible, isShared)
+        .forEach(
+            column ->
+                outputs.add(
+                    new NamedColumn(column.qualifier(), column.name(), column.value(), true)));
+    outputs.addAll(Lists.filter(visible, isShared.negate()));
+    SqlNode condition = sharedNames.isEmpty() ? join.getCondition() : null;
+
+    List<Relation> inputs = List.of(left.relation(), right.relation());
     Relation relation =
-        switch (join.getJoinType()) {
-          case INNER, CROSS, COMMA -> new Filter(binder.getRelation(), conjuncts);
-          case LEFT -> new Join(JoinType.PROBE_OUTER, left.relation(), right.relation(), conjuncts);
-          case RIGHT ->
-              new Join(JoinType.PROBE_OUTER, right.relation(), left.relation(), conjuncts);
-          case FULL -> new Join(JoinType.FULL_OUTER, left.relation(), right.relation(), conjuncts);
-          case LEFT_SEMI_JOIN ->
-              new Join(JoinType.PROBE_SEMI, left.relation(), right.relation(), conjuncts);
-          case LEFT_ANTI_JOIN ->
-              new Join(JoinType.PROBE_ANTI, left.relation(), right.relation(), conjuncts);
-          default -> throw Errors.createUnsupported(join.getJoinType() + " JOIN");
-        };
-    if (relation instanceof Join result) {
-      if (!binder.getRelation().equals(pairs)) {
-        throw Errors.createUnsupported(
-            "A subquery in the ON clause of an outer, semi or anti join");
-      }
-      if (result.type() == JoinType.PROBE_SEMI || result.type() == JoinType.PROBE_ANTI) {
-        return new BoundQuery(relation, left.columns());
-      }
-    }
+        new JoinConditionBinder(columns, environment)
+            .createJoin(
+                getJoinType(join),
+                join.getJoinType() == org.apache.calcite.sql.JoinType.RIGHT
+                    ? inputs.reversed()
+                    : inputs,
+                conjuncts,
+                condition);
+
     return new BoundQuery(Project.appendColumns(relation, mergedValues), outputs);
+  }
+
+  private static JoinType getJoinType(SqlJoin join) {
+    return switch (join.getJoinType()) {
+      case INNER, CROSS, COMMA -> JoinType.INNER;
+      case LEFT, RIGHT -> JoinType.PROBE_OUTER;
+      case FULL -> JoinType.FULL_OUTER;
+      case LEFT_SEMI_JOIN -> JoinType.PROBE_SEMI;
+      case LEFT_ANTI_JOIN -> JoinType.PROBE_ANTI;
+      default -> throw Errors.createUnsupported(join.getJoinType() + " JOIN");
+    };
   }
 
   private static List<String> listSharedNames(SqlJoin join, BoundQuery left, BoundQuery right) {

@@ -41,44 +41,17 @@ final class FunctionCalls {
           throw Errors.createInvalid("Expected " + name + "(value AS type)");
         }
         Expression cast = createCheckedCast(arguments.getFirst(), type.type());
-        yield name.equals("cast") || cast instanceof Literal
+        yield name.equals("cast")
+                || cast instanceof Literal
+                || Interval.find(arguments.getFirst()) != null
             ? cast
-            : new Call(ScalarFunction.TRY_CAST, arguments.subList(0, 1), type.type());
-      }
-      case "date",
-          "timestamp",
-          "boolean",
-          "tinyint",
-          "smallint",
-          "int",
-          "bigint",
-          "float",
-          "double",
-          "string",
-          "binary" -> {
-        Errors.checkArgumentCount(name, arguments, 1, 1);
-        yield createCheckedCast(
-            arguments.getFirst(),
-            name.equals("int")
-                ? DataType.INTEGER
-                : name.equals("string")
-                    ? DataType.VARCHAR
-                    : DataType.of(TypeKind.valueOf(name.toUpperCase(Locale.ROOT))));
+            : new Call(
+                ScalarFunction.TRY_CAST, List.of(requireValue(arguments.getFirst())), type.type());
       }
       case "round", "bround", "truncate", "floor", "ceil" ->
           Arithmetic.createRounding(
               ScalarFunction.valueOf(name.toUpperCase(Locale.ROOT)), arguments);
       case "ceiling" -> Arithmetic.createRounding(ScalarFunction.CEIL, arguments);
-      case "mod", "try_divide" -> {
-        Errors.checkArgumentCount(name, arguments, 2, 2);
-        yield name.equals("mod")
-            ? Arithmetic.createOperation(
-                ScalarFunction.MODULO, arguments.getFirst(), arguments.getLast())
-            : Arithmetic.createOperation(
-                ScalarFunction.DIVIDE,
-                arguments.getFirst(),
-                createCall(ScalarFunction.NULLIF, arguments.getLast(), createInteger(0)));
-      }
       case "try_add", "try_subtract", "try_multiply" -> {
         Errors.checkArgumentCount(name, arguments, 2, 2);
         ScalarFunction function =
@@ -102,22 +75,35 @@ final class FunctionCalls {
           createCall(
               arguments.size() == 3 ? ScalarFunction.TIMESTAMP_DIFF : ScalarFunction.DATE_DIFF,
               arguments);
+      case "decode" ->
+          arguments.size() > 2
+              ? createDecode(arguments)
+              : createCall(ScalarFunction.DECODE, arguments);
+      case "elt" -> {
+        Errors.checkArgumentCount(name, arguments, 2, Short.MAX_VALUE);
+        yield createCall(
+            ScalarFunction.ELEMENT_AT,
+            NestedValues.createArray(
+                Lists.map(
+                    arguments.subList(1, arguments.size()),
+                    value -> createCast(value, DataType.VARCHAR))),
+            arguments.getFirst());
+      }
       case "from_json" -> {
-        Errors.checkArgumentCount(name, arguments, 2, 2);
+        Errors.checkArgumentCount(name, arguments, 2, 3);
+        arguments.subList(2, arguments.size()).forEach(FunctionCalls::checkJsonOptions);
         yield new Call(
             ScalarFunction.FROM_JSON,
             List.of(createCast(arguments.getFirst(), DataType.VARCHAR)),
-            requireStringKeys(TypeParser.parseSchema(requireConstantString(arguments.getLast()))));
+            requireStringKeys(TypeParser.parseSchema(requireConstantString(arguments.get(1)))));
       }
-      case "typeof",
-          "dayname",
-          "monthname",
-          "zeroifnull",
-          "nullifzero",
-          "map_entries",
-          "map_from_entries" -> {
+      case "typeof" -> {
         Errors.checkArgumentCount(name, arguments, 1, 1);
-        yield expandUnaryFunction(name, arguments.getFirst());
+        yield createString(TypeParser.formatType(arguments.getFirst().type()));
+      }
+      case "map_from_entries" -> {
+        Errors.checkArgumentCount(name, arguments, 1, 1);
+        yield NestedValues.createMapFromEntries(requireValue(arguments.getFirst()));
       }
       case "timestampadd" -> createCall(ScalarFunction.TIMESTAMP_ADD, arguments);
       case "timestampdiff" -> createCall(ScalarFunction.TIMESTAMP_DIFF, arguments);
@@ -135,20 +121,29 @@ final class FunctionCalls {
           NestedValues.createStruct(
               Lists.map(selectAlternating(arguments, 0), FunctionCalls::requireConstantString),
               selectAlternating(arguments, 1));
-      case "map" -> {
-        DataType type =
-            arguments.isEmpty()
-                ? DataType.map(DataType.VARCHAR, DataType.VARCHAR)
-                : DataType.map(
-                    Expressions.findCommonType(selectAlternating(arguments, 0)),
-                    Expressions.findCommonType(selectAlternating(arguments, 1)));
-        yield new Call(
-            ScalarFunction.MAKE_MAP,
-            IntStream.range(0, arguments.size())
-                .mapToObj(index -> createCast(arguments.get(index), type.childType(index % 2)))
-                .toList(),
-            type);
-      }
+      case "map" ->
+          NestedValues.createMap(selectAlternating(arguments, 0), selectAlternating(arguments, 1));
+      case "array" -> NestedValues.createArray(arguments);
+      // The result takes the type of the other branches of a CASE.
+      case "raise_error" ->
+          new Call(
+              ScalarFunction.CASE,
+              List.of(
+                  createCall(
+                      ScalarFunction.IS_NULL, createCall(ScalarFunction.RAISE_ERROR, arguments)),
+                  Expressions.UNTYPED_NULL),
+              TypeCoercion.NULL_TYPE);
+      case "make_interval", "make_dt_interval", "make_ym_interval" ->
+          Interval.createFromFields(name, arguments).toExpression();
+      case "window" -> DateArithmetic.createTimeWindow(arguments);
+      case "sequence" -> DateArithmetic.createSequence(arguments);
+      case "to_date", "to_timestamp", "try_to_timestamp", "unix_timestamp", "to_unix_timestamp" ->
+          // The pattern applies only to a value that has to be parsed.
+          createCall(
+              ScalarFunction.findBySqlName(name).orElseThrow(),
+              arguments.size() == 2 && DateArithmetic.isTemporal(arguments.getFirst())
+                  ? arguments.subList(0, 1)
+                  : arguments);
       default ->
           createCall(
               ScalarFunction.findBySqlName(name)
@@ -157,33 +152,46 @@ final class FunctionCalls {
     };
   }
 
-  private static Expression expandUnaryFunction(String name, Expression value) {
-    return switch (name) {
-      case "typeof" -> createString(requireValue(value).type().toString());
-      case "dayname" -> createCall(ScalarFunction.DATE_FORMAT, value, createString("EEE"));
-      case "monthname" -> createCall(ScalarFunction.DATE_FORMAT, value, createString("MMM"));
-      case "zeroifnull" -> createCall(ScalarFunction.COALESCE, value, createInteger(0));
-      case "nullifzero" -> createCall(ScalarFunction.NULLIF, value, createInteger(0));
-      case "map_entries" ->
-          NestedValues.zipArrays(
-              List.of("key", "value"),
-              List.of(
-                  createCall(ScalarFunction.MAP_KEYS, value),
-                  createCall(ScalarFunction.MAP_VALUES, value)));
-      default -> NestedValues.createMapFromEntries(value);
-    };
-  }
-
   static Expression createCheckedCast(Expression value, DataType type) {
-    if (!value.equals(Expressions.UNTYPED_NULL)) {
-      TypeCoercion.checkCast(requireValue(value).type(), type);
+    if (Interval.find(value) instanceof Interval interval) {
+      return interval.castToNumber(type);
+    }
+
+    if (TypeCoercion.resolveNullTypes(value.type()).equals(value.type())) {
+      TypeCoercion.checkCast(value.type(), type);
     }
     return createCast(value, type);
+  }
+
+  /** Binds {@code decode(value, search, result, ...[, default])}. */
+  private static Expression createDecode(List<Expression> arguments) {
+    List<Expression> pairs = arguments.subList(1, (arguments.size() - 1) | 1);
+    return Operators.createCase(
+        Lists.map(
+            selectAlternating(pairs, 0),
+            search ->
+                createCall(ScalarFunction.IS_NOT_DISTINCT_FROM, arguments.getFirst(), search)),
+        Lists.concat(
+            selectAlternating(pairs, 1),
+            List.of(arguments.size() % 2 == 0 ? arguments.getLast() : Expressions.UNTYPED_NULL)));
+  }
+
+  /** Accepts the options of {@code from_json} that only state its defaults. */
+  private static void checkJsonOptions(Expression options) {
+    if (!(options instanceof Call map
+        && map.function() == ScalarFunction.MAKE_MAP
+        && String.join(" ", Lists.map(map.arguments(), FunctionCalls::requireConstantString))
+            .matches("(?i)( ?(mode permissive|allowSingleQuotes true|multiLine \\w+))*"))) {
+      throw Errors.createUnsupported("This option of from_json");
+    }
   }
 
   /** The field SECOND includes the fraction, unlike the function {@code second}. */
   private static Expression createExtract(List<Expression> arguments) {
     Errors.checkArgumentCount("extract", arguments, 2, 2);
+    if (Interval.find(arguments.getLast()) instanceof Interval interval) {
+      return interval.extractField(requireConstantString(arguments.getFirst()));
+    }
     if (!requireConstantString(arguments.getFirst()).matches("(?i)s|sec(ond)?s?")) {
       return createCall(ScalarFunction.EXTRACT, arguments);
     }

@@ -39,7 +39,13 @@ final class Generators {
   static BoundQuery bindGenerator(SqlCall call, ExpressionBinder binder) {
     String name = FunctionCalls.getName(call).replace("_outer", "");
     boolean outer = FunctionCalls.getName(call).endsWith("_outer");
-    List<Expression> arguments = Lists.map(call.getOperandList(), binder::bindExpression);
+    List<Expression> arguments =
+        Lists.map(
+            call.getOperandList(),
+            operand -> {
+              Expression value = binder.bindExpression(operand);
+              return value instanceof Expression.Call ? requireValue(value) : value;
+            });
     List<NamedColumn> values =
         switch (name) {
           case "range" -> {

@@ -36,13 +36,17 @@ final class HigherOrderFunctions {
           "reduce",
           "zip_with",
           "map_filter",
+          "map_zip_with",
+          "array_sort",
           "transform_keys",
           "transform_values");
 
   private final ExpressionBinder binder;
 
-  /** The parameters of the enclosing lambdas, innermost first. */
+  /** The parameters of the enclosing lambdas and macros, innermost first. */
   private final Deque<Scope> parameterScopes = new ArrayDeque<>();
+
+  private int lambdaDepth;
 
   HigherOrderFunctions(ExpressionBinder binder) {
     this.binder = binder;
@@ -55,7 +59,7 @@ final class HigherOrderFunctions {
   }
 
   boolean isInsideLambda() {
-    return !parameterScopes.isEmpty();
+    return lambdaDepth > 0;
   }
 
   Optional<Expression> findParameter(List<String> names) {
@@ -82,6 +86,17 @@ final class HigherOrderFunctions {
               bindLambda(
                   operands.subList(2, operands.size()),
                   NestedValues.listFields(parameters.getLast())));
+    }
+    if (name.equals("map_zip_with")) {
+      return bindMapZip(
+          List.of(collection, binder.bindOperand(operands.get(1))),
+          operands.subList(2, operands.size()));
+    }
+    if (name.equals("array_sort")) {
+      return ComparatorSort.createSort(
+          collection,
+          parameterScopes.size(),
+          pair -> bindLambda(operands.subList(1, operands.size()), pair));
     }
     if (name.equals("aggregate") || name.equals("reduce")) {
       return bindReduce(collection, operands.subList(1, operands.size()));
@@ -146,6 +161,25 @@ final class HigherOrderFunctions {
             Expressions.UNTYPED_NULL);
   }
 
+  private Expression bindMapZip(List<Expression> maps, List<SqlNode> lambda) {
+    Expression keys =
+        createCall(
+            ScalarFunction.ARRAY_UNION,
+            Lists.map(maps, map -> createCall(ScalarFunction.MAP_KEYS, map)));
+    Function<Expression, List<Expression>> lookUpKey =
+        key ->
+            Lists.concat(
+                List.of(key),
+                Lists.map(maps, map -> createCall(ScalarFunction.SUBSCRIPT, map, key)));
+    return createCall(
+        ScalarFunction.MAP_FROM_ARRAYS,
+        keys,
+        createTransform(
+            keys,
+            parameterScopes.size(),
+            parameters -> bindLambda(lambda, lookUpKey.apply(parameters.getLast()))));
+  }
+
   private Expression bindLambda(List<SqlNode> syntax, List<Expression> values) {
     if (syntax.size() != 3 || !Operators.isMarker(syntax.get(1), "$lambda")) {
       throw Errors.createInvalid("Expected a lambda such as x -> x + 1 as the last argument");
@@ -160,10 +194,17 @@ final class HigherOrderFunctions {
       }
       parameters.add(new NamedColumn("", name.getSimple(), values.get(parameters.size())));
     }
-    parameterScopes.push(new Scope(parameters));
-    Expression body = binder.bindOperand(syntax.getLast());
-    parameterScopes.pop();
+    lambdaDepth++;
+    Expression body = bindWithParameters(syntax.getLast(), new Scope(parameters));
+    lambdaDepth--;
     return body;
+  }
+
+  Expression bindWithParameters(SqlNode node, Scope parameters) {
+    parameterScopes.push(parameters);
+    Expression value = binder.bindOperand(node);
+    parameterScopes.pop();
+    return value;
   }
 
   /**
@@ -181,15 +222,16 @@ final class HigherOrderFunctions {
   }
 
   /** Parameter ids depend only on nesting, so that equal lambdas are equal expressions. */
+  static Expression createParameter(int depth, int index, DataType type) {
+    return new Call(
+        ScalarFunction.LAMBDA_PARAMETER, List.of(createInteger(3 * depth + index)), type);
+  }
+
   private static Expression createLambda(
       List<DataType> types, int depth, Function<List<Expression>, Expression> body) {
     List<Expression> parameters = new ArrayList<>();
     for (DataType type : types) {
-      parameters.add(
-          new Call(
-              ScalarFunction.LAMBDA_PARAMETER,
-              List.of(createInteger(3 * depth + parameters.size())),
-              type));
+      parameters.add(createParameter(depth, parameters.size(), type));
     }
     Expression result = requireValue(body.apply(parameters));
     return new Call(

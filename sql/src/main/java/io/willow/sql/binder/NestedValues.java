@@ -1,6 +1,7 @@
 package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createInteger;
 import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.requireValue;
@@ -35,6 +36,9 @@ final class NestedValues {
       SqlNode operand = operands.next();
       if (Operators.isMarker(operand, "$as") && !names.isEmpty() && operands.hasNext()) {
         names.set(names.size() - 1, operands.next().toString());
+      } else if (binder.findStarColumns(operand) instanceof List<NamedColumn> columns) {
+        names.addAll(Lists.map(columns, NamedColumn::name));
+        values.addAll(Lists.map(columns, NamedColumn::value));
       } else {
         String defaultName = zips ? Integer.toString(names.size()) : "col" + (names.size() + 1);
         names.add(operand instanceof SqlIdentifier name ? name.names.getLast() : defaultName);
@@ -44,15 +48,36 @@ final class NestedValues {
     return zips ? zipArrays(names, values) : createStruct(names, values);
   }
 
-  static Expression createStruct(List<String> names, List<Expression> fields) {
-    List<Expression> values = Lists.map(fields, Expressions::requireValue);
+  static Expression createStruct(List<String> names, List<Expression> values) {
     return new Call(
         ScalarFunction.MAKE_STRUCT,
         values,
         createStructType(names, Lists.map(values, Expression::type)));
   }
 
-  static Expression zipArrays(List<String> names, List<Expression> arrays) {
+  static Expression createArray(List<Expression> elements) {
+    DataType type = Expressions.findUnresolvedCommonType(elements);
+    return new Call(
+        ScalarFunction.MAKE_ARRAY,
+        Lists.map(elements, element -> createCast(element, type)),
+        DataType.array(type));
+  }
+
+  static Expression createMap(List<Expression> keys, List<Expression> values) {
+    DataType type =
+        DataType.map(
+            Expressions.findUnresolvedCommonType(keys),
+            Expressions.findUnresolvedCommonType(values));
+    List<Expression> arguments = new ArrayList<>();
+    for (int index = 0; index < keys.size(); index++) {
+      arguments.add(createCast(keys.get(index), type.childType(0)));
+      arguments.add(createCast(values.get(index), type.childType(1)));
+    }
+    return new Call(ScalarFunction.MAKE_MAP, arguments, type);
+  }
+
+  static Expression zipArrays(List<String> names, List<Expression> arguments) {
+    List<Expression> arrays = Lists.map(arguments, Expressions::requireValue);
     arrays.forEach(array -> requireKind("arrays_zip", array, TypeKind.ARRAY));
     DataType struct =
         createStructType(names, Lists.map(arrays, array -> array.type().elementType()));
@@ -76,7 +101,7 @@ final class NestedValues {
     }
     if (value.type().kind() == TypeKind.ARRAY) {
       return HigherOrderFunctions.createTransform(
-          value, 0, parameters -> createFieldAccess(parameters.getLast(), name));
+          requireValue(value), 0, parameters -> createFieldAccess(parameters.getLast(), name));
     }
     int index = new Schema(requireValue(value).type().children()).indexOf(name);
     if (index < 0) {
@@ -91,7 +116,8 @@ final class NestedValues {
         .toList();
   }
 
-  private static Expression getField(Expression struct, int index) {
+  static Expression getField(Expression value, int index) {
+    Expression struct = requireValue(value);
     return new Call(
         ScalarFunction.GET_FIELD,
         List.of(struct, createInteger(index)),

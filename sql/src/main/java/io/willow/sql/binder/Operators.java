@@ -6,6 +6,7 @@ import static io.willow.sql.logical.Expressions.requireValue;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.ScalarFunction;
@@ -46,9 +47,9 @@ record Operators(ExpressionBinder binder) {
           GREATER_THAN_OR_EQUAL,
           IS_DISTINCT_FROM,
           IS_NOT_DISTINCT_FROM ->
-          createCall(getComparison(call.getKind()), bindOperands(call));
+          createCall(getComparison(call.getKind()), Interval.toComparables(bindOperands(call)));
       case BETWEEN -> {
-        List<Expression> operands = bindOperands(call);
+        List<Expression> operands = Interval.toComparables(bindOperands(call));
         yield negateIf(
             ((SqlBetweenOperator) call.getOperator()).isNegated(),
             createCall(
@@ -77,12 +78,7 @@ record Operators(ExpressionBinder binder) {
       case DIVIDE ->
           bindMarkedOperator(
               call, ScalarFunction.DIVIDE, "$div", Arithmetic::createIntegerDivision);
-      case MINUS_PREFIX ->
-          createCall(
-              binder.environment.source().getFirstToken(call).text().equals("~")
-                  ? ScalarFunction.BITWISE_NOT
-                  : ScalarFunction.NEGATE,
-              bindOperands(call));
+      case MINUS_PREFIX -> bindPrefixMinus(call);
       case PLUS_PREFIX -> binder.bindOperand(call.operand(0));
       case CASE -> bindCase((SqlCase) call);
       case DOT ->
@@ -92,7 +88,7 @@ record Operators(ExpressionBinder binder) {
           call.operand(1) instanceof SqlCall index && FunctionCalls.getName(index).equals("$cast")
               ? FunctionCalls.createCheckedCast(
                   binder.bindOperand(call.operand(0)), binder.bindOperand(index.operand(0)).type())
-              : createCall(ScalarFunction.SUBSCRIPT, bindOperands(call));
+              : createSubscript(bindOperands(call));
       case ROW -> NestedValues.bindNamedFields(call, binder);
       default -> {
         if (!FunctionCalls.getName(call).equals("<<")) {
@@ -121,6 +117,23 @@ record Operators(ExpressionBinder binder) {
       return marked.apply(binder.bindOperand(left.operand(0)), binder.bindOperand(call.operand(1)));
     }
     return bindArithmetic(plain, call);
+  }
+
+  private static Expression createSubscript(List<Expression> operands) {
+    return requireValue(operands.getFirst()).type().kind() == TypeKind.STRUCT
+        ? NestedValues.createFieldAccess(
+            operands.getFirst(), FunctionCalls.requireConstantString(operands.getLast()))
+        : createCall(ScalarFunction.SUBSCRIPT, operands);
+  }
+
+  private Expression bindPrefixMinus(SqlCall call) {
+    Expression operand = binder.bindOperand(call.operand(0));
+    if (binder.environment.source().getFirstToken(call).text().equals("~")) {
+      return createCall(ScalarFunction.BITWISE_NOT, operand);
+    }
+    return Interval.find(operand) instanceof Interval interval
+        ? interval.negate().toExpression()
+        : createCall(ScalarFunction.NEGATE, operand);
   }
 
   static ScalarFunction getComparison(SqlKind kind) {
@@ -187,14 +200,20 @@ record Operators(ExpressionBinder binder) {
   }
 
   private Expression bindCase(SqlCase call) {
-    List<Expression> results =
+    return createCase(
+        Lists.map(
+            call.getWhenOperands(), condition -> requireBoolean(binder.bindOperand(condition))),
         Lists.map(
             Lists.concat(call.getThenOperands(), List.of(requireNonNull(call.getElseOperand()))),
-            binder::bindOperand);
+            binder::bindOperand));
+  }
+
+  /** The last of {@code results} applies if no condition holds. */
+  static Expression createCase(List<Expression> conditions, List<Expression> results) {
     DataType type = Expressions.findCommonType(results);
     List<Expression> arguments = new ArrayList<>();
-    for (int index = 0; index < call.getWhenOperands().size(); index++) {
-      arguments.add(requireBoolean(binder.bindOperand(call.getWhenOperands().get(index))));
+    for (int index = 0; index < conditions.size(); index++) {
+      arguments.add(conditions.get(index));
       arguments.add(createCast(results.get(index), type));
     }
     arguments.add(createCast(results.getLast(), type));

@@ -2,6 +2,7 @@ package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
+import static io.willow.sql.logical.Expressions.createConjunction;
 import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.findColumns;
 
@@ -16,17 +17,18 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlPivot;
 import org.apache.calcite.sql.SqlUnpivot;
-import org.jspecify.annotations.Nullable;
 
 /** Binds one PIVOT as filtered aggregates, or one UNPIVOT as an expansion. */
 final class Pivots {
@@ -41,28 +43,41 @@ final class Pivots {
   }
 
   BoundQuery bindPivot(SqlPivot pivot) {
-    Expression axis = consumeColumns(getOnlyItem(pivot.axisList));
+    List<Expression> axes = Lists.map(pivot.axisList, this::consumeColumns);
     pivot.forEachNameValues(
-        (alias, values) -> {
-          SqlNode item = getOnlyItem(values);
-          Expression value = binder.bindExpression(item);
-          // Without an alias, Calcite passes the text of the item.
+        (alias, items) -> {
+          List<Expression> values =
+              Lists.map(requireSize(items, axes.size()), binder::bindExpression);
+          // Without an alias, Calcite passes the text of the items.
           String name =
-              alias.equals(item.toString()) && value instanceof Literal literal
-                  ? String.valueOf(literal.value())
+              alias.equals(String.join("_", Lists.map(items, SqlNode::toString)))
+                  ? formatValues(values)
                   : alias;
           ColumnReference matches =
-              binder.assignColumn(createCall(ScalarFunction.IS_NOT_DISTINCT_FROM, axis, value));
+              binder.assignColumn(
+                  createConjunction(
+                      IntStream.range(0, axes.size())
+                          .mapToObj(
+                              index ->
+                                  createCall(
+                                      ScalarFunction.IS_NOT_DISTINCT_FROM,
+                                      axes.get(index),
+                                      values.get(index)))
+                          .toList()));
           ColumnReference anyMatch = addMeasure(Measure.create(AggregateFunction.MAX, matches));
           pivot.forEachAgg(
               (suffix, aggregate) -> {
+                Expression value =
+                    binder.bindWithAggregates(
+                        call -> bindAggregate(call, matches),
+                        () -> binder.bindExpression(aggregate));
+                if (!Expressions.readsOnly(value, measures.keySet())) {
+                  throw Errors.createInvalid(
+                      "A column in PIVOT must be inside an aggregate function");
+                }
                 // As in Spark, even a count is NULL for a value that does not occur.
                 Expression result =
-                    createCall(
-                        ScalarFunction.IF,
-                        anyMatch,
-                        addMeasure(bindMeasure(aggregate, matches)),
-                        Expressions.UNTYPED_NULL);
+                    createCall(ScalarFunction.IF, anyMatch, value, Expressions.UNTYPED_NULL);
                 outputs.add(
                     new NamedColumn(
                         "",
@@ -81,15 +96,27 @@ final class Pivots {
         Lists.concat(listKeptColumns(), outputs));
   }
 
-  private Measure bindMeasure(SqlNode node, ColumnReference filter) {
-    AggregateSyntax syntax = node instanceof SqlCall call ? AggregateSyntax.parse(call) : null;
-    if (syntax == null || !syntax.isAggregate() || syntax.filter() != null) {
-      throw Errors.createInvalid("PIVOT needs calls of aggregate functions without FILTER");
+  private static String formatValues(List<Expression> values) {
+    String text =
+        String.join(
+            ", ",
+            Lists.map(
+                values,
+                value ->
+                    value instanceof Literal literal ? String.valueOf(literal.value()) : "value"));
+    return values.size() == 1 ? text : "{" + text + "}";
+  }
+
+  private Expression bindAggregate(SqlCall call, ColumnReference filter) {
+    AggregateSyntax syntax = AggregateSyntax.parse(call);
+    if (syntax.filter() != null) {
+      throw Errors.createUnsupported("FILTER in PIVOT");
     }
-    syntax.getArguments().forEach(this::consumeColumns);
-    Measure measure = syntax.bindMeasure(binder);
-    return new Measure(
-        measure.function(), measure.arguments(), filter, measure.distinct(), measure.orderings());
+    consumed.addAll(binder.bindArguments(syntax.getArguments()));
+    if (!Collections.disjoint(findColumns(consumed.stream()), measures.keySet())) {
+      throw Errors.createInvalid("An aggregate function is not allowed here");
+    }
+    return syntax.bindResult(binder, null, measure -> addMeasure(measure.withFilter(filter)));
   }
 
   private ColumnReference addMeasure(Measure measure) {
@@ -100,45 +127,59 @@ final class Pivots {
 
   BoundQuery bindUnpivot(SqlUnpivot unpivot) {
     List<Expression> labels = new ArrayList<>();
+    List<List<Expression>> tuples = new ArrayList<>();
     unpivot.forEachNameValues(
         (columns, label) -> {
-          consumeColumns(getOnlyItem(columns));
+          tuples.add(
+              Lists.map(requireSize(columns, unpivot.measureList.size()), this::consumeColumns));
           labels.add(
               createString(
-                  getOnlyItem(label == null ? columns : label) instanceof SqlIdentifier name
-                      ? name.names.getLast()
-                      : FunctionCalls.requireConstantString(
-                          binder.bindExpression(getOnlyItem(label)))));
+                  String.join("_", Lists.map(label == null ? columns : label, this::formatLabel))));
         });
     List<NamedColumn> kept = listKeptColumns();
     List<ColumnReference> keptColumns =
         List.copyOf(findColumns(kept.stream().map(NamedColumn::value)));
-    ColumnReference label = addOutput(unpivot.axisList, DataType.VARCHAR);
-    ColumnReference value = addOutput(unpivot.measureList, Expressions.findCommonType(consumed));
+    ColumnReference label =
+        addOutput(requireSize(unpivot.axisList, 1).getFirst(), DataType.VARCHAR);
+    List<ColumnReference> values = new ArrayList<>();
+    for (SqlNode name : unpivot.measureList) {
+      values.add(
+          addOutput(
+              name,
+              Expressions.findCommonType(Lists.map(tuples, tuple -> tuple.get(values.size())))));
+    }
     List<List<Expression>> projections = new ArrayList<>();
-    for (int index = 0; index < labels.size(); index++) {
-      projections.add(
-          Lists.concat(
-              keptColumns,
-              List.of(
-                  labels.get(index),
-                  binder.assignColumn(createCast(consumed.get(index), value.type())))));
+    for (List<Expression> tuple : tuples) {
+      List<Expression> projection = new ArrayList<>(keptColumns);
+      projection.add(labels.get(projections.size()));
+      for (int index = 0; index < values.size(); index++) {
+        projection.add(binder.assignColumn(createCast(tuple.get(index), values.get(index).type())));
+      }
+      projections.add(projection);
     }
     Relation expanded =
         new Relation.Expand(
-            binder.getRelation(), Lists.concat(keptColumns, List.of(label, value)), projections);
+            binder.getRelation(),
+            Lists.concat(keptColumns, Lists.concat(List.of(label), values)),
+            projections);
+    Expression hasValue =
+        createCall(
+            ScalarFunction.OR,
+            Lists.map(values, value -> createCall(ScalarFunction.IS_NOT_NULL, value)));
     return new BoundQuery(
-        Relation.Filter.create(
-            expanded,
-            unpivot.includeNulls
-                ? List.of()
-                : List.of(createCall(ScalarFunction.IS_NOT_NULL, value))),
+        Relation.Filter.create(expanded, unpivot.includeNulls ? List.of() : List.of(hasValue)),
         Lists.concat(kept, outputs));
   }
 
-  private ColumnReference addOutput(List<SqlNode> names, DataType type) {
+  private String formatLabel(SqlNode label) {
+    return label instanceof SqlIdentifier name
+        ? name.names.getLast()
+        : FunctionCalls.requireConstantString(binder.bindExpression(label));
+  }
+
+  private ColumnReference addOutput(SqlNode name, DataType type) {
     ColumnReference column = binder.environment.allocator().createColumn(type);
-    outputs.add(new NamedColumn("", getOnlyItem(names).toString(), column));
+    outputs.add(new NamedColumn("", name.toString(), column));
     return column;
   }
 
@@ -154,10 +195,10 @@ final class Pivots {
         binder.scope.expandStar(List.of()), column -> !excluded.contains(column.value()));
   }
 
-  private static SqlNode getOnlyItem(@Nullable List<SqlNode> items) {
-    if (items == null || items.size() != 1) {
-      throw Errors.createUnsupported("A PIVOT or UNPIVOT over column tuples");
+  private static List<SqlNode> requireSize(List<SqlNode> items, int size) {
+    if (items.size() != size) {
+      throw Errors.createInvalid("Expected a tuple of " + size + " items, got " + items.size());
     }
-    return items.getFirst();
+    return items;
   }
 }

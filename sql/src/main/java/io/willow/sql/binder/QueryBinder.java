@@ -8,6 +8,7 @@ import io.willow.sql.parser.ParsedQuery;
 import java.util.List;
 import java.util.Map;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDynamicParam;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -24,7 +25,8 @@ public final class QueryBinder {
   public static BoundQuery bindQuery(
       ParsedQuery query, PlanningContext context, ColumnAllocator allocator) {
     return bindQuery(
-        query.getRoot(), new Environment(context, allocator, query, Map.of(), null, List.of()));
+        query.getRoot(),
+        new Environment(context, allocator, query, Map.of(), null, List.of(), false));
   }
 
   static BoundQuery bindQuery(SqlNode node, Environment environment) {
@@ -43,7 +45,9 @@ public final class QueryBinder {
               case SqlOrderBy orderBy ->
                   applyOrder(
                       applyLimit(
-                          bindOrderedQuery(orderBy.query, orderBy.orderList, environment), orderBy),
+                          bindOrderedQuery(orderBy.query, orderBy.orderList, environment),
+                          orderBy,
+                          environment),
                       order,
                       environment);
               case SqlCall call when call.getOperator() instanceof SqlSetOperator ->
@@ -64,7 +68,8 @@ public final class QueryBinder {
     return new BoundQuery(binder.getRelation(), query.columns(), keys);
   }
 
-  private static BoundQuery applyLimit(BoundQuery query, SqlOrderBy clause) {
+  private static BoundQuery applyLimit(
+      BoundQuery query, SqlOrderBy clause, Environment environment) {
     if (clause.fetch == null && clause.offset == null) {
       return query;
     }
@@ -72,16 +77,30 @@ public final class QueryBinder {
         new Relation.Limit(
             query.relation(),
             query.order(),
-            readCount(clause.fetch, Relation.Limit.UNLIMITED),
-            readCount(clause.offset, 0)),
+            readCount(clause.fetch, Relation.Limit.UNLIMITED, environment),
+            readCount(clause.offset, 0, environment)),
         query.columns(),
         query.order());
   }
 
-  private static long readCount(@Nullable SqlNode node, long defaultCount) {
+  private static long readCount(
+      @Nullable SqlNode node, long defaultCount, Environment environment) {
     return switch (node) {
       case null -> defaultCount;
       case SqlLiteral literal -> literal.longValue(true);
+      case SqlDynamicParam parameter -> {
+        ExpressionBinder binder =
+            new ExpressionBinder(FromBinder.bindFrom(null, environment), environment);
+        long count =
+            FunctionCalls.requireConstantLong(
+                binder.bindSelectItem(
+                    environment.source().getRowCountQuery(parameter.getIndex()),
+                    new Scope(List.of())));
+        if (count < 0) {
+          throw Errors.createInvalid("LIMIT and OFFSET must not be negative, got " + count);
+        }
+        yield Math.min(count, Relation.Limit.UNLIMITED);
+      }
       default -> throw Errors.createUnsupported(node);
     };
   }

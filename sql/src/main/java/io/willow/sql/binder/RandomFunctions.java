@@ -14,15 +14,17 @@ import org.apache.calcite.sql.SqlCall;
 
 /**
  * Binds {@code rand} and {@code uuid}. A rerun task must reproduce their values in any row order,
- * so they hash a seed, the row's content and its number among identical rows.
+ * so they hash a seed, the row's content and its number among identical rows. {@code
+ * monotonically_increasing_id} numbers all rows.
  */
 final class RandomFunctions {
   private RandomFunctions() {}
 
   static Expression bindCall(SqlCall call, ExpressionBinder binder) {
     String name = FunctionCalls.getName(call);
+    boolean isRowId = name.equals("monotonically_increasing_id");
     boolean isUuid = name.equals("uuid");
-    Errors.checkArgumentCount(name, call.getOperandList(), 0, isUuid ? 0 : 1);
+    Errors.checkArgumentCount(name, call.getOperandList(), 0, isUuid || isRowId ? 0 : 1);
     Environment environment = binder.environment;
     long seed =
         call.operandCount() == 1
@@ -32,7 +34,11 @@ final class RandomFunctions {
     Relation input = binder.getRelation();
     ColumnReference copyNumber = environment.allocator().createColumn(DataType.BIGINT);
     binder.setRelation(
-        Relation.Window.createRowNumber(input, input.columns(), List.of(), copyNumber));
+        Relation.Window.createRowNumber(
+            input, isRowId ? List.of() : input.columns(), List.of(), copyNumber));
+    if (isRowId) {
+      return Arithmetic.createOperation(ScalarFunction.SUBTRACT, copyNumber, createLong(1));
+    }
     return createCall(
         isUuid ? ScalarFunction.SEEDED_UUID : ScalarFunction.SEEDED_RANDOM,
         Lists.<Expression>concat(List.of(createLong(seed), copyNumber), input.columns()));

@@ -115,7 +115,10 @@ final class SelectBinder {
       case SqlCall call when call.getKind() == SqlKind.AS || call.getKind() == SqlKind.DOT ->
           deriveName(call.operand(1), index);
       case SqlCall call
-          when FunctionCalls.getName(call).equals("cast") && call.operandCount() > 0 ->
+          when call.operandCount() > 0
+              && (FunctionCalls.getName(call)
+                      .matches("(try_)?cast|date|timestamp|string|(big)?int|double")
+                  || Operators.isMarker(call.getOperandList().getLast(), "$cast")) ->
           deriveName(call.operand(0), index);
       default -> "_c" + index;
     };

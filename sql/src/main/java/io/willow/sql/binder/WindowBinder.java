@@ -1,5 +1,6 @@
 package io.willow.sql.binder;
 
+import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
 import static java.util.Objects.requireNonNull;
 
@@ -39,7 +40,7 @@ final class WindowBinder {
   private final Map<String, SqlWindow> namedWindows = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   /** An alias may lead to the same call again. */
-  private final Map<SqlNode, ColumnReference> results = new HashMap<>();
+  private final Map<SqlNode, Expression> results = new HashMap<>();
 
   WindowBinder(ExpressionBinder binder, List<SqlNode> definitions) {
     this.binder = binder;
@@ -50,7 +51,7 @@ final class WindowBinder {
                 resolveWindow(definition)));
   }
 
-  ColumnReference bindWindow(SqlCall over) {
+  Expression bindWindow(SqlCall over) {
     if (results.containsKey(over)) {
       return results.get(over);
     }
@@ -74,7 +75,63 @@ final class WindowBinder {
       throw Errors.createInvalid(
           "A frame cannot start at UNBOUNDED FOLLOWING or end at UNBOUNDED PRECEDING");
     }
-    WindowCall call = bindCall(AggregateSyntax.parse(over.operand(0)), frame, operands);
+    AggregateSyntax syntax = AggregateSyntax.parse(over.operand(0));
+    Function function = findFunction(syntax.getName());
+    Expression result =
+        function == Function.AGGREGATE
+            ? syntax.bindResult(
+                binder,
+                frame.equals(Relation.Window.WHOLE_PARTITION) ? partitionKeys : null,
+                measure -> addAggregate(measure, partitionKeys, orderKeys, frame, operands))
+            : addWindow(
+                bindCall(function, syntax, frame, operands), partitionKeys, orderKeys, operands);
+    results.put(over, result);
+    return result;
+  }
+
+  private Expression addAggregate(
+      Measure measure,
+      List<ColumnReference> partitionKeys,
+      List<SortKey> orderKeys,
+      Frame frame,
+      List<ColumnReference> frameOperands) {
+    if (measure.distinct() && measure.function() != AggregateFunction.COLLECT_SET) {
+      if (measure.function() != AggregateFunction.COUNT || measure.arguments().size() != 1) {
+        throw Errors.createUnsupported("DISTINCT in this window function");
+      }
+      Measure set =
+          new Measure(
+              AggregateFunction.COLLECT_SET,
+              measure.arguments(),
+              measure.filter(),
+              false,
+              List.of());
+      return createCast(
+          createCall(
+              ScalarFunction.SIZE,
+              addAggregate(set, partitionKeys, orderKeys, frame, frameOperands)),
+          DataType.BIGINT);
+    }
+    List<ColumnReference> operands = Lists.concat(frameOperands, measure.streamColumns().toList());
+    return addWindow(
+        new WindowCall(
+            Function.AGGREGATE,
+            List.of(),
+            0,
+            measure.toCall(operands),
+            false,
+            frame,
+            measure.getType()),
+        partitionKeys,
+        orderKeys,
+        operands);
+  }
+
+  private ColumnReference addWindow(
+      WindowCall call,
+      List<ColumnReference> partitionKeys,
+      List<SortKey> orderKeys,
+      List<ColumnReference> operands) {
     ColumnReference output = binder.environment.allocator().createColumn(call.type());
     binder.setRelation(
         new Relation.Window(
@@ -84,8 +141,15 @@ final class WindowBinder {
             call,
             operands,
             output));
-    results.put(over, output);
     return output;
+  }
+
+  private static Function findFunction(String name) {
+    String fullName = name.replaceFirst("^(first|last)$", "$1_value");
+    return Arrays.stream(Function.values())
+        .filter(candidate -> candidate.name().equalsIgnoreCase(fullName))
+        .findFirst()
+        .orElse(Function.AGGREGATE);
   }
 
   private SqlWindow resolveWindow(SqlNode node) {
@@ -122,9 +186,15 @@ final class WindowBinder {
     }
     BoundKind kind =
         call.getKind() == SqlKind.PRECEDING ? BoundKind.PRECEDING : BoundKind.FOLLOWING;
-    if (!(binder.bindExpression(call.operand(0)) instanceof Literal offset)
-        || offset.value() == null
-        || (offset.value() instanceof Number number && number.doubleValue() < 0)) {
+    Expression offset = binder.bindExpression(call.operand(0));
+    Expression amount =
+        Interval.find(offset) instanceof Interval interval
+            ? Arithmetic.createOperation(
+                ScalarFunction.ADD, interval.months(), interval.microseconds())
+            : offset;
+    if (!(amount instanceof Literal literal)
+        || literal.value() == null
+        || (literal.value() instanceof Number number && number.doubleValue() < 0)) {
       throw Errors.createInvalid("A frame offset must be a constant that is not negative");
     }
     if (rows) {
@@ -152,22 +222,10 @@ final class WindowBinder {
     return new Bound(kind, 0, addOperand(createCast(boundary, keyType), operands));
   }
 
-  private WindowCall bindCall(AggregateSyntax syntax, Frame frame, List<ColumnReference> operands) {
-    String name = syntax.getName().replaceFirst("^(first|last)$", "$1_value");
-    Function function =
-        Arrays.stream(Function.values())
-            .filter(candidate -> candidate.name().equalsIgnoreCase(name))
-            .findFirst()
-            .orElse(Function.AGGREGATE);
-    if (function == Function.AGGREGATE) {
-      Measure measure = syntax.bindMeasure(binder);
-      if (measure.distinct() && measure.function() != AggregateFunction.COLLECT_SET) {
-        throw Errors.createUnsupported("DISTINCT in a window function");
-      }
-      measure.streamColumns().forEach(operands::add);
-      return new WindowCall(
-          function, List.of(), 0, measure.toCall(operands), false, frame, measure.getType());
-    }
+  private WindowCall bindCall(
+      Function namedFunction, AggregateSyntax syntax, Frame frame, List<ColumnReference> operands) {
+    String name = syntax.getName();
+    Function function = namedFunction;
     if (syntax.filter() != null || syntax.call().getFunctionQuantifier() != null) {
       throw Errors.createInvalid(name + " takes neither FILTER nor DISTINCT");
     }

@@ -86,13 +86,7 @@ public record AggregateRewriter(ColumnAllocator allocator) {
         .forEach(
             (output, measure) ->
                 measures.put(
-                    output,
-                    new Measure(
-                        measure.function(),
-                        measure.arguments(),
-                        requireNonNullElse(measure.filter(), isInputRow),
-                        measure.distinct(),
-                        measure.orderings())));
+                    output, measure.withFilter(requireNonNullElse(measure.filter(), isInputRow))));
     return new Aggregate(
         new Relation.Union(
             List.of(
@@ -164,12 +158,7 @@ public record AggregateRewriter(ColumnAllocator allocator) {
                 ColumnReference partial = allocator.createColumn(output.type());
                 lowerMeasures.put(
                     partial,
-                    new Measure(
-                        measure.function(),
-                        measure.arguments(),
-                        createFilter(isOwnCopy, measure.filter(), lowerFilters),
-                        false,
-                        measure.orderings()));
+                    measure.withFilter(createFilter(isOwnCopy, measure.filter(), lowerFilters)));
                 AggregateFunction combiner =
                     measure.isCombinable() ? measure.getCombiner() : AggregateFunction.MIN;
                 upper =

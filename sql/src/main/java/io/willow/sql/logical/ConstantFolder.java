@@ -1,5 +1,7 @@
 package io.willow.sql.logical;
 
+import static java.util.stream.Collectors.joining;
+
 import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
@@ -12,7 +14,6 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.ResolverStyle;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * of a column with a literal, which partition and row group pruning need. It folds only exact
  * cases; workers evaluate the rest and report the errors.
  */
-final class ConstantFolder {
+public final class ConstantFolder {
   private static final Pattern ISO_TIMESTAMP =
       Pattern.compile("\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:\\d\\d:\\d\\d(\\.\\d{1,6})?)?");
 
@@ -32,6 +33,17 @@ final class ConstantFolder {
       DateTimeFormatter.ofPattern("uuuu-M-d").withResolverStyle(ResolverStyle.STRICT);
 
   private ConstantFolder() {}
+
+  /** Folds an expression in which columns were replaced by literals. */
+  public static Expression foldTree(Expression expression) {
+    return expression instanceof Call call
+        ? foldCall(
+            new Call(
+                call.function(),
+                Lists.map(call.arguments(), ConstantFolder::foldTree),
+                call.type()))
+        : expression;
+  }
 
   static Expression foldCall(Call call) {
     if (Expressions.COMPARISONS.contains(call.function()) || call.function() == ScalarFunction.IN) {
@@ -48,31 +60,69 @@ final class ConstantFolder {
       values.add(literal.value());
     }
     try {
-      Object value = convertExactly(evaluateCall(call.function(), values), call.type());
+      Object value =
+          call.type().equals(DataType.VARCHAR)
+              ? evaluateStringCall(call.function(), values)
+              : convertExactly(evaluateCall(call, values), call.type());
       return value == null ? call : new Literal(value, call.type());
     } catch (ArithmeticException | DateTimeException inexact) {
       return call;
     }
   }
 
-  private static @Nullable Object evaluateCall(ScalarFunction function, List<Object> values) {
+  private static @Nullable String evaluateStringCall(ScalarFunction function, List<Object> values) {
     return switch (function) {
-      case CAST, TO_DATE -> values.size() == 1 ? values.getFirst() : null;
+      case CAST ->
+          switch (values.getFirst()) {
+            case Integer _, Long _ -> values.getFirst().toString();
+            default -> DateFolder.formatAsIso(values.getFirst());
+          };
+      case CONCAT -> values.stream().map(String.class::cast).collect(joining());
+      case REPLACE ->
+          values.size() == 3 && values.getLast().equals("")
+              ? ((String) values.getFirst()).replace((String) values.get(1), "")
+              : null;
+      case SUBSTRING ->
+          values.size() == 3
+                  && values.get(1) instanceof Integer start
+                  && start >= 1
+                  && values.get(2) instanceof Integer length
+                  && length >= 0
+              ? ((String) values.getFirst())
+                  .codePoints()
+                  .skip(start - 1L)
+                  .limit(length)
+                  .mapToObj(Character::toString)
+                  .collect(joining())
+              : null;
+      case DATE_FORMAT ->
+          DateFolder.formatWithPattern(
+              (LocalDateTime) values.getFirst(), (String) values.getLast());
+      default -> null;
+    };
+  }
+
+  private static @Nullable Object evaluateCall(Call call, List<Object> values) {
+    ScalarFunction function = call.function();
+    return switch (function) {
+      case CAST ->
+          call.type().equals(DataType.DATE)
+                  && normalizeValue(values.getFirst()) instanceof LocalDateTime time
+              ? time.toLocalDate()
+              : values.getFirst();
       case NEGATE ->
           normalizeValue(values.getFirst()) instanceof BigDecimal value ? value.negate() : null;
-      case ADD, SUBTRACT ->
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE ->
           normalizeValue(values.getFirst()) instanceof BigDecimal left
                   && normalizeValue(values.getLast()) instanceof BigDecimal right
-              ? left.add(function == ScalarFunction.ADD ? right : right.negate())
+              ? switch (function) {
+                case ADD -> left.add(right);
+                case SUBTRACT -> left.subtract(right);
+                case MULTIPLY -> left.multiply(right);
+                default -> left.divide(right);
+              }
               : null;
-      case DATE_ADD -> ((LocalDate) values.getFirst()).plusDays((Integer) values.getLast());
-      case DATE_SUB -> ((LocalDate) values.getFirst()).minusDays((Integer) values.getLast());
-      case ADD_MONTHS -> ((LocalDate) values.getFirst()).plusMonths((Integer) values.getLast());
-      case TIMESTAMP_ADD ->
-          values.getFirst().equals("MICROSECOND")
-              ? ((LocalDateTime) values.getLast()).plus((Long) values.get(1), ChronoUnit.MICROS)
-              : null;
-      default -> null;
+      default -> DateFolder.evaluateCall(function, values);
     };
   }
 

@@ -55,7 +55,8 @@ public final class Decorrelator {
     return result != null ? result : joinDomain(aggregate);
   }
 
-  private Set<ColumnReference> findOuterColumns(Relation relation) {
+  /** Returns the columns of the outer relation that {@code relation} reads. */
+  public Set<ColumnReference> findOuterColumns(Relation relation) {
     Set<ColumnReference> columns = Expressions.findColumns(relation.streamExpressions());
     columns.retainAll(outerColumns);
     relation.inputs().forEach(input -> input.columns().forEach(columns::remove));

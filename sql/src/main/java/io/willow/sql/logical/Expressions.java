@@ -2,7 +2,6 @@ package io.willow.sql.logical;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
-import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
@@ -26,8 +25,7 @@ public final class Expressions {
   public static final Literal FALSE = new Literal(false, DataType.BOOLEAN);
 
   /** The literal NULL before its context gives it a type. */
-  public static final Literal UNTYPED_NULL =
-      new Literal(null, DataType.struct(List.of(new Field("$null", DataType.BOOLEAN))));
+  public static final Literal UNTYPED_NULL = new Literal(null, TypeCoercion.NULL_TYPE);
 
   public static final Set<ScalarFunction> COMPARISONS =
       Set.of(
@@ -63,7 +61,7 @@ public final class Expressions {
             arguments.stream()
                 .map(
                     argument ->
-                        takesTypeFrom(argument, arguments) ? null : requireValue(argument).type())
+                        argument.type().equals(TypeCoercion.NULL_TYPE) ? null : argument.type())
                 .toList());
     List<Expression> castArguments =
         IntStream.range(0, arguments.size())
@@ -79,55 +77,66 @@ public final class Expressions {
     return ConstantFolder.foldCall(new Call(function, arguments, type));
   }
 
-  /** Returns whether {@code value} is NULL, or an untyped collection next to a typed one. */
-  private static boolean takesTypeFrom(Expression value, List<? extends Expression> siblings) {
-    return value.equals(UNTYPED_NULL)
-        || (isUntypedCollection(value)
-            && siblings.stream()
-                .anyMatch(
-                    sibling ->
-                        sibling.type().kind() == value.type().kind()
-                            && !isUntypedCollection(sibling)));
-  }
-
-  /** Recognizes {@code array()} and {@code map()}. */
-  private static boolean isUntypedCollection(Expression value) {
-    return value instanceof Call call && call.arguments().isEmpty() && call.type().isNested();
-  }
-
   public static Expression createCast(Expression expression, DataType type) {
-    if (isUntypedCollection(expression) && expression.type().kind() == type.kind()) {
-      return new Literal(new byte[0], type);
+    if (expression.type().equals(type)) {
+      return expression;
     }
-    return expression.type().equals(type)
-        ? expression
-        : ConstantFolder.foldCall(
-            new Call(ScalarFunction.CAST, List.of(requireValue(expression)), type));
+    if (expression instanceof Call call && call.type().equals(TypeCoercion.NULL_TYPE)) {
+      // Such a call is a CASE whose only result is NULL.
+      return new Call(
+          call.function(), List.of(call.arguments().getFirst(), new Literal(null, type)), type);
+    }
+    if (expression instanceof Call call && takesElementTypes(call, type)) {
+      return new Call(
+          call.function(),
+          IntStream.range(0, call.arguments().size())
+              .mapToObj(
+                  index ->
+                      createCast(
+                          call.arguments().get(index),
+                          type.childType(index % type.children().size())))
+              .toList(),
+          type);
+    }
+    return ConstantFolder.foldCall(
+        new Call(ScalarFunction.CAST, List.of(requireValue(expression)), type));
   }
 
-  /** Gives an untyped NULL its default type and rejects an interval. */
+  /** Returns whether a cast of {@code call} can be applied to the arguments of that constructor. */
+  private static boolean takesElementTypes(Call call, DataType type) {
+    return Set.of(ScalarFunction.MAKE_ARRAY, ScalarFunction.MAKE_MAP, ScalarFunction.MAKE_STRUCT)
+            .contains(call.function())
+        && call.type().kind() == type.kind()
+        && call.type().children().size() == type.children().size();
+  }
+
+  /** Gives each untyped NULL its default type. */
   public static Expression requireValue(Expression expression) {
-    if (expression.type().equals(Interval.TYPE)) {
-      throw new WillowException(
-          ErrorCode.UNSUPPORTED,
-          "An interval can only be added to or subtracted from a date or timestamp");
-    }
-    return expression.equals(UNTYPED_NULL) ? new Literal(null, DataType.INTEGER) : expression;
+    return expression.equals(UNTYPED_NULL)
+        ? new Literal(null, DataType.INTEGER)
+        : createCast(expression, TypeCoercion.resolveNullTypes(expression.type()));
   }
 
   public static DataType findCommonType(List<? extends Expression> expressions) {
+    DataType type = findUnresolvedCommonType(expressions);
+    return type.equals(TypeCoercion.NULL_TYPE)
+        ? DataType.INTEGER
+        : TypeCoercion.resolveNullTypes(type);
+  }
+
+  /** Like {@link #findCommonType}, but keeps the NULL type where no expression has another. */
+  public static DataType findUnresolvedCommonType(List<? extends Expression> expressions) {
     return expressions.stream()
-        .filter(expression -> !takesTypeFrom(expression, expressions))
-        .map(expression -> requireValue(expression).type())
+        .map(Expression::type)
         .reduce(
+            TypeCoercion.NULL_TYPE,
             (left, right) ->
                 TypeCoercion.findCommonType(left, right)
                     .orElseThrow(
                         () ->
                             new WillowException(
                                 ErrorCode.INVALID_QUERY,
-                                "The types " + left + " and " + right + " have no common type")))
-        .orElse(DataType.INTEGER);
+                                "The types " + left + " and " + right + " have no common type")));
   }
 
   public static Expression createConjunction(List<Expression> conjuncts) {

@@ -23,6 +23,10 @@ public record Measure(
     return new Measure(function, List.of(arguments), null, false, List.of());
   }
 
+  public Measure withFilter(@Nullable ColumnReference condition) {
+    return new Measure(function, arguments, condition, distinct, orderings);
+  }
+
   public DataType getType() {
     return function.getResultType(Lists.map(arguments, Expression::type));
   }

@@ -4,7 +4,6 @@ import io.willow.columnar.DataType;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.WindowCall;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.logical.Relation.Window;
@@ -78,18 +77,8 @@ public final class PercentileRewriter {
             count.arguments().getFirst(), /* descending= */ false, /* nullsFirst= */ false));
     ColumnReference rank = allocator.createColumn(DataType.BIGINT);
     ColumnReference valueCount = allocator.createColumn(DataType.BIGINT);
-    List<ColumnReference> operands = count.streamColumns().toList();
-    WindowCall counting =
-        new WindowCall(
-            WindowCall.Function.AGGREGATE,
-            List.of(),
-            0,
-            count.toCall(operands),
-            false,
-            Window.WHOLE_PARTITION,
-            DataType.BIGINT);
     input = Window.createRowNumber(input, aggregate.keys(), order, rank);
-    input = new Window(input, aggregate.keys(), order, counting, operands, valueCount);
+    input = Window.createPartitionAggregate(input, aggregate.keys(), order, count, valueCount);
     return List.of(rank, valueCount);
   }
 }

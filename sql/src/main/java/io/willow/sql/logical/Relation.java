@@ -239,6 +239,26 @@ public sealed interface Relation {
             new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, 0, -1),
             new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING, 0, -1));
 
+    /** Aggregates each whole partition. */
+    public static Window createPartitionAggregate(
+        Relation input,
+        List<ColumnReference> partitionKeys,
+        List<SortKey> orderKeys,
+        Measure measure,
+        ColumnReference output) {
+      List<ColumnReference> operands = measure.streamColumns().toList();
+      WindowCall call =
+          new WindowCall(
+              WindowCall.Function.AGGREGATE,
+              List.of(),
+              0,
+              measure.toCall(operands),
+              false,
+              WHOLE_PARTITION,
+              output.type());
+      return new Window(input, partitionKeys, orderKeys, call, operands, output);
+    }
+
     public static Window createRowNumber(
         Relation input,
         List<ColumnReference> partitionKeys,

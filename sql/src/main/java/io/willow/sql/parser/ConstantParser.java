@@ -6,8 +6,8 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Literal;
+import io.willow.plan.IntervalUnit;
 import io.willow.sql.logical.Expressions;
-import io.willow.sql.logical.Interval;
 import io.willow.sql.parser.Token.Kind;
 import java.math.BigDecimal;
 import java.util.HexFormat;
@@ -118,8 +118,8 @@ record ConstantParser(TokenStream tokens, Map<String, String> parameters) {
   private boolean isIntervalPartAt(int distance) {
     int amountDistance = tokens.peekToken(distance).isAnyOf("-") ? distance + 1 : distance;
     Kind kind = tokens.peekToken(amountDistance).kind();
-    return (kind == Kind.NUMBER || kind == Kind.STRING)
-        && Interval.isUnit(tokens.peekToken(amountDistance + 1).getKeyword());
+    return (kind == Kind.NUMBER || kind == Kind.STRING || kind == Kind.DOUBLE_QUOTED)
+        && IntervalUnit.findByName(tokens.peekToken(amountDistance + 1).getKeyword()).isPresent();
   }
 
   /** Rewrites, for example, {@code '1 2:30' DAY TO MINUTE} as {@code 1 DAY 2 HOUR 30 MINUTE}. */
@@ -142,10 +142,10 @@ record ConstantParser(TokenStream tokens, Map<String, String> parameters) {
         .collect(joining(" "));
   }
 
-  private Literal readInterval() {
+  private Expression readInterval() {
     tokens.expectKeyword("INTERVAL");
     if (tokens.peekToken(2).isAnyOf("TO")) {
-      return new Literal(Interval.parse(readIntervalRange()), Interval.TYPE);
+      return IntervalLiteral.parseInterval(readIntervalRange());
     }
     StringBuilder text = new StringBuilder(isIntervalPartAt(0) ? "" : tokens.readToken().text());
     while (isIntervalPartAt(0)) {
@@ -154,6 +154,6 @@ record ConstantParser(TokenStream tokens, Map<String, String> parameters) {
           .append(' ')
           .append(tokens.readToken().text());
     }
-    return new Literal(Interval.parse(text.toString()), Interval.TYPE);
+    return IntervalLiteral.parseInterval(text.toString());
   }
 }

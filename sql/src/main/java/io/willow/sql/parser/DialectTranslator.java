@@ -4,11 +4,14 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Literal;
+import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.avatica.util.Quoting;
 import org.apache.calcite.sql.parser.SqlParseException;
@@ -40,29 +43,39 @@ final class DialectTranslator {
           .withIdentifierMaxLength(1 << 16);
 
   private static final Pattern MARKER =
-      Pattern.compile("\\$(all|any|as|cast|concat|constant|div|except|lambda|CUBE|ROLLUP)|<<");
+      Pattern.compile("\\$(all|any|as|cast|concat|constant|div|except|lambda|sets|CUBE|ROLLUP)|<<");
 
   private final TokenStream tokens;
   private final ConstantParser constantParser;
+  private final TableScope scope;
   private final StringBuilder output = new StringBuilder();
   private final List<Token> lineTokens = new ArrayList<>();
   private final List<Expression> constants = new ArrayList<>();
+  private final List<ParsedQuery> rowCountQueries = new ArrayList<>();
   private boolean followsDistributeBy;
 
-  DialectTranslator(TokenStream tokens, ConstantParser constantParser) {
+  DialectTranslator(TokenStream tokens, Map<String, String> parameters, TableScope scope) {
     this.tokens = tokens;
-    this.constantParser = constantParser;
+    this.constantParser = new ConstantParser(tokens, parameters);
+    this.scope = scope;
   }
 
+  /** Parses all remaining tokens. */
   ParsedQuery parseQuery() {
+    if (!tokens.peekToken(0).isAnyOf("SELECT", "WITH", "VALUES", "TABLE", "FROM", "(")) {
+      throw tokens.createSyntaxError("a query");
+    }
     translateSequence("", 0);
+    tokens.expectEnd();
     lineTokens.add(tokens.peekToken(0));
     try {
       return new ParsedQuery(
           SqlParser.create(output + " ", PARSER_CONFIG).parseQuery(),
           tokens,
           lineTokens,
-          constants);
+          constants,
+          rowCountQueries,
+          scope);
     } catch (SqlParseException failure) {
       if (failure.getCause() instanceof StackOverflowError overflow) {
         throw overflow;
@@ -90,6 +103,8 @@ final class DialectTranslator {
     }
     int termCount = 0;
     boolean lacksFrom = false;
+    boolean isQuery = depth == 0 || tokens.peekToken(0).isAnyOf("SELECT", "WITH", "FROM");
+    translateQueryStart(function);
     while (!tokens.isAtEnd() && !tokens.peekToken(0).isAnyOf(")", ";")) {
       termCount = tokens.peekToken(0).isAnyOf(",", "WHEN") ? 0 : termCount + 1;
       if (termCount > MAX_CHAIN_TERMS) {
@@ -104,18 +119,22 @@ final class DialectTranslator {
         continue;
       }
       Token token = tokens.readToken();
-      if (lacksFrom && token.isAnyOf("WHERE", "HAVING")) {
+      if (lacksFrom && token.isAnyOf("WHERE", "HAVING", "LATERAL")) {
         emitText("FROM (SELECT 1)");
       }
       boolean startsClause =
-          token.isAnyOf("FROM", "WHERE", "HAVING") && !tokens.peekToken(-2).isAnyOf("DISTINCT");
+          token.isAnyOf("FROM", "WHERE", "HAVING", "LATERAL")
+              && !tokens.peekToken(-2).isAnyOf("DISTINCT");
+      isQuery |= token.isAnyOf("SELECT");
       lacksFrom = token.isAnyOf("SELECT") || (lacksFrom && !startsClause);
-      if (token.isName() && MARKER.matcher(token.text()).matches()) {
+      if (token.isAnyOf("?") || (token.isName() && MARKER.matcher(token.text()).matches())) {
         throw tokens.createError(
             ErrorCode.SYNTAX_ERROR, token, "The name " + token.text() + " is reserved");
       }
       if (token.isAnyOf("(")) {
         translateParentheses(tokens.peekToken(-2).getKeyword(), depth);
+      } else if (!isQuery && isStarAmongArguments(token)) {
+        emitText("`$all`");
       } else if (token.isAnyOf("ORDER")
           && Set.of("ARRAY_AGG", "COLLECT_LIST", "STRING_AGG", "LISTAGG").contains(function)) {
         emitText(") WITHIN GROUP (ORDER");
@@ -126,6 +145,59 @@ final class DialectTranslator {
             token.isName() && !Keywords.isKeyword(tokens) ? quoteName(token.text()) : token.text());
       }
     }
+  }
+
+  /** Rewrites the forms of a query that do not start with SELECT. */
+  private void translateQueryStart(String function) {
+    int selectDistance =
+        tokens.peekToken(0).isAnyOf("FROM") && !function.matches("EXTRACT|TRIM")
+            ? tokens.findAtSameDepth(0, "SELECT")
+            : 0;
+    if (selectDistance > 0) {
+      List<Token> fromClause = tokens.removeTokens(selectDistance);
+      List<Token> selectClause =
+          tokens.removeTokens(
+              tokens.findAtSameDepth(
+                  0,
+                  "WHERE",
+                  "GROUP",
+                  "HAVING",
+                  "ORDER",
+                  "SORT",
+                  "DISTRIBUTE",
+                  "CLUSTER",
+                  "LIMIT",
+                  "UNION"));
+      tokens.insertTokens(Lists.concat(selectClause, fromClause));
+      emitText(selectClause.isEmpty() ? "SELECT *" : "");
+    } else if ((tokens.peekToken(1).isName()
+            && !tokens.peekToken(1).isAnyOf("AS", "IS", "IN")
+            && tokens.acceptKeywords("TABLE"))
+        || (tokens.isSubqueryNext()
+            && tokens.peekToken(tokens.findAtSameDepth(1) + 1).isAnyOf("ORDER", "LIMIT")
+            && tokens
+                .peekToken(tokens.findAtSameDepth(1, "ORDER", "LIMIT"))
+                .isAnyOf("ORDER", "LIMIT"))) {
+      emitText("SELECT * FROM");
+    }
+  }
+
+  /** Calcite accepts a star only as the sole argument of a function. */
+  private boolean isStarAmongArguments(Token token) {
+    return token.isAnyOf("*")
+        && tokens.peekToken(0).isAnyOf(",", ")")
+        && (tokens.peekToken(-2).isAnyOf(",", "DISTINCT")
+            || (tokens.peekToken(-2).isAnyOf("(") && tokens.peekToken(0).isAnyOf(",")));
+  }
+
+  /**
+   * Calcite accepts only a number or a dynamic parameter, so an expression is parsed separately.
+   */
+  private void translateRowCount(Token keyword) {
+    emitText(keyword.text() + " ?");
+    TokenStream query = tokens.extractSelectItem(tokens.findAtSameDepth(0, "OFFSET"));
+    rowCountQueries.add(
+        new DialectTranslator(query, constantParser.parameters(), scope).parseQuery());
   }
 
   private void translateParentheses(String function, int depth) {
@@ -156,12 +228,6 @@ final class DialectTranslator {
 
   /** Replaces a keyword that separates the arguments of {@code function} by a comma. */
   private boolean translateSeparator(String function, Token token) {
-    if (function.equals("TRIM") && token.isAnyOf(",")) {
-      throw tokens.createError(
-          ErrorCode.UNSUPPORTED,
-          token,
-          "Engines disagree on the argument order of trim(a, b); use trim(characters FROM string)");
-    }
     boolean isSeparator =
         switch (function) {
           case "CAST", "TRY_CAST" -> token.isAnyOf("AS");
@@ -206,7 +272,15 @@ final class DialectTranslator {
   private boolean translateClause(String function, Token token, int depth) {
     Token previous = tokens.peekToken(-2);
     Token next = tokens.peekToken(0);
-    if (token.isAnyOf("REGEXP") && !next.isAnyOf("(")) {
+    if (token.isAnyOf("LIMIT", "OFFSET")
+        && (next.isAnyOf("CAST", "(")
+            || (next.kind() == Kind.NUMBER && tokens.peekToken(1).isAnyOf("+", "-", "*")))) {
+      translateRowCount(token);
+    } else if (token.isAnyOf("GROUPING")
+        && next.isAnyOf("SETS")
+        && !previous.isAnyOf("BY", ",", "(")) {
+      emitText(", `$sets`, GROUPING");
+    } else if (token.isAnyOf("REGEXP") && !next.isAnyOf("(")) {
       emitText("RLIKE");
     } else if (token.isAnyOf("AS") && function.equals("STRUCT")) {
       emitText(", `$as`, " + quoteName(tokens.readName()));
@@ -250,6 +324,15 @@ final class DialectTranslator {
       emitText(token.isAnyOf("SORT") ? "ORDER BY" : "PARTITION BY");
       return;
     }
+    int length = tokens.findAtSameDepth(0, "SORT", "LIMIT", "UNION");
+    if (token.isAnyOf("DISTRIBUTE")
+        && ((length == 1 && tokens.peekToken(0).kind() == Kind.NUMBER)
+            || IntStream.range(0, length)
+                .anyMatch(distance -> tokens.peekToken(distance).isAnyOf("RAND", "RANDOM")))) {
+      // Such a clause only controls Spark's file count.
+      tokens.skipTokens(length);
+      return;
+    }
     emitText(token.isAnyOf("SORT") && followsDistributeBy ? "," : "ORDER BY");
     followsDistributeBy = token.isAnyOf("DISTRIBUTE");
   }
@@ -271,6 +354,7 @@ final class DialectTranslator {
     do {
       emitText(prefix);
       prefix = ",";
+
       Expression constant = constantParser.readConstant();
       if (constant != null) {
         emitConstant(constant);
@@ -288,7 +372,8 @@ final class DialectTranslator {
     tokens.expectKeyword("(");
     translateParentheses("", depth);
     emitText(") AS " + quoteName(tokens.peekToken(0).isAnyOf("AS") ? "$view" : tokens.readName()));
-    if (tokens.acceptKeywords("AS")) {
+    if (tokens.acceptKeywords("AS")
+        || (tokens.peekToken(0).isName() && !Keywords.isKeywordNext(tokens))) {
       emitText("(" + String.join(",", tokens.readList(() -> quoteName(tokens.readName()))) + ")");
     }
   }
@@ -312,7 +397,9 @@ final class DialectTranslator {
       emitText(value.toString());
       return;
     }
-    emitText("`" + ParsedQuery.CONSTANT_FUNCTION + "`(" + constants.size() + ")");
+    String call = "`" + ParsedQuery.CONSTANT_FUNCTION + "`(" + constants.size() + ")";
+    // Calcite refuses a bare call as a frame offset.
+    emitText(tokens.peekToken(0).isAnyOf("PRECEDING", "FOLLOWING") ? "(" + call + ")" : call);
     constants.add(constant);
   }
 
@@ -330,6 +417,9 @@ final class DialectTranslator {
   }
 
   private void emitText(String text) {
+    if (text.isEmpty()) {
+      return;
+    }
     output.append(text).append('\n');
     lineTokens.add(tokens.peekToken(-1));
   }

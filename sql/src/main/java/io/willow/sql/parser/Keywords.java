@@ -7,11 +7,20 @@ package io.willow.sql.parser;
 final class Keywords {
   private Keywords() {}
 
+  static boolean isKeywordNext(TokenStream tokens) {
+    tokens.skipTokens(1);
+    boolean isKeyword = isKeyword(tokens) || tokens.peekToken(0).isAnyOf("BY");
+    tokens.skipTokens(-1);
+    return isKeyword;
+  }
+
   /** Classifies the token that was read last. */
   static boolean isKeyword(TokenStream tokens) {
     Token previous = tokens.peekToken(-2);
     Token next = tokens.peekToken(0);
-    if (previous.isAnyOf(".") || next.isAnyOf(".")) {
+    if (previous.isAnyOf(".")
+        || next.isAnyOf(".")
+        || isInNamePosition(previous, tokens.peekToken(-1), next)) {
       return false;
     }
     boolean isNumberNext = next.kind() == Token.Kind.NUMBER;
@@ -34,14 +43,12 @@ final class Keywords {
           "FETCH",
           "FROM",
           "HAVING",
-          "ILIKE",
           "IN",
           "INNER",
           "INTERSECT",
           "IS",
           "JOIN",
           "LATERAL",
-          "LIKE",
           "MINUS",
           "NATURAL",
           "NOT",
@@ -94,8 +101,17 @@ final class Keywords {
           previous.isAnyOf("=", "<>", "!=", "<", "<=", ">", ">=") && next.isAnyOf("(");
       case "UNKNOWN" -> previous.isAnyOf("IS") || tokens.peekToken(-3).isAnyOf("IS");
       case "RECURSIVE" -> previous.isAnyOf("WITH");
+      case "LIKE", "ILIKE" ->
+          !next.isAnyOf("(") || !previous.isAnyOf("SELECT", "WHERE", "WHEN", "AND", "OR", ",", "(");
       case "RLIKE" -> !next.isAnyOf("(");
       default -> false;
     };
+  }
+
+  /** Recognizes a reserved word that is an alias or a whole list item, as in {@code AS desc,}. */
+  private static boolean isInNamePosition(Token previous, Token word, Token next) {
+    return !word.isAnyOf("NULL", "TRUE", "FALSE")
+        && previous.isAnyOf("AS", "SELECT", ",", "(")
+        && (next.isAnyOf(",", ")", "FROM") || next.kind() == Token.Kind.END);
   }
 }

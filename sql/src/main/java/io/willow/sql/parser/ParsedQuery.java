@@ -3,10 +3,12 @@ package io.willow.sql.parser;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -36,9 +38,18 @@ public final class ParsedQuery {
   private final TokenStream source;
   private final List<Token> lineTokens;
   private final List<Expression> constants;
+  private final List<ParsedQuery> rowCountQueries;
+  private final TableScope scope;
 
   ParsedQuery(
-      SqlNode root, TokenStream source, List<Token> lineTokens, List<Expression> constants) {
+      SqlNode root,
+      TokenStream source,
+      List<Token> lineTokens,
+      List<Expression> constants,
+      List<ParsedQuery> rowCountQueries,
+      TableScope scope) {
+    this.rowCountQueries = rowCountQueries;
+    this.scope = scope;
     this.root = root;
     this.source = source;
     this.lineTokens = lineTokens;
@@ -74,26 +85,52 @@ public final class ParsedQuery {
     return source.createError(code, getFirstToken(node), message);
   }
 
-  /** Returns the lower-case names of the tables and views that the query reads. */
+  /** Returns {@code SELECT expression} for a LIMIT or OFFSET that became a dynamic parameter. */
+  public ParsedQuery getRowCountQuery(int parameterIndex) {
+    return rowCountQueries.get(parameterIndex);
+  }
+
+  public TableScope getScope() {
+    return scope;
+  }
+
+  /** Returns the tables and stored views that the query reads, also through temporary views. */
   public List<String> listTableNames() {
     Set<String> names = new LinkedHashSet<>();
-    collectTableNames(root, false, Set.of(), names);
+    Deque<String> pending = new ArrayDeque<>(listDirectInputs());
+    while (!pending.isEmpty()) {
+      String name = pending.removeFirst();
+      if (names.add(name) && scope.temporaryViews().get(name) instanceof ParsedQuery view) {
+        pending.addAll(view.listDirectInputs());
+      }
+    }
+    names.removeAll(scope.temporaryViews().keySet());
     return List.copyOf(names);
   }
 
-  private static void collectTableNames(
+  boolean readsTemporaryView() {
+    return !Collections.disjoint(listDirectInputs(), scope.temporaryViews().keySet());
+  }
+
+  private Set<String> listDirectInputs() {
+    Set<String> names = new LinkedHashSet<>();
+    collectTableNames(root, false, Set.of(), names);
+    return names;
+  }
+
+  private void collectTableNames(
       @Nullable SqlNode node, boolean isTable, Set<String> localNames, Set<String> names) {
     switch (node) {
       case SqlIdentifier identifier when isTable -> {
-        if (!localNames.contains(getTableName(identifier))) {
-          names.add(getTableName(identifier));
+        if (!localNames.contains(TableScope.joinName(identifier.names))) {
+          names.add(scope.resolveName(identifier.names));
         }
       }
       case SqlWith with -> {
         Set<String> visibleNames = new HashSet<>(localNames);
         for (SqlNode item : with.withList) {
           collectTableNames(((SqlWithItem) item).query, false, visibleNames, names);
-          visibleNames.add(getTableName(((SqlWithItem) item).name));
+          visibleNames.add(TableScope.joinName(((SqlWithItem) item).name.names));
         }
         collectTableNames(with.body, false, visibleNames, names);
       }
@@ -118,10 +155,5 @@ public final class ParsedQuery {
       }
       case null, default -> {}
     }
-  }
-
-  /** The catalog is flat: a qualified name such as {@code logs.events} is one name with a dot. */
-  public static String getTableName(SqlIdentifier identifier) {
-    return String.join(".", identifier.names).toLowerCase(Locale.ROOT);
   }
 }

@@ -17,6 +17,12 @@ public sealed interface Statement {
     return null;
   }
 
+  /** Returns the names of the tables and views that the statement reads. */
+  default List<String> listInputs() {
+    ParsedQuery query = query();
+    return query == null ? List.of() : query.listTableNames();
+  }
+
   record Select(ParsedQuery query) implements Statement {}
 
   record Explain(ParsedQuery query, boolean analyze) implements Statement {}
@@ -30,15 +36,42 @@ public sealed interface Statement {
       @Nullable ParsedQuery query)
       implements Statement {}
 
+  record CreateTableLike(String target, IfExists ifExists, String source) implements Statement {
+    @Override
+    public List<String> listInputs() {
+      return List.of(source);
+    }
+  }
+
+  /** {@code columns} is empty if the files at {@code path} determine them. */
+  record AttachTable(String target, IfExists ifExists, List<Field> columns, String path)
+      implements Statement {}
+
+  /**
+   * Deletes the partitions that have all of {@code partitionConstants}, or every row if it is
+   * empty.
+   */
+  record DeletePartitions(String target, Map<String, Expression> partitionConstants)
+      implements Statement {}
+
+  enum InsertMode {
+    APPEND,
+    /** Replaces the partitions that receive rows, or the one that the constants name completely. */
+    DYNAMIC_OVERWRITE,
+    /** Replaces every partition that has the statement's partition constants. */
+    STATIC_OVERWRITE
+  }
+
   record CreateView(String target, IfExists ifExists, String text, ParsedQuery query)
       implements Statement {}
 
   /** {@code columns} is empty if the query supplies every column that has no partition constant. */
   record Insert(
       String target,
-      boolean overwrite,
+      InsertMode mode,
       Map<String, Expression> partitionConstants,
       List<String> columns,
+      boolean byName,
       ParsedQuery query)
       implements Statement {}
 

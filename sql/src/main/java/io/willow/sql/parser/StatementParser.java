@@ -1,68 +1,53 @@
 package io.willow.sql.parser;
 
 import io.willow.columnar.ErrorCode;
-import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
-import io.willow.sql.PlannedStatement.IfExists;
 import io.willow.sql.logical.Expressions;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
 
 /** Parses the clauses of a statement that precede its query. Calcite parses the query. */
 public final class StatementParser {
-  private static final Pattern VARIABLE = Pattern.compile("\\$\\{(\\w+)}");
-
   private final TokenStream tokens;
-  private ConstantParser constantParser;
+  private final Session session;
 
-  private StatementParser(String sql, Map<String, String> parameters) {
-    tokens = new TokenStream(sql);
-    constantParser = new ConstantParser(tokens, parameters);
+  private StatementParser(TokenStream tokens, Session session) {
+    this.tokens = tokens;
+    this.session = session;
   }
 
+  /** Parses the text of a {@link Script.Job}. */
   public static Statement parseStatement(String sql, Map<String, String> parameters) {
-    StatementParser parser = new StatementParser(substituteVariables(sql, parameters), parameters);
-    Statement statement = parser.readStatement();
-    parser.tokens.acceptKeywords(";");
-    if (!parser.tokens.isAtEnd()) {
-      throw parser.tokens.createSyntaxError("the end of the statement (a job is one statement)");
+    Session session = new Session(parameters);
+    List<Script.Part> parts = Script.splitStatements(sql);
+    boolean hasMaintenance = false;
+    for (Script.Part part : parts) {
+      TokenStream tokens = session.tokenizeStatement(part.formatAtPosition());
+      if (!SessionParser.isSessionStatement(
+          tokens, session.getTableScope().temporaryViews().keySet())) {
+        if (!part.equals(parts.getLast())) {
+          throw new WillowException(
+              ErrorCode.LIMIT_EXCEEDED,
+              "The script is too long to be split into jobs; divide it into several files");
+        }
+        Statement statement = new StatementParser(tokens, session).readStatement();
+        tokens.expectEnd();
+        return statement;
+      }
+      hasMaintenance |= SessionParser.isMaintenance(tokens);
+      new SessionParser(tokens, session).applyStatement();
     }
-    return statement;
-  }
-
-  /** Substitution is textual, so a value is restricted to characters that cannot add syntax. */
-  private static String substituteVariables(String sql, Map<String, String> parameters) {
-    return VARIABLE
-        .matcher(sql)
-        .replaceAll(
-            match -> {
-              String name = match.group(1);
-              String value = parameters.get(name);
-              if (value == null) {
-                throw new WillowException(
-                    ErrorCode.INVALID_QUERY,
-                    "The variable "
-                        + match.group()
-                        + " has no value; pass --param "
-                        + name
-                        + "=VALUE");
-              }
-              if (!value.matches("\\w++(?:[.-]\\w++)*+")) {
-                throw new WillowException(
-                    ErrorCode.INVALID_QUERY,
-                    "The value of "
-                        + match.group()
-                        + " must be a name, number or date; write :"
-                        + name
-                        + " for other text");
-              }
-              return value;
-            });
+    if (!hasMaintenance && !parts.isEmpty()) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "SET, USE and temporary views last until the end of their script, and no statement"
+              + " follows");
+    }
+    return new StatementParser(
+            new TokenStream(hasMaintenance ? "SELECT '' AS result LIMIT 0" : ""), session)
+        .readStatement();
   }
 
   private Statement readStatement() {
@@ -78,95 +63,99 @@ public final class StatementParser {
       return new Statement.Explain(query, analyze);
     }
     if (tokens.acceptKeywords("CREATE")) {
-      return readCreate();
+      return new CreateParser(tokens, session).readCreate();
     }
-    if (tokens.acceptKeywords("INSERT")) {
-      return readInsert();
+    if (first.isAnyOf("INSERT", "WITH")) {
+      int distance = tokens.findAtSameDepth(0, "INSERT", "SELECT");
+      if (tokens.peekToken(distance).isAnyOf("INSERT")) {
+        return readInsert(distance);
+      }
     }
     if (tokens.acceptKeywords("DROP")) {
-      boolean view = readIsView();
+      boolean view = readIsView(tokens);
       boolean ifExists = tokens.acceptKeywords("IF", "EXISTS");
-      return new Statement.Drop(readTableName(), view, ifExists);
+      String name = readTableName();
+      tokens.acceptKeywords("PURGE");
+      return new Statement.Drop(name, view, ifExists);
+    }
+    if (tokens.acceptKeywords("TRUNCATE", "TABLE")) {
+      return new Statement.DeletePartitions(readTableName(), readPartitionConstants(false));
+    }
+    if (tokens.acceptKeywords("ALTER", "TABLE")) {
+      return readDropPartition();
     }
     if (first.isAnyOf(
-        "UPDATE",
-        "DELETE",
-        "MERGE",
-        "ALTER",
-        "TRUNCATE",
-        "SET",
-        "USE",
-        "SHOW",
-        "DESCRIBE",
-        "CACHE",
-        "ANALYZE",
-        "GRANT",
-        "CALL")) {
+        "UPDATE", "DELETE", "MERGE", "ALTER", "SHOW", "DESCRIBE", "DECLARE", "GRANT", "CALL")) {
       throw tokens.createError(
           ErrorCode.UNSUPPORTED, first, first.getKeyword() + " statements are not supported");
     }
     return new Statement.Select(readQuery());
   }
 
-  private Statement readCreate() {
-    boolean replace = tokens.acceptKeywords("OR", "REPLACE");
-    boolean view = readIsView();
-    IfExists ifExists =
-        replace
-            ? IfExists.REPLACE
-            : tokens.acceptKeywords("IF", "NOT", "EXISTS") ? IfExists.KEEP : IfExists.FAIL;
+  private Statement readDropPartition() {
     String name = readTableName();
-    if (view) {
-      skipComment();
-      tokens.expectKeyword("AS");
-      // The text is parsed again by each job that reads the view, whose parameters must not apply.
-      constantParser = new ConstantParser(tokens, Map.of());
-      return new Statement.CreateView(name, ifExists, tokens.getRemainingText(), readQuery());
+    boolean drops = tokens.acceptKeywords("DROP");
+    tokens.acceptKeywords("IF", "EXISTS");
+    if (!drops || !tokens.peekToken(0).isAnyOf("PARTITION")) {
+      throw tokens.createError(
+          ErrorCode.UNSUPPORTED,
+          tokens.peekToken(0),
+          "ALTER statements other than DROP PARTITION are not supported");
     }
-    List<Field> columns = new ArrayList<>();
-    if (tokens.acceptKeywords("(")) {
-      columns.addAll(tokens.readList(this::readColumn));
+    Statement statement = new Statement.DeletePartitions(name, readPartitionConstants(false));
+    tokens.acceptKeywords("PURGE");
+    return statement;
+  }
+
+  /** The INSERT clause is {@code distance} tokens ahead, after the WITH clause of its query. */
+  private Statement readInsert(int distance) {
+    List<Token> withClause = tokens.removeTokens(distance);
+    tokens.expectKeyword("INSERT");
+    boolean overwrite = tokens.acceptKeywords("OVERWRITE");
+    if (!overwrite) {
+      tokens.expectKeyword("INTO");
+    }
+    if (tokens.acceptKeywords("LOCAL", "DIRECTORY")
+        || (tokens.peekToken(1).kind() == Token.Kind.STRING
+            && tokens.acceptKeywords("DIRECTORY"))) {
+      throw tokens.createError(
+          ErrorCode.UNSUPPORTED,
+          tokens.peekToken(-1),
+          "A job cannot write to a DIRECTORY. Create a table, and copy it there with 'table"
+              + " export'");
+    }
+    tokens.acceptKeywords("TABLE");
+    String name = readTableName();
+    Map<String, Expression> partitionConstants = readPartitionConstants(true);
+    List<String> columns =
+        tokens.peekToken(0).isAnyOf("(") && tokens.peekToken(2).isAnyOf(",", ")")
+            ? tokens.readParenthesizedList(tokens::readName)
+            : List.of();
+    boolean byName = tokens.acceptKeywords("BY", "NAME");
+    tokens.insertTokens(withClause);
+    Statement.InsertMode mode =
+        !overwrite
+            ? Statement.InsertMode.APPEND
+            : session.overwritesStatically()
+                ? Statement.InsertMode.STATIC_OVERWRITE
+                : Statement.InsertMode.DYNAMIC_OVERWRITE;
+    return new Statement.Insert(name, mode, partitionConstants, columns, byName, readQuery());
+  }
+
+  private Map<String, Expression> readPartitionConstants(boolean allowsDynamicColumns) {
+    Map<String, Expression> constants = new LinkedHashMap<>();
+    if (tokens.acceptKeywords("PARTITION")) {
+      tokens.expectKeyword("(");
+      do {
+        String column = tokens.readName();
+        if (!allowsDynamicColumns || tokens.peekToken(0).isAnyOf("=")) {
+          tokens.expectKeyword("=");
+          constants.put(column, readPartitionValue());
+        }
+      } while (tokens.acceptKeywords(","));
       tokens.expectKeyword(")");
     }
-    skipFormatAndComment();
-    List<String> partitionColumns = List.of();
-    if (tokens.acceptKeywords("PARTITIONED", "BY", "(")) {
-      partitionColumns =
-          tokens.readList(
-              () -> {
-                if (columns.isEmpty() || tokens.peekToken(1).isAnyOf(",", ")")) {
-                  return tokens.readName();
-                }
-                columns.add(readColumn());
-                return columns.getLast().name();
-              });
-      tokens.expectKeyword(")");
-    }
-    skipFormatAndComment();
-    if (columns.isEmpty()) {
-      tokens.expectKeyword("AS");
-    }
-    return new Statement.CreateTable(
-        name, ifExists, columns, partitionColumns, columns.isEmpty() ? readQuery() : null);
-  }
-
-  private Field readColumn() {
-    Field column = TypeParser.readField(tokens);
-    skipComment();
-    return column;
-  }
-
-  private void skipFormatAndComment() {
-    tokens.acceptKeywords("USING", "PARQUET");
-    skipComment();
-    tokens.acceptKeywords("STORED", "AS", "PARQUET");
-    skipComment();
-  }
-
-  private void skipComment() {
-    if (tokens.peekToken(1).kind() == Token.Kind.STRING && tokens.acceptKeywords("COMMENT")) {
-      tokens.readToken();
-    }
+    return constants;
   }
 
   /** Also reads the constants that Calcite would parse inside a query. */
@@ -181,54 +170,33 @@ public final class StatementParser {
     if (tokens.peekToken(1).kind() == Token.Kind.NUMBER && tokens.acceptKeywords("-")) {
       return Expressions.createString("-" + tokens.readToken().text());
     }
-    Expression constant = constantParser.readConstant();
+    Expression constant = new ConstantParser(tokens, session.getParameters()).readConstant();
     if (constant == null) {
       throw tokens.createSyntaxError("a constant");
     }
     return constant;
   }
 
-  private Statement readInsert() {
-    boolean overwrite = tokens.acceptKeywords("OVERWRITE");
-    if (!overwrite) {
-      tokens.expectKeyword("INTO");
-    }
-    tokens.acceptKeywords("TABLE");
-    String name = readTableName();
-    Map<String, Expression> partitionConstants = new LinkedHashMap<>();
-    if (tokens.acceptKeywords("PARTITION", "(")) {
-      do {
-        String column = tokens.readName();
-        if (tokens.acceptKeywords("=")) {
-          partitionConstants.put(column, readPartitionValue());
-        }
-      } while (tokens.acceptKeywords(","));
-      tokens.expectKeyword(")");
-    }
-    List<String> columns = List.of();
-    if (tokens.peekToken(2).isAnyOf(",", ")") && tokens.acceptKeywords("(")) {
-      columns = tokens.readList(tokens::readName);
-      tokens.expectKeyword(")");
-    }
-    return new Statement.Insert(name, overwrite, partitionConstants, columns, readQuery());
-  }
-
-  private boolean readIsView() {
+  static boolean readIsView(TokenStream tokens) {
     if (!tokens.peekToken(0).isAnyOf("TABLE", "VIEW")) {
       throw tokens.createSyntaxError("TABLE or VIEW");
     }
     return tokens.readToken().isAnyOf("VIEW");
   }
 
+  /** Reads the name of a table to change, which a temporary view must not hide. */
   private String readTableName() {
-    String name = tokens.readName().toLowerCase(Locale.ROOT);
-    return tokens.acceptKeywords(".") ? name + "." + readTableName() : name;
+    TableScope scope = session.getTableScope();
+    String name = scope.resolveName(tokens.readQualifiedName());
+    if (scope.temporaryViews().containsKey(name)) {
+      throw tokens.createError(
+          ErrorCode.INVALID_QUERY, tokens.peekToken(-1), name + " is a temporary view");
+    }
+    return name;
   }
 
   private ParsedQuery readQuery() {
-    if (!tokens.peekToken(0).isAnyOf("SELECT", "WITH", "VALUES", "(")) {
-      throw tokens.createSyntaxError("a query");
-    }
-    return new DialectTranslator(tokens, constantParser).parseQuery();
+    return new DialectTranslator(tokens, session.getParameters(), session.getTableScope())
+        .parseQuery();
   }
 }

@@ -26,6 +26,10 @@ public record Token(Kind kind, String text, int offset) {
     return Arrays.asList(keywords).contains(getKeyword());
   }
 
+  static String quoteName(String name) {
+    return "`" + name.replace("`", "``") + "`";
+  }
+
   boolean isName() {
     return kind == Kind.WORD || kind == Kind.BACKQUOTED || kind == Kind.DOUBLE_QUOTED;
   }

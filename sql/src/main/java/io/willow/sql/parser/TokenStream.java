@@ -11,27 +11,35 @@ import java.util.regex.Pattern;
 
 /** A cursor over a statement's tokens, under Spark SQL's rules for comments, quotes and escapes. */
 final class TokenStream {
-  private static final int MAX_STATEMENT_CHARACTERS = 4 << 20;
+  static final int MAX_STATEMENT_CHARACTERS = 4 << 20;
   private static final Pattern TOKEN =
       Pattern.compile(
           """
           (?<blank>[\\s\\p{Z}\\uFEFF]++|--[^\\r\\n]*+)\
-          |(?<quoted>[rR]?'(?:[^'\\\\]++|\\\\.|'')*+'|"(?:[^"\\\\]++|\\\\.|"")*+"|`(?:[^`]++|``)*+`)\
-          |(?<number>(?:\\d++\\.?\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?[\\p{L}\\d_]*+)\
+          |(?<quoted>[rR]'[^']*+'|[rR]"[^"]*+"|'(?:[^'\\\\]++|\\\\.|'')*+'|"(?:[^"\\\\]++|\\\\.|"")*+"|`(?:[^`]++|``)*+`)\
+          |(?<number>(?:\\d++\\.?\\d*+|(?<![\\w`])\\.\\d++)(?:[eE][+-]?\\d++)?[\\p{L}\\d_]*+)\
           |(?<word>[\\p{L}_][\\p{L}\\d_]*+)\
           |/\\*|<=>|<<|>>>?|<>|[<>!=]=|\\|\\||::|->|.\
           """,
           Pattern.DOTALL);
+  private static final Pattern NAME_WITH_LEADING_DIGITS =
+      Pattern.compile("(?i)\\d++(?!(e\\d++)?([lsydf]|bd)?$)[\\p{L}\\w]++");
   private static final Pattern COMMENT_DELIMITER = Pattern.compile("/\\*|\\*/");
-  private static final Pattern ESCAPE =
-      Pattern.compile("\\\\(u\\p{XDigit}{4}|[01][0-7]{2}|.)|''|\"\"");
 
   private final String source;
+  private final QuoteRules quoteRules;
+  private final char[] textWithoutComments;
   private final List<Token> tokens = new ArrayList<>();
   private int index;
 
   TokenStream(String source) {
+    this(source, QuoteRules.DEFAULT);
+  }
+
+  TokenStream(String source, QuoteRules quoteRules) {
     this.source = source;
+    this.quoteRules = quoteRules;
+    this.textWithoutComments = source.toCharArray();
     if (source.length() > MAX_STATEMENT_CHARACTERS) {
       throw new WillowException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -42,17 +50,15 @@ final class TokenStream {
     }
     for (Matcher matcher = TOKEN.matcher(source); matcher.find(); ) {
       if (source.startsWith("/*", matcher.start())) {
-        matcher.region(findCommentEnd(matcher.start()), source.length());
+        int end = findCommentEnd(matcher.start());
+        blankComment(matcher.start(), end);
+        matcher.region(end, source.length());
+      } else if (source.startsWith("--", matcher.start())) {
+        blankComment(matcher.start(), matcher.end());
       } else if (matcher.start("quoted") >= 0) {
-        tokens.add(decodeQuoted(matcher.group(), matcher.start()));
+        tokens.add(quoteRules.decodeQuoted(matcher.group(), matcher.start()));
       } else if (matcher.start("blank") < 0) {
-        Token token =
-            new Token(
-                matcher.start("number") >= 0
-                    ? Kind.NUMBER
-                    : matcher.start("word") >= 0 ? Kind.WORD : Kind.SYMBOL,
-                matcher.group(),
-                matcher.start());
+        Token token = new Token(classifyMatch(matcher), matcher.group(), matcher.start());
         if (token.isAnyOf("'", "\"", "`")) {
           throw createError(
               ErrorCode.SYNTAX_ERROR, token, "Syntax error: unclosed " + token.text());
@@ -60,6 +66,23 @@ final class TokenStream {
         tokens.add(token);
       }
     }
+  }
+
+  private static Kind classifyMatch(Matcher match) {
+    if (match.start("number") >= 0) {
+      return NAME_WITH_LEADING_DIGITS.matcher(match.group()).matches() ? Kind.WORD : Kind.NUMBER;
+    }
+    return match.start("word") >= 0 ? Kind.WORD : Kind.SYMBOL;
+  }
+
+  private void blankComment(int start, int end) {
+    for (int offset = start; offset < end; offset++) {
+      textWithoutComments[offset] = source.charAt(offset) == '\n' ? '\n' : ' ';
+    }
+  }
+
+  String getTextWithoutComments() {
+    return new String(textWithoutComments);
   }
 
   /** Returns the offset after the bracketed comment at {@code start}. Such comments nest. */
@@ -77,33 +100,6 @@ final class TokenStream {
         "Syntax error: unclosed comment");
   }
 
-  private static Token decodeQuoted(String text, int offset) {
-    String body = text.substring(1, text.length() - 1);
-    return switch (text.charAt(0)) {
-      case '`' -> new Token(Kind.BACKQUOTED, body.replace("``", "`"), offset);
-      case '"' -> new Token(Kind.DOUBLE_QUOTED, decodeEscapes(body, "\""), offset);
-      case '\'' -> new Token(Kind.STRING, decodeEscapes(body, "'"), offset);
-      default -> new Token(Kind.STRING, body.substring(1), offset);
-    };
-  }
-
-  private static String decodeEscapes(String body, String quote) {
-    return ESCAPE
-        .matcher(body)
-        .replaceAll(
-            match ->
-                Matcher.quoteReplacement(
-                    switch (match.group(1)) {
-                      case null -> match.group().startsWith(quote) ? quote : match.group();
-                      case "0" -> "\0";
-                      case "b", "n", "r", "t", "\\", "'", "\"" -> match.group().translateEscapes();
-                      case String code when code.length() == 3 -> match.group().translateEscapes();
-                      case String code when code.length() == 5 ->
-                          Character.toString(Integer.parseInt(code, 1, 5, 16));
-                      default -> match.group();
-                    }));
-  }
-
   /** Returns the token {@code distance} positions after the next unread one. */
   Token peekToken(int distance) {
     int position = index + distance;
@@ -115,16 +111,72 @@ final class TokenStream {
   /** Counts the comma-separated items up to the parenthesis that closes the one just read. */
   int countRemainingItems() {
     int itemCount = 1;
-    int depth = 0;
-    for (int position = index; position < tokens.size() && depth >= 0; position++) {
-      switch (tokens.get(position).getKeyword()) {
-        case "(" -> depth++;
-        case ")" -> depth--;
-        case "," -> itemCount += depth == 0 ? 1 : 0;
-        default -> {}
-      }
+    for (int distance = findAtSameDepth(0, ",");
+        peekToken(distance).isAnyOf(",");
+        distance = findAtSameDepth(distance + 1, ",")) {
+      itemCount++;
     }
     return itemCount;
+  }
+
+  /**
+   * Returns the distance, from {@code startDistance} on, of the first of {@code keywords} outside
+   * further parentheses, or else that of the closing parenthesis or the end.
+   */
+  int findAtSameDepth(int startDistance, String... keywords) {
+    for (int distance = startDistance, depth = 0; ; distance++) {
+      Token token = peekToken(distance);
+      if (token.kind() == Kind.END
+          || (depth == 0 && (token.isAnyOf(")") || token.isAnyOf(keywords)))) {
+        return distance;
+      }
+      depth += token.isAnyOf("(") ? 1 : token.isAnyOf(")") ? -1 : 0;
+    }
+  }
+
+  void skipTokens(int count) {
+    index += count;
+  }
+
+  void skipParentheses() {
+    expectKeyword("(");
+    skipTokens(findAtSameDepth(0));
+    expectKeyword(")");
+  }
+
+  void skipComment() {
+    Kind kind = peekToken(1).kind();
+    if ((kind == Kind.STRING || kind == Kind.DOUBLE_QUOTED) && acceptKeywords("COMMENT")) {
+      readToken();
+    }
+  }
+
+  /** Removes and returns the next {@code count} tokens. */
+  List<Token> removeTokens(int count) {
+    List<Token> removed = List.copyOf(tokens.subList(index, index + count));
+    tokens.subList(index, index + count).clear();
+    return removed;
+  }
+
+  /** Removes the next {@code count} tokens, and returns a query that selects their expression. */
+  TokenStream extractSelectItem(int count) {
+    TokenStream query = new TokenStream(source, quoteRules);
+    query.tokens.clear();
+    query.tokens.add(new Token(Kind.WORD, "SELECT", peekToken(0).offset()));
+    query.tokens.addAll(removeTokens(count));
+    return query;
+  }
+
+  /** Makes {@code inserted} the next tokens. */
+  void insertTokens(List<Token> inserted) {
+    tokens.addAll(index, inserted);
+  }
+
+  /** Consumes the remaining text, and returns its tokens between those of two other texts. */
+  TokenStream wrapRemainder(String prefix, String suffix) {
+    TokenStream wrapped = new TokenStream(prefix + getRemainingText() + suffix, quoteRules);
+    index = tokens.size();
+    return wrapped;
   }
 
   /** Returns whether the next tokens are opening parentheses and the start of a query. */
@@ -169,6 +221,27 @@ final class TokenStream {
       throw createSyntaxError("a name");
     }
     return readToken().text();
+  }
+
+  List<String> readQualifiedName() {
+    List<String> parts = new ArrayList<>();
+    do {
+      parts.add(readName());
+    } while (acceptKeywords("."));
+    return parts;
+  }
+
+  void expectEnd() {
+    if (!isAtEnd()) {
+      throw createSyntaxError("the end of the statement");
+    }
+  }
+
+  <T> List<T> readParenthesizedList(Supplier<T> itemReader) {
+    expectKeyword("(");
+    List<T> items = readList(itemReader);
+    expectKeyword(")");
+    return items;
   }
 
   /** Reads one or more comma-separated items. */

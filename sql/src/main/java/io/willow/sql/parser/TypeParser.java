@@ -1,9 +1,14 @@
 package io.willow.sql.parser;
 
+import static java.util.stream.Collectors.joining;
+
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
+import io.willow.columnar.TypeKind;
+import io.willow.plan.TypeCoercion;
 import java.util.List;
+import java.util.Locale;
 
 /** Parses Spark SQL's type names. */
 public final class TypeParser {
@@ -20,6 +25,25 @@ public final class TypeParser {
       throw tokens.createSyntaxError("the end of the schema");
     }
     return type;
+  }
+
+  /** Returns Spark's name of a type. */
+  public static String formatType(DataType type) {
+    if (type.equals(TypeCoercion.NULL_TYPE)) {
+      return "void";
+    }
+    return switch (type.kind()) {
+      case INTEGER -> "int";
+      case VARCHAR -> "string";
+      case ARRAY, MAP, STRUCT ->
+          type.children().stream()
+              .map(
+                  child ->
+                      (type.kind() == TypeKind.STRUCT ? child.name() + ":" : "")
+                          + formatType(child.type()))
+              .collect(joining(",", type.kind().name().toLowerCase(Locale.ROOT) + "<", ">"));
+      default -> type.toString().toLowerCase(Locale.ROOT);
+    };
   }
 
   static DataType readType(TokenStream tokens) {
@@ -66,11 +90,14 @@ public final class TypeParser {
     };
   }
 
-  /** Reads {@code name [:] type}. */
+  /** Reads {@code name [:] type}. As in Spark's file tables, NOT NULL is not enforced. */
   static Field readField(TokenStream tokens) {
     String name = tokens.readName();
     tokens.acceptKeywords(":");
-    return new Field(name, readType(tokens));
+    Field field = new Field(name, readType(tokens));
+    tokens.acceptKeywords("NOT", "NULL");
+    tokens.skipComment();
+    return field;
   }
 
   private static DataType readNestedType(TokenStream tokens, String kind) {

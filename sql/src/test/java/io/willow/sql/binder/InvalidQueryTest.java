@@ -37,6 +37,10 @@ class InvalidQueryTest {
       SELECT CASE n WHEN 1 THEN NULL ELSE TRY_CAST ( s AS DECIMAL ( 5 , 2 ) ) END , from_json ( s , 'ARRAY<INT>' ) FROM t
       SELECT n FROM t LEFT JOIN VALUES ( 1 ) AS v ( n ) USING ( n ) WHERE n NOT IN ( SELECT 1 ) UNION ALL SELECT rand ( 1 )
       SELECT grouping ( n ) , string_agg ( s , ',' ORDER BY n ) FROM t GROUP BY n WITH CUBE HAVING n BETWEEN 1 AND 2 SORT BY 1
+      SET a = 1 ; USE d ; CREATE TEMP VIEW v ( x ) AS SELECT ${a} ; CACHE TABLE c AS TABLE v ; FROM c SELECT x LIMIT 1 + 1
+      CREATE TABLE u ( a INT NOT NULL ) USING PARQUET OPTIONS ( a = 'b' ) PARTITIONED BY ( b DATE ) TBLPROPERTIES ( 'a' = 'b' )
+      SELECT mode ( n ) , regr_r2 ( n , n ) , bigint ( max ( now ( ) - now ( ) ) * 2 ) , decode ( 1 , 2 , array ( NULL ) ) FROM t GROUP BY window ( now ( ) , '1 day' )
+      SELECT array_sort ( a , ( x , y ) -> y - x ) , hash ( 1 , * ) , map_zip_with ( m , m , ( k , x , y ) -> k ) FROM t LEFT JOIN range ( 1 ) ON id = ( SELECT 1 )
       """;
 
   private static final PlanningContext CONTEXT =

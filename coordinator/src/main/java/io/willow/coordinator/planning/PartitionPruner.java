@@ -1,0 +1,54 @@
+package io.willow.coordinator.planning;
+
+import io.willow.columnar.Field;
+import io.willow.format.ColumnStatistics;
+import io.willow.format.HivePartitions;
+import io.willow.format.StatisticsPruner;
+import io.willow.format.table.TableFile;
+import io.willow.format.table.TableListing;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.PlanNode;
+import io.willow.sql.logical.ConstantFolder;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Prunes partitions by filters that call functions on partition columns, such as {@code to_date(dt)
+ * >= DATE '2026-03-01'}. It folds each filter with the values of a partition.
+ */
+final class PartitionPruner {
+  private PartitionPruner() {}
+
+  static List<TableFile> listMatchingFiles(TableListing listing, PlanNode.Scan scan) {
+    if (scan.filters().stream().allMatch(StatisticsPruner::isAnalyzable)) {
+      return listing.files();
+    }
+    Map<Map<String, String>, Boolean> matches = new HashMap<>();
+    return Lists.filter(
+        listing.files(),
+        file -> matches.computeIfAbsent(file.partitionValues(), values -> mayMatch(scan, values)));
+  }
+
+  private static boolean mayMatch(PlanNode.Scan scan, Map<String, String> partitionValues) {
+    Map<Expression, Expression> constants = new HashMap<>();
+    for (int index = 0; index < scan.columns().size(); index++) {
+      Field column = scan.columns().get(index);
+      if (partitionValues.get(HivePartitions.toKey(column.name())) instanceof String text) {
+        constants.put(
+            new ColumnReference(index, column.type()),
+            new Literal(HivePartitions.parseValue(column, text), column.type()));
+      }
+    }
+    return StatisticsPruner.mayMatch(
+        Lists.map(
+            scan.filters(),
+            filter -> ConstantFolder.foldTree(Expressions.substitute(filter, constants))),
+        Collections.nCopies(scan.columns().size(), ColumnStatistics.UNKNOWN));
+  }
+}

@@ -1,0 +1,149 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createCast;
+import static io.willow.sql.logical.Expressions.createLong;
+import static io.willow.sql.logical.Expressions.createString;
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.Expression;
+import io.willow.plan.IntervalUnit;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.parser.IntervalLiteral;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Binds arithmetic on dates, timestamps and intervals. */
+final class DateArithmetic {
+  private DateArithmetic() {}
+
+  static boolean isTemporal(Expression value) {
+    return value.type().equals(DataType.DATE) || value.type().equals(DataType.TIMESTAMP);
+  }
+
+  /** Returns null if the operation is not one on dates, timestamps or intervals. */
+  static @Nullable Expression findOperation(
+      ScalarFunction function, Expression left, Expression right) {
+    Expression result = findOrderedOperation(function, left, right);
+    boolean commutes = function == ScalarFunction.ADD || function == ScalarFunction.MULTIPLY;
+    return result == null && commutes
+        ? findOrderedOperation(function, /* value= */ right, /* amount= */ left)
+        : result;
+  }
+
+  private static @Nullable Expression findOrderedOperation(
+      ScalarFunction function, Expression value, Expression amount) {
+    if (function == ScalarFunction.MULTIPLY || function == ScalarFunction.DIVIDE) {
+      return Interval.find(value) instanceof Interval interval && Interval.find(amount) == null
+          ? interval.scaleBy(function, amount).toExpression()
+          : null;
+    }
+    boolean subtracts = function == ScalarFunction.SUBTRACT;
+    if (!subtracts && function != ScalarFunction.ADD) {
+      return null;
+    }
+    if (Interval.find(amount) instanceof Interval interval) {
+      return addInterval(value, subtracts ? interval.negate() : interval);
+    }
+    if (subtracts
+        && (isTemporal(amount) || (isTemporal(value) && amount.type().equals(DataType.VARCHAR)))) {
+      return subtractInstants(value, amount);
+    }
+    return value.type().equals(DataType.DATE)
+        ? createCall(subtracts ? ScalarFunction.DATE_SUB : ScalarFunction.DATE_ADD, value, amount)
+        : null;
+  }
+
+  private static Expression subtractInstants(Expression end, Expression start) {
+    if (Expressions.findCommonType(List.of(end, start)).equals(DataType.DATE)) {
+      return createCall(ScalarFunction.DATE_DIFF, end, start);
+    }
+    Expression microseconds =
+        Arithmetic.createOperation(
+            ScalarFunction.SUBTRACT,
+            createCall(ScalarFunction.UNIX_MICROS, end),
+            createCall(ScalarFunction.UNIX_MICROS, start));
+    return new Interval(Interval.ZERO, microseconds, IntervalUnit.SECOND).toExpression();
+  }
+
+  private static Expression addInterval(Expression value, Interval interval) {
+    if (Interval.find(value) instanceof Interval other) {
+      return other.add(interval).toExpression();
+    }
+    boolean hasMonths = !interval.months().equals(Interval.ZERO);
+    if (keepsDate(value, interval)) {
+      return createCall(
+          ScalarFunction.DATE_ADD,
+          hasMonths ? createCall(ScalarFunction.ADD_MONTHS, value, interval.months()) : value,
+          Arithmetic.createIntegerDivision(
+              interval.microseconds(), createLong(IntervalUnit.DAY.microseconds)));
+    }
+    Expression sum =
+        createCall(
+            ScalarFunction.TIMESTAMP_ADD,
+            createString("MICROSECOND"),
+            interval.microseconds(),
+            hasMonths
+                ? createCall(
+                    ScalarFunction.TIMESTAMP_ADD, createString("MONTH"), interval.months(), value)
+                : value);
+    // As in Spark, a string stays a string.
+    return value.type().equals(DataType.VARCHAR) && !hasMonths
+        ? createCast(sum, DataType.VARCHAR)
+        : sum;
+  }
+
+  private static boolean keepsDate(Expression value, Interval interval) {
+    return value.type().equals(DataType.DATE)
+        && interval.smallestUnit().compareTo(IntervalUnit.DAY) <= 0;
+  }
+
+  static Expression createSequence(List<Expression> arguments) {
+    if (arguments.size() != 3 || !(Interval.find(arguments.getLast()) instanceof Interval step)) {
+      return createCall(ScalarFunction.SEQUENCE, arguments);
+    }
+    Expression timestamps =
+        createCall(
+            ScalarFunction.TIMESTAMP_SEQUENCE,
+            arguments.get(0),
+            arguments.get(1),
+            step.months(),
+            step.microseconds());
+    return arguments.getFirst().type().equals(DataType.DATE)
+        ? createCast(timestamps, DataType.array(DataType.DATE))
+        : timestamps;
+  }
+
+  /** Binds {@code window(time, duration)}, the tumbling window that contains a timestamp. */
+  static Expression createTimeWindow(List<Expression> arguments) {
+    if (arguments.size() != 2) {
+      throw Errors.createUnsupported("A time window with a slide or an offset");
+    }
+    Interval duration;
+    try {
+      duration =
+          requireNonNull(
+              Interval.find(
+                  IntervalLiteral.parseInterval(
+                      FunctionCalls.requireConstantString(arguments.getLast()))));
+    } catch (IllegalArgumentException | ArithmeticException invalid) {
+      throw Errors.createInvalid("Invalid duration: " + invalid.getMessage());
+    }
+    if (!duration.months().equals(Interval.ZERO)
+        || FunctionCalls.requireConstantLong(duration.microseconds()) <= 0) {
+      throw Errors.createInvalid("The duration of a window must be positive and have no months");
+    }
+    Expression time = createCall(ScalarFunction.UNIX_MICROS, arguments.getFirst());
+    Expression start =
+        createCall(
+            ScalarFunction.TIMESTAMP_MICROS,
+            Arithmetic.createOperation(
+                ScalarFunction.SUBTRACT,
+                time,
+                createCall(ScalarFunction.PMOD, time, duration.microseconds())));
+    return NestedValues.createStruct(
+        List.of("start", "end"), List.of(start, addInterval(start, duration)));
+  }
+}

@@ -1,0 +1,68 @@
+package io.willow.sql.binder;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.plan.Expression;
+import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.parser.StatementParser;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The functions that function-macros.txt defines as expressions. Each is parsed on first use. */
+final class FunctionMacros {
+  private static final Pattern DEFINITION = Pattern.compile("(?m)^(\\w+)\\((.*?)\\) = (.*)");
+  private static final Map<Overload, Macro> MACROS = loadMacros();
+  private static final Map<String, ParsedQuery> PARSED_BODIES = new ConcurrentHashMap<>();
+
+  private record Overload(String name, int parameterCount) {}
+
+  record Macro(List<String> parameters, String body) {
+    /** Returns a query whose only select item is the body. */
+    ParsedQuery parseBody() {
+      return PARSED_BODIES.computeIfAbsent(
+          body,
+          _ -> requireNonNull(StatementParser.parseStatement("SELECT " + body, Map.of()).query()));
+    }
+
+    Scope createScope(List<Expression> arguments) {
+      return new Scope(
+          IntStream.range(0, arguments.size())
+              .mapToObj(index -> new NamedColumn("", parameters.get(index), arguments.get(index)))
+              .toList());
+    }
+  }
+
+  private FunctionMacros() {}
+
+  static @Nullable Macro findMacro(String name, int argumentCount) {
+    return MACROS.get(new Overload(name, argumentCount));
+  }
+
+  private static Map<Overload, Macro> loadMacros() {
+    Map<Overload, Macro> macros = new HashMap<>();
+    try (InputStream input =
+        requireNonNull(FunctionMacros.class.getResourceAsStream("function-macros.txt"))) {
+      for (Matcher match =
+              DEFINITION.matcher(new String(input.readAllBytes(), StandardCharsets.UTF_8));
+          match.find(); ) {
+        List<String> parameters =
+            match.group(2).isEmpty() ? List.of() : List.of(match.group(2).split(", "));
+        macros.put(
+            new Overload(match.group(1), parameters.size()), new Macro(parameters, match.group(3)));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return macros;
+  }
+}

@@ -1,0 +1,81 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.splitConjuncts;
+
+import io.willow.plan.Expression;
+import io.willow.plan.JoinType;
+import io.willow.sql.logical.Decorrelator;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Filter;
+import io.willow.sql.logical.Relation.Join;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the ON clause of a join whose inputs have {@code columns}. */
+record JoinConditionBinder(List<NamedColumn> columns, Environment environment) {
+  Relation createJoin(
+      JoinType type,
+      List<Relation> inputs,
+      List<Expression> boundConjuncts,
+      @Nullable SqlNode condition) {
+    List<Expression> conjuncts = new ArrayList<>(boundConjuncts);
+    if (type == JoinType.INNER) {
+      ExpressionBinder binder =
+          createBinder(new Join(type, inputs.getFirst(), inputs.getLast(), List.of()));
+      if (condition != null) {
+        conjuncts.addAll(splitConjuncts(binder.bindPredicate(condition)));
+      }
+      return new Filter(binder.getRelation(), conjuncts);
+    }
+    List<Relation> sides = new ArrayList<>(inputs);
+    if (condition != null) {
+      Relation pairs = new Join(JoinType.INNER, inputs.getFirst(), inputs.getLast(), List.of());
+      ExpressionBinder binder = createBinder(pairs);
+      streamSubqueries(condition)
+          .forEach(subquery -> binder.setBoundValue(subquery, bindOverOneInput(subquery, sides)));
+      conjuncts.addAll(splitConjuncts(binder.bindPredicate(condition)));
+      if (!binder.getRelation().equals(pairs)) {
+        throw Errors.createUnsupported(
+            "A random function in the ON clause of an outer, semi or anti join");
+      }
+    }
+    return new Join(type, sides.getFirst(), sides.getLast(), conjuncts);
+  }
+
+  /** Replaces one of {@code sides} by a relation that also computes {@code subquery}. */
+  private Expression bindOverOneInput(SqlCall subquery, List<Relation> sides) {
+    for (int index = 1; index >= 0; index--) {
+      ExpressionBinder binder = createBinder(sides.get(index));
+      Expression value = binder.assignColumn(binder.bindExpression(subquery));
+      if (new Decorrelator(environment.allocator(), sides.get(1 - index))
+          .findOuterColumns(binder.getRelation())
+          .isEmpty()) {
+        sides.set(index, binder.getRelation());
+        return value;
+      }
+    }
+    throw Errors.createUnsupported(
+        "A subquery that reads both inputs of an outer, semi or anti join");
+  }
+
+  private ExpressionBinder createBinder(Relation relation) {
+    return new ExpressionBinder(new BoundQuery(relation, columns), environment);
+  }
+
+  private static Stream<SqlCall> streamSubqueries(@Nullable SqlNode node) {
+    return switch (node) {
+      case SqlCall call when call.isA(SqlKind.QUERY) || SubqueryBinder.hasSubqueryOperand(call) ->
+          Stream.of(call);
+      case SqlCall call ->
+          call.getOperandList().stream().flatMap(JoinConditionBinder::streamSubqueries);
+      case SqlNodeList list -> list.stream().flatMap(JoinConditionBinder::streamSubqueries);
+      case null, default -> Stream.empty();
+    };
+  }
+}

@@ -1,0 +1,115 @@
+package io.willow.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.api.JobState;
+import io.willow.api.RunReport;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+/** Files of several statements, as they are given to {@code spark-sql -f}. */
+class ScriptTest {
+  private final TestCluster cluster = TestCluster.getShared();
+
+  @Test
+  void aNightlyScriptRunsAndIsSafeToRerun() {
+    String script =
+        """
+        SET hive.exec.dynamic.partition.mode=nonstrict;
+        SET hivevar:day = 2026-03-01; -- formerly ${yesterday}; it's unused
+        CREATE DATABASE IF NOT EXISTS mart;
+        USE mart;
+        CREATE OR REPLACE TEMPORARY VIEW clicks (n, note) AS SELECT id, ';' FROM range(4);
+        CACHE TABLE odd AS SELECT * FROM clicks WHERE n % 2 = 1;
+        CREATE TABLE IF NOT EXISTS totals (n BIGINT NOT NULL COMMENT "sum", note STRING)
+        PARTITIONED BY (dt STRING) CLUSTERED BY (n) INTO 4 BUCKETS STORED AS PARQUET
+        TBLPROPERTIES ('parquet.compression' = 'SNAPPY');
+        ALTER TABLE totals DROP IF EXISTS PARTITION (dt = '${day}');
+        WITH s AS (SELECT max(note) AS note, sum(n) AS n FROM odd)
+        INSERT INTO totals PARTITION (dt = '${hivevar:day}') BY NAME SELECT * FROM s;
+        DROP VIEW odd;
+        SELECT assert_true(count(*) = 1) FROM totals;
+        DROP TABLE IF EXISTS staging PURGE;
+        CREATE TABLE staging LIKE totals;
+        CREATE OR REPLACE VIEW latest (total, day) AS SELECT n, dt FROM totals;
+        ANALYZE TABLE totals COMPUTE STATISTICS;
+        """;
+    for (int run = 0; run < 2; run++) {
+      assertThat(cluster.runJobs(script).jobs())
+          .hasSize(7)
+          .allMatch(job -> job.state() == JobState.COMMITTED);
+      assertThat(queryText("SELECT total, day FROM mart.latest")).isEqualTo("[[4, 2026-03-01]]");
+    }
+    assertThat(queryText("USE mart; SELECT count(dt) FROM staging;")).isEqualTo("[[0]]");
+  }
+
+  @Test
+  void aFailedStatementSkipsTheRestOfItsFile() {
+    RunReport report =
+        cluster.runJobs(
+            "CREATE TABLE kept AS SELECT 1 AS n; SELECT assert_true(n = 2) FROM kept; DROP TABLE"
+                + " kept",
+            "CREATE TABLE misspelled AS SELEC 1; CREATE TABLE unrelated AS SELECT 1 AS n");
+    assertThat(report.jobs())
+        .extracting(job -> job.state())
+        .containsExactly(
+            JobState.COMMITTED,
+            JobState.FAILED,
+            JobState.SKIPPED,
+            JobState.FAILED,
+            JobState.SKIPPED);
+    assertThatThrownBy(() -> queryText("SET a=1;\nSELECT 1;\n\n  SELECT missing"))
+        .hasMessageContaining("At line 4, column 10");
+  }
+
+  @Test
+  void settingsSelectSparksBehaviorOrAreRefused() {
+    assertThat(
+            queryText(
+                """
+                SET spark.sql.sources.partitionOverwriteMode=STATIC;
+                SET spark.sql.ansi.doubleQuotedIdentifiers=false;
+                SET spark.sql.parser.escapedStringLiterals=false;
+                CREATE TABLE grid PARTITIONED BY (x, y) SELECT * FROM VALUES (1, 1, 1), (2, 2, 1) t(n, x, y);
+                INSERT OVERWRITE grid PARTITION (x = 1, y) VALUES (3, 5);
+                CREATE VIEW labels AS SELECT n, "x" || '\\d' AS label FROM grid;
+                SELECT 1
+                """))
+        .isEqualTo("[[1]]");
+    assertThat(queryText("SELECT * FROM labels ORDER BY n")).isEqualTo("[[2, xd], [3, xd]]");
+    assertThat(queryText("TRUNCATE TABLE grid; SELECT count(*) FROM grid")).isEqualTo("[[0]]");
+    assertThatThrownBy(() -> queryText("SET TIME ZONE 'Asia/Tokyo'; SELECT 1"))
+        .hasMessageContaining("changes results");
+    assertThatThrownBy(() -> queryText("USE mart")).hasMessageContaining("no statement follows");
+  }
+
+  @Test
+  void statementsNameFilesAndPruneTheirPartitions() throws SQLException {
+    Path directory = cluster.getFilesDirectory().resolve("Visits");
+    try (DuckDbOracle oracle = new DuckDbOracle(cluster)) {
+      oracle.executeSql(
+          "COPY (SELECT range::INT AS n, '2026030' || range AS dt FROM range(1, 4)) TO '"
+              + directory
+              + "' (FORMAT parquet, PARTITION_BY dt)");
+    }
+    assertThat(
+            queryText(
+                """
+                CREATE TEMP VIEW files USING parquet OPTIONS (path '%1$s');
+                CREATE EXTERNAL TABLE visits_by_day (n BIGINT) PARTITIONED BY (dt STRING) LOCATION '%1$s';
+                MSCK REPAIR TABLE visits_by_day;
+                SELECT n, typeof(v.dt) FROM visits_by_day v JOIN files USING (n) JOIN parquet.`%1$s` USING (n)
+                WHERE 1 / (v.n - 1) > 0 AND to_date(v.dt, 'yyyyMMdd') = date_sub('2026-03-03', 1)
+                """
+                    .formatted(directory)))
+        .isEqualTo("[[2, string]]");
+    assertThatThrownBy(() -> queryText("SELECT * FROM parquet.`" + cluster.getDirectory() + "`"))
+        .hasMessageContaining("allow");
+  }
+
+  private String queryText(String sql) {
+    return cluster.queryRows(sql).toString();
+  }
+}

@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.JobState;
+import io.willow.api.MemoryBudget;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -74,6 +75,17 @@ class MemoryLimitsTest {
     // The oracle's multiset comparison takes ten seconds at this width.
     assertThat(oracle.queryRows("FROM '" + cluster.exportTable("joined") + "/*.parquet'"))
         .isEqualTo(oracle.queryRows("FROM many_columns WHERE i > 0 ORDER BY c7"));
+  }
+
+  @Test
+  void queryFinishesUnderABudgetOfZero() throws SQLException {
+    cluster.getClient().setMemoryBudget("worker-1", new MemoryBudget(0L));
+    try {
+      oracle.assertQueryMatches(
+          "SELECT a.i, b.c2 FROM many_columns a JOIN many_columns b ON a.c1 = b.c0");
+    } finally {
+      cluster.getClient().setMemoryBudget("worker-1", new MemoryBudget(Long.MAX_VALUE));
+    }
   }
 
   @Test

@@ -1,0 +1,89 @@
+package io.willow.memory.arbiter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.memory.MemoryPolicy;
+import io.willow.memory.TaskSpec;
+import io.willow.memory.TaskState;
+import org.junit.jupiter.api.Test;
+
+/** Steps the scheduler by hand, on one core with three scratch regions. */
+class VictimSchedulingTest {
+  private static final long CAPACITY_BYTES = 1000;
+  private static final long QUANTUM_NANOS = 1_000_000_000;
+
+  private static final class PassiveDriver implements TaskDriver {
+    @Override
+    public void dispatch() {}
+
+    @Override
+    public void signal() {}
+  }
+
+  private long nowNanos;
+  private final TaskScheduler scheduler =
+      new TaskScheduler(
+          new ArbiterSettings(
+              CAPACITY_BYTES,
+              MemoryPolicy.ELASTIC,
+              1,
+              8,
+              3,
+              QUANTUM_NANOS,
+              ArbiterSettings.Damping.DEFAULT),
+          () -> nowNanos);
+
+  private ScheduledTask startTask(long revocableBytes) {
+    ScheduledTask task = scheduler.createTask(TaskSpec.of("task", 0), new PassiveDriver());
+    scheduler.submit(task);
+    assertThat(scheduler.request(task, revocableBytes, revocableBytes))
+        .isEqualTo(GrantResult.GRANTED);
+    return task;
+  }
+
+  private ScheduledTask startWaitingTask(long revocableBytes) {
+    ScheduledTask task = startTask(revocableBytes);
+    scheduler.suspend(task, TaskState.WAITING_FOR_INPUT, true);
+    return task;
+  }
+
+  @Test
+  void victimThatDefersKeepsTheCoreForALimitedTime() {
+    ScheduledTask older = startWaitingTask(0);
+    ScheduledTask victim = startWaitingTask(800);
+    scheduler.wake(older);
+    scheduler.setBudgetBytes(500);
+    scheduler.suspend(older, TaskState.RUNNABLE, true);
+
+    scheduler.suspend(victim, TaskState.RUNNABLE, false);
+    assertThat(victim.state()).isEqualTo(TaskState.RUNNING);
+
+    nowNanos += ArbiterSettings.VICTIM_PRIORITY_NANOS;
+    scheduler.suspend(victim, TaskState.RUNNABLE, false);
+    assertThat(older.state()).isEqualTo(TaskState.RUNNING);
+  }
+
+  @Test
+  void lastScratchRegionIsKeptForAVictim() {
+    ScheduledTask other = startWaitingTask(0);
+    ScheduledTask victim = startWaitingTask(800);
+    scheduler.suspend(startTask(0), TaskState.WAITING_FOR_DISK, false);
+    scheduler.suspend(startTask(0), TaskState.WAITING_FOR_DISK, false);
+
+    scheduler.wake(other);
+    scheduler.setBudgetBytes(500);
+
+    assertThat(victim.state()).isEqualTo(TaskState.RUNNING);
+  }
+
+  @Test
+  void youngNeighborOfAHotTaskShrinksItInsteadOfPausing() {
+    ScheduledTask hot = startWaitingTask(900);
+    startWaitingTask(50);
+    ScheduledTask neighbor = startTask(50);
+
+    assertThat(scheduler.request(hot, 10, 10)).isEqualTo(GrantResult.REFUSED);
+    assertThat(scheduler.request(neighbor, 10, 10)).isEqualTo(GrantResult.PENDING);
+    assertThat(hot.getRevocationBytes()).isPositive();
+  }
+}

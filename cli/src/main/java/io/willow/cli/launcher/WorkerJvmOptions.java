@@ -7,7 +7,7 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
   private static final long MEGABYTE = 1L << 20;
 
   /** The classes and compiled code of TLS. See journal/resident-size.md. */
-private static final long TLS_OVERHEAD_BYTES = 16 * MEGABYTE;
+  private static final long TLS_OVERHEAD_BYTES = 16 * MEGABYTE;
 
   public WorkerJvmOptions(long limitBytes, int cores) {
     this(limitBytes, cores, false);
@@ -30,7 +30,9 @@ private static final long TLS_OVERHEAD_BYTES = 16 * MEGABYTE;
 
   /** Returns the largest size of the pool. The worker shrinks it as the JVM grows. */
   public long getPoolBytes() {
-    return getUnreservedBytes() + (isSmall() ? 34 * MEGABYTE : 0) - (usesTls ? TLS_OVERHEAD_BYTES : 0);
+    return getUnreservedBytes()
+        + (isSmall() ? 34 * MEGABYTE : 0)
+        - (usesTls ? TLS_OVERHEAD_BYTES : 0);
   }
 
   /** Returns the size below which the pool never shrinks. */
@@ -42,7 +44,9 @@ private static final long TLS_OVERHEAD_BYTES = 16 * MEGABYTE;
     return (limitBytes - getHeapBytes() - getMaxNativeOverheadBytes()) / MEGABYTE * MEGABYTE;
   }
 
-  /** Returns the memory that stays unused: the limit of one compilation, the JVM's largest burst. */
+  /**
+   * Returns the memory that stays unused: the limit of one compilation, the JVM's largest burst.
+   */
   public long getSlackBytes() {
     return (isSmall() ? 24 : 64) * MEGABYTE;
   }
@@ -64,15 +68,16 @@ private static final long TLS_OVERHEAD_BYTES = 16 * MEGABYTE;
   public List<String> listFlags() {
     int thresholdDivisor = getCompileThresholdDivisor();
     long heapMegabytes = getHeapBytes() / MEGABYTE;
-long youngMegabytes = Math.min(heapMegabytes / 4, 256);
+    // A pause grows with the page handles that survive it, and so with the young generation.
+    long youngMegabytes = Math.min(heapMegabytes / 4, Math.max(32, 2L * cores));
     return List.of(
         "-XX:+UseSerialGC",
         "-Xms" + (isSmall() ? youngMegabytes + heapMegabytes / 3 : heapMegabytes) + "m",
         "-Xmx" + heapMegabytes + "m",
         "-Xmn" + youngMegabytes + "m",
-"-XX:MinHeapFreeRatio=35",
-"-XX:MaxHeapFreeRatio=45",
-"-XX:-ShrinkHeapInSteps",
+        "-XX:MinHeapFreeRatio=35",
+        "-XX:MaxHeapFreeRatio=45",
+        "-XX:-ShrinkHeapInSteps",
         "-Xss512k",
         // The shared archive is resident as a whole, including classes that a worker never loads.
         isSmall() ? "-Xshare:off" : "-Xshare:auto",
@@ -93,7 +98,7 @@ long youngMegabytes = Math.min(heapMegabytes / 4, 256);
         "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*,0.005",
         "-XX:CompileCommand=MemLimit,*.*," + getSlackBytes() / MEGABYTE + "m",
         "-XX:TrimNativeHeapInterval=1000",
-"-XX:ActiveProcessorCount=" + cores,
+        "-XX:ActiveProcessorCount=" + cores,
         // Platform poller threads wake a blocked reader directly; the default takes two hops.
         "-Djdk.pollerMode=1",
         // Tasks hold at most one carrier per core; the others keep the network responsive.

@@ -111,21 +111,21 @@ public final class ShuffleWriter implements OutputWriter {
   }
 
   /** Encodes the buffered rows. The run ends if {@code endsRun}, or if its blocks do not fit. */
-  private void flushRows(boolean endsRun, boolean hasSafePoints) {
+  private void flushRows(boolean endsRun, boolean mayMerge) {
     if (isFlushing || isEmpty()) {
       return;
     }
     isFlushing = true;
     buffer.sortByPartition();
     long mark = task.scratch().mark();
-    Flush flush = new Flush(hasSafePoints);
+    Flush flush = new Flush();
     if (endsRun || !flush.tryBufferBlocks()) {
       flush.writeRun();
     }
     task.scratch().release(mark);
     buffer.clear();
     isFlushing = false;
-    if (hasSafePoints) {
+    if (mayMerge) {
       runs.mergeFullLevels();
     }
   }
@@ -134,14 +134,9 @@ public final class ShuffleWriter implements OutputWriter {
   private final class Flush {
     private final BlockEncoder encoder =
         new BlockEncoder(layout, buffer, dictionary, task.scratch());
-    private final boolean hasSafePoints;
 
     /** The number of rows that are encoded. */
     private int position;
-
-    Flush(boolean hasSafePoints) {
-      this.hasSafePoints = hasSafePoints;
-    }
 
     boolean tryBufferBlocks() {
       for (int partition = 0; partition < partitionCount; partition++) {
@@ -167,7 +162,7 @@ public final class ShuffleWriter implements OutputWriter {
           blocks.drainPartition(partition, writer);
           tryEncodePartition(partition, sink);
           writer.endPartition(partition);
-          reachSafePoint();
+          task.safePoint();
         }
         runs.addRun(writer.finish());
       }
@@ -181,15 +176,9 @@ public final class ShuffleWriter implements OutputWriter {
         }
         position = blockEnd;
         decodedBytes += encoder.getDecodedBytes();
-        reachSafePoint();
-      }
-      return true;
-    }
-
-    private void reachSafePoint() {
-      if (hasSafePoints) {
         task.safePoint();
       }
+      return true;
     }
   }
 

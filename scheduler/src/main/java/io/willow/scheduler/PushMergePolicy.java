@@ -13,7 +13,7 @@ import java.util.List;
  * @param maxFetchBytes a reader pulls if its mean decoded bytes per source exceed this
  */
 public record PushMergePolicy(int minSourceCount, long maxFetchBytes, int minReadersPerMerger) {
-  /** Up to 64 sources, a worker keeps its connections to all of them. */
+  /** With fewer sources, a reader mostly has a connection to each of them already. */
   public static final int DEFAULT_MIN_SOURCE_COUNT = 65;
 
   private static final long BYTES_PER_MERGER = 128L << 20;

@@ -9,7 +9,10 @@ import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.store.BlockStore;
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
 
 /** Serves the requests on a worker's data port, one after another on each connection. */
 final class DataService implements RpcServer.Handler {
@@ -17,9 +20,12 @@ final class DataService implements RpcServer.Handler {
   private final BlockStore blocks;
   private final ConnectionPool connections;
   private final int maxConnections;
-  private final AtomicInteger connectionCount = new AtomicInteger();
 
-  /** Keeps connections open between requests only while half of {@code maxConnections} are free. */
+  // Guarded by this. A connection is idle between two requests; the longest idle comes first.
+  private final Set<Connection> openConnections = new HashSet<>();
+  private final SequencedSet<Connection> idleConnections = new LinkedHashSet<>();
+
+  /** Closes idle connections to keep a quarter of {@code maxConnections} free for new ones. */
   DataService(
       ShuffleStore shuffle, BlockStore blocks, ConnectionPool connections, int maxConnections) {
     this.shuffle = shuffle;
@@ -31,20 +37,36 @@ final class DataService implements RpcServer.Handler {
   @Override
   public void serve(Connection connection) throws IOException {
     connections.limitSocketBuffers(connection);
-    connectionCount.incrementAndGet();
+    addConnection(openConnections, connection);
     try {
-      do {
-        serveRequest(connection);
-      } while (connectionCount.get() <= maxConnections / 2);
+      while (true) {
+        DataRequest request = connection.readMessage(DataRequest.CODEC);
+        removeConnection(idleConnections, connection);
+        connection.setTimeout(Transport.DEFAULT_TIMEOUT);
+        serveRequest(request, connection);
+        connection.setTimeout(ConnectionPool.IDLE_TIMEOUT);
+        addConnection(idleConnections, connection);
+      }
     } finally {
-      connectionCount.decrementAndGet();
+      removeConnection(idleConnections, connection);
+      removeConnection(openConnections, connection);
     }
   }
 
-  private void serveRequest(Connection connection) throws IOException {
-    connection.setTimeout(ConnectionPool.IDLE_TIMEOUT);
-    DataRequest request = connection.readMessage(DataRequest.CODEC);
-    connection.setTimeout(Transport.DEFAULT_TIMEOUT);
+  private synchronized void addConnection(Set<Connection> set, Connection connection) {
+    set.add(connection);
+    while (openConnections.size() > maxConnections * 3 / 4 && !idleConnections.isEmpty()) {
+      Connection evicted = idleConnections.removeFirst();
+      openConnections.remove(evicted);
+      evicted.close();
+    }
+  }
+
+  private synchronized void removeConnection(Set<Connection> set, Connection connection) {
+    set.remove(connection);
+  }
+
+  private void serveRequest(DataRequest request, Connection connection) throws IOException {
     switch (request) {
       case DataRequest.FetchShuffle fetch -> shuffle.serveFetch(fetch, connection);
       case DataRequest.PushShuffle push -> shuffle.pushMerger().servePush(push, connection);

@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * bounded, so connections grow with the running tasks and not with the cluster. Thread-safe.
  */
 public final class ConnectionPool {
-  private static final int MAX_IDLE_CONNECTIONS = 64;
+  /** Several for each worker of the same group and for each replica partner. */
+  private static final int MAX_IDLE_CONNECTIONS = 128;
 
   /** Servers close a connection that is idle for this long. A TLS handshake costs 4 to 16 ms. */
   public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);

@@ -22,9 +22,11 @@ from faults.ports import PortChecker
 from faults.resource_trend import check_growth
 from faults.resources import check_resources, count_checksum_failures, sample_resources, wait_for_exact_storage
 from faults.rest_client import RestClient
+from faults.small_queries import run_small_queries
 from willow_cluster import ClusterClient, ClusterSettings
 
 READER_COUNT = 2
+SOAK_QUERY_CLIENT_COUNT = 8
 # A flipped bit in a copy that nobody reads must be found before the next disk is lost.
 SCRUB_OPTIONS = ("--set", "worker.scrub.interval-seconds=5")
 
@@ -69,6 +71,8 @@ def run_clients(
     actions: list[Callable[[], None]] = [ledger.run_reader] * READER_COUNT
     actions += [partial(nightly.run_rounds, stop_event)] * arguments.concurrent_rounds
     actions.append(partial(run_canceller, client, stop_event, random.Random(arguments.seed)))
+    if arguments.soak_minutes:
+        actions += [partial(run_small_queries, client, stop_event)] * SOAK_QUERY_CLIENT_COUNT
     for writer in range(WRITER_COUNT):
         actions.append(partial(ledger.run_writer, writer, random.Random(f"{arguments.seed}-{writer}")))
     threads = [history.start_thread(action) for action in actions]

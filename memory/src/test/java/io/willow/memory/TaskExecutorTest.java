@@ -99,7 +99,18 @@ class TaskExecutorTest extends ManagerTestBase {
     assertThat(manager.getStatistics().pages().pinnedBytes()).isZero();
   }
 
-  private long spinUntilInput(TaskContext task) {
+  @Test
+void heapSharesLimitAdmission() {
+startManager(newConfig());
+TaskHandle<Long> first = manager.submit(new TaskSpec("first", 0, 0, 0, 0, 1.5), this::spinUntilInput);
+TaskHandle<Long> second = manager.submit(new TaskSpec("second", 0, 0, 0, 0, 0.1), this::spinUntilInput);
+waitForState(first, TaskState.RUNNING);
+assertThat(second.getStatistics().state()).isEqualTo(TaskState.QUEUED);
+first.cancel();
+waitForState(second, TaskState.RUNNING);
+}
+
+private long spinUntilInput(TaskContext task) {
     long address = task.scratch().allocate(Long.BYTES);
     NativeMemory.putLong(address, 42);
     while (!input.isDone()) {

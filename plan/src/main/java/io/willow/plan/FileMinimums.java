@@ -29,7 +29,7 @@ public final class FileMinimums {
     return WRITE_BASE_BYTES + pageBytes + WRITE_BYTES_PER_LEAF * leafCount;
   }
 
-  private static int countLeaves(List<DataType> types) {
+  static int countLeaves(List<DataType> types) {
     int count = 0;
     for (DataType type : types) {
       count +=

@@ -1,5 +1,6 @@
 package io.willow.coordinator.planning;
 
+import io.willow.plan.HeapEstimate;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.driver.PreparedJob;
@@ -87,8 +88,8 @@ final class StagePreparation {
             minimumsByPageSize.computeIfAbsent(
                 pageBytes,
                 _ ->
-                    new MemoryMinimums(pageBytes, MemoryMinimums.DEFAULT_MAX_ROW_BYTES)
-                        .getTaskBytes(stage, scan -> requireNonNull(splitsByNode.get(scan.id())))));
+                    Math.max(HeapEstimate.getEquivalentMinimumBytes(stage), new MemoryMinimums(pageBytes, MemoryMinimums.DEFAULT_MAX_ROW_BYTES)
+                        .getTaskBytes(stage, scan -> requireNonNull(splitsByNode.get(scan.id()))))));
   }
 
   private static List<ScanSplit> sampleSplits(List<ScanSplit> splits) {

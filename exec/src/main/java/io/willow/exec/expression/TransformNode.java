@@ -26,27 +26,40 @@ record TransformNode(Node collection, Lambda lambda, DataType type) implements N
     Vector[] repeated = Arrays.copyOf(captured, captured.length + 1);
     repeated[captured.length] = ROW_NUMBERS;
     Exploder exploder = new Exploder(batch.withColumns(repeated), collections, false);
-    ByteWriter writer = new ByteWriter(scratch);
-    int currentRow = batch.rowAt(0);
+    long lengths = scratch.allocateZeroed(4L * batch.rowLimit());
+    ByteWriter arrays = new ByteWriter(scratch);
     while (exploder.hasRemaining()) {
-      Batch elements = exploder.readBatch(scratch);
-      if (elements.rowCount() == 0) {
-        break;
-      }
-      Vector values =
-          lambda.apply(
-              elements,
-              Arrays.copyOfRange(elements.columns(), repeated.length, elements.columnCount()));
-      for (int index = 0; index < elements.rowCount(); index++) {
-        int row = elements.column(captured.length).getInt(index);
-        if (row != currentRow) {
-          writer.finish(result.valueAddress(currentRow));
-          currentRow = row;
-        }
-        NestedEncoding.writeElement(values, index, writer);
+      long mark = scratch.mark();
+      ByteWriter encoded = transformElements(exploder.readBatch(scratch), captured.length, lengths, scratch);
+      // Moving the bytes down over the intermediate vectors lets the arrays grow in place.
+      scratch.release(mark);
+      arrays.writeBytes(encoded.address(), encoded.length());
+    }
+    long address = arrays.address();
+    for (int index = 0; index < batch.rowCount(); index++) {
+      int row = batch.rowAt(index);
+      int length = Selection.get(lengths, row);
+      if (length > 0) {
+        StringView.set(result.valueAddress(row), address, length);
+        address += length;
       }
     }
-    writer.finish(result.valueAddress(currentRow));
     return result;
+  }
+
+  /** Encodes the lambda's results, and adds their sizes to the {@code lengths} of their rows. */
+  private ByteWriter transformElements(Batch elements, int rowNumberColumn, long lengths, Scratch scratch) {
+    ByteWriter writer = new ByteWriter(scratch);
+    if (elements.rowCount() == 0) {
+      return writer;
+    }
+    Vector values = lambda.apply(elements, Arrays.copyOfRange(elements.columns(), rowNumberColumn + 1, elements.columnCount()));
+    for (int index = 0; index < elements.rowCount(); index++) {
+      int row = elements.column(rowNumberColumn).getInt(index);
+      int start = writer.length();
+      NestedEncoding.writeElement(values, index, writer);
+      Selection.set(lengths, row, Selection.get(lengths, row) + writer.length() - start);
+    }
+    return writer;
   }
 }

@@ -117,13 +117,7 @@ final class ArrayFunctions {
   }
 
   private static int countElements(Invocation call) {
-    long end = call.data(0) + call.length(0);
-    int count = 0;
-    for (long position = call.data(0); position < end; count++) {
-      position =
-          NestedEncoding.skipElement(NestedEncoding.getElementType(call.type(0), count), position);
-    }
-    return count;
+    return Elements.countElements(call.type(0), call.data(0), call.length(0));
   }
 
   /** Converts argument 1, which counts from 1 or from the end if negative, to an index. */

@@ -1,5 +1,7 @@
 package io.willow.format.table;
 
+import java.time.Duration;
+import com.github.benmanes.caffeine.cache.Expiry;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.willow.columnar.Field;
@@ -40,12 +42,18 @@ public final class FileCatalog {
   /** The approximate heap of one file or column in a listing. */
   private static final int LISTING_ENTRY_BYTES = 512;
 
-  private final FileOpener opener;
+  /** Jobs replace stored files constantly, and the footers of deleted ones would fill the cache. */
+private static final Duration STORED_FOOTER_IDLE_TIMEOUT = Duration.ofMinutes(5);
+
+private static final Duration ATTACHED_FOOTER_IDLE_TIMEOUT = Duration.ofDays(2);
+
+private final FileOpener opener;
   private final Cache<DataFile, Footer> footers =
       Caffeine.newBuilder()
           .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
           .weigher((DataFile _, Footer footer) -> footer.estimateHeapBytes())
-          .build();
+.expireAfter(Expiry.accessing((DataFile file, Footer _) -> file.version().isEmpty() ? STORED_FOOTER_IDLE_TIMEOUT : ATTACHED_FOOTER_IDLE_TIMEOUT))
+.build();
 
   /** A {@link DataFile} includes its version, so a changed file gives another key. */
   private record ListingKey(String location, FileOptions options, List<DataFile> files) {}

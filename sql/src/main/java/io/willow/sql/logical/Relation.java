@@ -1,5 +1,6 @@
 package io.willow.sql.logical;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
@@ -282,12 +283,17 @@ public sealed interface Relation {
 
     @Override
     public List<ColumnReference> columns() {
-      return Lists.concat(input.columns(), List.of(output));
-    }
+      // Each call is a node, so copying at every level of a chain would be quadratic.
+List<ColumnReference> outputs = new ArrayList<>();
+Relation relation = this;
+while (relation instanceof Window window) {
+outputs.add(window.output);
+relation = window.input;
+}
+return Lists.concat(relation.columns(), outputs.reversed());
+}
 
-    @Override
-    public Stream<ColumnReference> streamExpressions() {
-      return Stream.of(partitionKeys, Lists.map(orderKeys, SortKey::column), operands)
+@Override public Stream<ColumnReference> streamExpressions() { return Stream.of(partitionKeys, Lists.map(orderKeys, SortKey::column), operands)
           .flatMap(List::stream);
     }
   }

@@ -1,5 +1,6 @@
 package io.willow.worker.task;
 
+import io.willow.plan.HeapEstimate;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.OperatorFactory;
@@ -23,7 +24,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Connects a stage's operators to one attempt's inputs and output. It may run more than once. */
 final class TaskRunner {
-  private final Stage stage;
+  private static final long TASK_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 3;
+
+private final Stage stage;
   private final int partitionCount;
   private final AssignedSources sources;
 
@@ -38,7 +41,11 @@ final class TaskRunner {
     this.sources = sources;
   }
 
-  long computeMinimumBytes(long maxRowBytes) {
+  double estimateHeapShare() {
+return HeapEstimate.estimateTaskBytes(stage) / (double) TASK_HEAP_BYTES;
+}
+
+long computeMinimumBytes(long maxRowBytes) {
     return new MemoryMinimums(sources.environment().memory().pageBytes(), maxRowBytes)
         .getTaskBytes(stage, sources::getSplits);
   }

@@ -1,0 +1,69 @@
+package io.willow.plan;
+
+import io.willow.columnar.Field;
+import java.util.List;
+
+/**
+ * Estimates the Java heap that a running task keeps, which grows with its plan and not with its
+ * data. journal/resident-size.md has the measurements.
+ */
+public final class HeapEstimate {
+  /** A leaf's decoder or encoder, its footer entries, and the handles of its buffers. */
+  private static final int FILE_LEAF_BYTES = 2 << 10;
+
+  private static final int COLUMN_BYTES = 128;
+  private static final int EXPAND_ENTRY_BYTES = 64;
+  private static final int CALL_BYTES = 256;
+  private static final int STATEFUL_CALL_BYTES = 1 << 10;
+
+  /** A compiled pattern with the DFA states of ordinary text. */
+  private static final int REGEX_BYTES = 32 << 10;
+
+  /** About the ratio of a small worker's largest minimum to the heap that a lone task may take. */
+  private static final int POOL_BYTES_PER_HEAP_BYTE = 5;
+
+  private HeapEstimate() {}
+
+  public static long estimateTaskBytes(Stage stage) {
+    long bytes = stage.findNodes(PlanNode.class).stream().mapToLong(HeapEstimate::estimateNodeBytes).sum();
+    return stage.output() instanceof StageOutput.Table
+        ? bytes + (long) FILE_LEAF_BYTES * FileMinimums.countLeaves(stage.root().types())
+        : bytes;
+  }
+
+  /** Returns the minimum reservation that a worker can guarantee if its heap fits such a task. */
+  public static long getEquivalentMinimumBytes(Stage stage) {
+    return POOL_BYTES_PER_HEAP_BYTE * estimateTaskBytes(stage);
+  }
+
+  private static long estimateNodeBytes(PlanNode node) {
+    long stateBytes =
+        switch (node) {
+          case PlanNode.Scan scan ->
+              (long) FILE_LEAF_BYTES * FileMinimums.countLeaves(scan.columns().stream().map(Field::type).toList())
+                  + estimateCallBytes(scan.filters());
+          case PlanNode.Filter filter -> estimateCallBytes(List.of(filter.predicate()));
+          case PlanNode.Project project -> estimateCallBytes(project.expressions());
+          case PlanNode.Expand expand -> (long) EXPAND_ENTRY_BYTES * expand.projections().size() * node.types().size();
+          case PlanNode.Join join -> join.residual() == null ? 0 : estimateCallBytes(List.of(join.residual()));
+          case PlanNode.Aggregate aggregate -> (long) STATEFUL_CALL_BYTES * aggregate.calls().size();
+          case PlanNode.Window window -> (long) STATEFUL_CALL_BYTES * window.calls().size();
+          default -> 0;
+        };
+    return stateBytes + (long) COLUMN_BYTES * node.types().size();
+  }
+
+  private static long estimateCallBytes(List<Expression> expressions) {
+    long bytes = 0;
+    for (Expression expression : expressions) {
+      if (expression instanceof Expression.Call call) {
+        bytes += estimateCallBytes(call.arguments())
+            + switch (call.function()) {
+              case REGEXP_LIKE, REGEXP_EXTRACT, REGEXP_EXTRACT_ALL, REGEXP_SUBSTR, REGEXP_COUNT, REGEXP_REPLACE, SPLIT, STR_TO_MAP -> REGEX_BYTES;
+              default -> CALL_BYTES;
+            };
+      }
+    }
+    return bytes;
+  }
+}

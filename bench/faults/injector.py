@@ -95,7 +95,9 @@ class FaultInjector:
         self.default_kinds = list(self.actions)
         self.actions["drain"] = self.drain_worker
 
-    def inject_faults(self, fault_count: int, interval_seconds: float, kinds: list[str] | None, min_seconds: float = 0) -> None:
+    def inject_faults(
+        self, fault_count: int, interval_seconds: float, kinds: list[str] | None, min_seconds: float = 0
+    ) -> None:
         remaining_kinds: list[str] = []
         end_time = time.monotonic() + min_seconds
         while fault_count > 0 or time.monotonic() < end_time:

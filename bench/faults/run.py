@@ -37,7 +37,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="a new directory for data and logs")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--faults", type=int, default=11, help="the number of faults")
-    parser.add_argument("--soak-minutes", type=float, default=0, help="inject faults for this long, never restart half the nodes, and fail if their resource use grows")
+    parser.add_argument(
+        "--soak-minutes",
+        type=float,
+        default=0,
+        help="inject faults for this long, never restart half the nodes, and fail if their resource use grows",
+    )
     parser.add_argument("--interval", type=float, default=10, help="seconds between faults")
     parser.add_argument("--kinds", nargs="+", help="the kinds of fault to draw; by default all except drain")
     parser.add_argument("--targets", nargs="+", choices=sorted(set(TARGETS)), default=TARGETS)
@@ -97,7 +102,13 @@ def run_on_local_cluster(arguments: argparse.Namespace, settings: ClusterSetting
         sampler = history.start_thread(partial(sample_resources, deployment, client, stop_event))
         try:
             PortChecker(deployment, client).check_ports()
-            inject_faults = partial(injector.inject_faults, arguments.faults, arguments.interval, arguments.kinds, arguments.soak_minutes * 60)
+            inject_faults = partial(
+                injector.inject_faults,
+                arguments.faults,
+                arguments.interval,
+                arguments.kinds,
+                arguments.soak_minutes * 60,
+            )
             run_clients(arguments, deployment.cluster, client, inject_faults)
             if arguments.check_storage:
                 wait_for_exact_storage(deployment, client)

@@ -21,12 +21,12 @@ public final class CoordinatorMain {
       java.util.logging.Logger.getLogger("org.apache.ratis.server.leader.LogAppender");
 
   /**
-* G1 starts marking when the heap is nearly full and then sizes the heap by its use, garbage
-* included, so every cycle enlarges it. Periodic concurrent cycles keep it near the live size.
-*/
-private static final int COLLECTION_INTERVAL_SECONDS = 30;
+   * G1 starts marking when the heap is nearly full and then sizes the heap by its use, garbage
+   * included, so every cycle enlarges it. Periodic concurrent cycles keep it near the live size.
+   */
+  private static final int COLLECTION_INTERVAL_SECONDS = 30;
 
-private CoordinatorMain() {}
+  private CoordinatorMain() {}
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
@@ -40,10 +40,10 @@ private CoordinatorMain() {}
     node.start();
     LOG.info("{} is serving", config.nodeId());
     for (long seconds = 1; !node.hasFailed(); seconds++) {
-Thread.sleep(Duration.ofSeconds(1));
-if (seconds % COLLECTION_INTERVAL_SECONDS == 0) {
-System.gc();
-}
+      Thread.sleep(Duration.ofSeconds(1));
+      if (seconds % COLLECTION_INTERVAL_SECONDS == 0) {
+        System.gc();
+      }
     }
     throw new IllegalStateException("The Raft server has stopped");
   }

@@ -19,10 +19,10 @@ public record OperatorContext(TaskContext task, long maxRowBytes, long maxValueB
   }
 
   public OperatorContext(TaskContext task, long maxRowBytes) {
-this(task, maxRowBytes, maxRowBytes);
-}
+    this(task, maxRowBytes, maxRowBytes);
+  }
 
-public Scratch scratch() {
+  public Scratch scratch() {
     return task.scratch();
   }
 

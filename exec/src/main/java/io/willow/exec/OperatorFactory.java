@@ -1,6 +1,5 @@
 package io.willow.exec;
 
-import java.util.IdentityHashMap;
 import io.willow.exec.aggregate.HashAggregateOperator;
 import io.willow.exec.join.BloomBuildOperator;
 import io.willow.exec.join.BloomFilterOperator;
@@ -21,13 +20,14 @@ import io.willow.exec.stream.UnionOperator;
 import io.willow.exec.stream.ValuesOperator;
 import io.willow.exec.window.WindowOperator;
 import io.willow.plan.PlanNode;
+import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the operator tree of one task. Operators take memory only when they start to produce. */
 public final class OperatorFactory {
   private final OperatorContext context;
   private final TaskSources sources;
-private final IdentityHashMap<PlanNode, Operator> replacements = new IdentityHashMap<>(1);
+  private final IdentityHashMap<PlanNode, Operator> replacements = new IdentityHashMap<>(1);
 
   public OperatorFactory(OperatorContext context, TaskSources sources) {
     this.context = context;
@@ -35,15 +35,15 @@ private final IdentityHashMap<PlanNode, Operator> replacements = new IdentityHas
   }
 
   /** Makes {@code operator} stand for {@code node} and its inputs. */
-public void replaceNode(PlanNode node, Operator operator) {
-replacements.put(node, operator);
-}
+  public void replaceNode(PlanNode node, Operator operator) {
+    replacements.put(node, operator);
+  }
 
-public Operator createOperator(PlanNode node) {
-Operator replacement = replacements.get(node);
-if (replacement != null) {
-return replacement;
-}
+  public Operator createOperator(PlanNode node) {
+    Operator replacement = replacements.get(node);
+    if (replacement != null) {
+      return replacement;
+    }
     return switch (node) {
       case PlanNode.Scan scan -> new ScanOperator(context, scan, sources.getSplits(scan), sources);
       case PlanNode.Exchange exchange -> sources.createExchangeReader(context, exchange);
@@ -110,7 +110,9 @@ return replacement;
   }
 
   private @Nullable SharedJoinTable findSharedTable(PlanNode.Join join) {
-    if (join.build() instanceof PlanNode.Exchange exchange && sources.isBroadcast(exchange) && !replacements.containsKey(exchange)) {
+    if (join.build() instanceof PlanNode.Exchange exchange
+        && sources.isBroadcast(exchange)
+        && !replacements.containsKey(exchange)) {
       return sources
           .stageResources()
           .getOrCreate(exchange.id(), SharedJoinTable.class, SharedJoinTable::new);

@@ -3,13 +3,13 @@ package io.willow.memory;
 import java.util.concurrent.Semaphore;
 
 /**
- * A claim on the quarter of the heap that is set aside for libraries' large temporary objects. The
+ * A claim on the fifth of the heap that is set aside for libraries' large temporary objects. The
  * holder only computes: it must not wait or reach a safe point, since waiters keep their cores.
  */
 public final class HeapLease implements AutoCloseable {
   /** The limit on the sum of all leases in this JVM. */
   public static final int CAPACITY_BYTES =
-      (int) Math.min(Runtime.getRuntime().maxMemory() / 4, Integer.MAX_VALUE);
+      (int) Math.min(Runtime.getRuntime().maxMemory() / 5, Integer.MAX_VALUE);
 
   private static final Semaphore FREE_BYTES = new Semaphore(CAPACITY_BYTES, true);
 

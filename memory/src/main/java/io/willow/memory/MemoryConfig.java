@@ -31,7 +31,9 @@ public record MemoryConfig(
     long scratchBytes,
     Duration quantum,
     Duration watchdogTimeout,
-    Spill spill, @Nullable ProcessLimit processLimit, boolean stress) {
+    Spill spill,
+    @Nullable ProcessLimit processLimit,
+    boolean stress) {
   public static final Duration DEFAULT_WATCHDOG_TIMEOUT = Duration.ofMinutes(2);
 
   /**
@@ -39,11 +41,16 @@ public record MemoryConfig(
    *
    * @param directories one directory per disk, used by no other manager
    * @param budgetBytes the largest size of each disk's spill file
+   * @param maxPageCount the most pages that may exist, since each has a handle on the heap
    * @param bytesPerSecond throttles each disk, for tests and benchmarks; 0 for no throttle
    * @param codec compresses pages while a disk is the bottleneck; null for no compression
    */
   public record Spill(
-      List<Path> directories, long budgetBytes, long bytesPerSecond, @Nullable SpillCodec codec) {
+      List<Path> directories,
+      long budgetBytes,
+      long maxPageCount,
+      long bytesPerSecond,
+      @Nullable SpillCodec codec) {
     public Spill {
       directories = List.copyOf(directories);
       requirePositive("the number of spill directories", directories.size());
@@ -56,17 +63,18 @@ public record MemoryConfig(
     requirePositive("taskSlots", taskSlots);
     requirePageSize("pageBytes", pageBytes);
     requirePageSize("scratchBytes", scratchBytes);
-if (processLimit != null && processLimit.minPoolBytes() > poolBytes) {
-throw new IllegalArgumentException("minPoolBytes=%d exceeds poolBytes=%d".formatted(processLimit.minPoolBytes(), poolBytes));
-}
+    if (processLimit != null && processLimit.minPoolBytes() > poolBytes) {
+      throw new IllegalArgumentException(
+          "minPoolBytes=%d exceeds poolBytes=%d".formatted(processLimit.minPoolBytes(), poolBytes));
+    }
   }
 
   /** Returns the size below which the pool never shrinks. */
-public long getMinPoolBytes() {
-return processLimit == null ? poolBytes : processLimit.minPoolBytes();
-}
+  public long getMinPoolBytes() {
+    return processLimit == null ? poolBytes : processLimit.minPoolBytes();
+  }
 
-public static Builder builder(long poolBytes, Path spillDirectory) {
+  public static Builder builder(long poolBytes, Path spillDirectory) {
     return new Builder(poolBytes, spillDirectory);
   }
 
@@ -96,10 +104,14 @@ public static Builder builder(long poolBytes, Path spillDirectory) {
     private Duration quantum = Duration.ofSeconds(1);
     private Duration watchdogTimeout = DEFAULT_WATCHDOG_TIMEOUT;
     private long spillBudgetBytes = Long.MAX_VALUE;
+
+    /** By default, handles and indexes of about 64 bytes per page take at most 40% of the heap. */
+    private long maxPageCount = Runtime.getRuntime().maxMemory() / 160;
+
     private long spillBytesPerSecond;
     private @Nullable SpillCodec spillCodec;
     private @Nullable ProcessLimit processLimit;
-private boolean stress;
+    private boolean stress;
 
     private Builder(long poolBytes, Path spillDirectory) {
       this.poolBytes = poolBytes;
@@ -152,6 +164,11 @@ private boolean stress;
       return this;
     }
 
+    public Builder maxPageCount(long maxPageCount) {
+      this.maxPageCount = maxPageCount;
+      return this;
+    }
+
     public Builder spillBytesPerSecond(long spillBytesPerSecond) {
       this.spillBytesPerSecond = spillBytesPerSecond;
       return this;
@@ -163,11 +180,11 @@ private boolean stress;
     }
 
     public Builder processLimit(ProcessLimit processLimit) {
-this.processLimit = processLimit;
-return this;
-}
+      this.processLimit = processLimit;
+      return this;
+    }
 
-public Builder stress(boolean stress) {
+    public Builder stress(boolean stress) {
       this.stress = stress;
       return this;
     }
@@ -187,7 +204,10 @@ public Builder stress(boolean stress) {
           scratchBytes == 0 ? defaultScratchBytes : scratchBytes,
           quantum,
           watchdogTimeout,
-          new Spill(spillDirectories, spillBudgetBytes, spillBytesPerSecond, spillCodec), processLimit, stress);
+          new Spill(
+              spillDirectories, spillBudgetBytes, maxPageCount, spillBytesPerSecond, spillCodec),
+          processLimit,
+          stress);
     }
   }
 }

@@ -10,9 +10,16 @@ package io.willow.memory;
  * @param privateScratchBytes 0 to use the executor's scratch regions; otherwise the capacity of a
  *     scratch of the task's own, rounded up to a page size and added to the minimum
  * @param demand the prediction. {@link MemoryPolicy#PEAK} reserves its peak at admission
+ * @param heapShare the fraction that the task needs of the Java heap that is set aside for tasks.
+ *     The shares of the admitted tasks add up to at most 1, unless a task is alone
  */
 public record TaskSpec(
-    String name, long age, long minimumBytes, long privateScratchBytes, TaskDemand demand) {
+    String name,
+    long age,
+    long minimumBytes,
+    long privateScratchBytes,
+    TaskDemand demand,
+    double heapShare) {
   public TaskSpec {
     if (minimumBytes < 0 || privateScratchBytes < 0) {
       throw new IllegalArgumentException(
@@ -21,10 +28,20 @@ public record TaskSpec(
     }
   }
 
+  /** Creates a task whose heap is negligible. */
+  public TaskSpec(
+      String name, long age, long minimumBytes, long privateScratchBytes, TaskDemand demand) {
+    this(name, age, minimumBytes, privateScratchBytes, demand, 0);
+  }
+
   /** Creates a task whose only prediction is its peak reservation, or 0 if that is unknown. */
   public TaskSpec(
       String name, long age, long minimumBytes, long privateScratchBytes, long predictedPeakBytes) {
     this(name, age, minimumBytes, privateScratchBytes, new TaskDemand(0, predictedPeakBytes));
+  }
+
+  public TaskSpec withHeapShare(double share) {
+    return new TaskSpec(name, age, minimumBytes, privateScratchBytes, demand, share);
   }
 
   public long predictedPeakBytes() {

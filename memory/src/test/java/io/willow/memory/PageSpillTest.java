@@ -230,6 +230,17 @@ class PageSpillTest extends ManagerTestBase {
   }
 
   @Test
+  void pageCountLimitActsAsAFullDisk() {
+    start(newConfig().maxPageCount(2 * POOL_PAGE_COUNT));
+    addPages(2 * POOL_PAGE_COUNT);
+    assertThatThrownBy(() -> addPages(1)).isInstanceOf(SpillDiskFullException.class);
+    assertThat(manager.getStatistics().spill().budgetBytes()).isLessThanOrEqualTo(2 * POOL_BYTES);
+    pages.removeFirst().page().free();
+    addPages(1);
+    pages.forEach(page -> page.verify(reservation));
+  }
+
+  @Test
   void pageFreedWhileAReaderHasItPinnedStaysValid() {
     start(newConfig().stress(true));
     Page page = FilledPage.fillAndUnpin(reservation, reservation.allocate(PAGE_BYTES), 7).page();

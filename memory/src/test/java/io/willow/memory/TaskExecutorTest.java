@@ -100,17 +100,19 @@ class TaskExecutorTest extends ManagerTestBase {
   }
 
   @Test
-void heapSharesLimitAdmission() {
-startManager(newConfig());
-TaskHandle<Long> first = manager.submit(new TaskSpec("first", 0, 0, 0, 0, 1.5), this::spinUntilInput);
-TaskHandle<Long> second = manager.submit(new TaskSpec("second", 0, 0, 0, 0, 0.1), this::spinUntilInput);
-waitForState(first, TaskState.RUNNING);
-assertThat(second.getStatistics().state()).isEqualTo(TaskState.QUEUED);
-first.cancel();
-waitForState(second, TaskState.RUNNING);
-}
+  void heapSharesLimitAdmission() {
+    startManager(newConfig());
+    TaskHandle<Long> first =
+        manager.submit(TaskSpec.of("first", 0).withHeapShare(1.5), this::spinUntilInput);
+    TaskHandle<Long> second =
+        manager.submit(TaskSpec.of("second", 0).withHeapShare(0.1), this::spinUntilInput);
+    waitForState(first, TaskState.RUNNING);
+    assertThat(second.getStatistics().state()).isEqualTo(TaskState.QUEUED);
+    first.cancel();
+    waitForState(second, TaskState.RUNNING);
+  }
 
-private long spinUntilInput(TaskContext task) {
+  private long spinUntilInput(TaskContext task) {
     long address = task.scratch().allocate(Long.BYTES);
     NativeMemory.putLong(address, 42);
     while (!input.isDone()) {

@@ -25,7 +25,8 @@ public final class HeapEstimate {
   private HeapEstimate() {}
 
   public static long estimateTaskBytes(Stage stage) {
-    long bytes = stage.findNodes(PlanNode.class).stream().mapToLong(HeapEstimate::estimateNodeBytes).sum();
+    long bytes =
+        stage.findNodes(PlanNode.class).stream().mapToLong(HeapEstimate::estimateNodeBytes).sum();
     return stage.output() instanceof StageOutput.Table
         ? bytes + (long) FILE_LEAF_BYTES * FileMinimums.countLeaves(stage.root().types())
         : bytes;
@@ -40,13 +41,17 @@ public final class HeapEstimate {
     long stateBytes =
         switch (node) {
           case PlanNode.Scan scan ->
-              (long) FILE_LEAF_BYTES * FileMinimums.countLeaves(scan.columns().stream().map(Field::type).toList())
+              (long) FILE_LEAF_BYTES
+                      * FileMinimums.countLeaves(scan.columns().stream().map(Field::type).toList())
                   + estimateCallBytes(scan.filters());
           case PlanNode.Filter filter -> estimateCallBytes(List.of(filter.predicate()));
           case PlanNode.Project project -> estimateCallBytes(project.expressions());
-          case PlanNode.Expand expand -> (long) EXPAND_ENTRY_BYTES * expand.projections().size() * node.types().size();
-          case PlanNode.Join join -> join.residual() == null ? 0 : estimateCallBytes(List.of(join.residual()));
-          case PlanNode.Aggregate aggregate -> (long) STATEFUL_CALL_BYTES * aggregate.calls().size();
+          case PlanNode.Expand expand ->
+              (long) EXPAND_ENTRY_BYTES * expand.projections().size() * node.types().size();
+          case PlanNode.Join join ->
+              join.residual() == null ? 0 : estimateCallBytes(List.of(join.residual()));
+          case PlanNode.Aggregate aggregate ->
+              (long) STATEFUL_CALL_BYTES * aggregate.calls().size();
           case PlanNode.Window window -> (long) STATEFUL_CALL_BYTES * window.calls().size();
           default -> 0;
         };
@@ -57,11 +62,20 @@ public final class HeapEstimate {
     long bytes = 0;
     for (Expression expression : expressions) {
       if (expression instanceof Expression.Call call) {
-        bytes += estimateCallBytes(call.arguments())
-            + switch (call.function()) {
-              case REGEXP_LIKE, REGEXP_EXTRACT, REGEXP_EXTRACT_ALL, REGEXP_SUBSTR, REGEXP_COUNT, REGEXP_REPLACE, SPLIT, STR_TO_MAP -> REGEX_BYTES;
-              default -> CALL_BYTES;
-            };
+        bytes +=
+            estimateCallBytes(call.arguments())
+                + switch (call.function()) {
+                  case REGEXP_LIKE,
+                      REGEXP_EXTRACT,
+                      REGEXP_EXTRACT_ALL,
+                      REGEXP_SUBSTR,
+                      REGEXP_COUNT,
+                      REGEXP_REPLACE,
+                      SPLIT,
+                      STR_TO_MAP ->
+                      REGEX_BYTES;
+                  default -> CALL_BYTES;
+                };
       }
     }
     return bytes;

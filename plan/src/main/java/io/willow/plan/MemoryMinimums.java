@@ -10,10 +10,10 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes, long maxValueBytes
   public static final long DEFAULT_MAX_ROW_BYTES = 16 << 10;
 
   public MemoryMinimums(int pageBytes, long maxRowBytes) {
-this(pageBytes, maxRowBytes, maxRowBytes);
-}
+    this(pageBytes, maxRowBytes, maxRowBytes);
+  }
 
-/** Returns the minimum of a task of {@code stage}, whose scans read {@code splits}. */
+  /** Returns the minimum of a task of {@code stage}, whose scans read {@code splits}. */
   public long getTaskBytes(Stage stage, Function<PlanNode.Scan, List<ScanSplit>> splits) {
     return getTreeBytes(stage.root(), splits)
         + getOutputBytes(stage.output(), stage.root().types());
@@ -30,7 +30,7 @@ this(pageBytes, maxRowBytes, maxRowBytes);
   }
 
   /** Returns the minimum of the operator of {@code node} alone. */
-public long getNodeBytes(PlanNode node, Function<PlanNode.Scan, List<ScanSplit>> splits) {
+  public long getNodeBytes(PlanNode node, Function<PlanNode.Scan, List<ScanSplit>> splits) {
     SortMinimums sort = new SortMinimums(pageBytes, maxRowBytes);
     HashMinimums hash = new HashMinimums(pageBytes, maxRowBytes);
     return switch (node) {

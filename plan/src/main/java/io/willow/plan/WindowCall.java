@@ -25,6 +25,17 @@ public record WindowCall(
   /** The history of a streaming LAG keeps its validity bits in one word. */
   private static final int MAX_STREAMING_LAG_OFFSET = Long.SIZE - 1;
 
+  public static final Frame WHOLE_PARTITION =
+      new Frame(
+          true,
+          new Bound(BoundKind.UNBOUNDED_PRECEDING, 0, -1),
+          new Bound(BoundKind.UNBOUNDED_FOLLOWING, 0, -1));
+
+  /** Returns a call of ROW_NUMBER, RANK or DENSE_RANK. */
+  public static WindowCall createRanking(Function function) {
+    return new WindowCall(function, List.of(), 0, null, false, WHOLE_PARTITION, DataType.BIGINT);
+  }
+
   /** Returns whether this call is computed as its rows arrive, with a small constant state. */
   public boolean isStreaming() {
     return switch (function) {

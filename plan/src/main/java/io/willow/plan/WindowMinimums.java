@@ -1,7 +1,7 @@
 package io.willow.plan;
 
-import io.willow.columnar.PhysicalType;
 import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
 import io.willow.columnar.row.RowLayout;
 import io.willow.memory.Page;
 import java.util.List;
@@ -16,10 +16,10 @@ public record WindowMinimums(int pageBytes, long maxRowBytes, long maxValueBytes
   private static final int MAX_STATE_BYTES = 16 << 10;
 
   public WindowMinimums(int pageBytes, long maxRowBytes) {
-this(pageBytes, maxRowBytes, maxRowBytes);
-}
+    this(pageBytes, maxRowBytes, maxRowBytes);
+  }
 
-public long getWindowBytes(PlanNode.Window node) {
+  public long getWindowBytes(PlanNode.Window node) {
     List<DataType> types = node.input().types();
     long bytes = getPageBytes(node.partitionKeys().stream().map(types::get).toList());
     if (node.calls().stream().anyMatch(WindowCall::usesPeers)) {
@@ -65,8 +65,10 @@ public long getWindowBytes(PlanNode.Window node) {
   /** Returns the size of a page that holds any row of {@code types}. */
   private long getPageBytes(List<DataType> types) {
     RowLayout layout = new RowLayout(types);
-    long stringCount = types.stream().filter(type -> type.physicalType() == PhysicalType.VIEW).count();
-long rowBytes = layout.getFixedBytes() + stringCount * maxValueBytes;
-return Page.roundUpSize(Math.max(pageBytes, stringCount == 0 ? rowBytes : Math.min(rowBytes, maxRowBytes)));
+    long stringCount =
+        types.stream().filter(type -> type.physicalType() == PhysicalType.VIEW).count();
+    long rowBytes = layout.getFixedBytes() + stringCount * maxValueBytes;
+    return Page.roundUpSize(
+        Math.max(pageBytes, stringCount == 0 ? rowBytes : Math.min(rowBytes, maxRowBytes)));
   }
 }

@@ -1,6 +1,5 @@
 package io.willow.tests;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** P4 on one 256 MB worker with a small spill disk: a job commits, or is refused unstarted. */
@@ -62,48 +62,60 @@ class MemoryLimitsTest {
         "SELECT i % 3 AS k, max(s) AS m FROM large_values GROUP BY 1",
         "SELECT a.i, b.s FROM large_values a FULL JOIN large_values b ON a.i = b.i + 1",
         "SELECT a.i FROM large_values a JOIN large_values b ON a.s = b.s",
-"SELECT i % 3 AS k, max(s) AS m, min_by(s, i) AS b FROM large_values GROUP BY 1",
-"SELECT s, upper(s) AS u FROM large_values WHERE i < 3 ORDER BY u, s LIMIT 2",
-"SELECT s, u FROM (SELECT *, rank() OVER (PARTITION BY i % 2 ORDER BY u) AS r FROM (SELECT *, upper(s) AS u FROM large_values WHERE i < 5)) WHERE r <= 2"
-})
+        "SELECT i % 3 AS k, max(s) AS m, min_by(s, i) AS b FROM large_values GROUP BY 1",
+        "SELECT s, upper(s) AS u FROM large_values WHERE i < 3 ORDER BY u, s LIMIT 2",
+        "SELECT s, u FROM (SELECT *, rank() OVER (PARTITION BY i % 2 ORDER BY u) AS r FROM (SELECT"
+            + " *, upper(s) AS u FROM large_values WHERE i < 5)) WHERE r <= 2"
+      })
   void wideRowsCommit(String query) throws SQLException {
     oracle.assertQueryMatches(query);
   }
 
   @ParameterizedTest
-@ValueSource(strings = {
-"get_json_object(to_json(named_struct('a', s)), '$.a') = s",
-"get_json_object(to_json(named_struct('a', array(s))), '$.a') = to_json(array(s))",
-"from_json('[\"' || repeat('a\\\\ud83d\\\\ude00', 99999) || '\"]', 'ARRAY<STRING>')[0] = repeat('a😀', 99999)",
-"url_decode(url_encode(s)) = s",
-"format_string('%d<%s>%-4.2s|', i, s, s) = '0<' || s || '>é   |'",
-"transform(sequence(i, 900000), x -> x + 1) = sequence(i + 1, 900001)",
-"size(array_distinct(sort_array(sequence(i, 900000), false))) = 900001"
-})
-void functionsAcceptLargeValues(String condition) {
-String values = "SELECT i, repeat('é \"😀', 1048576) AS s FROM many_columns WHERE i = 0";
-assertThat(cluster.queryRows("SELECT " + condition + " FROM (" + values + ")")).containsExactly(List.of("true"));
-}
+  @ValueSource(
+      strings = {
+        "get_json_object(to_json(named_struct('a', s)), '$.a') = s",
+        "get_json_object(to_json(named_struct('a', array(s))), '$.a') = to_json(array(s))",
+        "from_json('[\"' || repeat('a\\\\ud83d\\\\ude00', 99999) || '\"]', 'ARRAY<STRING>')[0] ="
+            + " repeat('a😀', 99999)",
+        "url_decode(url_encode(s)) = s",
+        "format_string('%d<%s>%-4.2s|', i, s, s) = '0<' || s || '>é   |'",
+        "transform(sequence(i, 900000), x -> x + 1) = sequence(i + 1, 900001)",
+        "size(array_distinct(sort_array(sequence(i, 900000), false))) = 900001"
+      })
+  void functionsAcceptLargeValues(String condition) {
+    String values = "SELECT i, repeat('é \"😀', 1048576) AS s FROM many_columns WHERE i = 0";
+    assertThat(cluster.queryRows("SELECT " + condition + " FROM (" + values + ")"))
+        .containsExactly(List.of("true"));
+  }
 
-@ParameterizedTest
-@CsvSource(delimiter = ';', value = {
-"SELECT DISTINCT s, upper(s) AS u, reverse(s) AS r FROM large_values; row size limit",
-"SELECT regexp_like(repeat(s, 4), 'a+x') AS r FROM large_values; An argument exceeds",
-"SELECT regexp_like(c0, repeat('a{1000}', 500)) AS r FROM many_columns; repetitions expanded"
-})
-void dataAboveALimitFailsOnlyItsJob(String query, String expectedError) {
-var job = cluster.runJobs("CREATE TABLE failed AS " + query).jobs().getFirst();
-assertThat(job.error()).contains(expectedError, "--worker-memory");
-}
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "SELECT DISTINCT s, upper(s) AS u, reverse(s) AS r FROM large_values; row size limit",
+        "SELECT regexp_like(repeat(s, 4), 'a+x') AS r FROM large_values; An argument exceeds",
+        "SELECT regexp_like(c0, repeat('a{1000}', 500)) AS r FROM many_columns; repetitions"
+            + " expanded"
+      })
+  void dataAboveALimitFailsOnlyItsJob(String query, String expectedError) {
+    var job = cluster.runJobs("CREATE TABLE failed AS " + query).jobs().getFirst();
+    assertThat(job.error()).contains(expectedError, "--worker-memory");
+  }
 
-@Test
-void planThatExceedsTheHeapIsRefused() {
-String calls = joinColumns("regexp_extract(c%1$d, '([a-f]+)%1$d') AS r%1$d", 999);
-var job = cluster.runJobs("CREATE TABLE refused AS SELECT " + calls + " FROM many_columns").jobs().getFirst();
-assertThat(job.state()).as("%s", job).isEqualTo(JobState.REFUSED);
-}
+  @Test
+  void planThatExceedsTheHeapIsRefused() {
+    String calls = joinColumns("regexp_extract(c%1$d, '([a-f]+)%1$d') AS r%1$d", 999);
+    var job =
+        cluster
+            .runJobs("CREATE TABLE refused AS SELECT " + calls + " FROM many_columns")
+            .jobs()
+            .getFirst();
+    assertThat(job.state()).as("%s", job).isEqualTo(JobState.REFUSED);
+  }
 
-@Test void thousandColumnsCommit() throws SQLException {
+  @Test
+  void thousandColumnsCommit() throws SQLException {
     String query =
         "SELECT DISTINCT b.* FROM many_columns a JOIN many_columns b ON a.c1 = b.c0 ORDER BY c7";
     assertThat(cluster.runJobs("CREATE TABLE joined AS " + query).jobs())

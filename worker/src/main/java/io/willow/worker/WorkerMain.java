@@ -1,8 +1,8 @@
 package io.willow.worker;
 
-import io.willow.memory.ProcessLimit;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryPolicy;
+import io.willow.memory.ProcessLimit;
 import io.willow.rpc.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -28,8 +28,12 @@ public final class WorkerMain {
   private static MemoryConfig createMemoryConfig(NodeConfig config) {
     int cores = Math.toIntExact(config.getLong("worker.cores"));
     long poolBytes = config.getLong("worker.pool.bytes");
-return MemoryConfig.builder(poolBytes, config.dataDirectory().resolve("spill"))
-.processLimit(new ProcessLimit(config.getLong("worker.memory.bytes"), config.getLong("worker.memory.slack-bytes", 0), Math.min(poolBytes, config.getLong("worker.pool.min-bytes", poolBytes))))
+    return MemoryConfig.builder(poolBytes, config.dataDirectory().resolve("spill"))
+        .processLimit(
+            new ProcessLimit(
+                config.getLong("worker.memory.bytes"),
+                config.getLong("worker.memory.slack-bytes", 0),
+                Math.min(poolBytes, config.getLong("worker.pool.min-bytes", poolBytes))))
         .cores(cores)
         .taskSlots(
             Math.toIntExact(config.getLong("worker.task-slots", DEFAULT_SLOTS_PER_CORE * cores)))

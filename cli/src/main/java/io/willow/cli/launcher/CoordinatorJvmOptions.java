@@ -16,9 +16,9 @@ final class CoordinatorJvmOptions {
           "-XX:+UseG1GC",
           "-XX:ParallelGCThreads=2",
           "-XX:GCTimeRatio=4",
-// The coordinator requests a collection periodically; see journal/resident-size.md.
-"-XX:+ExplicitGCInvokesConcurrent",
-"-XX:MaxHeapFreeRatio=55",
+          // The coordinator requests a collection periodically; see journal/resident-size.md.
+          "-XX:+ExplicitGCInvokesConcurrent",
+          "-XX:MaxHeapFreeRatio=55",
           "-Xms96m",
           "-Xmn48m",
           "-XX:TieredStopAtLevel=1");
@@ -31,9 +31,13 @@ final class CoordinatorJvmOptions {
   static List<String> getFlags(long heapBytes) {
     List<String> flags =
         new ArrayList<>(
-            List.of("-Xmx" + (heapBytes >> 20) + "m", "-Xss8m", "-XX:ReservedCodeCacheSize=128m", "-XX:TrimNativeHeapInterval=10000",
-// Each run of the command line leaves a session, and the default keeps 20,480.
-"-Djavax.net.ssl.sessionCacheSize=1024"));
+            List.of(
+                "-Xmx" + (heapBytes >> 20) + "m",
+                "-Xss8m",
+                "-XX:ReservedCodeCacheSize=128m",
+                "-XX:TrimNativeHeapInterval=10000",
+                // Each run of the command line leaves a session, and the default keeps 20,480.
+                "-Djavax.net.ssl.sessionCacheSize=1024"));
     flags.addAll(heapBytes >= LOW_LATENCY_HEAP_BYTES ? LOW_LATENCY_FLAGS : SMALL_FOOTPRINT_FLAGS);
     return flags;
   }

@@ -205,8 +205,8 @@ public final class HostLauncher {
     configuration.setProperty("worker.memory.bytes", Long.toString(settings.workerMemoryBytes()));
     configuration.putIfAbsent("worker.pool.bytes", Long.toString(options.getPoolBytes()));
     configuration.putIfAbsent("worker.pool.min-bytes", Long.toString(options.getMinPoolBytes()));
-configuration.putIfAbsent("worker.memory.slack-bytes", Long.toString(options.getSlackBytes()));
-configuration.setProperty("worker.cores", Integer.toString(settings.workerCores()));
+    configuration.putIfAbsent("worker.memory.slack-bytes", Long.toString(options.getSlackBytes()));
+    configuration.setProperty("worker.cores", Integer.toString(settings.workerCores()));
     if (settings.taskSlots() > 0) {
       configuration.setProperty("worker.task-slots", Integer.toString(settings.taskSlots()));
     }

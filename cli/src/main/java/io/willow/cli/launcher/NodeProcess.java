@@ -23,10 +23,10 @@ public record NodeProcess(Path directory) {
           "-XX:+UseCompactObjectHeaders",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+PerfDisableSharedMem",
-"-Xlog:async",
-"-XX:AsyncLogBufferSize=100k",
-"-Xlog:gc:file=heap.log:utctime:filecount=1,filesize=1m",
-"-Duser.timezone=UTC");
+          "-Xlog:async",
+          "-XX:AsyncLogBufferSize=100k",
+          "-Xlog:gc:file=heap.log:utctime:filecount=1,filesize=1m",
+          "-Duser.timezone=UTC");
   private static final String LOGGING_CONFIGURATION =
       """
       handlers=java.util.logging.FileHandler

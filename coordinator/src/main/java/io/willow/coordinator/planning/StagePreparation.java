@@ -1,11 +1,11 @@
 package io.willow.coordinator.planning;
 
-import io.willow.plan.HeapEstimate;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.driver.PreparedStage;
 import io.willow.coordinator.state.CatalogChange;
+import io.willow.plan.HeapEstimate;
 import io.willow.plan.JobPlan;
 import io.willow.plan.MemoryMinimums;
 import io.willow.plan.PlanNode;
@@ -88,8 +88,11 @@ final class StagePreparation {
             minimumsByPageSize.computeIfAbsent(
                 pageBytes,
                 _ ->
-                    Math.max(HeapEstimate.getEquivalentMinimumBytes(stage), new MemoryMinimums(pageBytes, MemoryMinimums.DEFAULT_MAX_ROW_BYTES)
-                        .getTaskBytes(stage, scan -> requireNonNull(splitsByNode.get(scan.id()))))));
+                    Math.max(
+                        HeapEstimate.getEquivalentMinimumBytes(stage),
+                        new MemoryMinimums(pageBytes, MemoryMinimums.DEFAULT_MAX_ROW_BYTES)
+                            .getTaskBytes(
+                                stage, scan -> requireNonNull(splitsByNode.get(scan.id()))))));
   }
 
   private static List<ScanSplit> sampleSplits(List<ScanSplit> splits) {

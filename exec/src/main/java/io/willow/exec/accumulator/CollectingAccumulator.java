@@ -32,7 +32,7 @@ import io.willow.plan.AggregateCall;
  */
 final class CollectingAccumulator implements Accumulator {
   /** The limit on one group's entries, which has room for one encoded value of 8 MiB. */
-static final int MAX_GROUP_BYTES = 9_000_000;
+  static final int MAX_GROUP_BYTES = 9_000_000;
 
   private static final int TOTAL_OFFSET = 8;
   private static final int USED_OFFSET = 8;

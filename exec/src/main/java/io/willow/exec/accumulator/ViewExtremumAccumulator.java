@@ -23,7 +23,7 @@ import io.willow.memory.Scratch;
 final class ViewExtremumAccumulator extends SelfMergingAccumulator {
   private static final int BUFFER_OFFSET = StringView.BYTES;
   private static final int CAPACITY_OFFSET = BUFFER_OFFSET + Long.BYTES;
-private static final int MAX_ABANDONED_BYTES = 256 << 10;
+  private static final int MAX_ABANDONED_BYTES = 256 << 10;
 
   private final int sign;
   private final StateHeap heap;
@@ -66,8 +66,11 @@ private static final int MAX_ABANDONED_BYTES = 256 << 10;
       return true;
     }
     // Powers of two after the first buffer bound a state's abandoned buffers by twice its value.
-// Large buffers are freed, not abandoned.
-int newCapacity = capacity == 0 || length > MAX_ABANDONED_BYTES ? (length + 15) & -16 : Integer.highestOneBit(length - 1) << 1;
+    // Large buffers are freed, not abandoned.
+    int newCapacity =
+        capacity == 0 || length > MAX_ABANDONED_BYTES
+            ? (length + 15) & -16
+            : Integer.highestOneBit(length - 1) << 1;
     heap.free(getLong(state + BUFFER_OFFSET), capacity);
     long buffer = heap.tryAllocate(newCapacity);
     putLong(state + BUFFER_OFFSET, buffer);

@@ -30,7 +30,8 @@ record TransformNode(Node collection, Lambda lambda, DataType type) implements N
     ByteWriter arrays = new ByteWriter(scratch);
     while (exploder.hasRemaining()) {
       long mark = scratch.mark();
-      ByteWriter encoded = transformElements(exploder.readBatch(scratch), captured.length, lengths, scratch);
+      ByteWriter encoded =
+          transformElements(exploder.readBatch(scratch), captured.length, lengths, scratch);
       // Moving the bytes down over the intermediate vectors lets the arrays grow in place.
       scratch.release(mark);
       arrays.writeBytes(encoded.address(), encoded.length());
@@ -48,12 +49,16 @@ record TransformNode(Node collection, Lambda lambda, DataType type) implements N
   }
 
   /** Encodes the lambda's results, and adds their sizes to the {@code lengths} of their rows. */
-  private ByteWriter transformElements(Batch elements, int rowNumberColumn, long lengths, Scratch scratch) {
+  private ByteWriter transformElements(
+      Batch elements, int rowNumberColumn, long lengths, Scratch scratch) {
     ByteWriter writer = new ByteWriter(scratch);
     if (elements.rowCount() == 0) {
       return writer;
     }
-    Vector values = lambda.apply(elements, Arrays.copyOfRange(elements.columns(), rowNumberColumn + 1, elements.columnCount()));
+    Vector values =
+        lambda.apply(
+            elements,
+            Arrays.copyOfRange(elements.columns(), rowNumberColumn + 1, elements.columnCount()));
     for (int index = 0; index < elements.rowCount(); index++) {
       int row = elements.column(rowNumberColumn).getInt(index);
       int start = writer.length();

@@ -36,7 +36,7 @@ final class Elements {
       long next =
           NestedEncoding.skipElement(NestedEncoding.getElementType(parentType, index), position);
       if (size == capacity) {
-grow(size - index + countElements(parentType, data, length));
+        grow(size - index + countElements(parentType, data, length));
       }
       NativeMemory.putLong(getEntry(size), position);
       NativeMemory.putLong(getEntry(size) + 8, ((long) size << 32) | (next - position));
@@ -46,15 +46,16 @@ grow(size - index + countElements(parentType, data, length));
   }
 
   static int countElements(DataType parentType, long data, int length) {
-int count = 0;
-for (long position = data; position < data + length; count++) {
-position = NestedEncoding.skipElement(NestedEncoding.getElementType(parentType, count), position);
-}
-return count;
-}
+    int count = 0;
+    for (long position = data; position < data + length; count++) {
+      position =
+          NestedEncoding.skipElement(NestedEncoding.getElementType(parentType, count), position);
+    }
+    return count;
+  }
 
-private void grow(int minCapacity) {
-capacity = Math.max(minCapacity, Math.max(32, 2 * capacity));
+  private void grow(int minCapacity) {
+    capacity = Math.max(minCapacity, Math.max(32, 2 * capacity));
     long larger = scratch.allocate(ENTRY_BYTES * capacity);
     NativeMemory.copy(entries, larger, ENTRY_BYTES * size);
     entries = larger;

@@ -1,6 +1,5 @@
 package io.willow.exec.function;
 
-import io.willow.memory.HeapLease;
 import io.willow.columnar.Batch;
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
@@ -11,9 +10,9 @@ import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
+import io.willow.memory.HeapLease;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RowFunction}'s cursor over a batch. An {@code index} parameter names an argument. */
@@ -22,10 +21,10 @@ final class Invocation implements AutoCloseable {
   static final int MAX_STRING_BYTES = 1 << 20;
 
   /** Larger values are processed in chunks, or copied to the heap under a lease. */
-static final int MAX_SMALL_VALUE_BYTES = 64 << 10;
+  static final int MAX_SMALL_VALUE_BYTES = 64 << 10;
 
   /** Covers the bytes, their UTF-16 string, and a result of the same size in both forms. */
-private static final int STRING_HEAP_FACTOR = 6;
+  private static final int STRING_HEAP_FACTOR = 6;
 
   private final Vector[] arguments;
   private final Vector result;
@@ -33,7 +32,7 @@ private static final int STRING_HEAP_FACTOR = 6;
   private final ValueBuffer buffer;
   private final @Nullable Elements[] elements;
   private final HeapLease heapLease = new HeapLease();
-private int row;
+  private int row;
 
   Invocation(Batch arguments, Vector result, Scratch scratch) {
     this.arguments = arguments.columns();
@@ -122,9 +121,10 @@ private int row;
         throw new RowException(
             ErrorCode.LIMIT_EXCEEDED, row, "An argument exceeds " + MAX_STRING_BYTES + " bytes");
       }
-      reserveHeap(length(index) > MAX_SMALL_VALUE_BYTES ? (long) STRING_HEAP_FACTOR * length(index) : 0);
-}
-return Values.read(type(index), address(index));
+      reserveHeap(
+          length(index) > MAX_SMALL_VALUE_BYTES ? (long) STRING_HEAP_FACTOR * length(index) : 0);
+    }
+    return Values.read(type(index), address(index));
   }
 
   String getString(int index) {
@@ -133,10 +133,14 @@ return Values.read(type(index), address(index));
 
   byte[] getBytes(int index) {
     if (length(index) > HeapLease.CAPACITY_BYTES) {
-throw new RowException(ErrorCode.LIMIT_EXCEEDED, row, "An argument exceeds %d bytes, the limit for this --worker-memory,".formatted(HeapLease.CAPACITY_BYTES));
-}
-reserveHeap(length(index));
-return StringView.toBytes(address(index));
+      throw new RowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          row,
+          "An argument exceeds %d bytes, the limit for this --worker-memory,"
+              .formatted(HeapLease.CAPACITY_BYTES));
+    }
+    reserveHeap(length(index));
+    return StringView.toBytes(address(index));
   }
 
   /** Returns the elements of a nested argument. The next call for {@code index} reuses the list. */

@@ -1,9 +1,9 @@
 package io.willow.exec.function;
 
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.willow.columnar.ByteWriter;
 import io.willow.memory.NativeMemory;
 import java.io.IOException;
@@ -103,17 +103,24 @@ final class JsonPath {
     try (JsonGenerator generator =
         JsonFunctions.FACTORY.createGenerator(new OffHeapOutput(writer))) {
       int depth = 0;
-do {
-if (JsonStrings.isChunked(parser)) {
-generator.writeRawValue("\"");
-generator.flush();
-JsonStrings.readText(parser, text -> writer.writeUtf8(new String(JsonStringEncoder.getInstance().quoteAsString(text))));
-writer.writeByte('"');
-} else {
-generator.copyCurrentEvent(parser);
-}
-depth += parser.currentToken().isStructStart() ? 1 : parser.currentToken().isStructEnd() ? -1 : 0;
-} while (depth > 0 && parser.nextToken() != null);
+      do {
+        if (JsonStrings.isChunked(parser)) {
+          generator.writeRawValue("\"");
+          generator.flush();
+          JsonStrings.readText(
+              parser,
+              text ->
+                  writer.writeUtf8(
+                      new String(JsonStringEncoder.getInstance().quoteAsString(text))));
+          writer.writeByte('"');
+        } else {
+          generator.copyCurrentEvent(parser);
+        }
+        depth +=
+            parser.currentToken().isStructStart()
+                ? 1
+                : parser.currentToken().isStructEnd() ? -1 : 0;
+      } while (depth > 0 && parser.nextToken() != null);
     }
   }
 }

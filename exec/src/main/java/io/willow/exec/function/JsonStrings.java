@@ -8,7 +8,9 @@ import io.willow.memory.NativeMemory;
 import java.io.IOException;
 import java.util.function.Consumer;
 
-/** Decodes a JSON string in chunks. Jackson decodes it whole, into several times its size in heap. */
+/**
+ * Decodes a JSON string in chunks. Jackson decodes it whole, into several times its size in heap.
+ */
 final class JsonStrings {
   private static final int UNICODE_ESCAPE_BYTES = 6;
 

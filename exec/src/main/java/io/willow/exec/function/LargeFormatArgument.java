@@ -13,7 +13,8 @@ record LargeFormatArgument(Invocation call, int index) implements Formattable {
   @Override
   public void formatTo(Formatter formatter, int flags, int width, int precision) {
     UnaryOperator<String> conversion =
-        text -> (flags & FormattableFlags.UPPERCASE) == 0 ? text : text.toUpperCase(formatter.locale());
+        text ->
+            (flags & FormattableFlags.UPPERCASE) == 0 ? text : text.toUpperCase(formatter.locale());
     StringBuilder pending = (StringBuilder) formatter.out();
     if (precision < 0) {
       call.writer().writeUtf8(pending.toString());

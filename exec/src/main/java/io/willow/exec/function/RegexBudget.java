@@ -20,7 +20,9 @@ final class RegexBudget {
 
   /** A counted repetition, a Unicode class, or any other escape or character. */
   private static final Pattern TOKEN =
-      Pattern.compile("\\{(?:\\d{1,4},)?(\\d{1,4}),?}|(\\\\[pP])(?:\\{[^}]*})?|\\\\x\\{\\w*}|\\\\?.", Pattern.DOTALL);
+      Pattern.compile(
+          "\\{(?:\\d{1,4},)?(\\d{1,4}),?}|(\\\\[pP])(?:\\{[^}]*})?|\\\\x\\{\\w*}|\\\\?.",
+          Pattern.DOTALL);
 
   private RegexBudget() {}
 
@@ -56,7 +58,9 @@ final class RegexBudget {
       }
       if (instructionCount > MAX_INSTRUCTIONS) {
         throw new IllegalArgumentException(
-            "The regular expression exceeds " + MAX_INSTRUCTIONS + " characters with its repetitions expanded, the limit for this --worker-memory,");
+            "The regular expression exceeds "
+                + MAX_INSTRUCTIONS
+                + " characters with its repetitions expanded, the limit for this --worker-memory,");
       }
     }
     return maxCount < MIN_CACHE_FILLING_COUNT ? 0 : FULL_STATE_CACHE_BYTES;

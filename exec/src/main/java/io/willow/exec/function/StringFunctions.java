@@ -1,12 +1,12 @@
 package io.willow.exec.function;
 
-import java.util.Formatter;
-import io.willow.columnar.TypeKind;
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
+import io.willow.columnar.TypeKind;
 import io.willow.memory.NativeMemory;
 import java.text.NumberFormat;
 import java.util.Arrays;
+import java.util.Formatter;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -325,7 +325,9 @@ final class StringFunctions {
     @Nullable Object[] values = new Object[call.argumentCount() - 1];
     for (int index = 1; index < call.argumentCount(); index++) {
       if (!call.isNull(index)) {
-        boolean isLarge = call.type(index).kind() == TypeKind.VARCHAR && call.length(index) > Invocation.MAX_SMALL_VALUE_BYTES;
+        boolean isLarge =
+            call.type(index).kind() == TypeKind.VARCHAR
+                && call.length(index) > Invocation.MAX_SMALL_VALUE_BYTES;
         values[index - 1] = isLarge ? new LargeFormatArgument(call, index) : call.getObject(index);
       }
     }

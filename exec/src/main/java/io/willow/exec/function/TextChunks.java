@@ -6,7 +6,9 @@ import io.willow.memory.NativeMemory;
 import java.util.function.LongPredicate;
 import java.util.function.UnaryOperator;
 
-/** Applies a function of Strings to an argument in chunks, so that the heap never holds it whole. */
+/**
+ * Applies a function of Strings to an argument in chunks, so that the heap never holds it whole.
+ */
 final class TextChunks {
   /** A percent-encoded character. Malformed text without a boundary is cut after this distance. */
   private static final int MAX_CHARACTER_BYTES = 12;

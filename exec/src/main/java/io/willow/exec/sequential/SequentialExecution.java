@@ -15,13 +15,13 @@ import io.willow.memory.TaskContext;
 import io.willow.plan.MemoryMinimums;
 import io.willow.plan.PlanNode;
 import io.willow.plan.Stage;
+import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
-import java.util.ArrayList;
 
 /**
  * Runs a task's operators one after another, each from spools into a spool. A pipeline needs room
@@ -31,8 +31,6 @@ import java.util.ArrayList;
 public final class SequentialExecution implements AutoCloseable {
   /** Covers the headers that operators add to a row, and is the precision of the size search. */
   private static final long ROW_SLACK_BYTES = 64 << 10;
-
-  
 
   private final TaskContext task;
   private final TaskSources sources;
@@ -79,8 +77,12 @@ public final class SequentialExecution implements AutoCloseable {
         context -> {
           output.close();
           OperatorFactory factory = new OperatorFactory(context, sources);
-          inputs.forEach((input, spool) -> factory.replaceNode(input, sink -> spool.pushBatches(context.task(), sink)));
-          factory.createOperator(node).produce(batch -> output.appendBatch(batch, context.scratch()));
+          inputs.forEach(
+              (input, spool) ->
+                  factory.replaceNode(input, sink -> spool.pushBatches(context.task(), sink)));
+          factory
+              .createOperator(node)
+              .produce(batch -> output.appendBatch(batch, context.scratch()));
           return output;
         });
     inputs.values().forEach(BatchSpool::close);
@@ -103,9 +105,11 @@ public final class SequentialExecution implements AutoCloseable {
         tooLargeBytes - tooSmallBytes > ROW_SLACK_BYTES;
         extraBytes = (tooSmallBytes + tooLargeBytes) / 2) {
       MemoryMinimums minimums =
-          new MemoryMinimums(task.pageBytes(), inputRowBytes + extraBytes, inputValueBytes + extraBytes);
+          new MemoryMinimums(
+              task.pageBytes(), inputRowBytes + extraBytes, inputValueBytes + extraBytes);
       try {
-        return runWithScratch(task.unassignedMinimumBytes() - minimum.applyAsLong(minimums), minimums, step);
+        return runWithScratch(
+            task.unassignedMinimumBytes() - minimum.applyAsLong(minimums), minimums, step);
       } catch (MinimumTooSmallException _) {
         tooSmallBytes = extraBytes;
       } catch (ScratchExhaustedException _) {
@@ -116,15 +120,17 @@ public final class SequentialExecution implements AutoCloseable {
         ErrorCode.LIMIT_EXCEEDED,
         String.format(
             Locale.ROOT,
-            "A row exceeds the row size limit in the %s operator, whose widest input row has %.1f MB."
-                + " This worker has %d MB for a row and the values computed from it; a sorted, joined or aggregated row may take a quarter of that."
-                + " Select fewer large values per row, or increase --worker-memory",
+            "A row exceeds the row size limit in the %s operator, whose widest input row has %.1f"
+                + " MB. This worker has %d MB for a row and the values computed from it; a sorted,"
+                + " joined or aggregated row may take a quarter of that. Select fewer large values"
+                + " per row, or increase --worker-memory",
             name,
             inputRowBytes / (double) (1 << 20),
             task.unassignedMinimumBytes() >> 20));
   }
 
-  private <T> T runWithScratch(long maxScratchBytes, MemoryMinimums minimums, Function<OperatorContext, T> step) {
+  private <T> T runWithScratch(
+      long maxScratchBytes, MemoryMinimums minimums, Function<OperatorContext, T> step) {
     if (maxScratchBytes < task.scratch().capacityBytes()) {
       throw new ScratchExhaustedException(task.scratch().capacityBytes(), 0, maxScratchBytes);
     }

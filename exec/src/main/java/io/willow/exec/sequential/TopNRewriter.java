@@ -15,7 +15,8 @@ final class TopNRewriter {
 
   static PlanNode replaceTopN(PlanNode node) {
     return switch (node.mapInputs(TopNRewriter::replaceTopN)) {
-      case PlanNode.TopN top -> new PlanNode.Limit(new PlanNode.Sort(top.input(), top.keys()), top.limit(), top.offset());
+      case PlanNode.TopN top ->
+          new PlanNode.Limit(new PlanNode.Sort(top.input(), top.keys()), top.limit(), top.offset());
       case PlanNode.PartitionTopN top -> top.partial() ? top.input() : filterByRank(top);
       case PlanNode other -> other;
     };
@@ -33,10 +34,14 @@ final class TopNRewriter {
     Expression isWithinLimit =
         new Expression.Call(
             ScalarFunction.LESS_THAN_OR_EQUAL,
-            List.of(new Expression.ColumnReference(types.size(), DataType.BIGINT), new Expression.Literal(top.limit(), DataType.BIGINT)),
+            List.of(
+                new Expression.ColumnReference(types.size(), DataType.BIGINT),
+                new Expression.Literal(top.limit(), DataType.BIGINT)),
             DataType.BOOLEAN);
     return new PlanNode.Project(
         new PlanNode.Filter(ranked, isWithinLimit),
-        IntStream.range(0, types.size()).<Expression>mapToObj(index -> new Expression.ColumnReference(index, types.get(index))).toList());
+        IntStream.range(0, types.size())
+            .<Expression>mapToObj(index -> new Expression.ColumnReference(index, types.get(index)))
+            .toList());
   }
 }

@@ -12,7 +12,8 @@ public record WindowOperator(OperatorContext context, Operator input, PlanNode.W
   @Override
   public void produce(BatchSink sink) {
     long minimumBytes =
-        new WindowMinimums(context.pageBytes(), context.maxRowBytes(), context.maxValueBytes()).getWindowBytes(node);
+        new WindowMinimums(context.pageBytes(), context.maxRowBytes(), context.maxValueBytes())
+            .getWindowBytes(node);
     try (WindowStorage storage = new WindowStorage(context.task(), minimumBytes)) {
       WindowProcessor processor = new WindowProcessor(storage, node, sink);
       input.produce(processor::add);

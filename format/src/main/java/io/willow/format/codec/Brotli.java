@@ -15,14 +15,15 @@ final class Brotli {
   private static final int POOL_BYTES_PER_HEAP_BYTE = 12;
 
   /** The pool memory of a stream with the encoder's default window. */
-static final int DEFAULT_STREAM_BYTES = POOL_BYTES_PER_HEAP_BYTE * (4 << 20);
+  static final int DEFAULT_STREAM_BYTES = POOL_BYTES_PER_HEAP_BYTE * (4 << 20);
 
-private Brotli() {}
+  private Brotli() {}
 
   static void decompress(ByteWindow input, long target, int totalBytes) {
     try (HeapLease lease = new HeapLease()) {
       lease.ensureBytes(checkWindowBytes(input, totalBytes));
-      new InputStreamSource(BrotliInputStream::new, input, totalBytes).readFully(target, totalBytes);
+      new InputStreamSource(BrotliInputStream::new, input, totalBytes)
+          .readFully(target, totalBytes);
     }
   }
 
@@ -32,7 +33,9 @@ private Brotli() {}
     return new InputStreamSource(BrotliInputStream::new, input, totalBytes);
   }
 
-  /** Decodes WBITS from the stream's first byte, and returns the part of the window that is used. */
+  /**
+   * Decodes WBITS from the stream's first byte, and returns the part of the window that is used.
+   */
   private static long checkWindowBytes(ByteWindow input, int totalBytes) {
     int header = NativeMemory.getByte(input.peek(1));
     int windowBits = (header & 1) == 0 ? 16 : 17 + ((header >> 1) & 7);

@@ -14,7 +14,6 @@ import java.io.InputStream;
 import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import org.apache.parquet.format.CompressionCodec;
-import org.brotli.dec.BrotliInputStream;
 
 /** Decompresses Parquet pages, whole or incrementally. One instance serves all of a scan. */
 public final class Decompressor {
@@ -26,10 +25,10 @@ public final class Decompressor {
   }
 
   /** Returns whether a large page of {@code pageBytes} takes less memory as a stream. */
-public static boolean prefersStreaming(CompressionCodec codec, int pageBytes) {
+  public static boolean prefersStreaming(CompressionCodec codec, int pageBytes) {
     return switch (codec) {
       case ZSTD, SNAPPY, GZIP, LZ4, LZ4_RAW -> true;
-case BROTLI -> pageBytes > Brotli.DEFAULT_STREAM_BYTES;
+      case BROTLI -> pageBytes > Brotli.DEFAULT_STREAM_BYTES;
       default -> false;
     };
   }
@@ -46,11 +45,12 @@ case BROTLI -> pageBytes > Brotli.DEFAULT_STREAM_BYTES;
       case SNAPPY -> new SnappyStream(inputOpener, totalBytes, workspace);
       case GZIP -> new InputStreamSource(Decompressor::openGzip, inputOpener.get(), totalBytes);
       case LZ4, LZ4_RAW -> {
-ByteWindow input = inputOpener.get();
-yield new Lz4Stream(input, codec == CompressionCodec.LZ4 && isHadoopFrame(input), workspace);
-}
-case BROTLI -> Brotli.openStream(inputOpener.get(), totalBytes, workspace);
-default -> throw new IllegalArgumentException(codec + " does not support streaming");
+        ByteWindow input = inputOpener.get();
+        yield new Lz4Stream(
+            input, codec == CompressionCodec.LZ4 && isHadoopFrame(input), workspace);
+      }
+      case BROTLI -> Brotli.openStream(inputOpener.get(), totalBytes, workspace);
+      default -> throw new IllegalArgumentException(codec + " does not support streaming");
     };
   }
 
@@ -69,11 +69,12 @@ default -> throw new IllegalArgumentException(codec + " does not support streami
                   new Lz4NativeDecompressor(), source, sourceBytes, target, targetBytes);
           case LZ4 -> decompressLegacyLz4(input, target, targetBytes);
           case BROTLI -> {
-Brotli.decompress(input, target, targetBytes);
-yield targetBytes;
-}
-case GZIP -> {
-new InputStreamSource(Decompressor::openGzip, input, targetBytes).readFully(target, targetBytes);
+            Brotli.decompress(input, target, targetBytes);
+            yield targetBytes;
+          }
+          case GZIP -> {
+            new InputStreamSource(Decompressor::openGzip, input, targetBytes)
+                .readFully(target, targetBytes);
             yield targetBytes;
           }
           default -> throw new MalformedDataException("the " + codec + " codec is not supported");
@@ -130,11 +131,11 @@ new InputStreamSource(Decompressor::openGzip, input, targetBytes).readFully(targ
   }
 
   /** A raw block starts with a literal count in the high four bits; a frame's length does not. */
-private static boolean isHadoopFrame(ByteWindow input) {
-return (NativeMemory.getByte(input.peek(1)) & 0xF0) == 0;
-}
+  private static boolean isHadoopFrame(ByteWindow input) {
+    return (NativeMemory.getByte(input.peek(1)) & 0xF0) == 0;
+  }
 
-static void checkLength(long actualBytes, long expectedBytes) {
+  static void checkLength(long actualBytes, long expectedBytes) {
     if (actualBytes != expectedBytes) {
       throw new MalformedDataException(
           "a page decompresses to " + actualBytes + " bytes, but its header says " + expectedBytes);

@@ -1,9 +1,8 @@
 package io.willow.format.table;
 
-import java.time.Duration;
-import com.github.benmanes.caffeine.cache.Expiry;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Expiry;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.format.ColumnStatistics;
@@ -20,6 +19,7 @@ import io.willow.plan.FileFormat;
 import io.willow.plan.ScanSplit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,17 +43,22 @@ public final class FileCatalog {
   private static final int LISTING_ENTRY_BYTES = 512;
 
   /** Jobs replace stored files constantly, and the footers of deleted ones would fill the cache. */
-private static final Duration STORED_FOOTER_IDLE_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration STORED_FOOTER_IDLE_TIMEOUT = Duration.ofMinutes(5);
 
-private static final Duration ATTACHED_FOOTER_IDLE_TIMEOUT = Duration.ofDays(2);
+  private static final Duration ATTACHED_FOOTER_IDLE_TIMEOUT = Duration.ofDays(2);
 
-private final FileOpener opener;
+  private final FileOpener opener;
   private final Cache<DataFile, Footer> footers =
       Caffeine.newBuilder()
           .maximumWeight(Runtime.getRuntime().maxMemory() / 8)
           .weigher((DataFile _, Footer footer) -> footer.estimateHeapBytes())
-.expireAfter(Expiry.accessing((DataFile file, Footer _) -> file.version().isEmpty() ? STORED_FOOTER_IDLE_TIMEOUT : ATTACHED_FOOTER_IDLE_TIMEOUT))
-.build();
+          .expireAfter(
+              Expiry.accessing(
+                  (DataFile file, Footer _) ->
+                      file.version().isEmpty()
+                          ? STORED_FOOTER_IDLE_TIMEOUT
+                          : ATTACHED_FOOTER_IDLE_TIMEOUT))
+          .build();
 
   /** A {@link DataFile} includes its version, so a changed file gives another key. */
   private record ListingKey(String location, FileOptions options, List<DataFile> files) {}

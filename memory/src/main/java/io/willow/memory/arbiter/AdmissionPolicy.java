@@ -56,7 +56,8 @@ final class AdmissionPolicy {
             ? Math.clamp(minimumsBytes, arbiter.budgetBytes(), settings.capacityBytes())
             : arbiter.budgetBytes();
     if (admittedCount >= settings.taskSlots()
-        || minimumsBytes > limitBytes || (admittedCount > 0 && sumHeapShares() + task.spec.heapShare() > 1)
+        || minimumsBytes > limitBytes
+        || (admittedCount > 0 && sumHeapShares() + task.spec.heapShare() > 1)
         || !isWorthStarting(task, minimumsBytes)
         || !arbiter.claimForAdmission(task.minimumBytes, limitBytes)) {
       return false;
@@ -66,10 +67,10 @@ final class AdmissionPolicy {
   }
 
   private double sumHeapShares() {
-return tasks.getAdmittedTasks().stream().mapToDouble(task -> task.spec.heapShare()).sum();
-}
+    return tasks.getAdmittedTasks().stream().mapToDouble(task -> task.spec.heapShare()).sum();
+  }
 
-/** Spilling is cheaper than an idle core, but further tasks start only if they cause none. */
+  /** Spilling is cheaper than an idle core, but further tasks start only if they cause none. */
   private boolean isWorthStarting(ScheduledTask task, long minimumsBytes) {
     if (settings.policy() == MemoryPolicy.PEAK
         || settings.policy() == MemoryPolicy.EQUAL_SHARE

@@ -26,7 +26,9 @@ record PoolLayout(
     long poolBytes = config.poolBytes();
     int regionCount =
         Math.clamp(
-            config.getMinPoolBytes() / 4 / config.scratchBytes(), config.cores() + 1, 2 * config.cores() + 1);
+            config.getMinPoolBytes() / 4 / config.scratchBytes(),
+            config.cores() + 1,
+            2 * config.cores() + 1);
     SpillBuffers buffers = SpillBuffers.forPool(poolBytes);
     long fixedBytes =
         regionCount * config.scratchBytes()

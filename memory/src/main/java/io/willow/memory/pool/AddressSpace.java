@@ -16,7 +16,7 @@ final class AddressSpace implements AutoCloseable {
   private static final int MADV_DONTNEED = 4;
   private static final int MADV_HUGEPAGE = 14;
   private static final int MADV_NOHUGEPAGE = 15;
-private static final int MADV_POPULATE_WRITE = 23;
+  private static final int MADV_POPULATE_WRITE = 23;
 
   private static final MethodHandle MMAP =
       linkFunction(
@@ -71,11 +71,11 @@ private static final int MADV_POPULATE_WRITE = 23;
   }
 
   /** Makes a committed range resident now. A hint: it fails on kernels before 5.14. */
-void populate(long offset, long bytes) {
-advise(offset, bytes, MADV_POPULATE_WRITE);
-}
+  void populate(long offset, long bytes) {
+    advise(offset, bytes, MADV_POPULATE_WRITE);
+  }
 
-/** Returns a range's physical memory to the kernel. */
+  /** Returns a range's physical memory to the kernel. */
   void decommit(long offset, long bytes) {
     // Otherwise khugepaged would make a partly used huge page resident again.
     long startOffset = offset & -HUGE_PAGE_BYTES;

@@ -28,13 +28,13 @@ final class BlockAllocator implements AutoCloseable {
   private final FreeRanges largeBlockRanges = new FreeRanges();
   private final FreeRanges uncommittedRanges = new FreeRanges();
   private long capacityBytes;
-private long allocatedBytes;
+  private long allocatedBytes;
   private long residentBytes;
   private long peakResidentBytes;
 
   /** {@code populatesRanges} makes {@link #getResidentBytes} exact instead of an upper bound. */
-BlockAllocator(long capacityBytes, boolean populatesRanges) {
-this.populatesRanges = populatesRanges;
+  BlockAllocator(long capacityBytes, boolean populatesRanges) {
+    this.populatesRanges = populatesRanges;
     this.capacityBytes = capacityBytes & -Page.MIN_BYTES;
     long addressBytes = AddressSpace.roundUpToHugePage(capacityBytes) * ADDRESS_SPACE_FACTOR;
     addressSpace = new AddressSpace(addressBytes);
@@ -42,22 +42,20 @@ this.populatesRanges = populatesRanges;
   }
 
   /** Changes the capacity, up to the initial one. The free bytes may become negative. */
-void setCapacityBytes(long capacityBytes) {
-this.capacityBytes = capacityBytes & -Page.MIN_BYTES;
-}
+  void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes & -Page.MIN_BYTES;
+  }
 
-/** Returns the free memory above the capacity to the kernel. */
-void decommitExcessRanges() {
-decommitFreeRanges(residentBytes - Math.max(capacityBytes, allocatedBytes));
-}
+  /** Returns the free memory above the capacity to the kernel. */
+  void decommitExcessRanges() {
+    decommitFreeRanges(residentBytes - Math.max(capacityBytes, allocatedBytes));
+  }
 
+  long getResidentBytes() {
+    return residentBytes;
+  }
 
-
-long getResidentBytes() {
-return residentBytes;
-}
-
-long getFreeBytes() {
+  long getFreeBytes() {
     return capacityBytes - allocatedBytes;
   }
 
@@ -72,7 +70,9 @@ long getFreeBytes() {
 
   /** Returns whether a small block of {@code bytes} would split a retained range or decommit. */
   boolean lacksSmallRange(long bytes) {
-    return bytes > 0 && bytes <= MAX_SMALL_BLOCK_BYTES && !smallBlockRanges.canTake(bytes)
+    return bytes > 0
+        && bytes <= MAX_SMALL_BLOCK_BYTES
+        && !smallBlockRanges.canTake(bytes)
         && residentBytes + bytes > capacityBytes
         && largeBlockRanges.totalBytes() == getRetainedBytes();
   }
@@ -137,9 +137,9 @@ long getFreeBytes() {
     uncommittedRanges.add(paddedOffset, leadingBytes);
     uncommittedRanges.add(offset + bytes, paddingBytes - leadingBytes);
     addressSpace.commit(offset, bytes);
-if (populatesRanges) {
-addressSpace.populate(offset, bytes);
-}
+    if (populatesRanges) {
+      addressSpace.populate(offset, bytes);
+    }
     residentBytes += bytes;
     peakResidentBytes = Math.max(peakResidentBytes, residentBytes);
     return offset;

@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe. No I/O happens and no thread is woken under the pool's lock.
  */
 public final class PagePool implements AutoCloseable {
-  /** Handles of about 52 bytes take at most 40% of the heap, so spilling cannot exhaust it. */
-  private static final long MAX_PAGE_COUNT = Runtime.getRuntime().maxMemory() / 128;
-
   /**
    * Committed but untouched memory hides as much of the JVM's overhead. Smaller pools have no slack
    * for that, so they take their page faults at once, although the pool's lock is then held.
@@ -49,6 +46,7 @@ public final class PagePool implements AutoCloseable {
   private final PoolLock lock = new PoolLock();
   private final BlockAllocator allocator;
   private final long maxPoolBytes;
+  private final long maxPageCount;
   private final SpillStore<Frame> spillStore;
   private final Consumer<CompletableFuture<?>> diskWaiter;
   private final long writeBackBytes;
@@ -85,6 +83,7 @@ public final class PagePool implements AutoCloseable {
       long writeBackBytes,
       Consumer<CompletableFuture<?>> diskWaiter) {
     this.maxPoolBytes = config.poolBytes();
+    this.maxPageCount = config.spill().maxPageCount();
     this.targetBytes = maxPoolBytes;
     this.allocator =
         new BlockAllocator(
@@ -147,9 +146,9 @@ public final class PagePool implements AutoCloseable {
     CompletableFuture<?> loaded =
         lock.<@Nullable CompletableFuture<?>>call(
             () -> {
-              if (livePageCount >= MAX_PAGE_COUNT) {
+              if (livePageCount >= maxPageCount) {
                 throw new SpillDiskFullException(
-                    "The heap cannot index more than " + MAX_PAGE_COUNT + " pages");
+                    "The heap cannot index more than " + maxPageCount + " pages");
               }
               livePageCount++;
               return addPin(page);
@@ -609,12 +608,12 @@ public final class PagePool implements AutoCloseable {
 
   private MemoryStatistics.Spill collectSpillStatistics() {
     MemoryStatistics.Spill spill = spillStore.getStatistics();
-    if (livePageCount < MAX_PAGE_COUNT / 2) {
+    if (livePageCount < maxPageCount / 2) {
       return spill;
     }
     long budgetBytes =
         Math.min(
-            spill.budgetBytes(), Math.ceilDiv(spill.usedBytes(), livePageCount) * MAX_PAGE_COUNT);
+            spill.budgetBytes(), Math.ceilDiv(spill.usedBytes(), livePageCount) * maxPageCount);
     return new MemoryStatistics.Spill(
         spill.spilledBytes(),
         spill.writtenBytes(),

@@ -39,15 +39,18 @@ class ProcessLimitTest {
     assertThat(controller.updatePoolBytes(121 * MEGABYTE, 2)).isEqualTo(110 * MEGABYTE);
     assertThat(controller.updatePoolBytes(200 * MEGABYTE, 3)).isEqualTo(90 * MEGABYTE);
     assertThat(controller.updatePoolBytes(112 * MEGABYTE, 4)).isEqualTo(90 * MEGABYTE);
-    assertThat(controller.updatePoolBytes(80 * MEGABYTE, 2 * SECOND_NANOS)).isEqualTo(120 * MEGABYTE);
-    assertThat(controller.updatePoolBytes(80 * MEGABYTE, 3 * SECOND_NANOS)).isEqualTo(128 * MEGABYTE);
+    assertThat(controller.updatePoolBytes(80 * MEGABYTE, 2 * SECOND_NANOS))
+        .isEqualTo(120 * MEGABYTE);
+    assertThat(controller.updatePoolBytes(80 * MEGABYTE, 3 * SECOND_NANOS))
+        .isEqualTo(128 * MEGABYTE);
   }
 
   @Test
   void shrinkingPoolKeepsContentAndHonorsPinsAboveTarget() throws InterruptedException {
     MemoryConfig config = MemoryConfig.builder(32 * MEGABYTE, directory).cores(1).build();
     try (PagePool pool =
-        new PagePool(config, SpillBuffers.forPool(config.poolBytes()), MEGABYTE, CompletableFuture::join)) {
+        new PagePool(
+            config, SpillBuffers.forPool(config.poolBytes()), MEGABYTE, CompletableFuture::join)) {
       List<Page> pages = new ArrayList<>();
       for (int index = 0; index < 24 * MEGABYTE / PAGE_BYTES; index++) {
         pages.add(pool.allocate(PAGE_BYTES, new AtomicLong()));

@@ -63,11 +63,11 @@ final class WindowBinder {
     List<ColumnReference> operands = new ArrayList<>();
     Frame frame =
         window.getLowerBound() == null && orderKeys.isEmpty()
-            ? Relation.Window.WHOLE_PARTITION
+            ? WindowCall.WHOLE_PARTITION
             : new Frame(
                 window.isRows(),
                 window.getLowerBound() == null
-                    ? Relation.Window.WHOLE_PARTITION.start()
+                    ? WindowCall.WHOLE_PARTITION.start()
                     : bindBound(window.getLowerBound(), window.isRows(), orderKeys, operands),
                 bindBound(window.getUpperBound(), window.isRows(), orderKeys, operands));
     if (frame.start().kind() == BoundKind.UNBOUNDED_FOLLOWING

@@ -1,6 +1,5 @@
 package io.willow.sql.logical;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
@@ -11,6 +10,7 @@ import io.willow.plan.JoinType;
 import io.willow.plan.PlanNode;
 import io.willow.plan.WindowCall;
 import io.willow.sql.CatalogEntry;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -284,16 +284,18 @@ public sealed interface Relation {
     @Override
     public List<ColumnReference> columns() {
       // Each call is a node, so copying at every level of a chain would be quadratic.
-List<ColumnReference> outputs = new ArrayList<>();
-Relation relation = this;
-while (relation instanceof Window window) {
-outputs.add(window.output);
-relation = window.input;
-}
-return Lists.concat(relation.columns(), outputs.reversed());
-}
+      List<ColumnReference> outputs = new ArrayList<>();
+      Relation relation = this;
+      while (relation instanceof Window window) {
+        outputs.add(window.output);
+        relation = window.input;
+      }
+      return Lists.concat(relation.columns(), outputs.reversed());
+    }
 
-@Override public Stream<ColumnReference> streamExpressions() { return Stream.of(partitionKeys, Lists.map(orderKeys, SortKey::column), operands)
+    @Override
+    public Stream<ColumnReference> streamExpressions() {
+      return Stream.of(partitionKeys, Lists.map(orderKeys, SortKey::column), operands)
           .flatMap(List::stream);
     }
   }

@@ -61,14 +61,16 @@ final class TaskAttempt {
               resources().age(),
               runner.computeMinimumBytes(sizing.maxRowBytes()),
               sizing.privateScratchBytes(),
-              resources().demand());
+              resources().demand(),
+              runner.estimateHeapShare());
       MemoryManager memory = environment.memory();
       long maxMinimumBytes = memory.getMaxMinimumBytes();
       boolean isSequential = spec.getTotalMinimumBytes() > maxMinimumBytes;
       TaskHandle<TaskResult> submitted =
           isSequential
               ? memory.submit(
-                  new TaskSpec(spec.name(), spec.age(), maxMinimumBytes, 0, 0),
+                  new TaskSpec(spec.name(), spec.age(), maxMinimumBytes, 0, 0)
+                      .withHeapShare(spec.heapShare()),
                   runner::runSequentially)
               : memory.submit(
                   spec, task -> runner.run(new OperatorContext(task, sizing.maxRowBytes())));

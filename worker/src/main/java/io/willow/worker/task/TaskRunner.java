@@ -1,6 +1,5 @@
 package io.willow.worker.task;
 
-import io.willow.plan.HeapEstimate;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.OperatorFactory;
@@ -8,6 +7,7 @@ import io.willow.exec.sequential.SequentialExecution;
 import io.willow.exec.sort.RangePartitioner;
 import io.willow.exec.write.TableWriter;
 import io.willow.memory.TaskContext;
+import io.willow.plan.HeapEstimate;
 import io.willow.plan.MemoryMinimums;
 import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
@@ -24,9 +24,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Connects a stage's operators to one attempt's inputs and output. It may run more than once. */
 final class TaskRunner {
-  private static final long TASK_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 3;
+  private static final long TASK_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-private final Stage stage;
+  private final Stage stage;
   private final int partitionCount;
   private final AssignedSources sources;
 
@@ -42,10 +42,10 @@ private final Stage stage;
   }
 
   double estimateHeapShare() {
-return HeapEstimate.estimateTaskBytes(stage) / (double) TASK_HEAP_BYTES;
-}
+    return HeapEstimate.estimateTaskBytes(stage) / (double) TASK_HEAP_BYTES;
+  }
 
-long computeMinimumBytes(long maxRowBytes) {
+  long computeMinimumBytes(long maxRowBytes) {
     return new MemoryMinimums(sources.environment().memory().pageBytes(), maxRowBytes)
         .getTaskBytes(stage, sources::getSplits);
   }

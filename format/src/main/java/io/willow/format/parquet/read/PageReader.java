@@ -117,7 +117,8 @@ final class PageReader {
     }
     CompressionCodec codec = chunk.codec();
     boolean isRaw = !isCompressed || pageBytes == 0 || codec == CompressionCodec.UNCOMPRESSED;
-    if (pageBytes > maxWholePageBytes && (isRaw || Decompressor.prefersStreaming(codec, pageBytes))) {
+    if (pageBytes > maxWholePageBytes
+        && (isRaw || Decompressor.prefersStreaming(codec, pageBytes))) {
       return openLargeBody(prefixBytes, prefix, isRaw, pageBytes);
     }
     long body = readBody(isRaw ? pageBuffer : sharedInputBuffer);

@@ -7,7 +7,10 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
   private static final long MEGABYTE = 1L << 20;
 
   /** The classes and compiled code of TLS. See journal/resident-size.md. */
-  private static final long TLS_OVERHEAD_BYTES = 16 * MEGABYTE;
+  private static final long TLS_OVERHEAD_BYTES = 12 * MEGABYTE;
+
+  /** Committed only if several heap budgets are exhausted at once. The pool then shrinks. */
+  private static final long EXTRA_HEAP_MEGABYTES = 12;
 
   public WorkerJvmOptions(long limitBytes, int cores) {
     this(limitBytes, cores, false);
@@ -20,7 +23,7 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
 
   /** Covers metaspace, code cache, compiler arenas, thread stacks and mapped JDK files. */
   private long getMaxNativeOverheadBytes() {
-    return Math.min(104 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128);
+    return Math.min(100 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128);
   }
 
   /** A small worker commits only the heap that it uses, and lends the rest to the pool. */
@@ -31,13 +34,15 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
   /** Returns the largest size of the pool. The worker shrinks it as the JVM grows. */
   public long getPoolBytes() {
     return getUnreservedBytes()
-        + (isSmall() ? 34 * MEGABYTE : 0)
+        + (isSmall() ? 30 * MEGABYTE : 0)
         - (usesTls ? TLS_OVERHEAD_BYTES : 0);
   }
 
   /** Returns the size below which the pool never shrinks. */
   public long getMinPoolBytes() {
-    return isSmall() ? getUnreservedBytes() : getPoolBytes() / 8 * 7;
+    return isSmall()
+        ? getUnreservedBytes() - (usesTls ? TLS_OVERHEAD_BYTES : 0)
+        : getPoolBytes() / 8 * 7;
   }
 
   private long getUnreservedBytes() {
@@ -73,7 +78,7 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
     return List.of(
         "-XX:+UseSerialGC",
         "-Xms" + (isSmall() ? youngMegabytes + heapMegabytes / 3 : heapMegabytes) + "m",
-        "-Xmx" + heapMegabytes + "m",
+        "-Xmx" + (heapMegabytes + EXTRA_HEAP_MEGABYTES) + "m",
         "-Xmn" + youngMegabytes + "m",
         "-XX:MinHeapFreeRatio=35",
         "-XX:MaxHeapFreeRatio=45",

@@ -81,7 +81,7 @@ final class WindowBinder {
         function == Function.AGGREGATE
             ? syntax.bindResult(
                 binder,
-                frame.equals(Relation.Window.WHOLE_PARTITION) ? partitionKeys : null,
+                frame.equals(WindowCall.WHOLE_PARTITION) ? partitionKeys : null,
                 measure -> addAggregate(measure, partitionKeys, orderKeys, frame, operands))
             : addWindow(
                 bindCall(function, syntax, frame, operands), partitionKeys, orderKeys, operands);

@@ -2,7 +2,6 @@ package io.willow.sql.logical;
 
 import static java.util.Objects.requireNonNull;
 
-import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
@@ -234,12 +233,6 @@ public sealed interface Relation {
       List<ColumnReference> operands,
       ColumnReference output)
       implements Unary {
-    public static final WindowCall.Frame WHOLE_PARTITION =
-        new WindowCall.Frame(
-            true,
-            new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_PRECEDING, 0, -1),
-            new WindowCall.Bound(WindowCall.BoundKind.UNBOUNDED_FOLLOWING, 0, -1));
-
     /** Aggregates each whole partition. */
     public static Window createPartitionAggregate(
         Relation input,
@@ -255,7 +248,7 @@ public sealed interface Relation {
               0,
               measure.toCall(operands),
               false,
-              WHOLE_PARTITION,
+              WindowCall.WHOLE_PARTITION,
               output.type());
       return new Window(input, partitionKeys, orderKeys, call, operands, output);
     }
@@ -269,14 +262,7 @@ public sealed interface Relation {
           input,
           partitionKeys,
           orderKeys,
-          new WindowCall(
-              WindowCall.Function.ROW_NUMBER,
-              List.of(),
-              0,
-              null,
-              false,
-              WHOLE_PARTITION,
-              DataType.BIGINT),
+          WindowCall.createRanking(WindowCall.Function.ROW_NUMBER),
           List.of(),
           output);
     }

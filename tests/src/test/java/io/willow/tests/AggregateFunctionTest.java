@@ -7,6 +7,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the aggregate functions through SQL, beside DuckDB queries that spell out their order. */
 class AggregateFunctionTest {
@@ -90,5 +92,25 @@ class AggregateFunctionTest {
         SELECT id, max_by(sensor, id * 7 % 1009) OVER w AS a, min_by(id, -id) OVER (ORDER BY id) AS b
         FROM measurements WHERE id < 1000 WINDOW w AS (ORDER BY id ROWS BETWEEN 3 PRECEDING AND 1 FOLLOWING)
         """);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ORDER BY id",
+        "ORDER BY id ROWS BETWEEN 3000 PRECEDING AND 2 FOLLOWING",
+        "ORDER BY id ROWS BETWEEN 5 FOLLOWING AND UNBOUNDED FOLLOWING",
+        "ORDER BY id - id % 2500 RANGE BETWEEN 5000 PRECEDING AND 1 PRECEDING",
+        "PARTITION BY sensor"
+      })
+  void percentilesAndSetsOverFramesMatchDuckDb(String window) throws SQLException {
+    oracle.assertQueryMatches(
+        """
+        SELECT id, median(reading) OVER w AS a, quantile_disc(-id, 0.75) OVER w AS b,
+            quantile_cont(sensor, 0.9375) FILTER (WHERE is_valid) OVER w AS c,
+            count(DISTINCT substr(label, 1, 15)) FILTER (WHERE is_valid) OVER w AS d
+        FROM measurements WHERE id < 20000 WINDOW w AS (%s)
+        """
+            .formatted(window));
   }
 }

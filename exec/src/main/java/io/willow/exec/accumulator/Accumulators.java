@@ -1,6 +1,8 @@
 package io.willow.exec.accumulator;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
 import io.willow.memory.Scratch;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
@@ -40,6 +42,16 @@ public final class Accumulators {
           RANKED_PERCENTILE_APPROX ->
           new CollectingAccumulator(call, heap, scratch);
     };
+  }
+
+  /** Throws if one group or frame has collected too much. */
+  public static void checkCollectedBytes(int totalBytes) {
+    if (totalBytes > CollectingAccumulator.MAX_GROUP_BYTES) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "The values that an array or string aggregation collects for one group exceed the limit"
+              + " of %d bytes".formatted(CollectingAccumulator.MAX_GROUP_BYTES));
+    }
   }
 
   private static SumAccumulator createSum(AggregateCall call, Scratch scratch) {

@@ -10,12 +10,10 @@ import static io.willow.memory.NativeMemory.putLong;
 import io.willow.columnar.Batch;
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
-import io.willow.columnar.ErrorCode;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
-import io.willow.columnar.WillowException;
 import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
@@ -115,12 +113,7 @@ final class CollectingAccumulator implements Accumulator {
 
   private void append(long state, long entries, int bytes) {
     int totalBytes = getInt(state + TOTAL_OFFSET) + bytes;
-    if (totalBytes > MAX_GROUP_BYTES) {
-      throw new WillowException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "The values that an array or string aggregation collects for one group exceed the limit"
-              + " of %d bytes".formatted(MAX_GROUP_BYTES));
-    }
+    Accumulators.checkCollectedBytes(totalBytes);
     long chunk = getLong(state);
     if (chunk == 0 || getInt(chunk + CAPACITY_OFFSET) - getInt(chunk + USED_OFFSET) < bytes) {
       chunk = allocateChunk(chunk, Math.max(bytes, Math.min(totalBytes, MAX_SPARE_CHUNK_BYTES)));

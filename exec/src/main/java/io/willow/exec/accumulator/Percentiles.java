@@ -25,12 +25,12 @@ import java.util.stream.DoubleStream;
  * <p>The ranked functions also receive each value's rank and the group's value count. They collect
  * only the one or two values that each fraction needs, so a group may have any size.
  */
-final class Percentiles {
+public final class Percentiles {
   private static final double[] MEDIAN = {0.5};
 
   private final List<DataType> types;
   private final boolean isRanked;
-  private final boolean interpolates;
+  private final AggregateFunction function;
   private final Scratch scratch;
   private final ByteWriter buffer;
 
@@ -40,12 +40,15 @@ final class Percentiles {
   Percentiles(AggregateCall call, Scratch scratch) {
     this.types = call.getArgumentTypes();
     this.isRanked = isRanked(call.function());
-    this.interpolates =
-        call.function() != AggregateFunction.PERCENTILE_APPROX
-            && call.function() != AggregateFunction.RANKED_PERCENTILE_APPROX;
+    this.function = call.function();
     this.scratch = scratch;
     this.buffer = new ByteWriter(scratch);
     this.decoded = scratch.allocate(Long.BYTES);
+  }
+
+  private static boolean interpolates(AggregateFunction function) {
+    return function != AggregateFunction.PERCENTILE_APPROX
+        && function != AggregateFunction.RANKED_PERCENTILE_APPROX;
   }
 
   static boolean isRanked(AggregateFunction function) {
@@ -77,20 +80,20 @@ final class Percentiles {
   private boolean isNeeded(long index, long valueCount, double[] fractions) {
     boolean isNeeded = index == 0;
     for (double fraction : fractions) {
-      double position = getPosition(fraction, valueCount);
+      double position = getPosition(function, fraction, valueCount);
       isNeeded |= index == (long) position || index == (long) Math.ceil(position);
     }
     return isNeeded;
   }
 
   /** Returns the index, among the sorted values, at which a percentile lies. */
-  private double getPosition(double fraction, long valueCount) {
+  public static double getPosition(AggregateFunction function, double fraction, long valueCount) {
     if (!(fraction >= 0 && fraction <= 1)) {
       throw new WillowException(
           ErrorCode.INVALID_ARGUMENT,
           "The fraction of a percentile must be between 0 and 1, but is " + fraction);
     }
-    return interpolates
+    return interpolates(function)
         ? fraction * (double) (valueCount - 1)
         : Math.max(0, Math.ceil(fraction * (double) valueCount) - 1);
   }
@@ -104,11 +107,16 @@ final class Percentiles {
     long valueCount =
         isRanked ? getLong(decode(DataType.BIGINT, findArgument(first, 3))) : entryCount;
     for (double fraction : types.size() > 1 ? readFractions(findArgument(first, 1)) : MEDIAN) {
-      double position = getPosition(fraction, valueCount);
+      double position = getPosition(function, fraction, valueCount);
       long lower = findEntry(entries, entryCount, (long) position);
-      if (interpolates) {
+      if (interpolates(function)) {
         long upper = findEntry(entries, entryCount, (long) Math.ceil(position));
-        putDouble(decoded, interpolate(lower, upper, position - Math.floor(position)));
+        putDouble(
+            decoded,
+            interpolate(
+                getDouble(decode(DataType.DOUBLE, lower)),
+                getDouble(decode(DataType.DOUBLE, upper)),
+                position));
         NestedEncoding.writeElement(DataType.DOUBLE, decoded, output);
       } else {
         output.writeBytes(lower, findArgument(lower, 1) - lower);
@@ -117,9 +125,9 @@ final class Percentiles {
     return true;
   }
 
-  private double interpolate(long lowerElement, long upperElement, double weight) {
-    double lower = getDouble(decode(DataType.DOUBLE, lowerElement));
-    double upper = getDouble(decode(DataType.DOUBLE, upperElement));
+  /** {@code lower} and {@code upper} are the values on both sides of {@code position}. */
+  public static double interpolate(double lower, double upper, double position) {
+    double weight = position - Math.floor(position);
     return lower == upper ? lower : (1 - weight) * lower + weight * upper;
   }
 

@@ -1,7 +1,9 @@
 package io.willow.exec.window;
 
 import io.willow.columnar.Batch;
+import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
+import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.Vector;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowBuffer;
@@ -19,10 +21,13 @@ import io.willow.plan.Expression;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An aggregate whose state holds all of its values, such as COLLECT_LIST or MEDIAN. Such states are
- * as costly to combine as to build, so each distinct frame is aggregated once from its rows.
+ * An aggregate whose state holds all of its values. A list copies its frame, a set is maintained as
+ * the frame moves, and any other function aggregates each distinct frame from its rows.
  */
 final class CollectingEvaluator implements WindowEvaluator {
   private final TaskContext task;
@@ -33,13 +38,26 @@ final class CollectingEvaluator implements WindowEvaluator {
   private final ArgumentSpool arguments;
   private final RowLayout resultLayout;
   private final RowBuffer resultBuffer;
+  private final boolean copiesFrame;
+  private final @Nullable FrameSet set;
   private long resultRow;
   private long resultStart;
   private long resultEnd;
 
   CollectingEvaluator(
       WindowStorage storage, AggregateCall call, int inputColumnCount, FrameLocator frames) {
-    AggregateCall orderedCall = orderByColumn(call, inputColumnCount);
+    boolean maintainsSet =
+        call.function() == AggregateFunction.COLLECT_SET && !frames.isWholePartition();
+    AggregateCall orderedCall =
+        maintainsSet
+                || (call.orderings().isEmpty()
+                    && Set.of(AggregateFunction.COLLECT_LIST, AggregateFunction.STRING_AGG)
+                        .contains(call.function()))
+            ? orderByColumn(call, inputColumnCount)
+            : call;
+    this.copiesFrame =
+        call.function() == AggregateFunction.COLLECT_LIST && call.orderings().isEmpty();
+    this.set = maintainsSet ? new FrameSet(storage, call.type().elementType()) : null;
     this.task = storage.getTask();
     this.scratch = storage.getScratch();
     this.input = new AggregateInput(orderedCall, scratch);
@@ -77,49 +95,97 @@ final class CollectingEvaluator implements WindowEvaluator {
     for (int row = 0; row < batch.rowCount(); row++) {
       long start = LongArrays.get(starts, row);
       long end = LongArrays.get(ends, row);
-      if (batch.firstRowIndex() + row == 0 || start != resultStart || end != resultEnd) {
+      if (batch.firstRowIndex() + row == 0) {
+        resultStart = Long.MAX_VALUE;
+      }
+      boolean hasMoved = start != resultStart || end != resultEnd;
+      if (hasMoved) {
         computeResult(start, end);
       }
-      LongArrays.set(results, row, resultLayout.copyToScratch(resultRow, scratch));
+      LongArrays.set(
+          results,
+          row,
+          hasMoved || row == 0
+              ? resultLayout.copyToScratch(resultRow, scratch)
+              : LongArrays.get(results, row - 1));
     }
     return RowGather.gatherColumn(resultLayout, 0, results, batch.rowCount(), scratch);
   }
 
   @Override
-  public long getScratchBytesPerRow() {
-    // The size of an array or string result is unknown in advance, so its batches have one row.
-    return resultLayout.isFixedWidth() ? 2L * Scratch.ALIGNMENT : scratch.capacityBytes();
+  public long getScratchBytesPerRow(long maxPartitionRows) {
+    // Encoding at most doubles a value. An array of fractions is one of the arguments.
+    long resultBytes =
+        resultLayout.isFixedWidth()
+            ? 0
+            : 2L * arguments.getMaxRowBytes() * frames.getMaxFrameRows(maxPartitionRows);
+    return 2L * Scratch.ALIGNMENT + resultBytes;
   }
 
   private void computeResult(long start, long end) {
     long mark = scratch.mark();
-    States state = States.allocate(1, accumulator.stateBytes(), scratch);
-    long position = start;
-    while (position < end) {
-      Batch block = arguments.readFirstRows(position, end);
-      FrameState.updateState(accumulator, state.getAddress(0), input.applyFilter(block), scratch);
-      position += block.rowCount();
-      task.safePoint();
-    }
+    Vector result =
+        copiesFrame || set != null ? collectArray(start, end) : aggregateFrame(start, end);
     resultRow =
-        resultBuffer.storeFirstRow(
-            resultLayout, new Batch(new Vector[] {accumulator.emitResult(state, 1)}, 1), scratch);
+        resultBuffer.storeFirstRow(resultLayout, new Batch(new Vector[] {result}, 1), scratch);
     resultStart = start;
     resultEnd = end;
     scratch.release(mark);
   }
 
-  /** Makes a list or string without ORDER BY follow the window's row order. */
-  private static AggregateCall orderByColumn(AggregateCall call, int rowIndexColumn) {
-    AggregateFunction function = call.function();
-    if (!call.orderings().isEmpty()
-        || (function != AggregateFunction.COLLECT_LIST
-            && function != AggregateFunction.STRING_AGG)) {
-      return call;
+  private Vector collectArray(long start, long end) {
+    ByteWriter writer = new ByteWriter(scratch);
+    if (set instanceof FrameSet values) {
+      boolean overlapsPrevious = resultStart <= start && start <= resultEnd && resultEnd <= end;
+      if (!overlapsPrevious) {
+        values.clear();
+      }
+      readBlocks(overlapsPrevious ? resultEnd : start, end, block -> values.addRows(block, start));
+      values.writeElements(start, writer);
+    } else {
+      readBlocks(start, end, block -> appendElements(block, writer));
     }
+    Vector result = Vector.allocate(DataType.array(input.getTypes().getFirst()), 1, scratch);
+    writer.finish(result.valueAddress(0));
+    return result;
+  }
+
+  private static void appendElements(Batch block, ByteWriter writer) {
+    for (int index = 0; index < block.rowCount(); index++) {
+      if (!block.column(0).isNull(block.rowAt(index))) {
+        NestedEncoding.writeElement(block.column(0), block.rowAt(index), writer);
+      }
+    }
+    Accumulators.checkCollectedBytes(writer.length());
+  }
+
+  private Vector aggregateFrame(long start, long end) {
+    States state = States.allocate(1, accumulator.stateBytes(), scratch);
+    readBlocks(
+        start,
+        end,
+        block -> FrameState.updateState(accumulator, state.getAddress(0), block, scratch));
+    return accumulator.emitResult(state, 1);
+  }
+
+  private void readBlocks(long start, long end, Consumer<Batch> consumer) {
+    for (long position = start; position < end; ) {
+      Batch block = arguments.readFirstRows(position, end);
+      consumer.accept(input.applyFilter(block));
+      position += block.rowCount();
+      task.safePoint();
+    }
+  }
+
+  /** Makes a call follow the window's row order. */
+  private static AggregateCall orderByColumn(AggregateCall call, int rowIndexColumn) {
+
     List<Expression.ColumnReference> arguments = new ArrayList<>(call.arguments());
     arguments.add(new Expression.ColumnReference(rowIndexColumn, DataType.BIGINT));
     return new AggregateCall(
-        function, arguments, call.filterColumn(), List.of(new AggregateCall.Ordering(false, true)));
+        call.function(),
+        arguments,
+        call.filterColumn(),
+        List.of(new AggregateCall.Ordering(false, true)));
   }
 }

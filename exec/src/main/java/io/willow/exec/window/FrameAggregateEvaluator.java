@@ -88,7 +88,7 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
   }
 
   @Override
-  public long getScratchBytesPerRow() {
+  public long getScratchBytesPerRow(long maxPartitionRows) {
     return 4L * (Scratch.ALIGNMENT + accumulator.stateBytes()) + 2L * arguments.getMaxRowBytes();
   }
 

@@ -42,6 +42,20 @@ final class FrameLocator {
     return frame.start().kind() != BoundKind.UNBOUNDED_PRECEDING;
   }
 
+  boolean isWholePartition() {
+    return !hasMovingStart() && frame.end().kind() == BoundKind.UNBOUNDED_FOLLOWING;
+  }
+
+  long getMaxFrameRows(long maxPartitionRows) {
+    boolean isBounded =
+        frame.rows() && hasMovingStart() && frame.end().kind() != BoundKind.UNBOUNDED_FOLLOWING;
+    return isBounded
+        ? 1
+            + Math.min(maxPartitionRows, frame.start().offset())
+            + Math.min(maxPartitionRows, frame.end().offset())
+        : maxPartitionRows;
+  }
+
   /** See {@link WindowEvaluator#collect}. */
   void collect(Batch rows) {
     if (keySpool != null) {

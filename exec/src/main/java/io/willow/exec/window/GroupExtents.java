@@ -16,6 +16,8 @@ final class GroupExtents {
   private long groupStart;
   private long groupEnd;
   private long replayedGroupCount;
+  private long lastRecordedEnd;
+  private long maxGroupRows;
 
   GroupExtents(WindowStorage storage) {
     this.scratch = storage.getScratch();
@@ -37,16 +39,31 @@ final class GroupExtents {
   }
 
   void recordStarts(long flags, long firstRowIndex, int count) {
+    if (firstRowIndex == 0) {
+      lastRecordedEnd = 0;
+      maxGroupRows = 0;
+    }
     for (int row = firstRowIndex == 0 ? 1 : 0; row < count; row++) {
       if (NativeMemory.getByte(flags + row) != 0) {
-        recordedEnds.append(firstRowIndex + row);
+        recordEnd(firstRowIndex + row);
       }
     }
   }
 
+  private void recordEnd(long end) {
+    recordedEnds.append(end);
+    maxGroupRows = Math.max(maxGroupRows, end - lastRecordedEnd);
+    lastRecordedEnd = end;
+  }
+
+  /** Returns the size of the largest recorded group. */
+  long getMaxGroupRows() {
+    return maxGroupRows;
+  }
+
   /** Ends the last group at {@code rowCount}, and prepares to replay from row 0. */
   void finishRecording(long rowCount) {
-    recordedEnds.append(rowCount);
+    recordEnd(rowCount);
     groupEnd = 0;
     replayedGroupCount = 0;
   }

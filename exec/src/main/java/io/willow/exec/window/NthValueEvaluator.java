@@ -89,7 +89,7 @@ final class NthValueEvaluator implements WindowEvaluator {
   }
 
   @Override
-  public long getScratchBytesPerRow() {
+  public long getScratchBytesPerRow(long maxPartitionRows) {
     return 2L * Scratch.ALIGNMENT + values.getMaxRowBytes();
   }
 

@@ -16,7 +16,7 @@ interface WindowEvaluator {
   default void collect(Batch rows) {}
 
   /** Returns a bound on the scratch that evaluating one of the collected rows needs. */
-  default long getScratchBytesPerRow() {
+  default long getScratchBytesPerRow(long maxPartitionRows) {
     return StringView.BYTES;
   }
 }

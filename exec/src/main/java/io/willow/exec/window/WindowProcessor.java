@@ -170,7 +170,7 @@ final class WindowProcessor {
   private int getMaxEvaluatedRows() {
     long rowBytes = 1;
     for (WindowEvaluator evaluator : evaluators) {
-      rowBytes += evaluator.getScratchBytesPerRow();
+      rowBytes += evaluator.getScratchBytesPerRow(partitions.getMaxGroupRows());
     }
     return Math.clamp(scratch.capacityBytes() / 4 / rowBytes, 1, Batch.MAX_ROWS);
   }

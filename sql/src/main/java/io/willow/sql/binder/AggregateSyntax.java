@@ -9,8 +9,10 @@ import io.willow.columnar.DataType;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation;
@@ -132,6 +134,28 @@ record AggregateSyntax(
                               key.type().isNumeric() ? createCast(key, DataType.DOUBLE) : key)),
                       values),
                   List.of())));
+    }
+    if (getName().contains("percentile")
+        && values.size() > 1
+        && values.get(1) instanceof Call fractions
+        && fractions.function() == ScalarFunction.MAKE_ARRAY
+        && !fractions.arguments().isEmpty()) {
+      // Over a moving frame, only a single fraction is computed incrementally.
+      List<Expression> results = new ArrayList<>();
+      for (Expression fraction : fractions.arguments()) {
+        results.add(
+            filtered.apply(
+                createMeasure(
+                    binder,
+                    Lists.concat(
+                        List.of(values.getFirst(), fraction), values.subList(2, values.size())),
+                    keys)));
+      }
+      return createCall(
+          ScalarFunction.NVL2,
+          results.getFirst(),
+          NestedValues.createArray(results),
+          Expressions.UNTYPED_NULL);
     }
     if (getName().matches("sum|avg|mean|median|.*percentile.*")
         && !values.isEmpty()

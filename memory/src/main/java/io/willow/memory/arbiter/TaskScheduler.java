@@ -168,8 +168,12 @@ public final class TaskScheduler {
     if (state == WAITING_FOR_GRANT && task.pendingBytes == 0) {
       return;
     }
-    if (state == RUNNABLE && isRevoking(task) && countUrgentTasks() == 0) {
-      // The request to yield stands until the revocation is complete.
+    if (state == RUNNABLE
+        && (isRevoking(task) || task.yieldsOnlyToUrgentTask)
+        && !hasUrgentTask()) {
+      // An unconditional request to yield stands until the revocation is complete.
+      task.yieldRequested = !task.yieldsOnlyToUrgentTask;
+      task.yieldsOnlyToUrgentTask = false;
       return;
     }
     if (state == PAUSED) {
@@ -183,6 +187,7 @@ public final class TaskScheduler {
       releaseScratchRegion(task);
     }
     task.yieldRequested = false;
+    task.yieldsOnlyToUrgentTask = false;
     // A victim that stops between safe points has not seen its revocation yet.
     task.urgent = state == WAITING_FOR_DISK && task.isVictim();
     boolean quantumEnded = state == RUNNABLE && hasQuantumEnded(task);
@@ -269,7 +274,7 @@ public final class TaskScheduler {
 
   /** Gives the core of a task whose quantum ended to a new task, or else the longest waiter. */
   private void rotateCore() {
-    ScheduledTask next = countUrgentTasks() == 0 ? admitOldestTask() : null;
+    ScheduledTask next = !hasUrgentTask() ? admitOldestTask() : null;
     if (next == null) {
       next = selectRunnableTask(0);
     }
@@ -325,6 +330,8 @@ public final class TaskScheduler {
   private @Nullable ScheduledTask selectRunnableTask(long overdueNanos) {
     ScheduledTask selected = null;
     ScheduledTask revoking = null;
+    // Otherwise younger tasks would in turn grow into the memory of paused ones, and spill it too.
+    boolean rotatesCores = tasks.countTasks(PAUSED) == 0;
     long earliestStartNanos = clock.getAsLong() - overdueNanos + 1;
     for (ScheduledTask task : tasks.getTasks(RUNNABLE)) {
       if (!canGetScratchRegion(task)) {
@@ -336,7 +343,7 @@ public final class TaskScheduler {
       if (revoking == null && isRevoking(task)) {
         revoking = task;
       }
-      if (selected == null || task.stateStartNanos() < earliestStartNanos) {
+      if (selected == null || (rotatesCores && task.stateStartNanos() < earliestStartNanos)) {
         selected = task;
         earliestStartNanos = Math.min(earliestStartNanos, task.stateStartNanos());
       }
@@ -369,37 +376,42 @@ public final class TaskScheduler {
     task.driver.dispatch();
   }
 
-  private int countUrgentTasks() {
-    int urgentCount = 0;
+  private boolean hasUrgentTask() {
     for (ScheduledTask task : tasks.getTasks(RUNNABLE)) {
-      urgentCount += task.urgent && canGetScratchRegion(task) ? 1 : 0;
+      if (task.urgent && canGetScratchRegion(task)) {
+        return true;
+      }
     }
-    return urgentCount;
+    return false;
   }
 
-  /** Asks one running task to yield for each task with precedence: youngest first, victims last. */
+  /**
+   * Asks the youngest running tasks to yield, one for each task that is revoking or outranks them.
+   * An urgent task gets the core of whichever task reaches a safe point first.
+   */
   private void preemptForUrgentTasks() {
-    int urgentCount = 0;
+    int waitingCount = 0;
     for (ScheduledTask task : tasks.getTasks(RUNNABLE)) {
-      if ((task.urgent || isRevoking(task) || tasks.outranksRunningTask(task))
+      if (!task.urgent
+          && (isRevoking(task) || tasks.outranksRunningTask(task))
           && canGetScratchRegion(task)) {
-        urgentCount++;
+        waitingCount++;
       }
     }
+    boolean hasUrgentTask = hasUrgentTask();
     for (ScheduledTask task : tasks.getTasks(RUNNING).descendingSet()) {
-      if (!isRevoking(task) && urgentCount-- > 0) {
+      if (!isRevoking(task) && waitingCount-- > 0) {
         requestYield(task);
-      }
-    }
-    for (ScheduledTask task : tasks.getTasks(RUNNING)) {
-      if (isRevoking(task) && urgentCount-- > 0) {
+      } else if (hasUrgentTask && !task.yieldRequested) {
         requestYield(task);
+        task.yieldsOnlyToUrgentTask = true;
       }
     }
   }
 
   private static void requestYield(ScheduledTask task) {
     task.yieldRequested = true;
+    task.yieldsOnlyToUrgentTask = false;
     task.driver.signal();
   }
 

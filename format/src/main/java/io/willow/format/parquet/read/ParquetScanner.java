@@ -69,6 +69,7 @@ public final class ParquetScanner implements FooterReader.Visitor {
 
   @Override
   public void visitRowGroup(RowGroupMetadata rowGroup) {
+    context.task().safePoint();
     long relativeOffset = rowGroup.offset() - split.offset();
     if (relativeOffset >= 0 && relativeOffset < split.length()) {
       rowGroups.add(rowGroup);

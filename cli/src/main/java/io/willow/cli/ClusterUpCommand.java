@@ -3,6 +3,7 @@ package io.willow.cli;
 import static java.util.Objects.requireNonNullElse;
 
 import io.willow.api.NodeStatus;
+import io.willow.cli.launcher.AotCacheMode;
 import io.willow.cli.launcher.ByteSizes;
 import io.willow.cli.launcher.ClusterDirectory;
 import io.willow.cli.launcher.HostLauncher;
@@ -126,10 +127,22 @@ final class ClusterUpCommand implements Callable<Integer> {
     overrides.setProperty("worker-jvm-options", value);
   }
 
+  @Option(
+      names = "--aot-cache",
+      paramLabel = "MODE",
+      description =
+          "on (default) or off: the JVM's ahead-of-time cache. Workers below 1g never use it.")
+  void setAotCache(String value) {
+    overrides.setProperty("aot-cache", value);
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = cluster.getDirectory();
     HostSettings settings = configureDirectory(directory);
+    if (settings.aotCacheMode() == AotCacheMode.ON) {
+      AotCacheCommand.buildIfPossible();
+    }
     HostLauncher launcher = new HostLauncher(directory);
     List<String> nodeIds = launcher.listNodeIds();
     List<String> startedIds = launcher.startNodes(nodeIds);
@@ -157,7 +170,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     return 0;
   }
 
-  private HostSettings configureDirectory(ClusterDirectory directory)
+  HostSettings configureDirectory(ClusterDirectory directory)
       throws IOException, InterruptedException {
     Properties properties = HostSettings.readProperties(directory);
     properties.putAll(overrides);
@@ -197,16 +210,7 @@ final class ClusterUpCommand implements Callable<Integer> {
         ByteSizes.formatSize(settings.workerMemoryBytes()),
         limitEnforced ? "enforces" : "does not enforce");
     System.err.println("Allowed paths: " + settings.allowedPaths());
-    nodes.stream()
-        .filter(NodeStatus::leader)
-        .forEach(
-            node ->
-                System.err.println(
-                    "Web UI: "
-                        + node.url()
-                        + " (any user name; the password is in "
-                        + directory.getTokenFile()
-                        + ")"));
+    printWebUi(nodes, directory);
     if (ClusterDirectory.isMemoryBacked(directory.path())) {
       System.err.println(
           "warning: "
@@ -220,5 +224,15 @@ final class ClusterUpCommand implements Callable<Integer> {
           "warning: with one worker or one coordinator, P3 does not hold: a lost disk can lose"
               + " committed tables.");
     }
+  }
+
+  static void printWebUi(List<NodeStatus> nodes, ClusterDirectory directory) {
+    nodes.stream()
+        .filter(NodeStatus::leader)
+        .forEach(
+            node ->
+                System.err.printf(
+                    "Web UI: %s (any user name; the password is in %s)%n",
+                    node.url(), directory.getTokenFile()));
   }
 }

@@ -7,18 +7,13 @@ import io.willow.api.QueryResult;
 import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
 import io.willow.cli.launcher.ByteSizes;
-import io.willow.cli.launcher.ClusterDirectory;
-import io.willow.cli.launcher.HostLauncher;
 import io.willow.client.WillowClient;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -31,34 +26,17 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    ClusterDirectory directory =
-        new ClusterDirectory(Files.createTempDirectory(findTemporaryRoot(), "willow-demo-"));
-    // A shutdown hook also runs after Ctrl-C.
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(directory)));
-    System.err.println("Starting 3 coordinators and 2 workers of 256 MB.");
-    ClusterUpCommand startCommand =
-        CommandLine.populateCommand(
-            new ClusterUpCommand(),
-            "--dir",
-            directory.path().toString(),
-            "--workers",
-            "2",
-            "--worker-memory",
-            "256m",
-            "--task-slots",
-            "48");
-    startCommand.call();
-    WillowClient client = startCommand.cluster.createClient();
-    System.err.println("\nGenerating skewed event logs.");
-    runJobs(client, "data");
-    System.err.println("\nRunning the night.");
-    printReport(runJobs(client, "night"));
-    return verifyResults(client) ? 0 : 1;
-  }
-
-  /** /tmp is often held in memory, where spilled pages would count against the workers' limits. */
-  private static Path findTemporaryRoot() {
-    return Path.of(System.getenv().getOrDefault("TMPDIR", "/var/tmp"));
+    try (TemporaryCluster cluster = new TemporaryCluster("willow-demo-")) {
+      System.err.println("Starting 3 coordinators and 2 workers of 256 MB.");
+      WillowClient client =
+          cluster.startNodes("--workers=2", "--worker-memory=256m", "--task-slots=48");
+      ClusterUpCommand.printWebUi(client.getClusterStatus().nodes(), cluster.getDirectory());
+      System.err.println("\nGenerating skewed event logs.");
+      runJobs(client, "data");
+      System.err.println("\nRunning the night.");
+      printReport(runJobs(client, "night"));
+      return verifyResults(client) ? 0 : 1;
+    }
   }
 
   private RunReport runJobs(WillowClient client, String name) throws IOException {
@@ -114,21 +92,5 @@ final class DemoCommand implements Callable<Integer> {
       }
     }
     return allPassed;
-  }
-
-  private static void removeCluster(ClusterDirectory directory) {
-    try {
-      if (directory.isInitialized()) {
-        HostLauncher.stopAllNodes(directory);
-      }
-      try (Stream<Path> paths = Files.walk(directory.path())) {
-        for (Path path : paths.toList().reversed()) {
-          Files.delete(path);
-        }
-      }
-    } catch (IOException | InterruptedException failure) {
-      System.err.println(
-          "error: cannot remove the cluster in " + directory.path() + ": " + failure);
-    }
   }
 }

@@ -49,6 +49,8 @@ public final class WillowCommand {
                 SimulateCommand.class,
                 "demo",
                 DemoCommand.class,
+                "build-aot-cache",
+                AotCacheCommand.class,
                 "completion",
                 CompletionCommand.class));
     if (arguments.length > 0

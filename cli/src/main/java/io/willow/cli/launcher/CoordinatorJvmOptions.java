@@ -28,7 +28,7 @@ final class CoordinatorJvmOptions {
 
   private CoordinatorJvmOptions() {}
 
-  static List<String> getFlags(long heapBytes) {
+  static List<String> getFlags(long heapBytes, List<String> aotCacheFlags) {
     List<String> flags =
         new ArrayList<>(
             List.of(
@@ -38,7 +38,13 @@ final class CoordinatorJvmOptions {
                 "-XX:TrimNativeHeapInterval=10000",
                 // Each run of the command line leaves a session, and the default keeps 20,480.
                 "-Djavax.net.ssl.sessionCacheSize=1024"));
-    flags.addAll(heapBytes >= LOW_LATENCY_HEAP_BYTES ? LOW_LATENCY_FLAGS : SMALL_FOOTPRINT_FLAGS);
+    if (heapBytes >= LOW_LATENCY_HEAP_BYTES) {
+      // ZGC cannot load a cache that was recorded with compressed object pointers.
+      flags.addAll(LOW_LATENCY_FLAGS);
+    } else {
+      flags.addAll(SMALL_FOOTPRINT_FLAGS);
+      flags.addAll(aotCacheFlags);
+    }
     return flags;
   }
 }

@@ -115,6 +115,18 @@ public final class HostLauncher {
     }
   }
 
+  /** Stops {@code nodeIds}, which run in {@link AotCacheMode#RECORD}, and installs their caches. */
+  public void installAotCaches(List<String> nodeIds) throws IOException, InterruptedException {
+    for (String id : nodeIds) {
+      getProcess(id).requestStop();
+    }
+    for (String id : nodeIds) {
+      getProcess(id)
+          .installAotCache(
+              findCoordinator(id).isPresent() ? NodeProgram.COORDINATOR : NodeProgram.WORKER);
+    }
+  }
+
   public boolean isMemoryLimitEnforced(String id) {
     return getProcess(id).isMemoryLimitEnforced();
   }
@@ -191,10 +203,11 @@ public final class HostLauncher {
     Properties configuration = createConfiguration(address.id(), address.rpcPort());
     configuration.setProperty(
         "bootstrap", Boolean.toString(!Files.exists(directory.getBootstrapMarker())));
-    List<String> flags = CoordinatorJvmOptions.getFlags(settings.coordinatorHeapBytes());
-    getProcess(address.id())
-        .start(
-            "willow-coordinator", "io.willow.coordinator.CoordinatorMain", flags, configuration, 0);
+    List<String> flags =
+        CoordinatorJvmOptions.getFlags(
+            settings.coordinatorHeapBytes(),
+            settings.aotCacheMode().listFlags(NodeProgram.COORDINATOR));
+    getProcess(address.id()).start(NodeProgram.COORDINATOR, flags, configuration, 0);
   }
 
   private void startWorker(String id, int port) throws IOException, InterruptedException {
@@ -211,15 +224,14 @@ public final class HostLauncher {
       configuration.setProperty("worker.task-slots", Integer.toString(settings.taskSlots()));
     }
     List<String> flags = new ArrayList<>(options.listFlags());
+    flags.addAll(settings.aotCacheMode().listFlags(NodeProgram.WORKER));
     flags.addAll(settings.workerJvmOptions());
     // A cgroup is charged for the tmpfs files that it writes, so spilling would kill the worker.
     long cgroupLimitBytes =
         ClusterDirectory.isMemoryBacked(directory.getDataDirectory(id))
             ? 0
             : settings.workerMemoryBytes();
-    getProcess(id)
-        .start(
-            "willow-worker", "io.willow.worker.WorkerMain", flags, configuration, cgroupLimitBytes);
+    getProcess(id).start(NodeProgram.WORKER, flags, configuration, cgroupLimitBytes);
   }
 
   private Properties createConfiguration(String id, int rpcPort) throws IOException {

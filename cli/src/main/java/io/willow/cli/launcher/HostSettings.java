@@ -29,6 +29,7 @@ public record HostSettings(
     long coordinatorHeapBytes,
     String allowedPaths,
     List<String> workerJvmOptions,
+    AotCacheMode aotCacheMode,
     Map<String, String> nodeProperties) {
   /** Keys with this prefix are passed to every node without it. */
   public static final String NODE_PROPERTY_PREFIX = "set.";
@@ -78,6 +79,7 @@ public record HostSettings(
     int defaultCores =
         Math.max(1, Runtime.getRuntime().availableProcessors() / Math.max(1, workerCount));
     long workerMemoryBytes = ByteSizes.parseSize(removeValue(values, "worker-memory", "2g"));
+    AotCacheMode aotCacheMode = AotCacheMode.parse(removeValue(values, "aot-cache", "on"));
     HostSettings settings =
         new HostSettings(
             removeValue(values, "host", ClusterDirectory.LOOPBACK_HOST),
@@ -94,6 +96,8 @@ public record HostSettings(
             Arrays.stream(removeValue(values, "worker-jvm-options", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())
                 .toList(),
+            // The cache is resident as a whole, which would take a third of a small worker's pool.
+            WorkerJvmOptions.isSmall(workerMemoryBytes) ? AotCacheMode.OFF : aotCacheMode,
             nodeProperties);
     if (!values.isEmpty()) {
       throw new IllegalArgumentException("unknown keys in willow.properties: " + values.keySet());

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,7 @@ import java.util.UUID;
 /** Starts, finds and stops the detached JVM of one node. {@code directory} holds its logs. */
 public record NodeProcess(Path directory) {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration CACHE_ASSEMBLY_TIMEOUT = Duration.ofMinutes(2);
   private static final List<String> COMMON_FLAGS =
       List.of(
           "--enable-native-access=ALL-UNNAMED",
@@ -47,13 +49,9 @@ public record NodeProcess(Path directory) {
     return directory.getFileName().toString();
   }
 
-  /** Starts {@code mainClass}. A positive {@code memoryLimitBytes} asks for a cgroup. */
+  /** Starts {@code program}. A positive {@code memoryLimitBytes} asks for a cgroup. */
   public void start(
-      String module,
-      String mainClass,
-      List<String> jvmFlags,
-      Properties configuration,
-      long memoryLimitBytes)
+      NodeProgram program, List<String> jvmFlags, Properties configuration, long memoryLimitBytes)
       throws IOException, InterruptedException {
     removeCgroup();
     HostSettings.writeProperties(getConfigurationFile(), configuration);
@@ -78,8 +76,8 @@ public record NodeProcess(Path directory) {
         List.of(
             "-Djava.util.logging.config.file=logging.properties",
             "-cp",
-            Path.of(System.getProperty("willow.lib"), module, "*").toString(),
-            mainClass,
+            program.getJarDirectory().resolve("*").toString(),
+            program.mainClass(),
             getConfigurationFile().toString()));
     ProcessBuilder builder =
         new ProcessBuilder(command)
@@ -117,6 +115,24 @@ public record NodeProcess(Path directory) {
     }
     Files.deleteIfExists(getPidFile());
     removeCgroup();
+  }
+
+  /**
+   * Waits for the process to exit, and makes the cache that it recorded that of {@code program}.
+   */
+  void installAotCache(NodeProgram program) throws IOException, InterruptedException {
+    if (!Polling.waitUntil(CACHE_ASSEMBLY_TIMEOUT, () -> findProcess().isEmpty())) {
+      throw new IOException(
+          getId() + " did not write its ahead-of-time cache:\n" + readOutputTail());
+    }
+    Path cacheFile = program.getAotCacheFile();
+    Path temporaryFile = Path.of(cacheFile + ".new");
+    Files.move(
+        directory.resolve(AotCacheMode.RECORDED_FILE),
+        temporaryFile,
+        StandardCopyOption.REPLACE_EXISTING);
+    ClusterDirectory.syncPath(temporaryFile);
+    Files.move(temporaryFile, cacheFile, StandardCopyOption.ATOMIC_MOVE);
   }
 
   public boolean isMemoryLimitEnforced() {

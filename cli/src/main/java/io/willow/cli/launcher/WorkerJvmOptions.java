@@ -1,5 +1,7 @@
 package io.willow.cli.launcher;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /** Divides a worker's memory limit between the JVM and the pool, and caps each part of the JVM. */
@@ -28,6 +30,10 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
 
   /** A small worker commits only the heap that it uses, and lends the rest to the pool. */
   private boolean isSmall() {
+    return isSmall(limitBytes);
+  }
+
+  static boolean isSmall(long limitBytes) {
     return limitBytes < 1024 * MEGABYTE;
   }
 
@@ -75,7 +81,14 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
     long heapMegabytes = getHeapBytes() / MEGABYTE;
     // A pause grows with the page handles that survive it, and so with the young generation.
     long youngMegabytes = Math.min(heapMegabytes / 4, Math.max(32, 2L * cores));
-    return List.of(
+
+    List<String> flags = new ArrayList<>();
+    if (isSmall()) {
+      // The shared archive is resident as a whole, including classes that a worker never loads.
+      flags.add("-Xshare:off");
+    }
+    Collections.addAll(
+        flags,
         "-XX:+UseSerialGC",
         "-Xms" + (isSmall() ? youngMegabytes + heapMegabytes / 3 : heapMegabytes) + "m",
         "-Xmx" + (heapMegabytes + EXTRA_HEAP_MEGABYTES) + "m",
@@ -84,8 +97,7 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
         "-XX:MaxHeapFreeRatio=45",
         "-XX:-ShrinkHeapInSteps",
         "-Xss512k",
-        // The shared archive is resident as a whole, including classes that a worker never loads.
-        isSmall() ? "-Xshare:off" : "-Xshare:auto",
+
         // Compiled code grows with the variety of queries, and must stay within the slack. Its own
         // segment keeps a full cache from failing the creation of adapters.
         "-XX:ReservedCodeCacheSize=" + (limitBytes < 512 * MEGABYTE && !usesTls ? "32m" : "48m"),
@@ -108,5 +120,6 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
         "-Djdk.pollerMode=1",
         // Tasks hold at most one carrier per core; the others keep the network responsive.
         "-Djdk.virtualThreadScheduler.parallelism=" + (cores + 4));
+    return flags;
   }
 }

@@ -1,6 +1,7 @@
 package io.willow.bench.pressure;
 
 import io.willow.cli.launcher.NodeProcess;
+import io.willow.cli.launcher.NodeProgram;
 import io.willow.cli.launcher.WorkerJvmOptions;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -106,8 +107,7 @@ public final class PressureBenchmark implements Callable<Integer> {
     List<String> flags = new ArrayList<>(getJvmOptions().listFlags());
     flags.add("-Xlog:gc:file=" + PressureProcess.GC_LOG_FILE_NAME + "::filecount=0");
     process.start(
-        "willow-bench",
-        PressureProcess.class.getName(),
+        new NodeProgram("willow-bench", PressureProcess.class.getName()),
         flags,
         configuration,
         memoryMebibytes << 20);

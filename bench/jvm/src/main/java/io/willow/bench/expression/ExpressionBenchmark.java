@@ -6,6 +6,7 @@ import static io.willow.columnar.DataType.INTEGER;
 import static io.willow.columnar.DataType.TIMESTAMP;
 import static io.willow.columnar.DataType.VARCHAR;
 
+import io.willow.bench.NanosecondBenchmark;
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Hashing;
@@ -27,31 +28,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.openjdk.jmh.annotations.Benchmark;
-import org.openjdk.jmh.annotations.BenchmarkMode;
-import org.openjdk.jmh.annotations.Fork;
-import org.openjdk.jmh.annotations.Measurement;
-import org.openjdk.jmh.annotations.Mode;
 import org.openjdk.jmh.annotations.OperationsPerInvocation;
-import org.openjdk.jmh.annotations.OutputTimeUnit;
 import org.openjdk.jmh.annotations.Param;
-import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
-import org.openjdk.jmh.annotations.State;
-import org.openjdk.jmh.annotations.Warmup;
 
 /**
  * Nanoseconds per row. Setup runs every scenario, so that type profiles are mixed as in a worker.
  */
-@State(Scope.Thread)
-@Fork(1)
-@Warmup(iterations = 2, time = 400, timeUnit = TimeUnit.MILLISECONDS)
-@Measurement(iterations = 3, time = 300, timeUnit = TimeUnit.MILLISECONDS)
-public class ExpressionBenchmark {
+public class ExpressionBenchmark extends NanosecondBenchmark {
   @Param({
     "between",
     "caseFlag",
@@ -92,8 +80,6 @@ public class ExpressionBenchmark {
   }
 
   @Benchmark
-  @BenchmarkMode(Mode.AverageTime)
-  @OutputTimeUnit(TimeUnit.NANOSECONDS)
   @OperationsPerInvocation(Batch.MAX_ROWS)
   public void evaluateRow() {
     runScenario(measured);

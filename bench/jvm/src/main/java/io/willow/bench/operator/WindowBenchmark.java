@@ -1,6 +1,7 @@
 package io.willow.bench.operator;
 
 import io.willow.bench.EventColumns;
+import io.willow.bench.RowBenchmark;
 import io.willow.columnar.DataType;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.exec.window.WindowOperator;
@@ -13,35 +14,14 @@ import io.willow.plan.WindowCall.Bound;
 import io.willow.plan.WindowCall.BoundKind;
 import io.willow.plan.WindowCall.Frame;
 import io.willow.plan.WindowCall.Function;
-import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.openjdk.jmh.annotations.Benchmark;
-import org.openjdk.jmh.annotations.BenchmarkMode;
-import org.openjdk.jmh.annotations.Fork;
-import org.openjdk.jmh.annotations.Measurement;
-import org.openjdk.jmh.annotations.Mode;
-import org.openjdk.jmh.annotations.OperationsPerInvocation;
-import org.openjdk.jmh.annotations.OutputTimeUnit;
 import org.openjdk.jmh.annotations.Param;
-import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
-import org.openjdk.jmh.annotations.State;
-import org.openjdk.jmh.annotations.TearDown;
-import org.openjdk.jmh.annotations.Warmup;
 
-/** Nanoseconds per row of one window function over skewed partitions that are already sorted. */
-@State(Scope.Benchmark)
-@BenchmarkMode(Mode.AverageTime)
-@OutputTimeUnit(TimeUnit.NANOSECONDS)
-@Warmup(iterations = 2, time = 1)
-@Measurement(iterations = 3, time = 1)
-@Fork(1)
-@OperationsPerInvocation(WindowBenchmark.ROW_COUNT)
+/** Nanoseconds per row of one window function over partitions that are already sorted. */
 @SuppressWarnings("NullAway.Init")
-public class WindowBenchmark {
-  static final int ROW_COUNT = 2_000_000;
+public class WindowBenchmark extends RowBenchmark {
 
   public enum Call {
     LAG,
@@ -55,35 +35,17 @@ public class WindowBenchmark {
 
   @Param public Call call;
 
-  private Arena arena;
-  private EventColumns events;
-  private OperatorRunner runner;
-
   @Setup
-  @SuppressWarnings("MustBeClosedChecker") // The teardown method closes the arena.
-  public void setUp() throws IOException {
-    arena = Arena.ofShared();
-    events = new EventColumns(arena, ROW_COUNT, true, false);
-    events.sortUsers();
-    runner = new OperatorRunner(1L << 30);
+  public void sortEvents() {
+    events.sortKeys();
   }
 
   @Benchmark
   public long evaluateCall() {
     PlanNode.Window node =
         new PlanNode.Window(
-            new PlanNode.Values(events.getTypes(), List.of()),
-            List.of(0),
-            List.of(SortColumn.ascending(2)),
-            List.of(createCall()));
-    return runner.countOutputRows(
-        context -> new WindowOperator(context, events.createSource(context.task()), node));
-  }
-
-  @TearDown
-  public void tearDown() throws IOException {
-    runner.close();
-    arena.close();
+            createInputNode(), List.of(0), List.of(SortColumn.ascending(2)), List.of(createCall()));
+    return countOutputRows((context, source) -> new WindowOperator(context, source, node));
   }
 
   private WindowCall createCall() {
@@ -92,7 +54,7 @@ public class WindowBenchmark {
       case LAG, LEAD ->
           new WindowCall(
               Function.valueOf(call.name()),
-              List.of(EventColumns.PAYLOAD_COLUMN),
+              List.of(EventColumns.ID_COLUMN),
               1,
               null,
               false,
@@ -117,7 +79,7 @@ public class WindowBenchmark {
     AggregateCall aggregate =
         new AggregateCall(
             function,
-            List.of(new Expression.ColumnReference(EventColumns.PAYLOAD_COLUMN, DataType.BIGINT)),
+            List.of(new Expression.ColumnReference(EventColumns.ID_COLUMN, DataType.BIGINT)),
             AggregateCall.NO_FILTER);
     return new WindowCall(
         Function.AGGREGATE, List.of(), 0, aggregate, false, frame, aggregate.type());

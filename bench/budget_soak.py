@@ -74,7 +74,9 @@ def list_leaks(worker: dict[str, Any], startup_page_count: int) -> list[str]:
 
 def wait_for_cleanup(cluster: WillowCluster, startup_page_count: int) -> None:
     deadline = time.monotonic() + CLEANUP_TIMEOUT_SECONDS
-    while leaks := [leak for worker in list_healthy_workers(cluster) for leak in list_leaks(worker, startup_page_count)]:
+    while leaks := [
+        leak for worker in list_healthy_workers(cluster) for leak in list_leaks(worker, startup_page_count)
+    ]:
         if time.monotonic() > deadline:
             raise RuntimeError(f"{CLEANUP_TIMEOUT_SECONDS} s after the round: {leaks}")
         time.sleep(0.1)

@@ -24,8 +24,9 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
   }
 
   /** Covers metaspace, code cache, compiler arenas, thread stacks and mapped JDK files. */
-  private long getMaxNativeOverheadBytes() {
-    return Math.min(100 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128);
+  private long getNativeOverheadBytes() {
+    return Math.min(94 * MEGABYTE + limitBytes / 12, 192 * MEGABYTE + limitBytes / 128)
+        + (usesTls ? TLS_OVERHEAD_BYTES : 0);
   }
 
   /** A small worker commits only the heap that it uses, and lends the rest to the pool. */
@@ -39,20 +40,16 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
 
   /** Returns the largest size of the pool. The worker shrinks it as the JVM grows. */
   public long getPoolBytes() {
-    return getUnreservedBytes()
-        + (isSmall() ? 30 * MEGABYTE : 0)
-        - (usesTls ? TLS_OVERHEAD_BYTES : 0);
+    return getUnreservedBytes() + (isSmall() ? 24 * MEGABYTE : 0);
   }
 
   /** Returns the size below which the pool never shrinks. */
   public long getMinPoolBytes() {
-    return isSmall()
-        ? getUnreservedBytes() - (usesTls ? TLS_OVERHEAD_BYTES : 0)
-        : getPoolBytes() / 8 * 7;
+    return isSmall() ? getUnreservedBytes() : getPoolBytes() / 8 * 7;
   }
 
   private long getUnreservedBytes() {
-    return (limitBytes - getHeapBytes() - getMaxNativeOverheadBytes()) / MEGABYTE * MEGABYTE;
+    return (limitBytes - getHeapBytes() - getNativeOverheadBytes()) / MEGABYTE * MEGABYTE;
   }
 
   /**

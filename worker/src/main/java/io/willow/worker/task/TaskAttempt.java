@@ -55,26 +55,7 @@ final class TaskAttempt {
   private void submit(Supplier<TaskRunner> runnerFactory, TaskSizing sizing) {
     try {
       TaskRunner runner = runnerFactory.get();
-      TaskSpec spec =
-          new TaskSpec(
-              id().toString(),
-              resources().age(),
-              runner.computeMinimumBytes(sizing.maxRowBytes()),
-              sizing.privateScratchBytes(),
-              resources().demand(),
-              runner.estimateHeapShare());
-      MemoryManager memory = environment.memory();
-      long maxMinimumBytes = memory.getMaxMinimumBytes();
-      boolean isSequential = spec.getTotalMinimumBytes() > maxMinimumBytes;
-      TaskHandle<TaskResult> submitted =
-          isSequential
-              ? memory.submit(
-                  new TaskSpec(spec.name(), spec.age(), maxMinimumBytes, 0, 0)
-                      .withHeapShare(spec.heapShare()),
-                  runner::runSequentially)
-              : memory.submit(
-                  spec, task -> runner.run(new OperatorContext(task, sizing.maxRowBytes())));
-
+      TaskHandle<TaskResult> submitted = submitRun(runner, sizing);
       if (!trySetHandle(submitted)) {
         submitted.cancel();
       }
@@ -93,6 +74,29 @@ final class TaskAttempt {
     } catch (RuntimeException e) {
       outcome.completeExceptionally(e);
     }
+  }
+
+  private TaskHandle<TaskResult> submitRun(TaskRunner runner, TaskSizing sizing) {
+    MemoryManager memory = environment.memory();
+    long maxBytes = memory.getMaxMinimumBytes();
+    long minimumBytes = runner.computeMinimumBytes(sizing.maxRowBytes());
+    long scratchBytes = sizing.fitScratchBytes(maxBytes - minimumBytes);
+    if (minimumBytes + scratchBytes > maxBytes) {
+      return memory.submit(createSpec(runner, maxBytes, 0), runner::runSequentially);
+    }
+    return memory.submit(
+        createSpec(runner, minimumBytes, scratchBytes),
+        task -> runner.run(new OperatorContext(task, sizing.maxRowBytes())));
+  }
+
+  private TaskSpec createSpec(TaskRunner runner, long minimumBytes, long privateScratchBytes) {
+    return new TaskSpec(
+        id().toString(),
+        resources().age(),
+        minimumBytes,
+        privateScratchBytes,
+        resources().demand(),
+        runner.estimateHeapShare());
   }
 
   private void resubmitOrFail(TaskRunner runner, TaskSizing sizing, Throwable failure) {

@@ -24,8 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class FailoverTransport {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
   private static final int PROBE_TIMEOUT_MILLIS = 3_000;
-  private static final int PROBE_INTERVAL_MILLIS = 2_000;
-  private static final int MAX_PROBE_FAILURES = 2;
   private static final int RETRY_DELAY_MILLIS = 100;
 
   /** {@code timeoutMillis} bounds each read of the response; 0 waits indefinitely. */
@@ -101,33 +99,10 @@ final class FailoverTransport {
     }
   }
 
-  /** A frozen or unreachable coordinator closes no connection, so only probes can end the wait. */
   private InputStream openResponseWhileLive(URI url, Request request) throws IOException {
     probeCoordinator(url);
-    HttpURLConnection connection = createConnection(url, request);
-    Thread monitor = Thread.ofPlatform().daemon().start(() -> disconnectWhenDown(url, connection));
-    try {
-      return openResponse(connection, request);
-    } finally {
-      monitor.interrupt();
-    }
-  }
-
-  private void disconnectWhenDown(URI url, HttpURLConnection connection) {
-    for (int failureCount = 0; failureCount < MAX_PROBE_FAILURES; ) {
-      try {
-        Thread.sleep(PROBE_INTERVAL_MILLIS);
-        probeCoordinator(url);
-        failureCount = 0;
-      } catch (IOException probeFailure) {
-        failureCount++;
-      } catch (InterruptedException responseArrived) {
-        return;
-      }
-    }
-    if (!Thread.interrupted()) {
-      connection.disconnect();
-    }
+    return new LivenessMonitor(() -> probeCoordinator(url))
+        .openStream(() -> openResponse(createConnection(url, request), request));
   }
 
   private void probeCoordinator(URI url) throws IOException {

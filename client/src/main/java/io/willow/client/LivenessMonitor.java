@@ -1,0 +1,135 @@
+package io.willow.client;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * Waits for a coordinator without a timeout, for as long as it answers probes. A frozen or
+ * unreachable coordinator closes no connection, so only probes can end the wait.
+ */
+final class LivenessMonitor {
+  private static final int PROBE_INTERVAL_MILLIS = 2_000;
+  private static final int READ_AHEAD_BYTES = 256 << 10;
+
+  /** A request that has no response yet is repeated on another coordinator. */
+  private static final int MAX_FAILURES_BEFORE_RESPONSE = 2;
+
+  /** A partly read response cannot be repeated, so it outlasts a longer pause. */
+  private static final int MAX_FAILURES_DURING_RESPONSE = 6;
+
+  interface Probe {
+    void checkLiveness() throws IOException;
+  }
+
+  private final Probe probe;
+  private final int probeIntervalMillis;
+
+  LivenessMonitor(Probe probe) {
+    this(probe, PROBE_INTERVAL_MILLIS);
+  }
+
+  LivenessMonitor(Probe probe, int probeIntervalMillis) {
+    this.probe = probe;
+    this.probeIntervalMillis = probeIntervalMillis;
+  }
+
+  /** Returns the stream of {@code opener}. This call and each read throw if the probes fail. */
+  InputStream openStream(Callable<InputStream> opener) throws IOException {
+    return new MonitoredStream(awaitResult(startCall(opener), MAX_FAILURES_BEFORE_RESPONSE));
+  }
+
+  /**
+   * Interrupting a virtual thread closes the socket that blocks it, so the call can be cancelled.
+   */
+  private static <T> Future<T> startCall(Callable<T> call) {
+    FutureTask<T> task = new FutureTask<>(call);
+    Thread.startVirtualThread(task);
+    return task;
+  }
+
+  private <T> T awaitResult(Future<T> call, int maxFailureCount) throws IOException {
+    try {
+      for (int failureCount = 0; failureCount < maxFailureCount; ) {
+        try {
+          return call.get(probeIntervalMillis, TimeUnit.MILLISECONDS);
+        } catch (TimeoutException _) {
+          failureCount = isLive() ? 0 : failureCount + 1;
+        }
+      }
+      throw new IOException("the coordinator stopped responding");
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof RuntimeException cause) {
+        throw cause;
+      }
+      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+    } catch (CancellationException e) {
+      throw new IOException("the response is closed", e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for the coordinator");
+    } finally {
+      call.cancel(true);
+    }
+  }
+
+  private boolean isLive() {
+    try {
+      probe.checkLiveness();
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private final class MonitoredStream extends InputStream {
+    private final InputStream source;
+    private ByteBuffer chunk = ByteBuffer.allocate(0);
+    private volatile Future<byte[]> nextChunk;
+
+    MonitoredStream(InputStream source) {
+      this.source = source;
+      nextChunk = startCall(() -> source.readNBytes(READ_AHEAD_BYTES));
+    }
+
+    /** Returns false at the end of the stream. */
+    private boolean fillChunk() throws IOException {
+      if (!chunk.hasRemaining()) {
+        chunk = ByteBuffer.wrap(awaitResult(nextChunk, MAX_FAILURES_DURING_RESPONSE));
+        if (chunk.hasRemaining()) {
+          nextChunk = startCall(() -> source.readNBytes(READ_AHEAD_BYTES));
+        }
+      }
+      return chunk.hasRemaining();
+    }
+
+    @Override
+    public int read() throws IOException {
+      return fillChunk() ? Byte.toUnsignedInt(chunk.get()) : -1;
+    }
+
+    @Override
+    public int read(byte[] target, int offset, int length) throws IOException {
+      if (length > 0 && !fillChunk()) {
+        return -1;
+      }
+      int count = Math.min(length, chunk.remaining());
+      chunk.get(target, offset, count);
+      return count;
+    }
+
+    @Override
+    public void close() throws IOException {
+      nextChunk.cancel(true);
+      source.close();
+    }
+  }
+}

@@ -76,9 +76,16 @@ final class BlockDirectory {
   <T> T readBlock(BlockId blockId, BlockRead<T> read) throws IOException {
     try (BlockFileReader reader = new BlockFileReader(getFile(blockId))) {
       return read.apply(reader);
-    } catch (CorruptBlockException e) {
-      quarantineBlock(blockId);
-      corruptionListener.accept(blockId);
+    } catch (IOException e) {
+      // The JDK reports EIO, as from an unreadable sector, only as text.
+      if (e instanceof CorruptBlockException
+          || String.valueOf(e.getMessage()).contains("Input/output error")) {
+        try {
+          quarantineBlock(blockId);
+        } finally {
+          corruptionListener.accept(blockId);
+        }
+      }
       throw e;
     }
   }

@@ -84,17 +84,22 @@ public final class BlockMaintenance implements AutoCloseable {
         "list blocks",
         () -> {
           List<BlockId> page = new ArrayList<>();
-          store
-              .directory()
-              .visitBlocks(
-                  blockId -> {
-                    page.add(blockId);
-                    if (page.size() == LIST_PAGE_SIZE) {
-                      reply.accept(new WorkerEvent.BlockList(requestId, List.copyOf(page), false));
-                      page.clear();
-                    }
-                  });
-          reply.accept(new WorkerEvent.BlockList(requestId, page, true));
+          try {
+            store
+                .directory()
+                .visitBlocks(
+                    blockId -> {
+                      page.add(blockId);
+                      if (page.size() == LIST_PAGE_SIZE) {
+                        reply.accept(
+                            new WorkerEvent.BlockList(requestId, List.copyOf(page), false));
+                        page.clear();
+                      }
+                    });
+          } finally {
+            // Copies that cannot be listed count as lost, or a dead disk would never be repaired.
+            reply.accept(new WorkerEvent.BlockList(requestId, page, true));
+          }
         });
   }
 

@@ -204,6 +204,32 @@ class BlockStoreTest {
     }
   }
 
+  @Test
+  void reportsUnreadableAndUnlistableCopiesAsLost() throws Exception {
+    writeBlock(generateBytes(100), () -> {});
+    DataNode node = nodes.getFirst();
+    assertThatThrownBy(
+            () ->
+                node.blocks
+                    .directory()
+                    .readBlock(
+                        BLOCK_ID,
+                        _ -> {
+                          throw new IOException("Input/output error");
+                        }))
+        .isInstanceOf(IOException.class);
+    assertThat(node.corruptBlocks).containsExactly(BLOCK_ID);
+
+    Files.delete(node.directory.resolve("blocks"));
+    BlockingQueue<WorkerEvent> events = new LinkedBlockingQueue<>();
+    try (BlockMaintenance maintenance =
+        new BlockMaintenance(node.blocks, BlockMaintenance.DEFAULT_SCRUB_INTERVAL)) {
+      maintenance.startListing(1, events::add);
+      assertThat(events.poll(1, TimeUnit.MINUTES))
+          .isEqualTo(new WorkerEvent.BlockList(1, List.of(), true));
+    }
+  }
+
   private void flipBit(Path file, int offset) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     bytes[offset] ^= (byte) (1 << random.nextInt(8));

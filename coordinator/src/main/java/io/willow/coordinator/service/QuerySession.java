@@ -9,7 +9,6 @@ import io.willow.coordinator.driver.QueryOutput;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.rpc.data.DataClient;
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
@@ -17,7 +16,7 @@ import java.util.Optional;
 
 /** A query or export that this coordinator drives. Its snapshot and result last until it closes. */
 final class QuerySession implements AutoCloseable {
-  private static final int MAX_READ_ATTEMPTS = 5;
+  static final int MAX_READ_ATTEMPTS = 5;
 
   private final ControlAccess access;
   private final long jobId;
@@ -49,39 +48,34 @@ final class QuerySession implements AutoCloseable {
         control -> requireNonNull(control.getDrivers().findProgress(jobId)).stages());
   }
 
-  /**
-   * Copies the rows in task order. A part that is lost before its first byte was copied is
-   * recomputed. Later the copy fails, because another attempt may order its rows differently.
-   */
+  /** Copies the rows in task order. A part that cannot be read completely is recomputed. */
   void copyRows(DataClient dataClient, OutputStream target) throws IOException {
     List<QueryOutput.Part> parts = awaitOutput().parts();
     int failureCount = 0;
     for (int index = 0; index < parts.size(); ) {
       QueryOutput.Part part = parts.get(index);
-      var tracked =
-          new FilterOutputStream(target) {
-            boolean hasOutput;
-
-            @Override
-            public void write(byte[] bytes, int offset, int length) throws IOException {
-              hasOutput = true;
-              target.write(bytes, offset, length);
-            }
-          };
-      try {
-        dataClient.readResult(part.worker(), part.attemptId(), tracked);
+      PartBuffer buffer = new PartBuffer(target);
+      try (buffer) {
+        dataClient.readResult(part.worker(), part.attemptId(), buffer);
+        buffer.forwardRows();
         index++;
+        failureCount = 0;
       } catch (IOException e) {
-        if (tracked.hasOutput
+        if (buffer.isForwarding()
             || Thread.currentThread().isInterrupted()
             || ++failureCount == MAX_READ_ATTEMPTS) {
           throw e;
         }
-        access.execute(
-            control -> findDriver(control).ifPresent(driver -> driver.discardQueryPart(part)));
+        discardPart(part);
         parts = awaitOutput().parts();
       }
     }
+  }
+
+  /** Makes {@link #awaitOutput} wait for a new attempt of {@code part}. */
+  void discardPart(QueryOutput.Part part) {
+    access.execute(
+        control -> findDriver(control).ifPresent(driver -> driver.discardQueryPart(part)));
   }
 
   void markDelivered() {

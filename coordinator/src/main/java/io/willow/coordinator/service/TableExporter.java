@@ -10,6 +10,7 @@ import io.willow.coordinator.driver.QueryOutput;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.format.io.ExternalStorage;
+import io.willow.format.io.StagedFile;
 import io.willow.format.parquet.write.ParquetWriter;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.rpc.data.DataClient;
@@ -20,14 +21,24 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Copies a snapshot of a table from the workers to a directory outside the cluster. */
+/**
+ * Copies a snapshot of a table from the workers to a directory outside the cluster. No file is
+ * visible before all have been written, so a failed export can be repeated on any coordinator.
+ */
 final class TableExporter {
+  private static final Logger LOG = LoggerFactory.getLogger(TableExporter.class);
+
   private static final int CHUNK_BYTES = 4 << 20;
   private static final int CONCURRENT_FILES = 4;
 
@@ -56,22 +67,10 @@ final class TableExporter {
     String name = request.name().toLowerCase(Locale.ROOT);
     try {
       checkEmpty(request.directory());
+      storage.deleteStagedFiles(request.directory());
       JobSpec job = new JobSpec("export " + name, new JobSpec.Export(name), null, List.of(name), 0);
       try (QuerySession session = new QuerySession(access, submitter.submitQuery(job, Map.of()))) {
-        List<ExportFile> files = listExportFiles(session.awaitOutput());
-        String pattern =
-            "/part-%0" + Math.max(5, Integer.toString(files.size()).length()) + "d.parquet";
-        String directory = request.directory().replaceAll("/+$", "");
-        IntStream.range(0, files.size())
-            .boxed()
-            .gather(
-                Gatherers.mapConcurrent(
-                    CONCURRENT_FILES,
-                    index -> {
-                      writeFile(directory + pattern.formatted(index), files.get(index));
-                      return index;
-                    }))
-            .forEach(_ -> {});
+        writeWithRetries(session, request.directory().replaceAll("/+$", ""));
         session.markDelivered();
       }
     } catch (WillowException e) {
@@ -79,15 +78,70 @@ final class TableExporter {
     } catch (IOException | UncheckedIOException e) {
       throw new ApiException(
           ApiException.Kind.INTERNAL,
-          "The export of %s to %s is incomplete: %s"
-              .formatted(name, request.directory(), e.getMessage()),
+          "The export of %s to %s failed: %s".formatted(name, request.directory(), e.getMessage()),
           e);
     }
   }
 
-  private void writeFile(String location, ExportFile file) {
+  private void writeWithRetries(QuerySession session, String directory) throws IOException {
+    QueryOutput output = session.awaitOutput();
+    for (int attempt = 1; ; attempt++) {
+      try {
+        writeFiles(directory, listExportFiles(session, output));
+        return;
+      } catch (UncheckedIOException e) {
+        // If the job was cancelled, this throws the cause of the failure: the snapshot is gone.
+        QueryOutput current = session.awaitOutput();
+        if (current.equals(output) || attempt == QuerySession.MAX_READ_ATTEMPTS) {
+          throw e;
+        }
+        output = current;
+      }
+    }
+  }
+
+  private void writeFiles(String directory, List<ExportFile> files) throws IOException {
+    String pattern =
+        "/part-%0" + Math.max(5, Integer.toString(files.size()).length()) + "d.parquet";
+    NavigableMap<Integer, StagedFile> staged = new ConcurrentSkipListMap<>();
+    try {
+      IntStream.range(0, files.size())
+          .boxed()
+          .gather(
+              Gatherers.mapConcurrent(
+                  CONCURRENT_FILES,
+                  index -> {
+                    staged.put(
+                        index, stageFile(directory + pattern.formatted(index), files.get(index)));
+                    return index;
+                  }))
+          .forEach(_ -> {});
+      // While this process was paused, its client may have completed the export through another.
+      checkEmpty(directory);
+      // The first file appears last, which marks the export as complete.
+      for (StagedFile file : staged.descendingMap().values()) {
+        file.publish();
+      }
+      storage.syncDirectory(directory);
+      staged.clear();
+    } finally {
+      discardFiles(staged.values());
+    }
+  }
+
+  private static void discardFiles(Collection<StagedFile> files) {
+    try {
+      for (StagedFile file : files) {
+        file.discard();
+      }
+    } catch (IOException | WillowException e) {
+      LOG.warn("Cannot delete the files of a failed export", e);
+    }
+  }
+
+  private StagedFile stageFile(String location, ExportFile file) {
     try (InputStream content = new ProducerStream(file.producer())) {
-      storage.writeFile(location, content, file.sizeBytes());
+      return storage.stageFile(location, content, file.sizeBytes());
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
@@ -95,7 +149,7 @@ final class TableExporter {
 
   private record ExportFile(long sizeBytes, ProducerStream.Producer producer) {}
 
-  private List<ExportFile> listExportFiles(QueryOutput output) {
+  private List<ExportFile> listExportFiles(QuerySession session, QueryOutput output) {
     PreparedJob.ExportFiles export = (PreparedJob.ExportFiles) output.result();
     List<ExportFile> files = new ArrayList<>();
     for (TableVersion.Block block : export.blocks()) {
@@ -105,10 +159,7 @@ final class TableExporter {
       for (WrittenBlock block : part.blocks()) {
         files.add(
             new ExportFile(
-                block.sizeBytes(),
-                target ->
-                    dataClient.readBlock(
-                        part.worker(), block.blockId(), 0, block.sizeBytes(), target)));
+                block.sizeBytes(), target -> copyTemporaryBlock(session, part, block, target)));
       }
     }
     if (files.isEmpty()) {
@@ -116,6 +167,19 @@ final class TableExporter {
       files.add(new ExportFile(emptyFile.length, target -> target.write(emptyFile)));
     }
     return files;
+  }
+
+  private void copyTemporaryBlock(
+      QuerySession session, QueryOutput.Part part, WrittenBlock block, OutputStream target)
+      throws IOException {
+    try {
+      dataClient.readBlock(part.worker(), block.blockId(), 0, block.sizeBytes(), target);
+    } catch (IOException e) {
+      if (!Thread.currentThread().isInterrupted()) {
+        session.discardPart(part);
+      }
+      throw e;
+    }
   }
 
   /** Each chunk can come from another replica, so the copy survives a worker's failure. */

@@ -81,8 +81,19 @@ public final class ExternalStorage implements FileStore {
   }
 
   @Override
-  public void writeFile(String location, InputStream content, long length) throws IOException {
-    getStore(location).writeFile(location, content, length);
+  public StagedFile stageFile(String location, InputStream content, long length)
+      throws IOException {
+    return getStore(location).stageFile(location, content, length);
+  }
+
+  @Override
+  public void deleteStagedFiles(String directory) throws IOException {
+    getStore(directory).deleteStagedFiles(directory);
+  }
+
+  @Override
+  public void syncDirectory(String directory) throws IOException {
+    getStore(directory).syncDirectory(directory);
   }
 
   static WillowException newNotAllowedError(String location, List<?> allowedPaths) {

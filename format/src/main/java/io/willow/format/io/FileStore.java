@@ -24,8 +24,16 @@ public interface FileStore extends FileOpener {
   /** Throws {@code PERMISSION_DENIED} unless {@code location} is under an allowed path. */
   void checkAllowed(String location) throws IOException;
 
-  /** Atomically creates or replaces the file at {@code location}, and its parent directories. */
-  void writeFile(String location, InputStream content, long length) throws IOException;
+  /**
+   * Writes the content of a future file at {@code location}, and creates its parent directories.
+   */
+  StagedFile stageFile(String location, InputStream content, long length) throws IOException;
+
+  /** Deletes the staged files that a failed process has left in {@code directory}. */
+  default void deleteStagedFiles(String directory) throws IOException {}
+
+  /** Makes the publication of the files in {@code directory} durable. */
+  default void syncDirectory(String directory) throws IOException {}
 
   /**
    * Throws if {@code name} is the transaction log that says which files at {@code location} count.

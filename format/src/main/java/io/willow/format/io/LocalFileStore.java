@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
 import java.nio.file.FileVisitResult;
@@ -27,6 +28,7 @@ import java.util.UUID;
 /** The local files beneath a set of allowed paths. Symbolic links cannot lead out of them. */
 final class LocalFileStore implements FileStore {
   private static final int MAX_DIRECTORY_DEPTH = 64;
+  private static final String STAGED_PREFIX = ".willow-staged-";
 
   private final List<Path> allowedPaths;
 
@@ -47,7 +49,7 @@ final class LocalFileStore implements FileStore {
   @Override
   public List<DataFile> listFiles(String location) throws IOException {
     Path root = Path.of(normalizeLocation(location));
-    if (!Files.exists(resolveAllowed(root))) {
+    if (Files.notExists(resolveAllowed(root))) {
       throw new WillowException(ErrorCode.FILE_NOT_FOUND, "Path " + root + " does not exist");
     }
     List<DataFile> files = new ArrayList<>();
@@ -92,9 +94,10 @@ final class LocalFileStore implements FileStore {
   }
 
   @Override
-  public void writeFile(String location, InputStream content, long length) throws IOException {
+  public StagedFile stageFile(String location, InputStream content, long length)
+      throws IOException {
     Path path = resolveAllowed(Path.of(location));
-    Path temporaryPath = path.resolveSibling("." + UUID.randomUUID() + ".tmp");
+    Path temporaryPath = path.resolveSibling(STAGED_PREFIX + UUID.randomUUID());
     try {
       Files.createDirectories(path.getParent());
       try (FileChannel channel =
@@ -107,14 +110,51 @@ final class LocalFileStore implements FileStore {
         }
         channel.force(true);
       }
-      Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-      try (FileChannel directory = FileChannel.open(path.getParent())) {
-        directory.force(true);
-      }
+      return new TemporaryFile(temporaryPath, path);
     } catch (AccessDeniedException e) {
       throw new WillowException(ErrorCode.PERMISSION_DENIED, "No permission to write " + path, e);
-    } finally {
+    } catch (IOException | RuntimeException e) {
       Files.deleteIfExists(temporaryPath);
+      throw e;
+    }
+  }
+
+  private static final class TemporaryFile implements StagedFile {
+    private final Path finalPath;
+    private Path path;
+
+    TemporaryFile(Path path, Path finalPath) {
+      this.path = path;
+      this.finalPath = finalPath;
+    }
+
+    @Override
+    public void publish() throws IOException {
+      path = Files.move(path, finalPath, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void discard() throws IOException {
+      Files.deleteIfExists(path);
+    }
+  }
+
+  @Override
+  public void deleteStagedFiles(String directory) throws IOException {
+    Path path = resolveAllowed(Path.of(directory));
+    if (Files.isDirectory(path)) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(path, STAGED_PREFIX + "*")) {
+        for (Path file : files) {
+          Files.deleteIfExists(file);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void syncDirectory(String directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(resolveAllowed(Path.of(directory)))) {
+      channel.force(true);
     }
   }
 

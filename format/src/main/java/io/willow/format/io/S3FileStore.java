@@ -210,54 +210,75 @@ final class S3FileStore implements FileStore {
     }
   }
 
+  /** A multipart upload is invisible until it is completed. */
   @Override
-  public void writeFile(String location, InputStream content, long length) throws IOException {
+  public StagedFile stageFile(String location, InputStream content, long length)
+      throws IOException {
     checkAllowed(location);
-    if (length <= PART_BYTES) {
-      byte[] body = IOUtils.readFully(content, (int) length);
-      send(
-          location, newRequest(location).method(HttpMethod.PUT).requestBody(body)::responseAsBytes);
-      return;
-    }
     Request start = newRequest(location).query("uploads").method(HttpMethod.POST);
-    String uploadId = send(location, start::responseAsXml).content("UploadId");
-    Supplier<Request> requests = () -> newRequest(location).query("uploadId", uploadId);
+    Upload upload = new Upload(location, send(location, start::responseAsXml).content("UploadId"));
     try {
-      uploadParts(location, requests, content, length);
+      upload.uploadParts(content, length);
+      return upload;
     } catch (IOException | RuntimeException e) {
-      send(location, requests.get().method(HttpMethod.DELETE)::response);
+      upload.discard();
       throw e;
     }
   }
 
   /** The library's multipart stream buffers without bound and commits whatever it was given. */
-  private static void uploadParts(
-      String location, Supplier<Request> requests, InputStream content, long length)
-      throws IOException {
-    Xml parts = Xml.create("CompleteMultipartUpload");
-    for (long offset = 0; offset < length; offset += PART_BYTES) {
-      String partNumber = Long.toString(offset / PART_BYTES + 1);
-      byte[] body = IOUtils.readFully(content, (int) Math.min(PART_BYTES, length - offset));
-      Request upload =
-          requests.get().query("partNumber", partNumber).method(HttpMethod.PUT).requestBody(body);
-      String tag =
-          send(location, () -> upload.responseExpectStatusCode(HTTP_OK))
-              .firstHeader("ETag")
-              .orElseThrow();
-      Xml part = parts.element("Part");
-      part.element("PartNumber").content(partNumber);
-      part.element("ETag").content(tag);
+  private final class Upload implements StagedFile {
+    private final String location;
+    private final String uploadId;
+    private final Xml parts = Xml.create("CompleteMultipartUpload");
+    private boolean isPublished;
+
+    Upload(String location, String uploadId) {
+      this.location = location;
+      this.uploadId = uploadId;
     }
-    Request completion =
-        requests
-            .get()
-            .method(HttpMethod.POST)
-            .header("Content-Type", "application/xml")
-            .requestBody(parts.toString());
-    // This request reports some failures in the body of a 200 response.
-    XmlElement result = send(location, completion::responseAsXml);
-    if (result.name().equals("Error")) {
-      throw new IOException("Cannot complete the upload of " + location + ": " + result);
+
+    private Request newUploadRequest(HttpMethod method) {
+      return newRequest(location).query("uploadId", uploadId).method(method);
+    }
+
+    void uploadParts(InputStream content, long length) throws IOException {
+      for (long offset = 0; offset == 0 || offset < length; offset += PART_BYTES) {
+        String partNumber = Long.toString(offset / PART_BYTES + 1);
+        byte[] body = IOUtils.readFully(content, (int) Math.min(PART_BYTES, length - offset));
+        Request upload =
+            newUploadRequest(HttpMethod.PUT).query("partNumber", partNumber).requestBody(body);
+        String tag =
+            send(location, () -> upload.responseExpectStatusCode(HTTP_OK))
+                .firstHeader("ETag")
+                .orElseThrow();
+        Xml part = parts.element("Part");
+        part.element("PartNumber").content(partNumber);
+        part.element("ETag").content(tag);
+      }
+    }
+
+    @Override
+    public void publish() throws IOException {
+      Request completion =
+          newUploadRequest(HttpMethod.POST)
+              .header("Content-Type", "application/xml")
+              .requestBody(parts.toString());
+      // This request reports some failures in the body of a 200 response.
+      XmlElement result = send(location, completion::responseAsXml);
+      if (result.name().equals("Error")) {
+        throw new IOException("Cannot complete the upload of " + location + ": " + result);
+      }
+      isPublished = true;
+    }
+
+    @Override
+    public void discard() throws IOException {
+      Request deletion =
+          isPublished
+              ? newRequest(location).method(HttpMethod.DELETE)
+              : newUploadRequest(HttpMethod.DELETE);
+      send(location, deletion::response);
     }
   }
 

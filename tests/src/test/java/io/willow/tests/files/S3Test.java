@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.format.io.ExternalStorage;
+import io.willow.format.io.StagedFile;
 import io.willow.plan.DataFile;
 import io.willow.tests.DuckDbOracle;
 import io.willow.tests.TestCluster;
@@ -75,6 +76,17 @@ class S3Test {
   }
 
   @Test
+  void stagedObjectIsVisibleOnlyBetweenPublishAndDiscard() throws IOException {
+    StagedFile file =
+        storage.stageFile(ROOT + "/staged/a", new ByteArrayInputStream(new byte[9]), 9);
+    assertThat(storage.listFiles(ROOT + "/staged")).isEmpty();
+    file.publish();
+    assertThat(storage.listFiles(ROOT + "/staged")).hasSize(1);
+    file.discard();
+    assertThat(storage.listFiles(ROOT + "/staged")).isEmpty();
+  }
+
+  @Test
   void attachesMoreObjectsThanOneListingPageHolds() throws IOException {
     for (int index = 0; index < 1100; index++) {
       writeObject("/many/city=Köln a+b&c/day=" + index % 2 + "/" + index + ".csv", "n\n" + index);
@@ -105,6 +117,6 @@ class S3Test {
 
   private static void writeObject(String path, String text) throws IOException {
     byte[] bytes = text.getBytes(UTF_8);
-    storage.writeFile(ROOT + path, new ByteArrayInputStream(bytes), bytes.length);
+    storage.stageFile(ROOT + path, new ByteArrayInputStream(bytes), bytes.length).publish();
   }
 }

@@ -21,6 +21,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -83,8 +84,13 @@ public final class JobOrdering {
 
   private final List<Node> orderedNodes;
 
-  /** {@code storedViewInputs} has the names that each view of the catalog reads. */
-  public JobOrdering(RunRequest request, Map<String, List<String>> storedViewInputs) {
+  private final Map<String, List<String>> earlierViewInputs;
+
+  /**
+   * {@code viewLoader} returns the inputs of the views, of earlier runs, behind the given names.
+   */
+  public JobOrdering(
+      RunRequest request, Function<List<String>, Map<String, List<String>>> viewLoader) {
     List<Node> nodes =
         request.jobs().parallelStream()
             .flatMap(source -> parseScript(source, request.parameters()).stream())
@@ -92,7 +98,9 @@ public final class JobOrdering {
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).index = index;
     }
-    addEdges(nodes, storedViewInputs);
+    earlierViewInputs =
+        viewLoader.apply(nodes.stream().flatMap(node -> node.summary.inputs().stream()).toList());
+    addEdges(nodes, earlierViewInputs);
     orderedNodes = sortTopologically(nodes);
   }
 
@@ -163,17 +171,13 @@ public final class JobOrdering {
       }
     }
     for (Node reader : nodes) {
-      for (String input : expandViews(reader.summary.inputs(), viewInputs)) {
+      for (String input : Catalog.expandViews(reader.summary.inputs(), viewInputs)) {
         NavigableMap<Integer, Node> writers = writersByTable.get(input);
         if (writers != null && !input.equals(reader.summary.target())) {
           addReader(reader, writers);
         }
       }
     }
-  }
-
-  private static Set<String> expandViews(List<String> names, Map<String, List<String>> viewInputs) {
-    return Catalog.expandViews(names, name -> viewInputs.getOrDefault(name, List.of()));
   }
 
   private static void addReader(Node reader, NavigableMap<Integer, Node> writers) {
@@ -264,15 +268,18 @@ public final class JobOrdering {
               .max()
               .orElse(0);
     }
-    return orderedNodes.stream()
-        .map(
-            node ->
-                new JobSpec(
-                    node.getName(),
-                    node.statement,
-                    node.summary.target(),
-                    node.listLockedInputs(),
-                    node.downstreamBytes))
-        .toList();
+    // A job must lock the tables behind its views as they are defined at its position in the order.
+    Map<String, List<String>> viewInputs = new HashMap<>(earlierViewInputs);
+    List<JobSpec> specs = new ArrayList<>();
+    for (Node node : orderedNodes) {
+      List<String> inputs = List.copyOf(Catalog.expandViews(node.listLockedInputs(), viewInputs));
+      specs.add(
+          new JobSpec(
+              node.getName(), node.statement, node.summary.target(), inputs, node.downstreamBytes));
+      if (node.summary.createsView()) {
+        viewInputs.put(node.getName(), node.summary.inputs());
+      }
+    }
+    return specs;
   }
 }

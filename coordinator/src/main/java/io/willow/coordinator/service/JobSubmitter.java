@@ -36,9 +36,11 @@ final class JobSubmitter {
   private static final int MAX_ID_LENGTH = 200;
 
   private final ControlAccess access;
+  private final ViewResolver views;
 
   JobSubmitter(ControlAccess access) {
     this.access = access;
+    views = new ViewResolver(access);
   }
 
   void submitRun(RunRequest request) {
@@ -67,10 +69,7 @@ final class JobSubmitter {
         spec,
         request.jobs().size(),
         () -> {
-          JobOrdering ordering =
-              new JobOrdering(
-                  request,
-                  access.readLatest(control -> control.getState().catalog().listViewInputs()));
+          JobOrdering ordering = new JobOrdering(request, views::loadViewInputs);
           return access.call(
               control ->
                   ordering.createSpecs(
@@ -91,7 +90,7 @@ final class JobSubmitter {
             INTERACTIVE_PRIORITY,
             parameters,
             RunSpec.NO_OWNER);
-    long jobId = submitJobs(spec, 1, () -> List.of(job));
+    long jobId = submitJobs(spec, 1, () -> List.of(views.expandInputs(job)));
     JobOutcome outcome =
         access.waitForValue(
             control -> Optional.ofNullable(control.getState().jobs().getJob(jobId).outcome()));

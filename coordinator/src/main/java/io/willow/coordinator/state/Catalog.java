@@ -82,14 +82,8 @@ public final class Catalog {
     return Collections.unmodifiableSet(blocksByWorker.getOrDefault(workerId, Set.of()));
   }
 
-  /** Returns the names that each view reads directly. */
-  public Map<String, List<String>> listViewInputs() {
-    return currentVersionIds.keySet().stream()
-        .filter(name -> !getViewInputs(name).isEmpty())
-        .collect(Collectors.toMap(name -> name, this::getViewInputs));
-  }
-
-  private List<String> getViewInputs(String name) {
+  /** Returns the names that the view {@code name} reads directly; empty for any other name. */
+  public List<String> getViewInputs(String name) {
     TableVersion table = findTable(name);
     return table != null && table.definition() instanceof TableDefinition.View view
         ? view.referencedTables()
@@ -101,6 +95,11 @@ public final class Catalog {
   }
 
   /** Returns {@code names} and every name that they reach through views. */
+  public static Set<String> expandViews(
+      Collection<String> names, Map<String, List<String>> viewInputs) {
+    return expandViews(names, name -> viewInputs.getOrDefault(name, List.of()));
+  }
+
   public static Set<String> expandViews(
       Collection<String> names, Function<String, List<String>> viewInputs) {
     Set<String> expanded = new TreeSet<>();

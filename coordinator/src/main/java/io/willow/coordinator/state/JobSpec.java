@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,10 @@ public record JobSpec(
   /** Returns the key of the job's size on its last run. A collision only affects the job order. */
   public long getProfileKey() {
     return name.hashCode();
+  }
+
+  public JobSpec withInputs(Collection<String> names) {
+    return new JobSpec(name, statement, target, List.copyOf(names), downstreamBytes);
   }
 
   public String describeStatement() {

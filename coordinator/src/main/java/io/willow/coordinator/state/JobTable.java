@@ -111,6 +111,10 @@ public final class JobTable {
     return blockerId == null ? null : getJob(blockerId);
   }
 
+  public List<Job> listUnfinishedWriters(String table) {
+    return locks.getWriters(table).stream().map(this::getJob).toList();
+  }
+
   public boolean isReady(Job job) {
     return job.getState() == JobState.QUEUED && findBlocker(job) == null;
   }
@@ -124,9 +128,7 @@ public final class JobTable {
     Run run = new Run(spec, nextJobId, jobSpecs.size(), jobSpecs.size(), timeMillis, timeMillis);
     runs.put(spec.id(), run);
     for (JobSpec job : jobSpecs) {
-      List<String> inputs = List.copyOf(catalog.expandViews(job.inputs()));
-      JobSpec expanded =
-          new JobSpec(job.name(), job.statement(), job.target(), inputs, job.downstreamBytes());
+      JobSpec expanded = job.withInputs(catalog.expandViews(job.inputs()));
       addJob(new Job(nextJobId++, spec.id(), expanded, null, null, 0, 0));
     }
     listener.onRunSubmitted(run);

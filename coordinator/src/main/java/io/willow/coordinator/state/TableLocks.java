@@ -27,6 +27,10 @@ final class TableLocks {
     }
   }
 
+  NavigableSet<Long> getWriters(String table) {
+    return getQueue(writers, table);
+  }
+
   /** Returns the id of an earlier job for which {@code job} waits, or null. */
   @Nullable Long findBlocker(Job job) {
     for (String input : job.spec().inputs()) {

@@ -111,7 +111,8 @@ class JobOrderingTest {
                 index -> new RunRequest.JobSource(sourceName.apply(index), statements.get(index)))
             .toList();
     return new JobOrdering(
-            new RunRequest("run", sources, 0, 0, Map.of()), Map.of("stored_view", List.of("t")))
+            new RunRequest("run", sources, 0, 0, Map.of()),
+            _ -> Map.of("stored_view", List.of("t")))
         .createSpecs(_ -> 1_000);
   }
 }

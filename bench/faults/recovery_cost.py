@@ -6,13 +6,15 @@ and the cgroup v1 cpu controller.
 
 import argparse
 import json
+import os
 import re
 import tempfile
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
+from typing import Any
 
 from faults.deployment import Deployment, Node
 from faults.history import History
@@ -38,6 +40,25 @@ def limit_cpu(node: Node, core_fraction: float) -> Iterator[None]:
         for pid in (directory / "cgroup.procs").read_text().split():
             (directory.parent / "cgroup.procs").write_text(pid)
         directory.rmdir()
+
+
+def read_cpu_seconds(node: Node) -> float:
+    fields = Path(f"/proc/{node.read_pid()}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
+def sample_busy_cores(workers: list[Node], run: Future[Any]) -> list[float]:
+    """Return the workers' CPU seconds in each second of `run`, which tells repeated work from idle time."""
+    totals = {worker.id: read_cpu_seconds(worker) for worker in workers}
+    samples = []
+    while not run.done():
+        time.sleep(1)
+        previous_total = sum(totals.values())
+        for worker in workers:
+            with suppress(FileNotFoundError, ProcessLookupError):
+                totals[worker.id] = read_cpu_seconds(worker)
+        samples.append(round(sum(totals.values()) - previous_total, 1))
+    return samples
 
 
 def list_stages(client: RestClient) -> Iterator[tuple[tuple[str, int], dict[str, int]]]:
@@ -70,6 +91,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("fault", choices=["none", "kill-worker", "freeze-worker", "kill-leader"])
     parser.add_argument("--workload", type=Path, required=True, metavar="DIR")
+    parser.add_argument("--out", type=Path, metavar="DIR", help="a new directory that keeps the data and logs")
     parser.add_argument("--at", type=float, default=20, help="seconds from submission to the fault, which is permanent")
     parser.add_argument("--workers", type=int, default=10)
     parser.add_argument("--worker-memory-mib", type=int, default=1024)
@@ -77,14 +99,16 @@ def main() -> None:
     arguments = parser.parse_args()
     settings = ClusterSettings(arguments.workers, arguments.worker_memory_mib, 1)
     with ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        directory = arguments.out or Path(stack.enter_context(tempfile.TemporaryDirectory()))
         deployment = stack.enter_context(Deployment(directory, settings, [arguments.workload]))
         client = RestClient(deployment.cluster.directory, History(directory / "history.jsonl"))
         workers = deployment.list_workers()
         for worker in workers:
             stack.enter_context(limit_cpu(worker, arguments.worker_cpu))
         deployment.cluster.attach_tables(arguments.workload)
-        run = stack.enter_context(ThreadPoolExecutor()).submit(deployment.cluster.run_jobs, arguments.workload / "jobs")
+        executor = stack.enter_context(ThreadPoolExecutor())
+        run = executor.submit(deployment.cluster.run_jobs, arguments.workload / "jobs")
+        busy_cores = executor.submit(sample_busy_cores, workers, run)
         time.sleep(arguments.at)
         result: dict[str, object] = {"fault": arguments.fault}
         if arguments.fault == "kill-worker":
@@ -94,8 +118,9 @@ def main() -> None:
         elif arguments.fault == "kill-leader":
             result |= kill_leader(deployment, client)
         report = run.result()
-    result |= {name: report[name] for name in ("seconds", "task_retry_count", "spilled_bytes")}
+    result |= {name: report[name] for name in ("seconds", "task_retry_count", "speculative_task_count", "spilled_bytes")}
     result["failed_job_count"] = sum(job["state"] != "committed" for job in report["jobs"])
+    result |= {"cpu_seconds": round(sum(busy_cores.result())), "busy_cores": busy_cores.result()}
     print(json.dumps(result))
 
 

@@ -289,6 +289,7 @@ components:
         data_dir: { type: string }
         url: { type: string }
         load: { oneOf: [{ $ref: "#/components/schemas/WorkerLoad" }, { type: "null" }] }
+        wait_reason: { type: [string, "null"] }
     QueryRequest:
       type: object
       required: [id, sql]
@@ -308,6 +309,7 @@ components:
         shrink_count: { type: integer, format: int64 }
         pause_count: { type: integer, format: int64 }
         task_retry_count: { type: integer, format: int64 }
+        speculative_task_count: { type: integer, format: int64 }
     WorkerUsage:
       type: object
       properties:

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param url a coordinator's HTTP base URL, or a worker's {@code tcp://host:port}
  * @param load null for a coordinator and for a worker that has not reported
+ * @param waitReason why a coordinator whose process answers is not up yet
  */
 public record NodeStatus(
     String id,
@@ -17,7 +18,8 @@ public record NodeStatus(
     long pid,
     String dataDir,
     String url,
-    @Nullable WorkerLoad load) {
+    @Nullable WorkerLoad load,
+    @Nullable String waitReason) {
   public enum Role {
     COORDINATOR,
     WORKER

@@ -7,6 +7,8 @@ import java.util.List;
  *
  * @param seconds the time from submission to the run's end, or to now
  * @param shrinkCount how often a task gave memory back or was refused more
+ * @param taskRetryCount attempts that replaced a failed attempt or lost output
+ * @param speculativeTaskCount attempts that duplicated a slow one on an idle core
  */
 public record RunReport(
     String id,
@@ -17,7 +19,8 @@ public record RunReport(
     long spilledBytes,
     long shrinkCount,
     long pauseCount,
-    long taskRetryCount) {
+    long taskRetryCount,
+    long speculativeTaskCount) {
   /** {@code meanActiveTasks} is the mean number of tasks that processed rows in each second. */
   public record WorkerUsage(
       String id, long poolBytes, long peakGrantedBytes, double meanActiveTasks) {}

@@ -47,9 +47,21 @@ final class ClusterCommand {
       @Mixin ClusterOption cluster,
       @Parameters(paramLabel = "ID") String id,
       @Option(names = "--no-wait", description = "Do not wait until the node is ready.")
-          boolean noWait)
+          boolean noWait,
+      @Option(
+              names = "--force-rejoin",
+              description =
+                  "Let a waiting coordinator rejoin with the logs that remain. This can lose"
+                      + " commits; see docs/operations.md.")
+          boolean forceRejoin)
       throws IOException, InterruptedException {
     HostLauncher launcher = new HostLauncher(cluster.getDirectory());
+    if (forceRejoin) {
+      launcher.forceRejoin(id);
+      System.err.println(
+          id + " started; 'cluster status' shows whether a coordinator still waits.");
+      return;
+    }
     launcher.stopNode(id);
     List<String> startedIds = launcher.startNodes(List.of(id));
     if (!launcher.canBecomeReady(id)) {

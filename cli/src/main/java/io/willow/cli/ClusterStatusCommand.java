@@ -104,6 +104,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
               .orElse(""));
     }
     System.out.print(table.render());
+    status.nodes().stream()
+        .filter(node -> node.waitReason() != null)
+        .forEach(node -> System.out.println(node.id() + ": " + node.waitReason()));
     if (status.underReplicatedFileCount() > 0) {
       System.out.println(status.underReplicatedFileCount() + " files await repair.");
     }

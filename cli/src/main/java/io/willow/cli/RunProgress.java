@@ -38,14 +38,15 @@ final class RunProgress {
         System.err.printf(
             Locale.ROOT,
             "%d of %d jobs committed in %.1f s: %d shrinks, %s spilled, %d pauses, %d task"
-                + " retries%n",
+                + " retries, %d speculative tasks%n",
             countJobs(report, JobState.COMMITTED),
             report.jobs().size(),
             report.seconds(),
             report.shrinkCount(),
             ByteSizes.formatSize(report.spilledBytes()),
             report.pauseCount(),
-            report.taskRetryCount());
+            report.taskRetryCount(),
+            report.speculativeTaskCount());
         return report;
       }
       if (pollCount % POLLS_PER_SUMMARY == 0) {

@@ -5,6 +5,7 @@ import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.leader.BlockInventory;
 import io.willow.coordinator.leader.BlockRepairer;
 import io.willow.coordinator.leader.JobDispatcher;
+import io.willow.coordinator.leader.WorkerReachability;
 import io.willow.coordinator.membership.WorkerChannel;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
@@ -75,6 +76,7 @@ public final class ControlPlane {
   private final int unshardedJobCount;
   private final ControlContext context;
   private final DriverManager drivers;
+  private final WorkerReachability reachability;
   private @Nullable LeaderRole leader;
   private boolean isCaughtUp;
   private boolean isRegistering;
@@ -103,6 +105,7 @@ public final class ControlPlane {
             maxTaskBytes,
             pushMergePolicy,
             predictor);
+    reachability = new WorkerReachability(context);
     drivers =
         new DriverManager(context, environment.preparer(), environment.observer()::onProgress);
   }
@@ -146,6 +149,7 @@ public final class ControlPlane {
     }
     context.proposer().resendIfOverdue();
     context.workers().detectFailures();
+    reachability.onTick();
     drivers.onTick();
     updateRole();
     runIfLeader(
@@ -164,7 +168,7 @@ public final class ControlPlane {
     } else if (leader == null) {
       leader =
           new LeaderRole(
-              new JobDispatcher(context, environment.log(), unshardedJobCount),
+              new JobDispatcher(context, environment.log(), reachability, unshardedJobCount),
               new BlockInventory(context, environment.random()),
               new BlockRepairer(context));
     }
@@ -280,6 +284,13 @@ public final class ControlPlane {
     @Override
     public void onRunFinished(Run run) {
       environment.observer().onRunFinished(run);
+    }
+
+    @Override
+    public void onReachabilityReport(Command.ReportReachableWorkers report) {
+      if (isCaughtUp) {
+        reachability.onReport(report);
+      }
     }
 
     @Override

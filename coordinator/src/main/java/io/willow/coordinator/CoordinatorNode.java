@@ -12,6 +12,7 @@ import io.willow.coordinator.raft.RaftNode;
 import io.willow.coordinator.runtime.ReplicatedLog;
 import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.coordinator.service.BlockFile;
+import io.willow.coordinator.service.ClusterReporter;
 import io.willow.coordinator.service.ControlAccess;
 import io.willow.coordinator.service.CoordinatorService;
 import io.willow.coordinator.service.TaskInspector;
@@ -39,7 +40,6 @@ import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.PushMergePolicy;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
@@ -78,16 +78,6 @@ public final class CoordinatorNode implements AutoCloseable {
   /** {@code failureHandler} receives errors after which the node must not continue. */
   public CoordinatorNode(NodeConfig config, Consumer<Throwable> failureHandler) throws IOException {
     this.config = config;
-    Path raftDirectory = config.dataDirectory().resolve("raft");
-    if (config.coordinators().size() == 1
-        && !config.getBoolean("bootstrap")
-        && !Files.exists(raftDirectory)) {
-      // An empty catalog would let garbage collection delete every stored file.
-      throw new IOException(
-          raftDirectory
-              + " is missing, and there is no other coordinator to recover the catalog from."
-              + " Restore it from a backup, or create a new cluster");
-    }
     loop = new ThreadEventLoop(failureHandler);
     transport = Transport.create(config);
     dataClient = new DataClient(transport);
@@ -107,9 +97,10 @@ public final class CoordinatorNode implements AutoCloseable {
             new RaftNode.Options(
                 config.nodeId(),
                 config.coordinators().stream().map(CoordinatorAddress::id).toList(),
-                raftDirectory,
+                config.dataDirectory().resolve("raft"),
                 Math.toIntExact(
-                    config.getLong("coordinator.snapshot-interval", DEFAULT_SNAPSHOT_INTERVAL))),
+                    config.getLong("coordinator.snapshot-interval", DEFAULT_SNAPSHOT_INTERVAL)),
+                getStartMode(config)),
             peers,
             bridge);
     Members.Coordinator self =
@@ -138,6 +129,15 @@ public final class CoordinatorNode implements AutoCloseable {
     inspector = new TaskInspector(access);
   }
 
+  private static RaftNode.StartMode getStartMode(NodeConfig config) {
+    if (config.getBoolean("force-rejoin")) {
+      return RaftNode.StartMode.FORCE_REJOIN;
+    }
+    return config.getBoolean("bootstrap")
+        ? RaftNode.StartMode.BOOTSTRAP
+        : RaftNode.StartMode.REJOIN;
+  }
+
   public void start() throws IOException {
     CoordinatorAddress self =
         config.coordinators().stream()
@@ -157,7 +157,14 @@ public final class CoordinatorNode implements AutoCloseable {
     Path keystore = config.tlsKeystore();
     CoordinatorApi service =
         new CoordinatorService(
-            config, access, telemetry, inspector, peers, dataClient, storage, files);
+            new ClusterReporter(access, peers, config, this::getReadiness),
+            access,
+            telemetry,
+            inspector,
+            peers,
+            dataClient,
+            storage,
+            files);
     servers.push(
         HttpEndpoint.start(
             new InetSocketAddress(config.host(), self.httpPort()),
@@ -196,13 +203,21 @@ public final class CoordinatorNode implements AutoCloseable {
     }
   }
 
+  private PeerReply.Readiness getReadiness() {
+    String waitReason = isServing ? raft.getRejoinWaitReason() : "Starting";
+    if (waitReason == null && access.call(control -> control.findLeaderId() == null)) {
+      waitReason =
+          raft.getLeaderId() == null
+              ? "Waiting for a majority of coordinators to elect a leader"
+              : "Catching up with the leader's log";
+    }
+    return new PeerReply.Readiness(config.nodeId(), waitReason);
+  }
+
   private PeerReply handlePeerRequest(PeerRequest request) throws IOException {
     return switch (request) {
       case PeerRequest.Raft call -> new PeerReply.Raft(raft.handleRequest(call.request()));
-      case PeerRequest.CheckReady _ ->
-          isServing && access.call(control -> control.findLeaderId() != null)
-              ? new PeerReply.Ready(config.nodeId())
-              : new PeerReply.Failure("not ready");
+      case PeerRequest.CheckReady _ -> getReadiness();
       case PeerRequest.ListProgress _ ->
           new PeerReply.Progress(access.call(control -> control.getDrivers().listProgress()));
       case PeerRequest.GetProgress get ->

@@ -38,6 +38,7 @@ public final class TestCluster implements AutoCloseable {
 
   public record CommandResult(int exitCode, String output, String errors) {}
 
+  private final Map<String, String> environment = new HashMap<>();
   private final Path rootDirectory;
   private final WillowClient client;
 
@@ -65,6 +66,11 @@ public final class TestCluster implements AutoCloseable {
   /** Starts a cluster with the given options of {@code cluster up}. */
   public static TestCluster start(String... options) {
     return new TestCluster(_ -> {}, options);
+  }
+
+  /** Starts a cluster whose processes have additional environment variables. */
+  public static TestCluster start(Map<String, String> environment, String... options) {
+    return new TestCluster(cluster -> cluster.environment.putAll(environment), options);
   }
 
   /** Starts the stopped cluster in the directory {@code cluster} of a tar archive. */
@@ -120,6 +126,14 @@ public final class TestCluster implements AutoCloseable {
     return client;
   }
 
+  /** Returns the processes of the nodes whose id starts with {@code idPrefix}. */
+  public List<ProcessHandle> listProcesses(String idPrefix) {
+    return client.getClusterStatus().nodes().stream()
+        .filter(node -> node.id().startsWith(idPrefix))
+        .map(node -> ProcessHandle.of(node.pid()).orElseThrow())
+        .toList();
+  }
+
   /** Runs bin/willow, requires success and returns its standard output. */
   public String runCommand(Object... arguments) {
     CommandResult result = tryCommand(arguments);
@@ -135,6 +149,7 @@ public final class TestCluster implements AutoCloseable {
             Stream.concat(Stream.of(HOME.resolve("bin/willow")), Stream.of(arguments))
                 .map(Object::toString)
                 .toList());
+    builder.environment().putAll(environment);
     builder.environment().put("WILLOW_CLUSTER", getDirectory().toString());
     // Maven's package phase has built the jars; a nested build would replace them under this JVM.
     builder.environment().put("WILLOW_SKIP_BUILD", "1");

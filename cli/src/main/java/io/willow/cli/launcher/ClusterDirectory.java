@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The files of a cluster on one host. Configuration and logs are outside the nodes' data
@@ -87,6 +89,28 @@ public record ClusterDirectory(Path path) {
     Files.writeString(temporaryFile, content, StandardOpenOption.SYNC);
     Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     syncPath(directory);
+  }
+
+  static void deleteTree(Path root) throws IOException {
+    if (Files.exists(root)) {
+      try (Stream<Path> paths = Files.walk(root)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
+      }
+    }
+  }
+
+  /** Deletes what a killed worker has spilled. The directory may be a link or a mount point. */
+  void deleteSpillFiles(String nodeId) throws IOException {
+    Path spillDirectory = getDataDirectory(nodeId).resolve("spill");
+    if (Files.exists(spillDirectory)) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(spillDirectory, "*.spill")) {
+        for (Path file : files) {
+          Files.delete(file);
+        }
+      }
+    }
   }
 
   static void syncPath(Path path) throws IOException {

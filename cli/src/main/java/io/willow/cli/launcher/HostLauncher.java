@@ -61,7 +61,7 @@ public final class HostLauncher {
       if (getProcess(id).findProcess().isEmpty()) {
         Optional<CoordinatorAddress> coordinator = findCoordinator(id);
         if (coordinator.isPresent()) {
-          startCoordinator(coordinator.get());
+          startCoordinator(coordinator.get(), /* forceRejoin= */ false);
         } else {
           startWorker(id, ports.allocatePort());
         }
@@ -69,6 +69,18 @@ public final class HostLauncher {
       }
     }
     return startedIds;
+  }
+
+  /** Restarts a coordinator, which for this one start does not wait to verify its log. */
+  public void forceRejoin(String id) throws IOException, InterruptedException {
+    CoordinatorAddress address =
+        findCoordinator(id)
+            .orElseThrow(
+                () ->
+                    new IllegalArgumentException(
+                        "--force-rejoin needs a coordinator, got '" + id + "'"));
+    stopNode(id);
+    startCoordinator(address, /* forceRejoin= */ true);
   }
 
   /** Waits until a leader is elected and the coordinators see the current process of each node. */
@@ -97,6 +109,7 @@ public final class HostLauncher {
     }
     getProcess(id).requestStop();
     getProcess(id).awaitStop();
+    directory.deleteSpillFiles(id);
   }
 
   /** Stops every node that was ever started here, whatever the current settings say. */
@@ -112,6 +125,7 @@ public final class HostLauncher {
     }
     for (NodeProcess process : processes) {
       process.awaitStop();
+      directory.deleteSpillFiles(process.getId());
     }
   }
 
@@ -164,7 +178,8 @@ public final class HostLauncher {
         pid == 0 && reported != null ? reported.pid() : pid,
         directory.getDataDirectory(id).toString(),
         coordinator.map(address -> address.formatUrl(directory.usesTls())).orElse(""),
-        null);
+        null,
+        reported == null ? null : reported.waitReason());
   }
 
   private List<String> listUnreadyNodes(WillowClient client, List<String> nodeIds)
@@ -198,11 +213,12 @@ public final class HostLauncher {
     return List.copyOf(unreadyPids.keySet());
   }
 
-  private void startCoordinator(CoordinatorAddress address)
+  private void startCoordinator(CoordinatorAddress address, boolean forceRejoin)
       throws IOException, InterruptedException {
     Properties configuration = createConfiguration(address.id(), address.rpcPort());
     configuration.setProperty(
         "bootstrap", Boolean.toString(!Files.exists(directory.getBootstrapMarker())));
+    configuration.setProperty("force-rejoin", Boolean.toString(forceRejoin));
     List<String> flags =
         CoordinatorJvmOptions.getFlags(
             settings.coordinatorHeapBytes(),

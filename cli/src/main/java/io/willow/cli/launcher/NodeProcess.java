@@ -15,8 +15,13 @@ import java.util.UUID;
 
 /** Starts, finds and stops the detached JVM of one node. {@code directory} holds its logs. */
 public record NodeProcess(Path directory) {
+  private static final int PF_EXITING = 4;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
   private static final Duration CACHE_ASSEMBLY_TIMEOUT = Duration.ofMinutes(2);
+
+  /** Covers the kernel's release of a large address space. */
+  private static final Duration KILL_TIMEOUT = Duration.ofSeconds(60);
+
   private static final List<String> COMMON_FLAGS =
       List.of(
           "--enable-native-access=ALL-UNNAMED",
@@ -53,7 +58,8 @@ public record NodeProcess(Path directory) {
   public void start(
       NodeProgram program, List<String> jvmFlags, Properties configuration, long memoryLimitBytes)
       throws IOException, InterruptedException {
-    removeCgroup();
+    awaitStop();
+    Files.createDirectories(getTemporaryDirectory());
     HostSettings.writeProperties(getConfigurationFile(), configuration);
     Files.writeString(directory.resolve("logging.properties"), LOGGING_CONFIGURATION);
     // A new session keeps the terminal's signals away from the node.
@@ -71,6 +77,8 @@ public record NodeProcess(Path directory) {
     }
     command.add(findJdkTool("java"));
     command.addAll(COMMON_FLAGS);
+    // Codecs extract native libraries there, and a killed process cannot delete them.
+    command.add("-Djava.io.tmpdir=" + getTemporaryDirectory());
     command.addAll(jvmFlags);
     command.addAll(
         List.of(
@@ -105,16 +113,41 @@ public record NodeProcess(Path directory) {
     findProcess().ifPresent(ProcessHandle::destroy);
   }
 
-  /** Waits for the process to exit, and kills it if it does not. */
+  /** Waits for the process to exit, kills it if it does not, and removes what it left. */
   public void awaitStop() throws IOException, InterruptedException {
-    if (!Polling.waitUntil(STOP_TIMEOUT, () -> findProcess().isEmpty())) {
+    if (!Polling.waitUntil(STOP_TIMEOUT, this::hasExited)) {
       findProcess().ifPresent(ProcessHandle::destroyForcibly);
-      if (!Polling.waitUntil(STOP_TIMEOUT, () -> findProcess().isEmpty())) {
+      if (!Polling.waitUntil(KILL_TIMEOUT, this::hasExited)) {
         throw new IOException(getId() + " did not exit after SIGKILL");
       }
     }
     Files.deleteIfExists(getPidFile());
     removeCgroup();
+    ClusterDirectory.deleteTree(getTemporaryDirectory());
+  }
+
+  /**
+   * The main thread loses its working directory early in the exit, but ports and file locks are
+   * released only by the last thread. The process is then gone, or a zombie with one thread.
+   */
+  private boolean hasExited() throws IOException {
+    if (findProcess().isPresent()) {
+      return false;
+    }
+    String status;
+    try {
+      status = Files.readString(Path.of("/proc", Files.readString(getPidFile()), "stat"));
+    } catch (IOException notRunning) {
+      return true;
+    }
+    // Fields 3, 9 and 20 of proc_pid_stat(5). A process that is not exiting has reused the pid.
+    String[] fields = status.substring(status.lastIndexOf(')') + 2).split(" ", -1);
+    return (Long.parseLong(fields[6]) & PF_EXITING) == 0
+        || (fields[0].equals("Z") && fields[17].equals("1"));
+  }
+
+  private Path getTemporaryDirectory() {
+    return directory.resolve("tmp");
   }
 
   /**

@@ -25,6 +25,7 @@ import io.willow.scheduler.JobRank;
 import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.WorkEstimate;
 import io.willow.scheduler.WorkerSlots;
+import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -53,6 +54,9 @@ public final class JobDriver {
 
   private static final long PREPARE_RETRY_MILLIS = 500;
 
+  /** With growing delays, planning outlasts I/O errors of external storage for half a minute. */
+  private static final int MAX_READ_FAILURES = 12;
+
   private enum Phase {
     PREPARING,
     ADOPTING,
@@ -79,6 +83,7 @@ public final class JobDriver {
   private List<StageExecution> runnableStages = List.of();
   private @Nullable String waitReason = "Not planned yet";
   private JobRank rank = new JobRank(0, 0);
+  private int readFailureCount;
 
   JobDriver(
       ControlContext context, JobPreparer preparer, Job job, Consumer<JobDriver> changeListener) {
@@ -154,9 +159,18 @@ public final class JobDriver {
     if (failure instanceof JobPreparer.InputUnavailableException) {
       waitReason = failure.getMessage();
       context.loop().schedule(PREPARE_RETRY_MILLIS, () -> applyEvent(this::prepareJob));
+    } else if (failure instanceof UncheckedIOException && ++readFailureCount < MAX_READ_FAILURES) {
+      waitReason = describeReadFailure(failure);
+      context
+          .loop()
+          .schedule(PREPARE_RETRY_MILLIS * readFailureCount, () -> applyEvent(this::prepareJob));
     } else {
       failJob(failure);
     }
+  }
+
+  private static String describeReadFailure(Throwable failure) {
+    return "Cannot read the input files: " + failure.getMessage();
   }
 
   private void onPrepared(PreparedJob preparedJob) {
@@ -308,6 +322,8 @@ public final class JobDriver {
     JobOutcome outcome;
     if (failure instanceof WillowException error) {
       outcome = new JobOutcome(JobState.FAILED, error.code(), error.getMessage(), getCounters());
+    } else if (failure instanceof UncheckedIOException) {
+      outcome = new JobOutcome(JobState.FAILED, null, describeReadFailure(failure), getCounters());
     } else {
       LOG.error("Job {} failed", job.id(), failure);
       outcome = new JobOutcome(JobState.FAILED, null, "Internal error: " + failure, getCounters());

@@ -61,6 +61,7 @@ final class JobExecution {
   private @Nullable String waitReason;
   private long startedTaskCount;
   private long taskRetryCount;
+  private long speculativeTaskCount;
 
   JobExecution(
       ControlContext context,
@@ -109,6 +110,7 @@ final class JobExecution {
     return new JobOutcome.Counters(
         startedTaskCount,
         taskRetryCount,
+        speculativeTaskCount,
         graph.getStages().stream().mapToLong(stage -> stage.statistics.spilledBytes).sum());
   }
 
@@ -184,7 +186,12 @@ final class JobExecution {
         new TaskAssignment(
             id, inputs, new TaskResources(rank, maxRowBytes, demand), replicaCandidates));
     startedTaskCount++;
-    taskRetryCount += task.startCount++ > 0 ? 1 : 0;
+    if (!task.attempts.isEmpty()) {
+      speculativeTaskCount++;
+    } else if (task.startCount > 0) {
+      taskRetryCount++;
+    }
+    task.startCount++;
     addAttempt(stage, task, id, worker);
     return null;
   }

@@ -36,6 +36,7 @@ public final class JobDispatcher {
 
   private final ControlContext context;
   private final ReplicatedLog log;
+  private final WorkerReachability reachability;
   private final int unshardedJobCount;
   private final JobTable jobs;
   private final AdmissionQueue queue = new AdmissionQueue();
@@ -54,9 +55,14 @@ public final class JobDispatcher {
    * orders all tasks exactly, and only one JVM pays for compiling the planner and for reading
    * footers.
    */
-  public JobDispatcher(ControlContext context, ReplicatedLog log, int unshardedJobCount) {
+  public JobDispatcher(
+      ControlContext context,
+      ReplicatedLog log,
+      WorkerReachability reachability,
+      int unshardedJobCount) {
     this.context = context;
     this.log = log;
+    this.reachability = reachability;
     this.unshardedJobCount = unshardedJobCount;
     jobs = context.state().jobs();
     admissionRound = new CoalescedAction(context.loop(), this::admitJobs);
@@ -106,7 +112,7 @@ public final class JobDispatcher {
     }
   }
 
-  /** Moves the jobs of coordinators that have failed or restarted. */
+  /** Moves the jobs of coordinators that have failed, restarted or lost their workers. */
   public void onTick() {
     List<Long> liveSessions = listLiveSessions();
     if (!liveSessions.containsAll(jobCountsBySession.keySet())) {
@@ -139,12 +145,13 @@ public final class JobDispatcher {
         sessions.add(coordinator.sessionId());
       }
     }
-    return sessions;
+    return reachability.selectConnected(sessions);
   }
 
   private void assignDriver(long jobId, long epoch, List<Long> liveSessions) {
     long sessionId =
         getJobCount(context.sessionId()) < unshardedJobCount
+                && liveSessions.contains(context.sessionId())
             ? context.sessionId()
             : Collections.min(liveSessions, Comparator.comparingInt(this::getJobCount));
     Command.AssignDriver assignment = new Command.AssignDriver(jobId, epoch, sessionId);

@@ -6,7 +6,7 @@ package io.willow.coordinator.membership;
  */
 final class HeartbeatMonitor {
   static final long MAX_TIMEOUT_MILLIS = 15_000;
-  private static final long MIN_TIMEOUT_MILLIS = 2_500;
+  static final long MIN_TIMEOUT_MILLIS = 2_500;
   private static final long LATE_GAP_MILLIS = 1_400;
   private static final double GAP_MULTIPLIER = 2.5;
   private static final double GAP_DECAY_MILLIS = 30_000;

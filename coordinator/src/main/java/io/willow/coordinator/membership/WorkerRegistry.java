@@ -93,6 +93,19 @@ public final class WorkerRegistry {
             .allMatch(worker -> isAvailable(worker.id()) || members.isDraining(worker.id()));
   }
 
+  /** Returns how many active workers are on time. Others may not be suspected yet. */
+  public int countResponsiveWorkers() {
+    long nowMillis = loop.getElapsedMillis();
+    return (int)
+        listAvailable().stream()
+            .filter(worker -> !members.isDraining(worker.getId()))
+            .filter(
+                worker ->
+                    worker.monitor.getSilenceMillis(nowMillis)
+                        <= HeartbeatMonitor.MIN_TIMEOUT_MILLIS)
+            .count();
+  }
+
   public List<WorkerSession> listAvailable() {
     return sessions.values().stream().filter(WorkerSession::isAvailable).toList();
   }

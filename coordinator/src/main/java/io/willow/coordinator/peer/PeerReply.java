@@ -2,12 +2,14 @@ package io.willow.coordinator.peer;
 
 import io.willow.coordinator.driver.JobProgress;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The answer to a {@link PeerRequest}. */
 public sealed interface PeerReply {
   record Raft(byte[] payload) implements PeerReply {}
 
-  record Ready(String coordinatorId) implements PeerReply {}
+  /** {@code waitReason} is null once the coordinator can serve clients. */
+  record Readiness(String coordinatorId, @Nullable String waitReason) implements PeerReply {}
 
   record Progress(List<JobProgress> jobs) implements PeerReply {}
 

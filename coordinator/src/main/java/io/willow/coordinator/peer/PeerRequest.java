@@ -6,7 +6,7 @@ import io.willow.coordinator.raft.RaftRequest;
 public sealed interface PeerRequest {
   record Raft(RaftRequest request) implements PeerRequest {}
 
-  /** Answered by {@link PeerReply.Ready} once the coordinator can serve clients. */
+  /** Answered by {@link PeerReply.Readiness}. */
   record CheckReady() implements PeerRequest {}
 
   /** Asks for the progress of every job that the coordinator drives. */

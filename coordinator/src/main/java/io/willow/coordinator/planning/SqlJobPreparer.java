@@ -7,11 +7,14 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.format.io.ExternalStorage;
 import io.willow.format.table.FileCatalog;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,9 +41,29 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
           FROM (VALUES (1, 'a'), (2, 'b')) AS v (k, s) LIMIT 1
           """);
 
+  /** After a failover every running job is planned again, which must not delay a new statement. */
+  private record QueuedPreparation(Request request, Runnable action) implements Runnable {
+    static final Comparator<Runnable> ORDER =
+        Comparator.comparing(
+            queued -> ((QueuedPreparation) queued).request(),
+            Comparator.comparingInt((Request request) -> request.run().priority())
+                .reversed()
+                .thenComparingLong(request -> request.job().id()));
+
+    @Override
+    public void run() {
+      action.run();
+    }
+  }
+
   private final ExecutorService executor =
-      Executors.newFixedThreadPool(
-          THREAD_COUNT, Thread.ofPlatform().name("planner-", 0).daemon().factory());
+      new ThreadPoolExecutor(
+          THREAD_COUNT,
+          THREAD_COUNT,
+          0,
+          TimeUnit.SECONDS,
+          new PriorityBlockingQueue<>(THREAD_COUNT, QueuedPreparation.ORDER),
+          Thread.ofPlatform().name("planner-", 0).daemon().factory());
   private final ExternalStorage storage;
   private final FileCatalog files;
   private final long sizeFactor;
@@ -58,7 +81,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
         () ->
             new JobPreparation(request, new SnapshotContext(request, storage, files, sizeFactor))
                 .prepareJob(),
-        executor);
+        action -> executor.execute(new QueuedPreparation(request, action)));
   }
 
   /** Loads the planner's classes, which would otherwise add seconds to the first job. */

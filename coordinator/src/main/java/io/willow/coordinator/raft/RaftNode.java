@@ -3,8 +3,10 @@ package io.willow.coordinator.raft;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -61,10 +63,28 @@ public final class RaftNode implements AutoCloseable {
    * @param snapshotInterval the most log entries between snapshots
    */
   public record Options(
-      String nodeId, List<String> memberIds, Path directory, int snapshotInterval) {}
+      String nodeId,
+      List<String> memberIds,
+      Path directory,
+      int snapshotInterval,
+      StartMode startMode) {}
+
+  /** What the operator knows about the member's directory. */
+  public enum StartMode {
+    /** The member has never run, so a missing directory is no loss. */
+    BOOTSTRAP,
+    /** The directory may be missing, corrupt or out of date. */
+    REJOIN,
+    /**
+     * An intact directory is current, so the member counts towards the majority that it waits for.
+     * If a majority has lost its logs, the member accepts the longest log of all members.
+     */
+    FORCE_REJOIN
+  }
 
   private final Options options;
   private final PeerTransport transport;
+  private final RaftDirectory directory;
   private final RejoinGuard guard;
   private final RatisRpc rpc;
   private final RaftServer server;
@@ -72,12 +92,15 @@ public final class RaftNode implements AutoCloseable {
   private final AtomicLong nextCallId = new AtomicLong();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private volatile RaftServer.@Nullable Division division;
+  private volatile @Nullable String rejoinWaitReason = "Loading its log";
 
   public RaftNode(Options options, PeerTransport transport, LogConsumer consumer)
       throws IOException {
     this.options = options;
     this.transport = transport;
-    guard = new RejoinGuard(options.memberIds().size());
+    directory = new RaftDirectory(options);
+    guard =
+        new RejoinGuard(options.memberIds().size(), options.startMode() == StartMode.FORCE_REJOIN);
     rpc = new RatisRpc(transport, guard);
     Parameters parameters = new Parameters();
     parameters.put(RatisRpcType.FACTORY_PARAMETER, rpc, RatisRpc.class);
@@ -135,41 +158,75 @@ public final class RaftNode implements AutoCloseable {
 
   /** Loads the local snapshot and log, and starts recovery in the background. */
   public void start() throws IOException {
+    directory.prepareFiles();
     server.start();
     division = server.getDivision(GROUP_ID);
     executor.execute(this::recover);
   }
 
   private void recover() {
-    RaftRequest request = new RaftRequest(RaftRequest.Kind.GET_STATUS, new byte[0]);
-    List<Callable<PeerStatus>> calls = new ArrayList<>();
-    for (String peerId : options.memberIds()) {
-      if (!peerId.equals(options.nodeId())) {
-        calls.add(() -> PeerStatus.decode(transport.call(peerId, request)));
-      }
-    }
     try {
-      for (int round = 1; ; round++) {
-        List<PeerStatus> reports =
-            executor.invokeAll(calls).stream()
-                .filter(call -> call.state() == Future.State.SUCCESS)
-                .map(Future::resultNow)
-                .toList();
-        if (guard.tryRecover(reports)) {
-          LOG.info("Joined the Raft group after comparing with {}", reports);
-          return;
-        }
+      for (int round = 1; !tryRejoin(); round++) {
         if (round % 200 == 0) {
-          LOG.warn(
-              "Waiting for a majority of other coordinators: {} of {} reported",
-              reports.size(),
-              calls.size());
+          LOG.warn("{}", rejoinWaitReason);
         }
         Thread.sleep(RECOVERY_RETRY_MILLIS);
       }
+      while (directory.isLost()) {
+        Thread.sleep(RECOVERY_RETRY_MILLIS);
+        TermIndex applied =
+            server.getDivision(GROUP_ID).getStateMachine().getLastAppliedTermIndex();
+        if (guard.isCaughtUp(applied)) {
+          directory.markRecovered();
+        }
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot record that the log of {} has been recovered", options.nodeId(), e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private boolean tryRejoin() throws InterruptedException {
+    RaftRequest request = new RaftRequest(RaftRequest.Kind.GET_STATUS, new byte[0]);
+    List<String> peerIds =
+        options.memberIds().stream().filter(id -> !id.equals(options.nodeId())).toList();
+    List<Future<PeerStatus>> calls =
+        executor.invokeAll(
+            peerIds.stream()
+                .<Callable<PeerStatus>>map(
+                    id -> () -> PeerStatus.decode(transport.call(id, request)))
+                .toList());
+    Map<String, PeerStatus> reports = new TreeMap<>();
+    for (int index = 0; index < calls.size(); index++) {
+      if (calls.get(index).state() == Future.State.SUCCESS) {
+        reports.put(peerIds.get(index), calls.get(index).resultNow());
+      }
+    }
+    if (guard.tryRecover(List.copyOf(reports.values()), directory.isLost())) {
+      LOG.info("Joined the Raft group after comparing with {}", reports);
+      rejoinWaitReason = null;
+      return true;
+    }
+    StringJoiner reason =
+        new StringJoiner(
+            ", ", "Cannot verify its log: ", ". See 'A coordinator waits' in docs/operations.md");
+    if (directory.isLost()) {
+      reason.add(options.nodeId() + " has lost its log");
+    }
+    for (String peerId : peerIds) {
+      PeerStatus report = reports.get(peerId);
+      if (report == null || report.hasLostLog()) {
+        reason.add(peerId + (report == null ? " does not answer" : " has lost its log"));
+      }
+    }
+    rejoinWaitReason = reason.toString();
+    return false;
+  }
+
+  /** Returns why this node takes no part in Raft yet, or null if it does. */
+  public @Nullable String getRejoinWaitReason() {
+    return rejoinWaitReason;
   }
 
   /** Serves a request that a peer sent through its {@link PeerTransport}. */
@@ -211,6 +268,7 @@ public final class RaftNode implements AutoCloseable {
     if (current == null) {
       throw new IOException("The Raft log of " + options.nodeId() + " is not loaded yet");
     }
+    boolean hasLostLog = directory.isLost();
     TermIndex lastEntry = current.getRaftLog().getLastEntryTermIndex();
     if (lastEntry == null) {
       SnapshotInfo snapshot = current.getStateMachine().getLatestSnapshot();
@@ -218,7 +276,7 @@ public final class RaftNode implements AutoCloseable {
     }
     DivisionInfo info = current.getInfo();
     return new PeerStatus(
-        info.getCurrentTerm(), lastEntry, info.isLeader(), info.getLeaderId() != null);
+        info.getCurrentTerm(), lastEntry, info.isLeader(), info.getLeaderId() != null, hasLostLog);
   }
 
   /**

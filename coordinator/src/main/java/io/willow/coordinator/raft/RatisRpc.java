@@ -1,11 +1,13 @@
 package io.willow.coordinator.raft;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.SocketTimeoutException;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -36,6 +38,9 @@ final class RatisRpc implements RaftServerRpc, ServerFactory {
   private final RejoinGuard guard;
   private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
 
+  /** The peers whose port was closed at the last call: their process has certainly exited. */
+  private final Set<String> stoppedPeerIds = ConcurrentHashMap.newKeySet();
+
   RatisRpc(PeerTransport transport, RejoinGuard guard) {
     this.transport = transport;
     this.guard = guard;
@@ -50,6 +55,7 @@ final class RatisRpc implements RaftServerRpc, ServerFactory {
   boolean hasReplied(String peerId, long timeoutMillis) {
     LogAppender appender = appenders.get(peerId);
     return appender != null
+        && !stoppedPeerIds.contains(peerId)
         && appender.getFollower().getLastRpcResponseTime().elapsedTimeMs() < timeoutMillis;
   }
 
@@ -106,10 +112,17 @@ final class RatisRpc implements RaftServerRpc, ServerFactory {
       throws IOException {
     String peerId = header.getReplyId().toStringUtf8();
     try {
-      return transport.call(peerId, new RaftRequest(kind, payload));
+      byte[] reply = transport.call(peerId, new RaftRequest(kind, payload));
+      stoppedPeerIds.remove(peerId);
+      return reply;
     } catch (SocketTimeoutException e) {
       // Ratis stops a log appender on any InterruptedIOException, which includes socket timeouts.
       throw new IOException(kind + " to " + peerId + " timed out", e);
+    } catch (IOException e) {
+      if (e.getCause() instanceof ConnectException) {
+        stoppedPeerIds.add(peerId);
+      }
+      throw e;
     }
   }
 

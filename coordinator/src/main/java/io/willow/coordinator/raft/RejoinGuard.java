@@ -18,25 +18,31 @@ final class RejoinGuard {
   private record Bounds(long minimumLeaderTerm, long minimumVoteTerm, TermIndex lastEntry) {}
 
   private final int clusterSize;
+  private final boolean isForced;
   private volatile @Nullable Bounds bounds;
 
-  RejoinGuard(int clusterSize) {
+  /** See {@link RaftNode.StartMode#FORCE_REJOIN} for {@code isForced}. */
+  RejoinGuard(int clusterSize, boolean isForced) {
+    this.isForced = isForced;
     this.clusterSize = clusterSize;
   }
 
   /** Ends recovery and returns true if {@code reports}, one per other peer, are sufficient. */
-  boolean tryRecover(List<PeerStatus> reports) {
+  boolean tryRecover(List<PeerStatus> reports, boolean hasLostLog) {
     long term = reports.stream().mapToLong(PeerStatus::term).max().orElse(0);
     boolean allReported = reports.size() == clusterSize - 1;
-    if (!allReported) {
-      // A leader may still count this node's forgotten acknowledgement of an entry that only the
-      // leader holds, so a live leader must be among the reports.
-      boolean leaderMissing =
-          reports.stream().anyMatch(PeerStatus::knowsLeader)
-              && reports.stream().noneMatch(report -> report.isLeader() && report.term() == term);
-      if (reports.size() <= clusterSize / 2 || leaderMissing) {
-        return false;
-      }
+    // Only a majority of intact logs is certain to include every committed entry.
+    long intactPeerCount = reports.stream().filter(report -> !report.hasLostLog()).count();
+    boolean hasIntactMajority = intactPeerCount + (hasLostLog ? 0 : 1) > clusterSize / 2;
+    // A leader may still count this node's forgotten acknowledgement of an entry that only the
+    // leader holds, so a live leader must be among the reports.
+    boolean isLeaderMissing =
+        reports.stream().anyMatch(PeerStatus::knowsLeader)
+            && reports.stream().noneMatch(report -> report.isLeader() && report.term() == term);
+    boolean isSafe =
+        allReported ? hasIntactMajority : intactPeerCount > clusterSize / 2 && !isLeaderMissing;
+    if (!isSafe && !(isForced && (allReported || hasIntactMajority))) {
+      return false;
     }
     TermIndex lastEntry =
         reports.stream()
@@ -46,6 +52,11 @@ final class RejoinGuard {
     // A peer that did not report may be a candidate for term + 1 and hold this node's vote.
     bounds = new Bounds(term, term + (allReported ? 1 : 2), lastEntry);
     return true;
+  }
+
+  /** Returns whether a log that ends at {@code lastEntry} includes all that was reported. */
+  boolean isCaughtUp(TermIndex lastEntry) throws IOException {
+    return lastEntry.compareTo(getBounds().lastEntry()) >= 0;
   }
 
   /** Throws unless this node may vote as requested. It applies to its own candidacy too. */

@@ -17,31 +17,40 @@ import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Reports the state of every node as this coordinator sees it. */
-final class ClusterReporter {
+public final class ClusterReporter {
   private static final int BLOCKS_PER_BATCH = 4_096;
 
   private final ControlAccess access;
   private final PeerNetwork peers;
   private final NodeConfig config;
+  private final Supplier<PeerReply.Readiness> localReadiness;
 
-  ClusterReporter(ControlAccess access, PeerNetwork peers, NodeConfig config) {
+  public ClusterReporter(
+      ControlAccess access,
+      PeerNetwork peers,
+      NodeConfig config,
+      Supplier<PeerReply.Readiness> localReadiness) {
     this.access = access;
     this.peers = peers;
     this.config = config;
+    this.localReadiness = localReadiness;
   }
 
   /** Answers even without a quorum, because that is when an operator needs it most. */
   ClusterStatus getClusterStatus() {
-    Set<String> readyPeerIds =
-        peers.broadcastRequest(new PeerRequest.CheckReady(), PeerReply.Ready.class).stream()
-            .map(PeerReply.Ready::coordinatorId)
-            .collect(Collectors.toSet());
+    Map<String, PeerReply.Readiness> replies = new HashMap<>();
+    peers
+        .broadcastRequest(new PeerRequest.CheckReady(), PeerReply.Readiness.class)
+        .forEach(reply -> replies.put(reply.coordinatorId(), reply));
+    replies.put(config.nodeId(), localReadiness.get());
     long underReplicatedCount = countUnderReplicatedBlocks();
     return access.call(
         control -> {
@@ -49,7 +58,9 @@ final class ClusterReporter {
           List<NodeStatus> nodes = new ArrayList<>();
           config
               .coordinators()
-              .forEach(address -> nodes.add(describeCoordinator(control, address, readyPeerIds)));
+              .forEach(
+                  address ->
+                      nodes.add(describeCoordinator(control, address, replies.get(address.id()))));
           context.state().members().getWorkers().stream()
               .sorted(
                   Comparator.<WorkerInfo>comparingInt(worker -> worker.id().length())
@@ -78,13 +89,10 @@ final class ClusterReporter {
   }
 
   private NodeStatus describeCoordinator(
-      ControlPlane control, CoordinatorAddress address, Set<String> readyPeerIds) {
+      ControlPlane control, CoordinatorAddress address, PeerReply.@Nullable Readiness readiness) {
     String leaderId = control.findLeaderId();
     Members.Coordinator process = control.getState().members().findCoordinator(address.id());
-    boolean isUp =
-        address.id().equals(config.nodeId())
-            ? leaderId != null
-            : readyPeerIds.contains(address.id());
+    boolean isUp = readiness != null && readiness.waitReason() == null;
     return new NodeStatus(
         address.id(),
         NodeStatus.Role.COORDINATOR,
@@ -97,7 +105,8 @@ final class ClusterReporter {
             + address.host()
             + ":"
             + address.httpPort(),
-        null);
+        null,
+        readiness == null ? null : readiness.waitReason());
   }
 
   private static NodeStatus describeWorker(ControlContext context, WorkerInfo registered) {
@@ -113,7 +122,8 @@ final class ClusterReporter {
         info.pid(),
         info.dataDirectory(),
         "tcp://" + info.address().host() + ":" + info.address().port(),
-        heartbeat == null ? null : describeLoad(context, info, heartbeat));
+        heartbeat == null ? null : describeLoad(context, info, heartbeat),
+        null);
   }
 
   private static WorkerLoad describeLoad(

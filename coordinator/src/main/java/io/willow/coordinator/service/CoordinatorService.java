@@ -24,7 +24,6 @@ import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.format.io.ExternalStorage;
 import io.willow.format.table.FileCatalog;
-import io.willow.rpc.NodeConfig;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.data.DataClient;
 import java.io.IOException;
@@ -51,7 +50,7 @@ public final class CoordinatorService implements CoordinatorApi {
   private final TableExporter exporter;
 
   public CoordinatorService(
-      NodeConfig config,
+      ClusterReporter clusterReporter,
       ControlAccess access,
       WorkerTelemetry telemetry,
       TaskInspector inspector,
@@ -65,7 +64,7 @@ public final class CoordinatorService implements CoordinatorApi {
     this.telemetry = telemetry;
     submitter = new JobSubmitter(access);
     jobReporter = new JobReporter(access, peers, telemetry, inspector);
-    clusterReporter = new ClusterReporter(access, peers, config);
+    this.clusterReporter = clusterReporter;
     queryRunner = new QueryRunner(access, submitter, dataClient);
     exporter = new TableExporter(access, submitter, dataClient, storage);
   }

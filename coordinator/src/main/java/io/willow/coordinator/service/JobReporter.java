@@ -65,6 +65,8 @@ final class JobReporter {
     long endMillis =
         run.isFinished() ? run.endedAtMillis() : control.getContext().loop().getWallClockMillis();
     WorkerTelemetry.RunUsage usage = telemetry.getUsage(run.spec().id());
+    List<JobOutcome.Counters> counters =
+        jobs.stream().map(job -> getCounters(job, progress.get(job.id()))).toList();
     return new RunReport(
         run.spec().id(),
         run.isFinished(),
@@ -74,9 +76,8 @@ final class JobReporter {
         usage.total().spilledBytes(),
         usage.total().shrinkCount(),
         usage.total().pauseCount(),
-        jobs.stream()
-            .mapToLong(job -> getCounters(job, progress.get(job.id())).taskRetryCount())
-            .sum());
+        counters.stream().mapToLong(JobOutcome.Counters::taskRetryCount).sum(),
+        counters.stream().mapToLong(JobOutcome.Counters::speculativeTaskCount).sum());
   }
 
   List<JobStatus> listJobs(int limit) {

@@ -92,6 +92,7 @@ public final class ClusterState {
   private void applyCommand(Command command, long timeMillis) {
     switch (command) {
       case Command.Barrier _ -> {}
+      case Command.ReportReachableWorkers report -> listener.onReachabilityReport(report);
       case Command.RegisterCoordinator register ->
           members.registerCoordinator(register.coordinator());
       case Command.RegisterWorker register -> {

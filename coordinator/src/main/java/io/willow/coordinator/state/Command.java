@@ -42,4 +42,7 @@ public sealed interface Command {
   /** Records that a worker has gained and lost copies of blocks. */
   record UpdateReplicas(String workerId, List<BlockId> added, List<BlockId> removed)
       implements Command {}
+
+  /** Tells the leader that a coordinator process reaches few workers. It changes no state. */
+  record ReportReachableWorkers(long sessionId, int workerCount) implements Command {}
 }

@@ -13,7 +13,8 @@ final class FormatHistory {
   /** Append only: element {@code i} is the record whose change created version {@code i + 2}. */
   private static final List<RecordMigration<?, ?>> CHANGES =
       List.of(
-          new RecordMigration<>(StageProfile.class, StageProfileV1.class, StageProfileV1::migrate));
+          new RecordMigration<>(StageProfile.class, StageProfileV1.class, StageProfileV1::migrate),
+          new RecordMigration<>(JobOutcome.Counters.class, CountersV2.class, CountersV2::migrate));
 
   static final int CURRENT_VERSION = CHANGES.size() + 1;
 
@@ -35,6 +36,12 @@ final class FormatHistory {
           MemoryCurve.ofConstant(totalPeakBytes),
           GrantSensitivity.UNKNOWN,
           0);
+    }
+  }
+
+  private record CountersV2(long startedTaskCount, long taskRetryCount, long spilledBytes) {
+    JobOutcome.Counters migrate() {
+      return new JobOutcome.Counters(startedTaskCount, taskRetryCount, 0, spilledBytes);
     }
   }
 

@@ -26,7 +26,7 @@ public final class Members {
   /** Computed on demand and cleared by each membership change. */
   private @Nullable Topology topology;
 
-  private record Topology(long domainCount, long hostCount) {}
+  private record Topology(int workerCount, long domainCount, long hostCount) {}
 
   public Collection<Coordinator> getCoordinators() {
     return Collections.unmodifiableCollection(coordinators.values());
@@ -63,12 +63,18 @@ public final class Members {
         : getCommitCopyCount();
   }
 
+  /** Returns the number of workers that are not draining, whether or not they are up. */
+  public int getActiveWorkerCount() {
+    return getTopology().workerCount();
+  }
+
   private Topology getTopology() {
     if (topology == null) {
       List<WorkerInfo> active =
           workers.values().stream().filter(worker -> !isDraining(worker.id())).toList();
       topology =
           new Topology(
+              active.size(),
               active.stream().map(WorkerInfo::failureDomain).distinct().count(),
               active.stream().map(worker -> worker.address().host()).distinct().count());
     }

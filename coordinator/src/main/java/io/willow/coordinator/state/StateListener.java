@@ -20,4 +20,6 @@ public interface StateListener {
 
   /** No table or running job references the block any longer, and none ever will again. */
   default void onBlockUnreferenced(BlockId blockId, List<String> workerIds) {}
+
+  default void onReachabilityReport(Command.ReportReachableWorkers report) {}
 }

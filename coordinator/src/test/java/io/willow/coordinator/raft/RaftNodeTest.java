@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -47,6 +52,7 @@ class RaftNodeTest {
   @TempDir Path directory;
   private final Map<String, Member> members = new ConcurrentHashMap<>();
   private volatile Predicate<RaftRequest> isBlockedFromIsolated = _ -> false;
+  private final Set<String> startedIds = new HashSet<>();
   private volatile String isolatedId = "";
 
   @AfterEach
@@ -103,6 +109,49 @@ class RaftNodeTest {
         .allMatch(member -> member.state().values.equals(Set.of("first", "second", "third")));
   }
 
+  @Test
+  void memberWithACorruptFileRejoinsAsWithAnEmptyDisk() throws Exception {
+    startAllMembers();
+    for (String pattern : List.of("log_.*", "snapshot\\.[\\d_]+", "raft-meta\\.conf")) {
+      for (int index = 0; index < 10; index++) {
+        commitValue(pattern + index, 0);
+      }
+      stopMember("a");
+      for (Path file : findFiles("a", pattern)) {
+        byte[] bytes = Files.readAllBytes(file);
+        Arrays.fill(bytes, 10, 16, (byte) 7);
+        Files.write(file, bytes);
+      }
+      startMember("a", "a");
+      commitValue(pattern, 0);
+
+      assertThat(members.get("a").state().values).isEqualTo(members.get("b").state().values);
+    }
+    assertThat(findFiles("", "a-corrupt-.*")).hasSize(3);
+  }
+
+  @Test
+  void tornLastWriteOnEveryMemberLosesNoCommit() throws Exception {
+    startAllMembers();
+    commitValue("first", 0);
+    stopMembers();
+    for (Path segment : findFiles("", "log_inprogress_.*")) {
+      // The first 3 bytes of an entry of 100, in preallocated space.
+      Files.write(
+          segment, Arrays.copyOf(new byte[] {100, 1, 2, 3}, 4096), StandardOpenOption.APPEND);
+    }
+    startAllMembers();
+    commitValue("second", 0);
+
+    assertThat(members.values()).allMatch(member -> member.state().values.contains("first"));
+  }
+
+  private List<Path> findFiles(String diskName, String pattern) throws IOException {
+    try (Stream<Path> files = Files.walk(directory.resolve(diskName))) {
+      return files.filter(file -> file.getFileName().toString().matches(pattern)).toList();
+    }
+  }
+
   private void startAllMembers() throws IOException {
     for (String id : MEMBER_IDS) {
       startMember(id, id);
@@ -123,7 +172,14 @@ class RaftNodeTest {
     StringSet state = new StringSet();
     RaftNode node =
         new RaftNode(
-            new RaftNode.Options(id, MEMBER_IDS, directory.resolve(diskName), 8), transport, state);
+            new RaftNode.Options(
+                id,
+                MEMBER_IDS,
+                directory.resolve(diskName),
+                8,
+                startedIds.add(id) ? RaftNode.StartMode.BOOTSTRAP : RaftNode.StartMode.REJOIN),
+            transport,
+            state);
     node.start();
     members.put(id, new Member(node, state));
   }

@@ -10,14 +10,14 @@ import org.junit.jupiter.api.Test;
 
 class RejoinGuardTest {
   private static final TermIndex LAST_ENTRY = TermIndex.valueOf(4, 100);
-  private static final PeerStatus LEADER = new PeerStatus(4, LAST_ENTRY, true, true);
+  private static final PeerStatus LEADER = new PeerStatus(4, LAST_ENTRY, true, true, false);
   private static final PeerStatus FOLLOWER =
-      new PeerStatus(4, TermIndex.valueOf(4, 90), false, true);
+      new PeerStatus(4, TermIndex.valueOf(4, 90), false, true, false);
 
   @Test
   void takesNoPartBeforeMajorityOfOthersHasReported() {
-    RejoinGuard guard = new RejoinGuard(3);
-    assertThat(guard.tryRecover(List.of(LEADER))).isFalse();
+    RejoinGuard guard = new RejoinGuard(3, false);
+    assertThat(guard.tryRecover(List.of(LEADER), false)).isFalse();
     assertThatThrownBy(() -> guard.checkLeader(4)).hasMessageContaining("not yet compared");
     assertThatThrownBy(() -> guard.checkVote(9, LAST_ENTRY, false))
         .hasMessageContaining("not yet compared");
@@ -25,8 +25,8 @@ class RejoinGuardTest {
 
   @Test
   void refusesReportedTermsAndShorterLogs() throws IOException {
-    RejoinGuard guard = new RejoinGuard(3);
-    assertThat(guard.tryRecover(List.of(LEADER, FOLLOWER))).isTrue();
+    RejoinGuard guard = new RejoinGuard(3, false);
+    assertThat(guard.tryRecover(List.of(LEADER, FOLLOWER), false)).isTrue();
     guard.checkVote(5, LAST_ENTRY, false);
     guard.checkLeader(4);
     assertThatThrownBy(() -> guard.checkVote(4, LAST_ENTRY, false))
@@ -38,10 +38,23 @@ class RejoinGuardTest {
 
   @Test
   void partialReportsMustIncludeLiveLeaderAndSkipOneMoreTerm() {
-    RejoinGuard guard = new RejoinGuard(5);
-    assertThat(guard.tryRecover(List.of(FOLLOWER, FOLLOWER, FOLLOWER))).isFalse();
-    assertThat(guard.tryRecover(List.of(FOLLOWER, FOLLOWER, LEADER))).isTrue();
+    RejoinGuard guard = new RejoinGuard(5, false);
+    assertThat(guard.tryRecover(List.of(FOLLOWER, FOLLOWER, FOLLOWER), false)).isFalse();
+    assertThat(guard.tryRecover(List.of(FOLLOWER, FOLLOWER, LEADER), false)).isTrue();
     assertThatThrownBy(() -> guard.checkVote(5, LAST_ENTRY, false))
         .hasMessageContaining("may have voted");
+  }
+
+  @Test
+  void majorityOfLostLogsNeedsAnOperator() {
+    PeerStatus lost = new PeerStatus(0, PeerStatus.EMPTY_LOG, false, false, true);
+
+    assertThat(new RejoinGuard(3, false).tryRecover(List.of(FOLLOWER, lost), false)).isTrue();
+    assertThat(new RejoinGuard(3, false).tryRecover(List.of(FOLLOWER, lost), true)).isFalse();
+    assertThat(new RejoinGuard(3, false).tryRecover(List.of(lost, lost), false)).isFalse();
+    assertThat(new RejoinGuard(5, false).tryRecover(List.of(LEADER, FOLLOWER, lost), false))
+        .isFalse();
+    assertThat(new RejoinGuard(3, true).tryRecover(List.of(FOLLOWER, lost), true)).isTrue();
+    assertThat(new RejoinGuard(3, true).tryRecover(List.of(lost), true)).isFalse();
   }
 }

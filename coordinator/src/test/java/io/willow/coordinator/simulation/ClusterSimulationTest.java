@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
@@ -161,6 +162,41 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void jobLeavesACoordinatorThatReachesNoWorker() {
+    SimulatedCluster cluster = startReplacement();
+    waitForWriteStage(cluster);
+    for (SimulatedWorker worker : cluster.workers) {
+      cluster.blockRoute(worker, cluster.consensus.leader, 3_600_000);
+      cluster.blockRoute(cluster.consensus.leader, worker, 3_600_000);
+    }
+    cluster.submitRun(REPLACE_TABLE);
+    cluster.waitForJobs();
+
+    assertThat(cluster.checker.state.catalog().findTable("a").id()).isEqualTo(3);
+  }
+
+  @Test
+  void jobKeepsItsDriverWhileAllWorkersAreDown() {
+    SimulatedCluster cluster = startReplacement();
+    waitForWriteStage(cluster);
+    cluster.workers.forEach(worker -> worker.crash(60_000));
+    cluster.time.runFor(50_000);
+
+    assertThat(cluster.checker.state.jobs().getJob(2).execution().epoch()).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, COMMITTED", "1000, FAILED"})
+  void planningRetriesInputErrorsABoundedNumberOfTimes(int errorCount, JobState expected) {
+    SimulatedCluster cluster = startReplacement();
+    cluster.checker.allowsFailedJobs = true;
+    cluster.consensus.leader.remainingListingErrorCount = errorCount;
+    cluster.waitForJobs();
+
+    assertThat(cluster.checker.state.jobs().getJob(2).getState()).isEqualTo(expected);
+  }
+
+  @Test
   void lostWorkerAfterSomeConsumersFinishedLosesNoRow() {
     for (int victim = 0; victim < 5; victim++) {
       SimulatedCluster cluster = startReplacement();
@@ -221,7 +257,7 @@ class ClusterSimulationTest {
     cluster.workers.getFirst().slowdownFactor = 100_000;
     cluster.waitForJobs();
 
-    assertThat(cluster.checker.state.jobs().getJob(2).outcome().counters().taskRetryCount())
+    assertThat(cluster.checker.state.jobs().getJob(2).outcome().counters().speculativeTaskCount())
         .isPositive();
   }
 

@@ -23,6 +23,7 @@ final class InvariantChecker implements StateListener {
 
   final ClusterState state = new ClusterState(this);
   final Set<TaskAttemptId> attempts = new HashSet<>();
+  boolean allowsFailedJobs;
   private final SimulatedCluster cluster;
   private final Map<BlockId, BlockContent> writtenBlocks = new HashMap<>();
 
@@ -67,7 +68,7 @@ final class InvariantChecker implements StateListener {
       return;
     }
     check(endedJobIds.add(job.id()), "job ended twice", job);
-    check(job.getState() != JobState.FAILED, "a fault failed a job", job);
+    check(allowsFailedJobs || job.getState() != JobState.FAILED, "a fault failed a job", job);
     if (job.getState() == JobState.COMMITTED) {
       TableVersion table = state.catalog().findTable(job.spec().target());
       committedRows.put(job.id(), table == null ? null : readRows(table));

@@ -8,11 +8,14 @@ import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.StateCodec;
 import io.willow.scheduler.DemandPredictor;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the production {@link ControlPlane} as a replica of the {@link SimulatedConsensus}. */
 final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog {
   ControlPlane controlPlane;
+  int remainingListingErrorCount;
   private String believedLeaderId;
   private int appliedCount;
 
@@ -44,6 +47,11 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog 
   }
 
   private CompletableFuture<PreparedJob> prepareJob(JobPreparer.Request request) {
+    if (remainingListingErrorCount > 0) {
+      remainingListingErrorCount--;
+      return CompletableFuture.failedFuture(
+          new UncheckedIOException(new IOException("Stale file handle")));
+    }
     return CompletableFuture.supplyAsync(
         () -> ModelJobs.prepareJob(request),
         action -> process.schedule(cluster.drawDelayMillis(), action));

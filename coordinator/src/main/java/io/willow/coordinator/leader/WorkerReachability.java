@@ -1,0 +1,92 @@
+package io.willow.coordinator.leader;
+
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.state.Command;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Finds the coordinators that reach the leader but too few workers to drive jobs. A coordinator
+ * that reaches at most half of the workers says so repeatedly in the log; its reports expire.
+ */
+public final class WorkerReachability {
+  private static final long REPORT_INTERVAL_MILLIS = 2_000;
+  private static final long EXPIRY_MILLIS = 3 * REPORT_INTERVAL_MILLIS;
+
+  /** If the workers are down, every coordinator has reported by then, and no job moves. */
+  private static final int MIN_REPORT_COUNT = 3;
+
+  private record Shortfall(int workerCount, int reportCount, long reportedAtMillis) {}
+
+  private final ControlContext context;
+  private final Map<Long, Shortfall> shortfalls = new HashMap<>();
+  private long reportAtMillis;
+
+  public WorkerReachability(ControlContext context) {
+    this.context = context;
+    scheduleReport();
+  }
+
+  /** Call on every coordinator. */
+  public void onTick() {
+    long nowMillis = context.loop().getElapsedMillis();
+    shortfalls.values().removeIf(last -> nowMillis - last.reportedAtMillis() > EXPIRY_MILLIS);
+    if (nowMillis < reportAtMillis) {
+      return;
+    }
+    scheduleReport();
+    int workerCount = context.workers().countResponsiveWorkers();
+    if (context.state().jobs().getUnfinishedJobCount() > 0 && 2 * workerCount <= countMembers()) {
+      reportAtMillis = Long.MAX_VALUE;
+      context
+          .proposer()
+          .propose(
+              new Command.ReportReachableWorkers(context.sessionId(), workerCount),
+              this::scheduleReport);
+    }
+  }
+
+  private void scheduleReport() {
+    reportAtMillis = context.loop().getElapsedMillis() + REPORT_INTERVAL_MILLIS;
+  }
+
+  public void onReport(Command.ReportReachableWorkers report) {
+    Shortfall previous = shortfalls.get(report.sessionId());
+    shortfalls.put(
+        report.sessionId(),
+        new Shortfall(
+            report.workerCount(),
+            previous == null ? 1 : previous.reportCount() + 1,
+            context.loop().getElapsedMillis()));
+  }
+
+  /**
+   * Omits the sessions that reach at most half as many workers as the best of {@code sessionIds}.
+   */
+  List<Long> selectConnected(List<Long> sessionIds) {
+    if (shortfalls.isEmpty()) {
+      return sessionIds;
+    }
+    int bestCount =
+        sessionIds.stream()
+            .map(shortfalls::get)
+            .mapToInt(shortfall -> shortfall == null ? countMembers() : shortfall.workerCount())
+            .max()
+            .orElse(0);
+    return sessionIds.stream()
+        .filter(id -> bestCount == 0 || !isPartitioned(id, bestCount))
+        .toList();
+  }
+
+  private boolean isPartitioned(long sessionId, int bestCount) {
+    Shortfall shortfall = shortfalls.get(sessionId);
+    return shortfall != null
+        && shortfall.reportCount() >= MIN_REPORT_COUNT
+        && 2 * shortfall.workerCount() <= bestCount;
+  }
+
+  private int countMembers() {
+    return context.state().members().getActiveWorkerCount();
+  }
+}

@@ -1,0 +1,188 @@
+package io.willow.coordinator.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
+import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.segmented.LogSegment;
+import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
+import org.apache.ratis.util.MD5FileUtil;
+import org.apache.ratis.util.SizeInBytes;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies Ratis's files before it opens them, and remembers across restarts that they were lost.
+ */
+final class RaftDirectory {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftDirectory.class);
+
+  private final RaftNode.Options options;
+  private final Path directory;
+  private final Path lossMarker;
+
+  RaftDirectory(RaftNode.Options options) {
+    this.options = options;
+    directory = options.directory();
+    lossMarker = Path.of(directory + "-lost");
+  }
+
+  /** Leaves the directory either valid or absent. A corrupt one is renamed and never deleted. */
+  void prepareFiles() throws IOException {
+    if (!Files.exists(directory)) {
+      if (options.startMode() != RaftNode.StartMode.BOOTSTRAP) {
+        markLost(directory + " is missing");
+      }
+      return;
+    }
+    List<Path> files;
+    try (Stream<Path> paths = Files.walk(directory)) {
+      files = paths.toList();
+    }
+    for (Path file : files) {
+      try {
+        verifyFile(file);
+      } catch (FileSystemException e) {
+        throw e; // A file that cannot be opened may be intact.
+      } catch (IOException | IllegalArgumentException | IllegalStateException e) {
+        markLost(file + " is corrupt (" + e.getMessage() + ")");
+        Path quarantine = Path.of(directory + "-corrupt-" + System.currentTimeMillis());
+        LOG.warn("Moved {} to {}", directory, Files.move(directory, quarantine));
+        return;
+      }
+    }
+  }
+
+  /** Returns whether the log is known to lack entries that this node may have acknowledged. */
+  boolean isLost() {
+    return Files.exists(lossMarker);
+  }
+
+  void markRecovered() throws IOException {
+    Files.deleteIfExists(lossMarker);
+    syncParent();
+  }
+
+  private void markLost(String cause) throws IOException {
+    if (options.memberIds().size() == 1) {
+      // An empty catalog would let garbage collection delete every stored file.
+      throw new IOException(
+          cause
+              + ", and there is no other coordinator to recover the catalog from."
+              + " Restore it from a backup, or create a new cluster");
+    }
+    LOG.warn("{}; the log will be copied from the other coordinators", cause);
+    Files.createDirectories(directory.getParent());
+    Files.writeString(lossMarker, cause + "\n");
+    syncParent();
+  }
+
+  private void syncParent() throws IOException {
+    try (FileChannel parent = FileChannel.open(requireNonNull(directory.getParent()))) {
+      parent.force(true);
+    }
+  }
+
+  private void verifyFile(Path file) throws IOException {
+    String name = file.getFileName().toString();
+    LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
+    if (segment != null) {
+      verifySegment(segment);
+    } else if (Files.exists(MD5FileUtil.getDigestFileForFile(file.toFile()).toPath())) {
+      MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
+    } else if (name.equals("raft-meta")) {
+      verifyVote(file);
+    } else if (name.equals("raft-meta.conf")) {
+      verifyMembers(file);
+    }
+  }
+
+  private static void verifySegment(LogSegmentPath segment) throws IOException {
+    String[] indexes = segment.getPath().getFileName().toString().split("[_-]", -1);
+    boolean isOpen = indexes[1].equals("inprogress");
+    AtomicInteger validBytes = new AtomicInteger(SegmentedRaftLogFormat.getHeaderLength());
+    try {
+      int entryCount =
+          LogSegment.readSegmentFile(
+              segment.getPath().toFile(),
+              segment.getStartEnd(),
+              SizeInBytes.valueOf(2L * RaftNode.MAX_ENTRY_BYTES),
+              CorruptionPolicy.EXCEPTION,
+              null,
+              entry -> validBytes.addAndGet(getFrameBytes(entry.getSerializedSize())));
+      if (!isOpen && entryCount != Long.parseLong(indexes[2]) - Long.parseLong(indexes[1]) + 1) {
+        throw new IOException("the segment ends after " + entryCount + " entries");
+      }
+    } catch (ChecksumException e) {
+      if (!isOpen || !truncateTornEntry(segment.getPath(), validBytes.get())) {
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * Removes the invalid entry at {@code offset} if only preallocated zeros follow it. One power
+   * loss can tear an unacknowledged write on every coordinator, so that must not count as a lost
+   * log.
+   */
+  private static boolean truncateTornEntry(Path file, int offset) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    int entryBytes =
+        CodedInputStream.newInstance(bytes, offset, bytes.length - offset).readRawVarint32();
+    if (IntStream.range(offset + getFrameBytes(entryBytes), bytes.length)
+        .anyMatch(index -> bytes[index] != 0)) {
+      return false;
+    }
+    LOG.warn("Removing a partly written entry at offset {} of {}", offset, file);
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.truncate(offset).force(true);
+    }
+    return true;
+  }
+
+  /** An entry is stored as its length, its bytes and a checksum. */
+  private static int getFrameBytes(int entryBytes) {
+    return CodedOutputStream.computeUInt32SizeNoTag(entryBytes) + entryBytes + Integer.BYTES;
+  }
+
+  private static void verifyVote(Path file) throws IOException {
+    Properties vote = new Properties();
+    try (InputStream input = Files.newInputStream(file)) {
+      vote.load(input);
+    }
+    if (!vote.getProperty("term", "").matches("\\d+") || !vote.containsKey("votedFor")) {
+      throw new IOException("term or votedFor is invalid");
+    }
+  }
+
+  private void verifyMembers(Path file) throws IOException {
+    Set<String> memberIds =
+        LogEntryProto.parseFrom(Files.readAllBytes(file))
+            .getConfigurationEntry()
+            .getPeersList()
+            .stream()
+            .map(peer -> peer.getId().toStringUtf8())
+            .collect(Collectors.toSet());
+    if (!memberIds.equals(Set.copyOf(options.memberIds()))) {
+      throw new IOException("it lists " + memberIds + ", expected " + options.memberIds());
+    }
+  }
+}

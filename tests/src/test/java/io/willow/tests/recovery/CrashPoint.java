@@ -1,0 +1,107 @@
+package io.willow.tests.recovery;
+
+import com.sun.jdi.Bootstrap;
+import com.sun.jdi.ReferenceType;
+import com.sun.jdi.ThreadReference;
+import com.sun.jdi.VMDisconnectedException;
+import com.sun.jdi.VirtualMachine;
+import com.sun.jdi.connect.AttachingConnector;
+import com.sun.jdi.event.Event;
+import com.sun.jdi.event.EventSet;
+import com.sun.jdi.event.LocatableEvent;
+import com.sun.jdi.request.EventRequest;
+import com.sun.jdi.request.EventRequestManager;
+import com.sun.jdi.request.StepRequest;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Kills a process at the entry or exit of a method, with a debugger instead of hooks in the
+ * product.
+ */
+record CrashPoint(String className, String methodName, boolean isAfter, boolean killsAll) {
+  /** Lets this test attach to the JVMs that it starts, over loopback. */
+  static final Map<String, String> ENVIRONMENT =
+      Map.of(
+          "JAVA_TOOL_OPTIONS",
+          "-agentlib:jdwp=transport=dt_socket,server=y,suspend=n,quiet=y,address=127.0.0.1:0");
+
+  /** Calls {@code trigger}, and crashes when the first of {@code processes} reaches this point. */
+  void crashProcesses(List<ProcessHandle> processes, Runnable trigger) throws Exception {
+    Map<VirtualMachine, ProcessHandle> machines = new LinkedHashMap<>();
+    try {
+      for (ProcessHandle process : processes) {
+        machines.put(attachDebugger(process), process);
+      }
+      machines.keySet().forEach(this::setBreakpoint);
+      trigger.run();
+      ThreadReference thread = awaitSuspendedThread(machines.keySet());
+      VirtualMachine machine = thread.virtualMachine();
+      if (isAfter) {
+        EventRequestManager requests = machine.eventRequestManager();
+        enableRequest(
+            requests.createStepRequest(thread, StepRequest.STEP_MIN, StepRequest.STEP_OUT));
+        thread.resume();
+        while (!awaitSuspendedThread(List.of(machine)).equals(thread)) {
+          // Other threads stay at the method's entry.
+        }
+      }
+      (killsAll ? processes : List.of(machines.get(machine)))
+          .forEach(ProcessHandle::destroyForcibly);
+    } finally {
+      machines.keySet().forEach(CrashPoint::detachDebugger);
+    }
+  }
+
+  private static VirtualMachine attachDebugger(ProcessHandle process) throws Exception {
+    AttachingConnector connector =
+        Bootstrap.virtualMachineManager().attachingConnectors().stream()
+            .filter(candidate -> candidate.name().equals("com.sun.jdi.ProcessAttach"))
+            .findFirst()
+            .orElseThrow();
+    var arguments = connector.defaultArguments();
+    arguments.get("pid").setValue(Long.toString(process.pid()));
+    return connector.attach(arguments);
+  }
+
+  private static void detachDebugger(VirtualMachine machine) {
+    try {
+      machine.dispose();
+    } catch (VMDisconnectedException _) {
+      // The process was killed.
+    }
+  }
+
+  /** The class must be loaded already. */
+  private void setBreakpoint(VirtualMachine machine) {
+    for (ReferenceType type : machine.classesByName(className)) {
+      enableRequest(
+          machine
+              .eventRequestManager()
+              .createBreakpointRequest(type.methodsByName(methodName).getFirst().location()));
+    }
+  }
+
+  private static void enableRequest(EventRequest request) {
+    request.setSuspendPolicy(EventRequest.SUSPEND_EVENT_THREAD);
+    request.enable();
+  }
+
+  private ThreadReference awaitSuspendedThread(Collection<VirtualMachine> machines)
+      throws InterruptedException {
+    for (Instant deadline = Instant.now().plusSeconds(120); Instant.now().isBefore(deadline); ) {
+      for (VirtualMachine machine : machines) {
+        EventSet events = machine.eventQueue().remove(5);
+        for (Event event : events == null ? List.<Event>of() : events) {
+          if (event instanceof LocatableEvent stop) {
+            return stop.thread();
+          }
+        }
+      }
+    }
+    throw new AssertionError("no process reached " + this);
+  }
+}

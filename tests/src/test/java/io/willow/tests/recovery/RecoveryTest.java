@@ -1,0 +1,177 @@
+package io.willow.tests.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.gson.JsonArray;
+import io.willow.api.ExportRequest;
+import io.willow.api.QueryResult;
+import io.willow.client.ResultRows;
+import io.willow.tests.TestCluster;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Disturbs a cluster of real processes . */
+class RecoveryTest {
+  private static final int ROW_COUNT = 4_000;
+
+  @AutoClose static TestCluster cluster;
+
+  @BeforeAll
+  static void createTable() {
+    cluster =
+        TestCluster.start(
+            "--worker-memory=512m",
+            "--worker-cores=1",
+            "--set=worker.pool.bytes=" + (40 << 20),
+            "--set=planner.size-factor=1000000");
+    cluster.queryRows(
+        "CREATE TABLE t PARTITIONED BY (part) AS SELECT id, id % 2 AS part"
+            + " FROM (SELECT explode(sequence(1, "
+            + ROW_COUNT
+            + ")) AS id)");
+  }
+
+  @BeforeEach
+  void startStoppedNodes() {
+    cluster.runCommand("cluster", "up");
+  }
+
+  @Test
+  void queryOutlivesWorkersThatDieWhileItsRowsStream() throws IOException {
+    // The result is far larger than the socket buffers between the worker and this process.
+    try (QueryResult result =
+        cluster.getClient().executeQuery("SELECT id, repeat(CAST(id AS STRING), 3000) FROM t")) {
+      Iterator<JsonArray> rows = ResultRows.iterateRows(result);
+      List<Integer> ids = new ArrayList<>(List.of(rows.next().get(0).getAsInt()));
+      killWorkers();
+      startStoppedNodes();
+      rows.forEachRemaining(row -> ids.add(row.get(0).getAsInt()));
+
+      assertThat(ids.stream().sorted())
+          .isEqualTo(IntStream.rangeClosed(1, ROW_COUNT).boxed().toList());
+    }
+  }
+
+  @Test
+  void flippedBitsInShuffleOutputCauseRecomputation() throws IOException {
+    // The shuffle is larger than the pool, so part of it is on disk.
+    String tags =
+        "(SELECT md5(CAST(id * 1000 + k AS STRING)) AS tag"
+            + " FROM (SELECT id, explode(sequence(1, 400)) AS k FROM t))";
+    // The map stage finishes, but the stage that writes the table waits for a second worker.
+    cluster.runCommand("cluster", "stop-node", "worker-2");
+    String runId =
+        cluster.submitJobs(List.of("CREATE TABLE grouped AS SELECT DISTINCT tag FROM " + tags));
+    TestCluster.waitUntil(
+        "the map stage has finished",
+        () ->
+            String.valueOf(cluster.getClient().getJob("grouped").status().waitReason())
+                .contains("two copies"));
+    try (var spillFile =
+        new RandomAccessFile(
+            cluster.getDirectory().resolve("data/worker-1/spill/pages.spill").toFile(), "rw")) {
+      for (long offset = 100; offset < spillFile.length(); offset += 4096) {
+        spillFile.seek(offset);
+        int value = spillFile.read();
+        spillFile.seek(offset);
+        spillFile.write(value ^ 1);
+      }
+      spillFile.getFD().sync();
+    }
+    startStoppedNodes();
+
+    assertThat(cluster.awaitRun(runId).taskRetryCount()).isPositive();
+    String digest = "SELECT count(*), sum(crc32(tag)) FROM ";
+    assertThat(cluster.queryRows(digest + "grouped")).isEqualTo(cluster.queryRows(digest + tags));
+  }
+
+  @Test
+  void readersOfAQueuedViewKeepTheirOrderWithWritersOfItsTable() {
+    cluster.queryRows("CREATE TABLE base AS SELECT 1 AS n");
+    // No job writes a table until the worker is back, so both runs are queued as a whole.
+    cluster.runCommand("cluster", "stop-node", "worker-2");
+    cluster.submitJobs(
+        List.of(
+            "INSERT INTO base VALUES (10)",
+            "CREATE VIEW queued_view AS SELECT sum(n) AS total FROM base",
+            "INSERT INTO base VALUES (100)",
+            "CREATE TABLE same_run AS SELECT * FROM queued_view"));
+    String runId =
+        cluster.submitJobs(
+            List.of(
+                "INSERT INTO base VALUES (1000)",
+                "CREATE TABLE next_run AS SELECT * FROM queued_view",
+                "DROP TABLE base",
+                "CREATE TABLE totals AS SELECT * FROM same_run UNION ALL SELECT * FROM next_run"));
+    startStoppedNodes();
+    cluster.awaitRun(runId);
+
+    assertThat(cluster.queryRows("SELECT * FROM totals ORDER BY 1"))
+        .containsExactly(List.of("111"), List.of("1111"));
+  }
+
+  @Test
+  void failedExportLeavesNoFileAndCanBeRepeated() throws IOException {
+    Path directory = cluster.getFilesDirectory().resolve("export");
+    Path conflict = Files.createDirectories(directory.resolve("part-00000.parquet"));
+    ExportRequest request = new ExportRequest("t", directory.toString());
+
+    assertThatThrownBy(() -> cluster.getClient().exportTable(request))
+        .hasMessageContaining("failed");
+    Files.delete(conflict);
+    assertThat(directory).isEmptyDirectory();
+
+    Files.createFile(directory.resolve(".willow-staged-by-killed-process"));
+    cluster.getClient().exportTable(request);
+    assertThat(directory.toFile().list()).containsOnly("part-00000.parquet", "part-00001.parquet");
+  }
+
+  @Test
+  void stoppingRemovesTheFilesOfKilledWorkers() throws IOException {
+    Path temporaryDirectory = cluster.getDirectory().resolve("nodes/worker-1/tmp");
+    Path spillDirectory = cluster.getDirectory().resolve("data/worker-1/spill");
+    assertThat(Path.of("/proc/" + cluster.listProcesses("worker-1").getFirst().pid(), "cmdline"))
+        .content()
+        .contains("-Djava.io.tmpdir=" + temporaryDirectory);
+    Files.createFile(temporaryDirectory.resolve("library.tmp"));
+    assertThat(spillDirectory).isNotEmptyDirectory();
+
+    killWorkers();
+
+    assertThat(temporaryDirectory).doesNotExist();
+    assertThat(spillDirectory).isEmptyDirectory();
+  }
+
+  @Test
+  void waitingCoordinatorNamesItsPeerAndCanBeForcedToRejoin() {
+    cluster.runCommand("cluster", "stop-node", "coordinator-3");
+    cluster.runCommand("cluster", "restart-node", "coordinator-2");
+    TestCluster.waitUntil(
+        "the status explains the wait",
+        () ->
+            cluster
+                .runCommand("cluster", "status")
+                .contains("coordinator-2: Cannot verify its log: coordinator-3 does not answer"));
+
+    cluster.runCommand("cluster", "restart-node", "coordinator-2", "--force-rejoin");
+
+    assertThat(cluster.getClient().getTable("t").rowCount()).isEqualTo(ROW_COUNT);
+  }
+
+  private static void killWorkers() {
+    cluster.listProcesses("worker").forEach(ProcessHandle::destroyForcibly);
+    cluster.runCommand("cluster", "stop-node", "worker-1");
+    cluster.runCommand("cluster", "stop-node", "worker-2");
+  }
+}

@@ -20,7 +20,7 @@ from faults.rest_client import RestClient
 # In units of the fault interval. At 10 s they straddle the heartbeat, repair and transfer timeouts.
 DURATIONS = (0.05, 0.2, 0.4, 0.6, 0.8, 1.3, 2.4)
 TARGETS = ["worker", "worker", "leader", "coordinator"]
-DISK_FAULTS = ("erased-disk", "old-disk", "flip-stored", "drain")
+DISK_FAULTS = ("erased-disk", "old-disk", "flip-stored", "flip-log", "drain")
 WORKER_FAULTS = ("flip-stored", "flip-spilled", "drain")
 RESTARTING_FAULTS = ("kill", "kill-many", "restart", "erased-disk", "old-disk", "drain")
 FLIPPED_BLOCK_COUNT = 20
@@ -88,6 +88,7 @@ class FaultInjector:
             "old-disk": self.restore_old_disk,
             "flip-stored": self.flip_stored_bits,
             "flip-spilled": self.flip_spilled_bits,
+            "flip-log": self.flip_log_bits,
         }
         if deployment.network is not None:
             for kind in ("partition", "one-way-partition", "partial-partition"):
@@ -117,7 +118,8 @@ class FaultInjector:
 
     def draw_fault(self, kind: str, interval_seconds: float) -> Fault:
         role = "worker" if kind in WORKER_FAULTS else self.generator.choice(self.targets)
-        candidates = self.deployment.list_workers() if role == "worker" else self.deployment.list_coordinators()
+        is_worker = role == "worker" and kind != "flip-log"
+        candidates = self.deployment.list_workers() if is_worker else self.deployment.list_coordinators()
         if kind in RESTARTING_FAULTS:
             candidates = [candidate for candidate in candidates if candidate.is_restartable]
         node = self.generator.choice(candidates)
@@ -200,6 +202,14 @@ class FaultInjector:
             for path in fault.node.data_directory.glob("spill/*"):
                 flip_bits(path, 50, fault.generator)
             time.sleep(fault.seconds / 4)
+
+    def flip_log_bits(self, fault: Fault) -> None:
+        """A coordinator reads its log and snapshots only when it starts."""
+        fault.node.kill_process()
+        paths = sorted(filter(Path.is_file, fault.node.data_directory.glob("raft/*/*/*")))
+        for path in fault.generator.sample(paths, 2):
+            flip_bits(path, 1, fault.generator)
+        fault.node.restart_process()
 
     def partition_node(self, network: Network, fault: Fault) -> None:
         peers = [address for address in self.deployment.hosts if address != fault.node.address]

@@ -11,7 +11,7 @@ from pathlib import Path
 from faults.deployment import Deployment
 from faults.rest_client import RestClient
 
-PROTOCOL_ID = b"WLW\x01"
+PROTOCOL_ID = b"WLW\x02"
 CLIENT_NONCE = bytes(16)
 PROOF_BYTES = 32
 TCP_LISTEN_STATE = "0A"

@@ -118,7 +118,9 @@ def main() -> None:
         elif arguments.fault == "kill-leader":
             result |= kill_leader(deployment, client)
         report = run.result()
-    result |= {name: report[name] for name in ("seconds", "task_retry_count", "speculative_task_count", "spilled_bytes")}
+    result |= {
+        name: report[name] for name in ("seconds", "task_retry_count", "speculative_task_count", "spilled_bytes")
+    }
     result["failed_job_count"] = sum(job["state"] != "committed" for job in report["jobs"])
     result |= {"cpu_seconds": round(sum(busy_cores.result())), "busy_cores": busy_cores.result()}
     print(json.dumps(result))

@@ -36,7 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--workload", type=Path, required=True, metavar="DIR")
     parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="a new directory for data and logs")
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--faults", type=int, default=11, help="the number of faults")
+    parser.add_argument("--faults", type=int, default=12, help="the number of faults")
     parser.add_argument(
         "--soak-minutes",
         type=float,

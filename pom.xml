@@ -34,6 +34,7 @@
     <!-- Modules with a main class set this to false and get their runtime class path in target/lib. -->
     <distribution.skip>true</distribution.skip>
     <test.heap>2g</test.heap>
+    <jackson.version>2.22.3</jackson.version>
   </properties>
 
   <dependencyManagement>

@@ -11,3 +11,15 @@
   Willow supports. Avatica would have added protobuf and an HTTP client; it was not tried.
 - **A hang that a test found.** Calcite parses a chain of operators in quadratic time: 200,000 additions were
   still parsing after several minutes. Chains are now limited to 10,000 terms before Calcite sees them.
+
+## Result streaming
+
+Printing 3 million rows of 14 columns took longer than any query, and the client used a whole core. These are
+single runs on a busy machine.
+
+| Client | CSV, 630 MB | JSON Lines, 1,153 MB |
+|---|---|---|
+| A Gson tree per 16 KB of rows, C1 only | 24.8 s | 50.5 s |
+| Jackson's streaming parser and generator on bytes, with C2 | 6.8 s | 7.1 s |
+
+C2 had been off to shorten start-up. By itself it cut the old client's CPU time for 1 million rows from 8.0 to 4.5 s.

@@ -4,12 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
-import java.io.BufferedWriter;
+import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
+import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.UUID;
@@ -48,9 +47,8 @@ final class SqlCommand implements Callable<Integer> {
             cluster
                 .createClient()
                 .executeQuery(new QueryRequest(UUID.randomUUID().toString(), sql, parameters));
-        Writer output =
-            new BufferedWriter(
-                new OutputStreamWriter(new FileOutputStream(FileDescriptor.out), UTF_8))) {
+        OutputStream output =
+            new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10)) {
       if (!result.columns().isEmpty()) {
         new ResultPrinter(result, output).printResult(format);
       }

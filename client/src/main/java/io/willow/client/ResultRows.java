@@ -1,49 +1,94 @@
 package io.willow.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.gson.JsonArray;
-import com.google.gson.JsonElement;
-import com.google.gson.JsonParser;
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.willow.api.QueryResult;
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
-import java.util.Iterator;
-import java.util.StringJoiner;
-import java.util.stream.Stream;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
-/** Parses a streamed result one row at a time. */
+/** A cursor over a streamed result. Numbers keep their exact text. */
 public final class ResultRows {
-  private static final int CHUNK_CHARACTERS = 16_384;
+  /** Map keys become JSON names, so both may be as long as any SQL value. */
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder()
+          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .streamReadConstraints(
+              StreamReadConstraints.builder()
+                  .maxNameLength(Integer.MAX_VALUE)
+                  .maxStringLength(Integer.MAX_VALUE)
+                  .build())
+          .build();
 
-  private ResultRows() {}
+  private final JsonParser parser;
+  private final int columnCount;
 
-  /** Numbers keep their exact text. Iteration throws UncheckedIOException if the stream breaks. */
-  public static Iterator<JsonArray> iterateRows(QueryResult result) {
-    Iterator<String> lines =
-        new BufferedReader(new InputStreamReader(result.rows(), UTF_8)).lines().iterator();
-    return Stream.generate(() -> parseChunk(lines))
-        .takeWhile(chunk -> !chunk.isEmpty())
-        .flatMap(chunk -> chunk.asList().stream())
-        .map(JsonElement::getAsJsonArray)
-        .iterator();
-  }
-
-  /** Creating a parser costs more than parsing a short row, so one parser reads many. */
-  private static JsonArray parseChunk(Iterator<String> lines) {
-    StringJoiner chunk = new StringJoiner(",", "[", "]");
-    while (chunk.length() < CHUNK_CHARACTERS && lines.hasNext()) {
-      chunk.add(lines.next());
+  public ResultRows(QueryResult result) {
+    columnCount = result.columns().size();
+    try {
+      parser = FACTORY.createParser(result.rows());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
-    return JsonParser.parseString(chunk.toString()).getAsJsonArray();
   }
 
-  /** Returns a scalar's text, a nested value's JSON, or null for NULL. */
-  public static @Nullable String formatValue(JsonElement value) {
-    if (value.isJsonNull()) {
+  /**
+   * Returns the next row, or null at the end. Each element is a scalar's text, a nested value's
+   * JSON, or null for NULL.
+   */
+  public @Nullable String @Nullable [] readRow() throws IOException {
+    if (!startRow()) {
       return null;
     }
-    return value.isJsonPrimitive() ? value.getAsString() : value.toString();
+    @Nullable String[] row = new String[columnCount];
+    for (int index = 0; index < columnCount; index++) {
+      row[index] = readValue();
+    }
+    return row;
+  }
+
+  /** Returns false at the end. Otherwise the caller must consume one value per column. */
+  public boolean startRow() throws IOException {
+    JsonToken token = parser.nextToken();
+    return (token == JsonToken.END_ARRAY ? parser.nextToken() : token) != null;
+  }
+
+  /** Writes the next value of the started row to {@code output}. */
+  public void copyValue(JsonGenerator output) throws IOException {
+    parser.nextToken();
+    copyCurrentValue(output);
+  }
+
+  private @Nullable String readValue() throws IOException {
+    if (parser.nextToken().isScalarValue()) {
+      return parser.getValueAsString();
+    }
+    StringWriter text = new StringWriter();
+    try (JsonGenerator output = FACTORY.createGenerator(text)) {
+      copyCurrentValue(output);
+    }
+    return text.toString();
+  }
+
+  /** Jackson's own copy would parse each number and print it differently. */
+  private void copyCurrentValue(JsonGenerator output) throws IOException {
+    JsonToken token = parser.currentToken();
+    if (token.isNumeric()) {
+      output.writeNumber(
+          parser.getTextCharacters(), parser.getTextOffset(), parser.getTextLength());
+      return;
+    }
+    output.copyCurrentEvent(parser);
+    if (token.isStructStart()) {
+      while (!parser.nextToken().isStructEnd()) {
+        copyCurrentValue(output);
+      }
+      output.copyCurrentEvent(parser);
+    }
   }
 }

@@ -215,9 +215,10 @@ public final class TestCluster implements AutoCloseable {
   public List<List<String>> queryRows(String sql) {
     try (QueryResult result = client.executeQuery(sql)) {
       List<List<String>> rows = new ArrayList<>();
-      ResultRows.iterateRows(result)
-          .forEachRemaining(
-              row -> rows.add(row.asList().stream().map(ResultRows::formatValue).toList()));
+      ResultRows cursor = new ResultRows(result);
+      for (String[] row = cursor.readRow(); row != null; row = cursor.readRow()) {
+        rows.add(Arrays.asList(row));
+      }
       return rows;
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);

@@ -3,7 +3,6 @@ package io.willow.client.jdbc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import com.google.gson.JsonArray;
 import io.willow.api.ColumnInfo;
 import io.willow.api.Json;
 import io.willow.api.QueryResult;
@@ -23,7 +22,6 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -47,17 +45,17 @@ public final class WillowResultSet extends BaseResultSet {
           LocalDateTime.class, text -> LocalDateTime.parse(text.replace(' ', 'T')));
 
   private final QueryResult result;
-  private final Iterator<JsonArray> rows;
+  private final ResultRows rows;
   private final WillowResultSetMetaData metadata;
   private final @Nullable Statement statement;
   private long remainingRowCount;
-  private @Nullable JsonArray row;
+  private @Nullable String @Nullable [] row;
   private boolean wasNull;
   private boolean closed;
 
   WillowResultSet(QueryResult result, long maxRows, @Nullable Statement statement) {
     this.result = result;
-    this.rows = ResultRows.iterateRows(result);
+    this.rows = new ResultRows(result);
     this.metadata = new WillowResultSetMetaData(result.columns());
     this.remainingRowCount = maxRows;
     this.statement = statement;
@@ -86,7 +84,11 @@ public final class WillowResultSet extends BaseResultSet {
     if (closed) {
       throw new SQLException("the result set is closed");
     }
-    row = remainingRowCount-- > 0 && SqlExceptions.callClient(rows::hasNext) ? rows.next() : null;
+    return SqlExceptions.callClient(this::readRow);
+  }
+
+  private boolean readRow() throws IOException {
+    row = remainingRowCount-- > 0 ? rows.readRow() : null;
     return row != null;
   }
 
@@ -96,7 +98,7 @@ public final class WillowResultSet extends BaseResultSet {
     if (row == null) {
       throw new SQLException("the result set is not on a row", "24000");
     }
-    String text = ResultRows.formatValue(row.get(column - 1));
+    String text = row[column - 1];
     wasNull = text == null;
     return text;
   }

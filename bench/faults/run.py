@@ -148,12 +148,13 @@ def main() -> None:
         wait_for_stop = partial(wait_until, (arguments.out / "stop").exists, "the stop file", float("inf"))
         history.run_recording_errors(partial(run_clients, arguments, cluster, client, wait_for_stop))
     violations = [event["message"] for event in history.list_events("error")]
+    if arguments.soak_minutes and not violations:
+        violations += check_growth(history.list_events("sample"))
     violations += [
         *check_resources(history),
         *check_rounds(history),
         *check_ledger(history),
         *check_cancellations(history),
-        *(check_growth(history.list_events("sample")) if arguments.soak_minutes else ()),
     ]
     print(json.dumps({"seed": arguments.seed, "violation_count": len(violations), **summarize_history(history)}))
     if violations:

@@ -55,7 +55,7 @@ final class AdmissionPolicy {
         admittedCount == 0
             ? Math.clamp(minimumsBytes, arbiter.budgetBytes(), settings.capacityBytes())
             : arbiter.budgetBytes();
-    if (admittedCount >= settings.taskSlots()
+    if ((admittedCount >= settings.taskSlots() && !hasPrecedence(task))
         || minimumsBytes > limitBytes
         || (admittedCount > 0 && sumHeapShares() + task.spec.heapShare() > 1)
         || !isWorthStarting(task, minimumsBytes)
@@ -64,6 +64,12 @@ final class AdmissionPolicy {
     }
     arbiter.openAccount(task);
     return true;
+  }
+
+  /** One task of raised priority per core starts without waiting for a long task to end. */
+  private boolean hasPrecedence(ScheduledTask task) {
+    return tasks.outranksRunningTask(task)
+        && tasks.getAdmittedTasks().headSet(task).size() < settings.cores();
   }
 
   private double sumHeapShares() {
@@ -75,8 +81,7 @@ final class AdmissionPolicy {
     if (settings.policy() == MemoryPolicy.PEAK
         || settings.policy() == MemoryPolicy.EQUAL_SHARE
         || tasks.getAdmittedTasks().size() < settings.targetConcurrency()
-        || (tasks.outranksRunningTask(task)
-            && tasks.getAdmittedTasks().headSet(task).size() < settings.cores())) {
+        || hasPrecedence(task)) {
       return true;
     }
     if (arbiter.isUnderPressure() || tasks.countTasks(TaskState.PAUSED) > 0) {

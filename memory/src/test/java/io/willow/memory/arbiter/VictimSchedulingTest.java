@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.willow.memory.MemoryPolicy;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskState;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Steps the scheduler by hand, on one core with three scratch regions. */
@@ -85,5 +87,20 @@ class VictimSchedulingTest {
     assertThat(scheduler.request(hot, 10, 10)).isEqualTo(GrantResult.REFUSED);
     assertThat(scheduler.request(neighbor, 10, 10)).isEqualTo(GrantResult.PENDING);
     assertThat(hot.getRevocationBytes()).isPositive();
+  }
+
+  @Test
+  void onePriorityTaskPerCoreIsAdmittedBeyondTheSlots() {
+    List<ScheduledTask> waiting = Stream.generate(() -> startWaitingTask(0)).limit(8).toList();
+    scheduler.wake(waiting.getFirst());
+    TaskSpec urgent = new TaskSpec("urgent", -6_000_000, 0, 0, 0);
+    ScheduledTask first = scheduler.createTask(urgent, new PassiveDriver());
+    ScheduledTask second = scheduler.createTask(urgent, new PassiveDriver());
+
+    scheduler.submit(first);
+    scheduler.submit(second);
+
+    assertThat(first.state()).isEqualTo(TaskState.RUNNABLE);
+    assertThat(second.state()).isEqualTo(TaskState.QUEUED);
   }
 }

@@ -37,7 +37,9 @@ class CommitCrashTest {
 
   @BeforeAll
   static void createTable() {
-    cluster = TestCluster.start(CrashPoint.ENVIRONMENT, "--worker-memory=512m", "--worker-cores=1");
+    cluster =
+        TestCluster.start(
+            CrashPoint.ENVIRONMENT, "--worker-memory=512m", "--worker-cores=1", "--aot-cache=off");
     cluster.queryRows(
         "CREATE TABLE t PARTITIONED BY (part) AS SELECT id, 0 AS version, id % 4 AS part"
             + " FROM (SELECT explode(sequence(1, 1000)) AS id)");

@@ -3,7 +3,6 @@ package io.willow.tests.recovery;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.gson.JsonArray;
 import io.willow.api.ExportRequest;
 import io.willow.api.QueryResult;
 import io.willow.client.ResultRows;
@@ -13,7 +12,6 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -52,11 +50,13 @@ class RecoveryTest {
     // The result is far larger than the socket buffers between the worker and this process.
     try (QueryResult result =
         cluster.getClient().executeQuery("SELECT id, repeat(CAST(id AS STRING), 3000) FROM t")) {
-      Iterator<JsonArray> rows = ResultRows.iterateRows(result);
-      List<Integer> ids = new ArrayList<>(List.of(rows.next().get(0).getAsInt()));
+      ResultRows rows = new ResultRows(result);
+      List<Integer> ids = new ArrayList<>(List.of(Integer.parseInt(rows.readRow()[0])));
       killWorkers();
       startStoppedNodes();
-      rows.forEachRemaining(row -> ids.add(row.get(0).getAsInt()));
+      for (String[] row = rows.readRow(); row != null; row = rows.readRow()) {
+        ids.add(Integer.parseInt(row[0]));
+      }
 
       assertThat(ids.stream().sorted())
           .isEqualTo(IntStream.rangeClosed(1, ROW_COUNT).boxed().toList());

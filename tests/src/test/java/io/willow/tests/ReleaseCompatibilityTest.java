@@ -2,9 +2,8 @@ package io.willow.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.willow.api.JobStatus;
+import com.google.gson.JsonObject;
 import io.willow.api.Json;
-import io.willow.api.TableInfo;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -32,12 +31,8 @@ class ReleaseCompatibilityTest {
         assertThat(report).as("report of the repeated run").exists();
       }
 
-      assertThat(cluster.getClient().listJobs(100))
-          .usingRecursiveFieldByFieldElementComparatorIgnoringFields("seconds", "startedTaskCount")
-          .containsExactly(readJson(root.resolve("jobs.json"), JobStatus[].class));
-      assertThat(cluster.getClient().listTables())
-          .usingRecursiveFieldByFieldElementComparatorIgnoringFields("sizeBytes", "fileCount")
-          .containsExactly(readJson(root.resolve("tables.json"), TableInfo[].class));
+      assertRecordedFields(cluster.getClient().listJobs(100), root.resolve("jobs.json"));
+      assertRecordedFields(cluster.getClient().listTables(), root.resolve("tables.json"));
       for (Path expected : listFiles(root.resolve("expected"))) {
         String query = "SELECT * FROM " + expected.getFileName();
         assertThat(cluster.runCommand("sql", "--format", "jsonl", query).lines())
@@ -52,8 +47,16 @@ class ReleaseCompatibilityTest {
     }
   }
 
-  private static <T> T readJson(Path file, Class<T> type) throws IOException {
-    return Json.GSON.fromJson(Files.readString(file), type);
+  /** Ignores the fields that were added since, and those that depend on how a job was executed. */
+  private static void assertRecordedFields(List<?> actual, Path expectedFile) throws IOException {
+    JsonObject[] expected = Json.GSON.fromJson(Files.readString(expectedFile), JsonObject[].class);
+    assertThat(actual).hasSameSizeAs(expected);
+    for (int index = 0; index < expected.length; index++) {
+      List.of("seconds", "started_task_count", "size_bytes", "file_count")
+          .forEach(expected[index]::remove);
+      assertThat(Json.GSON.toJsonTree(actual.get(index)).getAsJsonObject().asMap())
+          .containsAllEntriesOf(expected[index].asMap());
+    }
   }
 
   private static List<Path> listFiles(Path directory) throws IOException {

@@ -192,7 +192,7 @@ final class JobExecution {
       taskRetryCount++;
     }
     task.startCount++;
-    addAttempt(stage, task, id, worker);
+    addAttempt(stage, task, id, worker, /* isAdopted= */ false);
     return null;
   }
 
@@ -213,9 +213,11 @@ final class JobExecution {
     return !links.isAdopting(worker) && stage.plan.fitsWorker(worker.getInfo());
   }
 
-  private void addAttempt(StageExecution stage, Task task, TaskAttemptId id, WorkerSession worker) {
+  private void addAttempt(
+      StageExecution stage, Task task, TaskAttemptId id, WorkerSession worker, boolean isAdopted) {
     TaskDemand demand = predictDemand(stage, task);
-    task.attempts.add(new Task.Attempt(id, worker, context.loop().getElapsedMillis(), demand));
+    task.attempts.add(
+        new Task.Attempt(id, worker, context.loop().getElapsedMillis(), demand, isAdopted));
     placement.addTask(worker.getSlots(), demand);
     stage.updatePending(task);
   }
@@ -265,7 +267,8 @@ final class JobExecution {
     }
     if (task.output != null
         || corruptAttempts.contains(id)
-        || !result.blocks().stream().allMatch(this::isDurable)) {
+        || !result.blocks().stream()
+            .allMatch(block -> isDurable(block, worker, getEarliestStartMillis(attempt)))) {
       links.cancelAttempt(worker, id);
       return;
     }
@@ -282,11 +285,23 @@ final class JobExecution {
     }
   }
 
-  private boolean isDurable(WrittenBlock block) {
+  /** An adopted attempt may have started at any time since the job's admission. */
+  private long getEarliestStartMillis(Task.@Nullable Attempt attempt) {
+    if (attempt != null && !attempt.isAdopted()) {
+      return attempt.startedAtMillis();
+    }
+    long admittedAtMillis = context.state().jobs().getJob(jobId).startedAtMillis();
+    return context.loop().getElapsedMillis()
+        - (context.loop().getWallClockMillis() - admittedAtMillis);
+  }
+
+  /** A replica that reconnected after {@code sinceMillis} may have lost its copy with its disk. */
+  private boolean isDurable(WrittenBlock block, WorkerSession writer, long sinceMillis) {
     long domainCount =
         block.workerIds().stream()
             .map(context.workers()::findAvailable)
             .filter(Objects::nonNull)
+            .filter(worker -> worker.equals(writer) || worker.getOpenedAtMillis() <= sinceMillis)
             .map(worker -> worker.getInfo().failureDomain())
             .distinct()
             .count();
@@ -379,7 +394,7 @@ final class JobExecution {
     for (TaskAttemptId id : adopted.unfinishedAttempts()) {
       Task task = graph.findTask(id);
       if (task != null && task.output == null && links.isAdoptable(worker, id)) {
-        addAttempt(graph.getStage(id.stageId()), task, id, worker);
+        addAttempt(graph.getStage(id.stageId()), task, id, worker, /* isAdopted= */ true);
       } else {
         links.cancelAttempt(worker, id);
       }

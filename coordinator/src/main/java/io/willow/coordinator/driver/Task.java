@@ -12,7 +12,12 @@ import org.jspecify.annotations.Nullable;
 /** A driver's record of one task. It has an output, or running attempts, or is waiting to start. */
 final class Task {
   /** An attempt that has been sent to a worker and has not ended. */
-  record Attempt(TaskAttemptId id, WorkerSession worker, long startedAtMillis, TaskDemand demand) {}
+  record Attempt(
+      TaskAttemptId id,
+      WorkerSession worker,
+      long startedAtMillis,
+      TaskDemand demand,
+      boolean isAdopted) {}
 
   /** The one successful attempt that consumers read or the commit names. */
   record Output(TaskAttemptId id, WorkerSession worker, List<WrittenBlock> blocks) {

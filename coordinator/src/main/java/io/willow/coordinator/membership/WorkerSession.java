@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerSession {
   private final WorkerInfo info;
   private final WorkerSlots slots;
+  private final long openedAtMillis;
   final WorkerChannel channel;
   final HeartbeatMonitor monitor;
   WorkerEvent.@Nullable Heartbeat heartbeat;
@@ -21,6 +22,7 @@ public final class WorkerSession {
   WorkerSession(WorkerInfo info, WorkerChannel channel, long nowMillis) {
     this.info = info;
     this.channel = channel;
+    openedAtMillis = nowMillis;
     slots = new WorkerSlots(info.id(), info.cores(), info.taskSlots(), info.poolBytes());
     monitor = new HeartbeatMonitor(nowMillis);
   }
@@ -31,6 +33,10 @@ public final class WorkerSession {
 
   public WorkerInfo getInfo() {
     return info;
+  }
+
+  public long getOpenedAtMillis() {
+    return openedAtMillis;
   }
 
   public WorkerSlots getSlots() {

@@ -235,6 +235,23 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void copyThatIsErasedBeforeItsTaskIsReportedDoesNotCount() {
+    SimulatedCluster cluster = startReplacement();
+    while (cluster.checker.lastBlockId.jobId() != 2) {
+      cluster.time.runNextEvent();
+    }
+    BlockId blockId = cluster.checker.lastBlockId;
+    SimulatedWorker replica = cluster.checker.lastBlockReplicas.getLast();
+    cluster.blockRoute(
+        cluster.checker.lastBlockReplicas.getFirst(), cluster.consensus.leader, 2_000);
+    replica.crash(10);
+    replica.disk.clear();
+    cluster.waitForJobs();
+
+    assertThat(cluster.checker.state.catalog().getBlockIds()).doesNotContain(blockId);
+  }
+
+  @Test
   void frozenAttemptThatWakesAfterItsReplacementChangesNothing() {
     SimulatedCluster cluster = startReplacement();
     waitForWriteStage(cluster);

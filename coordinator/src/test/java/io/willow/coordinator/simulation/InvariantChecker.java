@@ -24,6 +24,11 @@ final class InvariantChecker implements StateListener {
   final ClusterState state = new ClusterState(this);
   final Set<TaskAttemptId> attempts = new HashSet<>();
   boolean allowsFailedJobs;
+  BlockId lastBlockId;
+
+  /** The writer comes first. */
+  List<SimulatedWorker> lastBlockReplicas;
+
   private final SimulatedCluster cluster;
   private final Map<BlockId, BlockContent> writtenBlocks = new HashMap<>();
 
@@ -41,6 +46,8 @@ final class InvariantChecker implements StateListener {
   }
 
   void recordBlock(BlockId blockId, List<Long> rows, List<SimulatedWorker> replicas) {
+    lastBlockId = blockId;
+    lastBlockReplicas = replicas;
     writtenBlocks.put(blockId, new BlockContent(rows, countDomains(replicas.stream())));
   }
 

@@ -5,6 +5,7 @@ import static io.willow.memory.pool.AddressSpace.HUGE_PAGE_BYTES;
 import io.willow.memory.Page;
 import io.willow.memory.spill.FreeRanges;
 import io.willow.memory.spill.FreeRanges.Range;
+import java.util.ArrayDeque;
 
 /**
  * Allocates blocks, never fails from fragmentation, and keeps at most {@code capacityBytes}
@@ -20,6 +21,10 @@ final class BlockAllocator implements AutoCloseable {
   private static final long MAX_SMALL_BLOCK_BYTES = 256 << 10;
 
   private static final long MAX_RETAINED_BYTES = 128 << 20;
+
+  /** Bounds the time for which merging them holds the pool's lock. */
+  private static final int MAX_RECENT_BLOCK_COUNT = 512;
+
   private static final int ADDRESS_SPACE_FACTOR = 64;
 
   private final boolean populatesRanges;
@@ -27,6 +32,13 @@ final class BlockAllocator implements AutoCloseable {
   private final FreeRanges smallBlockRanges = new FreeRanges();
   private final FreeRanges largeBlockRanges = new FreeRanges();
   private final FreeRanges uncommittedRanges = new FreeRanges();
+
+  /**
+   * Offsets of freed blocks of the largest standard size. Reusing the last needs no tree search and
+   * finds it in the CPU cache.
+   */
+  private final ArrayDeque<Long> recentBlockOffsets = new ArrayDeque<>();
+
   private long capacityBytes;
   private long allocatedBytes;
   private long residentBytes;
@@ -72,6 +84,7 @@ final class BlockAllocator implements AutoCloseable {
   boolean lacksSmallRange(long bytes) {
     return bytes > 0
         && bytes <= MAX_SMALL_BLOCK_BYTES
+        && recentBlockOffsets.isEmpty()
         && !smallBlockRanges.canTake(bytes)
         && residentBytes + bytes > capacityBytes
         && largeBlockRanges.totalBytes() == getRetainedBytes();
@@ -84,12 +97,27 @@ final class BlockAllocator implements AutoCloseable {
           "bytes=%d exceeds freeBytes=%d".formatted(bytes, getFreeBytes()));
     }
     allocatedBytes += bytes;
-    return addressSpace.baseAddress() + findOrCommitRanges(bytes).take(bytes);
+    long offset =
+        bytes == MAX_SMALL_BLOCK_BYTES && !recentBlockOffsets.isEmpty()
+            ? recentBlockOffsets.pop()
+            : findOrCommitRanges(bytes).take(bytes);
+    return addressSpace.baseAddress() + offset;
   }
 
   void free(long address, long bytes) {
     allocatedBytes -= bytes;
-    getRanges(bytes).add(address - addressSpace.baseAddress(), bytes);
+    long offset = address - addressSpace.baseAddress();
+    if (bytes == MAX_SMALL_BLOCK_BYTES && recentBlockOffsets.size() < MAX_RECENT_BLOCK_COUNT) {
+      recentBlockOffsets.push(offset);
+    } else {
+      getRanges(bytes).add(offset, bytes);
+    }
+  }
+
+  private void mergeRecentBlocks() {
+    while (!recentBlockOffsets.isEmpty()) {
+      smallBlockRanges.add(recentBlockOffsets.pop(), MAX_SMALL_BLOCK_BYTES);
+    }
   }
 
   private FreeRanges getRanges(long blockBytes) {
@@ -101,6 +129,7 @@ final class BlockAllocator implements AutoCloseable {
     if (ranges.canTake(bytes)) {
       return ranges;
     }
+    mergeRecentBlocks();
     if (smallBlockRanges.canTake(bytes)) {
       return smallBlockRanges;
     }
@@ -118,6 +147,7 @@ final class BlockAllocator implements AutoCloseable {
   /** Takes small blocks' ranges first, since any evicted page replaces them. */
   private void decommitFreeRanges(long bytes) {
     for (long remainingBytes = bytes; remainingBytes > 0; ) {
+      mergeRecentBlocks();
       FreeRanges ranges = smallBlockRanges.totalBytes() > 0 ? smallBlockRanges : largeBlockRanges;
       Range range = ranges.takeLargestRange();
       long decommitBytes = Math.min(remainingBytes, range.bytes());

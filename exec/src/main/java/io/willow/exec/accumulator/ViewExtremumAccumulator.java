@@ -28,6 +28,10 @@ final class ViewExtremumAccumulator extends SelfMergingAccumulator {
   private final int sign;
   private final StateHeap heap;
 
+  /** Consumes the loads of {@link #prefetchValues}, so that the compiler keeps them. */
+  @SuppressWarnings("unused")
+  private long prefetchSink;
+
   ViewExtremumAccumulator(DataType type, boolean isMax, StateHeap heap, Scratch scratch) {
     super(type, CAPACITY_OFFSET + Integer.BYTES, scratch);
     this.sign = isMax ? 1 : -1;
@@ -40,6 +44,7 @@ final class ViewExtremumAccumulator extends SelfMergingAccumulator {
     long views = values.column(0).values();
     long rows = Selection.toArray(values.selection());
     int count = values.rowCount();
+    prefetchSink = prefetchValues(rows, count, states.bases(), states.offset());
     for (int i = 0; i < count; i++) {
       long state = states.getAddress(Selection.get(rows, i));
       long view = views + (long) StringView.BYTES * Selection.get(indexes, i);
@@ -47,6 +52,21 @@ final class ViewExtremumAccumulator extends SelfMergingAccumulator {
         replaceValue(state, view);
       }
     }
+  }
+
+  /**
+   * Overlaps the cache misses on the stored values, which unpredictable comparisons would
+   * serialize.
+   */
+  private static long prefetchValues(long rows, int count, long bases, int offset) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      long state = getLong(bases + 8L * Selection.get(rows, i)) + offset;
+      long buffer = getLong(state + BUFFER_OFFSET);
+      // Without a buffer, loads the state itself instead of branching.
+      sum += getByte(buffer | (state & ((buffer - 1) >> 63)));
+    }
+    return sum;
   }
 
   private void replaceValue(long state, long view) {

@@ -1,6 +1,7 @@
 package io.willow.exec.aggregate;
 
 import io.willow.columnar.Batch;
+import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Vector;
 import io.willow.exec.accumulator.Accumulator;
 import io.willow.exec.accumulator.Accumulators;
@@ -9,23 +10,33 @@ import io.willow.exec.accumulator.StateHeap;
 import io.willow.exec.accumulator.States;
 import io.willow.memory.Scratch;
 import io.willow.plan.AggregateCall;
+import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** The accumulators of one aggregation, whose states lie side by side in each group. */
 final class AccumulatorSet {
   private record Member(
+      AggregateCall call,
       Accumulator accumulator,
       int stateOffset,
       int[] argumentColumns,
-      int filterColumn,
       int[] intermediateColumns) {}
 
   private final List<Member> members = new ArrayList<>();
+
+  /**
+   * For each MAX of strings, the MIN of the same rows, if there is one. A row that bypasses the
+   * table then carries its string once: its MAX intermediate is NULL, and MAX merges the
+   * intermediate of MIN too.
+   */
+  private final IdentityHashMap<Member, Member> minByMax = new IdentityHashMap<>();
+
   private final Scratch scratch;
   private final int stateBytes;
 
@@ -39,11 +50,25 @@ final class AccumulatorSet {
           call.arguments().stream().mapToInt(Expression.ColumnReference::index).toArray();
       int[] intermediates =
           IntStream.range(column, column + call.getIntermediateTypes().size()).toArray();
-      members.add(new Member(accumulator, offset, arguments, call.filterColumn(), intermediates));
+      members.add(new Member(call, accumulator, offset, arguments, intermediates));
       offset += accumulator.stateBytes();
       column += intermediates.length;
     }
     this.stateBytes = offset;
+    members.forEach(this::pairWithMin);
+  }
+
+  private void pairWithMin(Member member) {
+    AggregateCall call = member.call;
+    if (call.function() == AggregateFunction.MAX
+        && call.type().physicalType() == PhysicalType.VIEW) {
+      AggregateCall min =
+          new AggregateCall(AggregateFunction.MIN, call.arguments(), call.filterColumn());
+      members.stream()
+          .filter(other -> other.call.equals(min))
+          .findFirst()
+          .ifPresent(other -> minByMax.put(member, other));
+    }
   }
 
   int getStateBytes() {
@@ -62,18 +87,22 @@ final class AccumulatorSet {
 
   private Batch selectArguments(Member member, Batch input) {
     Batch selected =
-        member.filterColumn == AggregateCall.NO_FILTER
+        member.call.filterColumn() == AggregateCall.NO_FILTER
             ? input
-            : Arguments.selectEqual(input.column(member.filterColumn), true, input, scratch);
+            : Arguments.selectEqual(input.column(member.call.filterColumn()), true, input, scratch);
     return selected.project(member.argumentColumns);
   }
 
   /** Like {@link #update}, for rows of keys and intermediate columns. */
   void merge(Batch intermediates, long groups) {
     for (Member member : members) {
-      member.accumulator.merge(
-          intermediates.project(member.intermediateColumns),
-          new States(groups, member.stateOffset));
+      States states = new States(groups, member.stateOffset);
+      Batch values = intermediates.project(member.intermediateColumns);
+      member.accumulator.merge(values, states);
+      Member min = minByMax.get(member);
+      if (min != null && values.column(0).mayHaveNulls()) {
+        member.accumulator.merge(intermediates.project(min.intermediateColumns), states);
+      }
     }
   }
 
@@ -103,7 +132,7 @@ final class AccumulatorSet {
   private Vector[] convertColumns(Member member, Batch input) {
     Accumulator accumulator = member.accumulator;
     Batch arguments = selectArguments(member, input);
-    if (arguments.rowCount() == 0) {
+    if (arguments.rowCount() == 0 || minByMax.containsKey(member)) {
       Vector[] empty =
           accumulator.emitIntermediate(States.allocate(1, accumulator.stateBytes(), scratch), 1);
       Arrays.setAll(empty, column -> empty[column].repeatRow(0, scratch));

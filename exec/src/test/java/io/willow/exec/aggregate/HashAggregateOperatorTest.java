@@ -133,6 +133,27 @@ class HashAggregateOperatorTest {
     }
   }
 
+  /** Rows that bypass a full table carry one intermediate for a MIN and a MAX of the same rows. */
+  @Test
+  void computesMinAndMaxOfSameStringsWithAndWithoutFilter() {
+    Random random = new Random(1);
+    List<DataType> types = List.of(BIGINT, VARCHAR, BOOLEAN);
+    List<List<?>> rows = new ArrayList<>();
+    for (int row = 0; row < 6000; row++) {
+      String text = row % 9 == 0 ? null : "a long prefix " + random.nextInt();
+      rows.add(Arrays.asList(random.nextLong(3000), text, random.nextBoolean()));
+    }
+    List<AggregateCall> calls =
+        List.of(
+            createCall(MAX, types, 2, 1),
+            createCall(MIN, types, NO_FILTER, 1),
+            createCall(MAX, types, NO_FILTER, 1),
+            createCall(MIN, types, 2, 1));
+    AggregateCase input = new AggregateCase(types, rows, 1, calls);
+    HashTestRunner.assertSameRowsUnderPressure(
+        TWO_STEP_MINIMUM_BYTES, random, input::createTwoSteps, input.computeExpectedRows());
+  }
+
   @Test
   void givesSameRowsAtEveryBudget() {
     AggregateCase input = createCase(2000, row -> row % 3 == 0 ? 0 : row % 800L);

@@ -1,16 +1,10 @@
 package io.willow.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.Objects.requireNonNull;
 
-import io.willow.api.JobState;
-import io.willow.api.JobStatus;
 import io.willow.api.NodeStatus;
-import io.willow.api.RunReport;
-import io.willow.api.RunRequest;
-import io.willow.api.RunRequest.JobSource;
 import io.willow.cli.launcher.HostLauncher;
 import io.willow.cli.launcher.NodeProgram;
 import io.willow.client.WillowClient;
@@ -21,11 +15,9 @@ import java.nio.channels.FileLock;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -35,9 +27,8 @@ import picocli.CommandLine.Command;
       "'cluster up' does this once, if it may write to the installation."
     })
 final class AotCacheCommand implements Callable<Integer> {
-  private static final String RUN_ID = "training";
+  private static final String TRAINING_SCRIPT = "training.sql";
   private static final Duration TRAINING_TIMEOUT = Duration.ofMinutes(5);
-  private static final int POLL_MILLIS = 1_000;
 
   /** The caches affect only speed, so a cluster starts without them if they cannot be built. */
   static void buildIfPossible() throws InterruptedException {
@@ -70,7 +61,7 @@ final class AotCacheCommand implements Callable<Integer> {
       WillowClient client =
           cluster.startNodes(
               "--aot-cache=record", "--workers=2", "--worker-cores=1", "--worker-memory=1g");
-      runTrainingJobs(client);
+      runTrainingJobs(cluster.getDirectory().path());
       String coordinatorId =
           client.getClusterStatus().nodes().stream()
               .filter(NodeStatus::leader)
@@ -81,28 +72,33 @@ final class AotCacheCommand implements Callable<Integer> {
     }
   }
 
-  private static void runTrainingJobs(WillowClient client) throws IOException {
-    client.submitRun(new RunRequest(RUN_ID, readTrainingJobs(), 0, 0, Map.of()));
-    Instant deadline = Instant.now().plus(TRAINING_TIMEOUT);
-    RunReport report;
-    do {
-      report = client.getRun(RUN_ID, POLL_MILLIS);
-    } while (!report.finished() && Instant.now().isBefore(deadline));
-    for (JobStatus job : report.jobs()) {
-      if (job.state() != JobState.COMMITTED) {
-        throw new IOException(
-            "training job %s is %s: %s".formatted(job.name(), job.state(), job.error()));
-      }
-    }
-  }
-
-  private static List<JobSource> readTrainingJobs() throws IOException {
+  /**
+   * Runs the jobs through the launcher, which meanwhile records the classes that a client loads.
+   */
+  private static void runTrainingJobs(Path directory) throws IOException, InterruptedException {
+    Path scriptFile = directory.resolve(TRAINING_SCRIPT);
     try (InputStream script =
-        requireNonNull(AotCacheCommand.class.getResourceAsStream("training.sql"))) {
-      String[] statements = new String(script.readAllBytes(), UTF_8).split(";\n");
-      return IntStream.range(0, statements.length)
-          .mapToObj(index -> new JobSource("statement_" + index, statements[index]))
-          .toList();
+        requireNonNull(AotCacheCommand.class.getResourceAsStream(TRAINING_SCRIPT))) {
+      Files.copy(script, scriptFile);
+    }
+    Path outputFile = directory.resolve("training.log");
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                System.getProperty("willow.home") + "/bin/willow",
+                "run",
+                scriptFile.toString(),
+                "--cluster=" + directory,
+                "--report=" + directory.resolve("report.json"))
+            .redirectErrorStream(true)
+            .redirectOutput(outputFile.toFile());
+    builder.environment().putAll(Map.of("WILLOW_SKIP_BUILD", "1", "WILLOW_RECORD_CLASSES", "1"));
+    Process client = builder.start();
+    try {
+      if (!client.waitFor(TRAINING_TIMEOUT) || client.exitValue() != 0) {
+        throw new IOException("the training jobs did not commit:\n" + Files.readString(outputFile));
+      }
+    } finally {
+      client.destroy();
     }
   }
 }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param cores how many tasks run at once
  * @param taskSlots how many tasks may be admitted at once
  * @param policy how the pool is divided
+ * @param usefulShareBytes the memory below which a task thrashes; under pressure, cores stay idle
+ *     rather than give tasks less
  * @param pageBytes the standard page size, a power of two
  * @param scratchBytes the size of each scratch region, a power of two
  * @param quantum how long a task keeps its core while others wait
@@ -27,6 +29,7 @@ public record MemoryConfig(
     int cores,
     int taskSlots,
     MemoryPolicy policy,
+    long usefulShareBytes,
     int pageBytes,
     long scratchBytes,
     Duration quantum,
@@ -61,6 +64,7 @@ public record MemoryConfig(
     requirePositive("poolBytes", poolBytes);
     requirePositive("cores", cores);
     requirePositive("taskSlots", taskSlots);
+    requirePositive("usefulShareBytes", usefulShareBytes);
     requirePageSize("pageBytes", pageBytes);
     requirePageSize("scratchBytes", scratchBytes);
     if (processLimit != null && processLimit.minPoolBytes() > poolBytes) {
@@ -99,6 +103,7 @@ public record MemoryConfig(
     private int cores = Runtime.getRuntime().availableProcessors();
     private int taskSlots = 96;
     private MemoryPolicy policy = MemoryPolicy.ELASTIC;
+    private long usefulShareBytes = 1;
     private int pageBytes;
     private long scratchBytes;
     private Duration quantum = Duration.ofSeconds(1);
@@ -136,6 +141,11 @@ public record MemoryConfig(
 
     public Builder policy(MemoryPolicy policy) {
       this.policy = policy;
+      return this;
+    }
+
+    public Builder usefulShareBytes(long usefulShareBytes) {
+      this.usefulShareBytes = usefulShareBytes;
       return this;
     }
 
@@ -200,6 +210,7 @@ public record MemoryConfig(
           cores,
           taskSlots,
           policy,
+          usefulShareBytes,
           pageBytes,
           scratchBytes == 0 ? defaultScratchBytes : scratchBytes,
           quantum,

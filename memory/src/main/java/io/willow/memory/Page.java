@@ -1,5 +1,8 @@
 package io.willow.memory;
 
+import io.willow.memory.pool.PagePool;
+import java.util.List;
+
 /**
  * A handle to a contiguous pool buffer, aligned to 4 KB.
  *
@@ -63,6 +66,11 @@ public interface Page {
 
   /** Hints that the page will be pinned soon. Never waits, and needs no reservation. */
   void prefetch();
+
+  /** Prefetches {@code pages} of one pool, with one wakeup and one submission to the disk. */
+  static void prefetchAll(List<Page> pages) {
+    PagePool.prefetchAll(pages);
+  }
 
   /**
    * Frees a page that the caller has not pinned; see {@link Reservation#free} otherwise. If readers

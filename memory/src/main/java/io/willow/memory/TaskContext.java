@@ -30,6 +30,15 @@ public interface TaskContext {
   long estimateGrantableBytes();
 
   /**
+   * Returns an equal share of the budget for each unpaused task, or each core if those are more.
+   * Buffers that gain little from growing stay within it, so that they do not displace state.
+   */
+  long getFairShareBytes();
+
+  /** Returns the task's minimum plus the grants of its reservations. */
+  long getReservedBytes();
+
+  /**
    * Runs pending revocations, yields the core, or pauses, as requested. One volatile read
    * otherwise. Call it about every millisecond, and with an empty scratch where possible.
    *

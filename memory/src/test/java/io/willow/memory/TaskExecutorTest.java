@@ -33,6 +33,28 @@ class TaskExecutorTest extends ManagerTestBase {
   }
 
   @Test
+  void leavesCoresIdleRatherThanAdmitTasksBelowAUsefulShare() {
+    startManager(newConfig().cores(4).usefulShareBytes(10 << 20));
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    List<TaskHandle<Long>> handles = new ArrayList<>();
+    for (int age = 0; age < 3; age++) {
+      handles.add(
+          manager.submit(
+              new TaskSpec("large", age, PAGE_BYTES, 0, 16 << 20),
+              task -> {
+                task.awaitUninterruptibly(release);
+                return task.getFairShareBytes();
+              }));
+    }
+    waitForState(handles.get(1), TaskState.WAITING_FOR_DISK);
+    assertThat(handles.get(2).getStatistics().state()).isEqualTo(TaskState.QUEUED);
+    release.complete(true);
+    assertThat(handles)
+        .allSatisfy(
+            handle -> assertThat(handle.result().join()).isBetween(10L << 20, POOL_BYTES / 2));
+  }
+
+  @Test
   void minimumThatCannotFitIsRefusedWithTheNumbers() {
     startManager(newConfig());
     long maxBytes = manager.getMaxMinimumBytes();

@@ -37,7 +37,7 @@ public final class AdaptiveSlicing {
 
   private AdaptiveSlicing() {}
 
-  public static List<TaskSlice> sliceInputs(List<Input> inputs, StageSizing sizing) {
+  public static List<TaskSlice> sliceInputs(List<Input> inputs, StageSizing stageSizing) {
     long[] totals =
         new long[inputs.stream().mapToInt(input -> input.partitionBytes.length).max().orElse(0)];
     Arrays.setAll(
@@ -45,6 +45,12 @@ public final class AdaptiveSlicing {
         partition ->
             inputs.stream().mapToLong(input -> input.sumBytes(partition, partition + 1)).sum());
     long totalBytes = Arrays.stream(totals).sum();
+    long heldBytes =
+        inputs.stream()
+            .filter(input -> input.divisibility != Divisibility.PROBE)
+            .mapToLong(input -> input.sumBytes(0, totals.length))
+            .sum();
+    StageSizing sizing = stageSizing.withHeldFraction((double) heldBytes / Math.max(1, totalBytes));
     long taskBytes = sizing.chooseShuffleTaskBytes(totalBytes);
     for (Input input : inputs) {
       long inputBytes = input.sumBytes(0, totals.length);

@@ -10,6 +10,10 @@ import java.util.List;
  */
 public final class StageSizing {
   private static final int MAX_PARTITION_COUNT = 4_096;
+
+  /** Each partition shortens the blocks that a map task encodes from its buffer. */
+  private static final int MAX_SPARE_PARTITION_COUNT = 128;
+
   private static final int MAX_SCAN_TASK_COUNT = 20_000;
   private static final long MIN_TASK_BYTES = 4L << 20;
   private static final long MAX_SCAN_TASK_BYTES = 128L << 20;
@@ -17,6 +21,9 @@ public final class StageSizing {
 
   /** A join table addresses its rows, with their headers, by 32-bit offsets. */
   private static final long MAX_SHARED_TABLE_BYTES = 2L << 30;
+
+  /** Streamed input still needs memory, for a partial aggregation and for the task's output. */
+  private static final double MIN_HELD_FRACTION = 0.25;
 
   private interface SliceFactory {
     TaskSlice create(int first, int end, long inputBytes);
@@ -34,17 +41,21 @@ public final class StageSizing {
 
   /** {@code taskBytesLimit} caps each task's input, even below the size that is efficient. */
   public StageSizing(ClusterCapacity capacity, long taskBytesLimit) {
-    this(capacity, taskBytesLimit, 0);
+    this(capacity, taskBytesLimit, 0, 1);
   }
 
-  private StageSizing(ClusterCapacity capacity, long taskBytesLimit, long minTaskBytes) {
+  private StageSizing(
+      ClusterCapacity capacity, long taskBytesLimit, long minTaskBytes, double heldFraction) {
     this.capacity = capacity;
     this.minTaskBytes = minTaskBytes;
     this.taskBytesLimit = Math.max(1, taskBytesLimit);
     coreCount = Math.max(1, capacity.coreCount());
     // Operator state is about twice its input, and one task per core holds state at a time.
     maxShuffleTaskBytes =
-        Math.clamp(capacity.poolBytes() / coreCount / 2, MIN_TASK_BYTES, MAX_SHUFFLE_TASK_BYTES);
+        Math.clamp(
+            (long) (capacity.poolBytes() / heldFraction) / coreCount / 2,
+            MIN_TASK_BYTES,
+            MAX_SHUFFLE_TASK_BYTES);
   }
 
   /**
@@ -56,7 +67,15 @@ public final class StageSizing {
     long workerPoolBytes = capacity.poolBytes() / Math.max(1, capacity.workerCount());
     return broadcastBytes <= Math.min(workerPoolBytes / 3, MAX_SHARED_TABLE_BYTES)
         ? this
-        : new StageSizing(capacity, taskBytesLimit, broadcastBytes);
+        : new StageSizing(capacity, taskBytesLimit, broadcastBytes, 1);
+  }
+
+  /**
+   * Returns the sizing of tasks that hold {@code heldFraction} of their input, and stream the rest.
+   */
+  StageSizing withHeldFraction(double heldFraction) {
+    return new StageSizing(
+        capacity, taskBytesLimit, minTaskBytes, Math.max(heldFraction, MIN_HELD_FRACTION));
   }
 
   /**
@@ -64,8 +83,9 @@ public final class StageSizing {
    * the high side, because partitions are merged once their exact sizes are known.
    */
   public int choosePartitionCount(long scanBytes) {
+    long taskCount = scanBytes / chooseTaskBytes(scanBytes, maxShuffleTaskBytes);
     return Math.clamp(
-        scanBytes * 2 / chooseTaskBytes(scanBytes, maxShuffleTaskBytes),
+        taskCount + Math.min(taskCount, MAX_SPARE_PARTITION_COUNT),
         Math.min(coreCount, 16),
         MAX_PARTITION_COUNT);
   }

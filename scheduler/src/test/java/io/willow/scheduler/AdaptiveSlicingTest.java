@@ -42,6 +42,20 @@ class AdaptiveSlicingTest {
   }
 
   @Test
+  void streamedInputGetsLargerTasksThanHeldInput() {
+    StageSizing smallPool = new StageSizing(new ClusterCapacity(1, 4, 96 * MEGABYTE));
+    long[] partitionBytes = IntStream.range(0, 80).mapToLong(_ -> 6 * MEGABYTE).toArray();
+    assertThat(
+            AdaptiveSlicing.sliceInputs(
+                List.of(new Input(0, Divisibility.NONE, 1, partitionBytes)), smallPool))
+        .hasSize(40);
+    assertThat(
+            AdaptiveSlicing.sliceInputs(
+                List.of(new Input(0, Divisibility.PROBE, 1, partitionBytes)), smallPool))
+        .hasSize(10);
+  }
+
+  @Test
   void smallBuildInputIsBroadcast() {
     assertThat(
             AdaptiveSlicing.sliceInputs(

@@ -14,6 +14,9 @@ public final class WorkerMain {
   /** Enough tasks to keep the cores busy while some wait for the disk or the network. */
   private static final long DEFAULT_SLOTS_PER_CORE = 4;
 
+  /** With less, a scan and its shuffle writer displace each other. See journal/small-pools.md. */
+  private static final long USEFUL_SHARE_BYTES = 14 << 20;
+
   private WorkerMain() {}
 
   public static void main(String[] arguments) throws IOException {
@@ -35,6 +38,7 @@ public final class WorkerMain {
                 config.getLong("worker.memory.slack-bytes", 0),
                 Math.min(poolBytes, config.getLong("worker.pool.min-bytes", poolBytes))))
         .cores(cores)
+        .usefulShareBytes(USEFUL_SHARE_BYTES)
         .taskSlots(
             Math.toIntExact(config.getLong("worker.task-slots", DEFAULT_SLOTS_PER_CORE * cores)))
         .policy(

@@ -278,15 +278,20 @@ public final class RowSpool implements AutoCloseable {
     return result >= 0 ? result : -result - 2;
   }
 
-  /** Prefetches the pages after {@code pageIndex} that together fit in {@code prefetchBytes}. */
+  /**
+   * Prefetches the pages after {@code pageIndex} that together fit in {@code prefetchBytes}. It
+   * waits until half of them are missing, so that they share a disk request.
+   */
   void prefetchAfter(int pageIndex, int prefetchBytes) {
-    long totalBytes = 0;
-    for (int index = pageIndex + 1; index < pages.size(); index++) {
-      totalBytes += pages.get(index).sizeBytes();
-      if (totalBytes > prefetchBytes) {
-        return;
-      }
-      pages.get(index).prefetch();
+    int startIndex = pageIndex + 1;
+    int endIndex = startIndex;
+    for (long bytes = 0;
+        endIndex < pages.size() && (bytes += pages.get(endIndex).sizeBytes()) <= prefetchBytes; ) {
+      endIndex++;
+    }
+    int burstPageCount = Math.max(1, prefetchBytes / maxPageBytes / 2);
+    if (pageIndex % burstPageCount == 0) {
+      Page.prefetchAll(pages.subList(startIndex, endIndex));
     }
   }
 

@@ -37,6 +37,7 @@ final class Combiner implements Revocable, AutoCloseable {
   private final BatchSink overflow;
   private final boolean isPartial;
   private final boolean isInputIntermediate;
+
   private final int[] keyColumns;
   private final PagedStateHeap heap;
   private final AccumulatorSet accumulators;
@@ -53,6 +54,7 @@ final class Combiner implements Revocable, AutoCloseable {
   private final BatchSizer conversionSizer;
   private final BatchSizer outputSizer;
   private int maxEmitCount;
+  private long fairShareBytes = Long.MAX_VALUE;
 
   /** Whether groups were flushed, so that those in the table may be incomplete. */
   private boolean hasFlushed;
@@ -72,6 +74,7 @@ final class Combiner implements Revocable, AutoCloseable {
     this.reservation = reservation;
     this.overflow = overflow;
     this.isPartial = aggregation.isPartial();
+
     this.isInputIntermediate = aggregation.isInputIntermediate();
     this.keyColumns = aggregation.keyColumns().stream().mapToInt(Integer::intValue).toArray();
     this.heap = new PagedStateHeap(reservation, context.pageBytes());
@@ -82,6 +85,14 @@ final class Combiner implements Revocable, AutoCloseable {
     this.cache = new GroupCache(table, keyColumns.length, reservation, scratch);
     this.conversionSizer = new BatchSizer(scratch);
     this.outputSizer = new BatchSizer(scratch);
+    updateFairShare();
+  }
+
+  /** A partial aggregation can do without memory, so it leaves other operators theirs. */
+  private void updateFairShare() {
+    if (isPartial) {
+      fairShareBytes = Math.max(context.task().getFairShareBytes(), 4 * reservation.minimumBytes());
+    }
   }
 
   void add(Batch batch) {
@@ -104,9 +115,11 @@ final class Combiner implements Revocable, AutoCloseable {
   /** Leaves alone a table whose groups are complete, because it can emit them without spilling. */
   private void limitTableSize(InsertionPolicy policy) {
     if (isPartial || hasFlushed) {
-      policy.freezeIfUnprofitable(reservation.pinnedBytes());
+      policy.freezeIfUnprofitable(reservation.pinnedBytes(), fairShareBytes);
       if (policy.shouldRefill()
-          || (isPartial && reservation.pinnedBytes() >= MAX_PARTIAL_TABLE_BYTES)) {
+          || (isPartial
+              && reservation.pinnedBytes()
+                  >= Math.min(MAX_PARTIAL_TABLE_BYTES, fairShareBytes / 4 * 3))) {
         flush();
       }
     }
@@ -135,7 +148,7 @@ final class Combiner implements Revocable, AutoCloseable {
       requireDivisibleTable();
     }
     if (isFull) {
-      policy.freezeIfUnprofitable(Long.MAX_VALUE);
+      policy.freezeIfUnprofitable(Long.MAX_VALUE, fairShareBytes);
     }
     if (heap.getRefusedBytes() > 0 || (isFull && !policy.isFrozen())) {
       flush();
@@ -212,9 +225,13 @@ final class Combiner implements Revocable, AutoCloseable {
     ArenaCursor cursor = resultCursor == null ? openCursor() : resultCursor;
     while (emitBatch(cursor, false, overflow)) {
       hasFlushed = true;
+      if (isPartial) {
+        reservation.releaseUnused(); // The next operator needs it for these groups.
+      }
       context.task().safePoint();
     }
     close();
+    updateFairShare();
     isBusy = wasBusy;
   }
 

@@ -22,6 +22,9 @@ final class InsertionPolicy {
    */
   private static final long FREEZE_BYTES = 16 << 20;
 
+  /** Such a table leaves most of a small fair share to the scan and to the shuffle writer. */
+  private static final int FAIR_SHARE_DIVISOR = 4;
+
   /** The miss rate is an exponentially weighted mean over about this many rows. */
   private static final double WINDOW_ROW_COUNT = 16_384;
 
@@ -52,10 +55,12 @@ final class InsertionPolicy {
   }
 
   /** Freezes a table of {@code tableBytes} unless more groups would pay for themselves. */
-  void freezeIfUnprofitable(long tableBytes) {
+  void freezeIfUnprofitable(long tableBytes, long fairShareBytes) {
     double missRate = getMissRate();
     long maxBytes = missRate > USELESS_MISS_RATE ? FREEZE_BYTES / 8 : FREEZE_BYTES;
-    if (!isFrozen && missRate > HIGH_MISS_RATE && tableBytes >= maxBytes) {
+    if (!isFrozen
+        && missRate > HIGH_MISS_RATE
+        && tableBytes >= Math.min(maxBytes, fairShareBytes / FAIR_SHARE_DIVISOR)) {
       isFrozen = true;
       missRateWhenFrozen = missRate;
     }

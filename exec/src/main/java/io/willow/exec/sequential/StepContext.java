@@ -25,6 +25,16 @@ record StepContext(TaskContext task, Scratch scratch) implements TaskContext {
   }
 
   @Override
+  public long getFairShareBytes() {
+    return task.getFairShareBytes();
+  }
+
+  @Override
+  public long getReservedBytes() {
+    return task.getReservedBytes();
+  }
+
+  @Override
   public long estimateGrantableBytes() {
     return task.estimateGrantableBytes() - scratch.capacityBytes();
   }

@@ -71,6 +71,16 @@ public final class RevokingTask implements TaskContext {
   }
 
   @Override
+  public long getFairShareBytes() {
+    return task.getFairShareBytes();
+  }
+
+  @Override
+  public long getReservedBytes() {
+    return task.getReservedBytes();
+  }
+
+  @Override
   public long estimateGrantableBytes() {
     return task.estimateGrantableBytes();
   }

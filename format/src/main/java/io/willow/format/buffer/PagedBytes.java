@@ -93,11 +93,13 @@ public final class PagedBytes implements AutoCloseable {
 
   private void prefetchPages(int firstIndex) {
     int endIndex = Math.min(pages.size(), firstIndex + PREFETCH_PAGE_COUNT);
+    List<Page> written = new ArrayList<>();
     for (Page page : pages.subList(firstIndex, endIndex)) {
       if (page != null) {
-        page.prefetch();
+        written.add(page);
       }
     }
+    Page.prefetchAll(written);
   }
 
   /** Frees the pages. The array is empty afterwards, and can be used again. */

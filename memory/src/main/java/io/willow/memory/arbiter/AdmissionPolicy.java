@@ -69,7 +69,8 @@ final class AdmissionPolicy {
   /** One task of raised priority per core starts without waiting for a long task to end. */
   private boolean hasPrecedence(ScheduledTask task) {
     return tasks.outranksRunningTask(task)
-        && tasks.getAdmittedTasks().headSet(task).size() < settings.cores();
+        && tasks.getAdmittedTasks().headSet(task).size()
+            < Math.min(settings.cores(), settings.targetConcurrency());
   }
 
   private double sumHeapShares() {

@@ -12,6 +12,7 @@ import io.willow.memory.MemoryPolicy;
  * @param scratchRegionCount the number of scratch regions, more than {@code cores}
  * @param quantumNanos how long a task keeps its core while others wait
  * @param damping the guards against thrashing
+ * @param usefulShareBytes see {@link io.willow.memory.MemoryConfig}
  */
 public record ArbiterSettings(
     long capacityBytes,
@@ -20,7 +21,8 @@ public record ArbiterSettings(
     int taskSlots,
     int scratchRegionCount,
     long quantumNanos,
-    Damping damping) {
+    Damping damping,
+    long usefulShareBytes) {
   /** How long a request waits for its victims before it is refused. */
   static final long GRANT_TIMEOUT_NANOS = 50_000_000;
 
@@ -44,11 +46,24 @@ public record ArbiterSettings(
     public static final Damping DEFAULT = new Damping(3, true, 1_000_000_000);
   }
 
+  /** Creates the settings for tasks that make good use of any share. */
+  public ArbiterSettings(
+      long capacityBytes,
+      MemoryPolicy policy,
+      int cores,
+      int taskSlots,
+      int scratchRegionCount,
+      long quantumNanos,
+      Damping damping) {
+    this(capacityBytes, policy, cores, taskSlots, scratchRegionCount, quantumNanos, damping, 1);
+  }
+
   /**
    * Returns how many tasks share the pool under pressure: one per core, and half as many again to
-   * use the cores while those wait for I/O. That many of the oldest tasks are never paused.
+   * use the cores while those wait for I/O, but no more than get a useful share. That many of the
+   * oldest tasks are never paused.
    */
   int targetConcurrency() {
-    return cores + (cores + 1) / 2;
+    return Math.clamp(capacityBytes / usefulShareBytes, 1, cores + (cores + 1) / 2);
   }
 }

@@ -448,6 +448,17 @@ public final class TaskScheduler {
         + Math.max(reachableBytes, arbiter.getElasticBytes() / competitorCount);
   }
 
+  /** Divides what shared accounts leave among the unpaused tasks, counting idle cores too. */
+  public long getFairShareBytes() {
+    long availableBytes = arbiter.budgetBytes() - arbiter.grantedBytes();
+    for (ScheduledTask task : tasks.getAdmittedTasks()) {
+      availableBytes += task.minimumBytes + task.revocableBytes;
+    }
+    int taskCount = tasks.getAdmittedTasks().size() - tasks.countTasks(PAUSED);
+    return Math.max(0, availableBytes)
+        / Math.max(Math.min(settings.cores(), settings.targetConcurrency()), taskCount);
+  }
+
   /** Returns the admitted tasks and then the queued ones, each oldest first. */
   public List<ScheduledTask> listTasks() {
     List<ScheduledTask> result = new ArrayList<>(tasks.getAdmittedTasks());

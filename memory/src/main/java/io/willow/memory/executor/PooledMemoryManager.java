@@ -62,7 +62,8 @@ public final class PooledMemoryManager implements MemoryManager {
                 config.taskSlots(),
                 layout.scratchRegionCount(),
                 config.quantum().toNanos(),
-                ArbiterSettings.Damping.DEFAULT));
+                ArbiterSettings.Damping.DEFAULT,
+                config.usefulShareBytes()));
     setBudgetBytes(layout.grantableBytes());
     long[] scratchAddresses = new long[layout.scratchRegionCount()];
     Arrays.setAll(scratchAddresses, _ -> pool.allocatePermanentBlock(config.scratchBytes()));

@@ -307,6 +307,16 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
   }
 
   @Override
+  public long getFairShareBytes() {
+    return schedulerLock.call(TaskScheduler::getFairShareBytes);
+  }
+
+  @Override
+  public long getReservedBytes() {
+    return memory.getReservedBytes();
+  }
+
+  @Override
   public long estimateGrantableBytes() {
     return schedulerLock.call(scheduler -> scheduler.estimateGrantableBytes(scheduled));
   }

@@ -204,6 +204,10 @@ final class TaskMemory {
     return memoryCurve;
   }
 
+  long getReservedBytes() {
+    return minimumBytes + assignedBytes;
+  }
+
   long peakBytes() {
     return peakBytes;
   }

@@ -242,13 +242,27 @@ public final class PagePool implements AutoCloseable {
     serveWaitingFrames();
   }
 
-  void prefetch(PoolPage page) {
-    lock.run(() -> startPrefetch(page, System.nanoTime()));
+  /** Prefetches {@code pages}, which belong to one pool. Takes no lock if none is on disk. */
+  public static void prefetchAll(List<Page> pages) {
+    for (Page handle : pages) {
+      if (handle instanceof PoolPage page && page.isOnDisk()) {
+        page.pool.lock.run(() -> page.pool.startPrefetches(pages));
+        return;
+      }
+    }
+  }
+
+  private void startPrefetches(List<Page> pages) {
+    long nowNanos = System.nanoTime();
+    expirePrefetches(nowNanos);
+    for (Page page : pages) {
+      startPrefetch((PoolPage) page, nowNanos);
+    }
   }
 
   private void startPrefetch(PoolPage page, long nowNanos) {
-    expirePrefetches(nowNanos);
     if (closed
+        || !page.isOnDisk()
         || page.freed
         || prefetchedFrames.totalBytes() + readingBytes + page.sizeBytes() > maxPrefetchBytes) {
       return;

@@ -3,6 +3,7 @@ package io.willow.memory.pool;
 import io.willow.memory.Page;
 import io.willow.memory.spill.DiskCopy;
 import io.willow.memory.spill.DiskRead;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * is stored inline and resident state is in {@link Frame}. Guarded by the pool.
  */
 sealed class PoolPage implements Page permits PoolGatherPage {
-  private final PagePool pool;
+  final PagePool pool;
   private final byte sizeMantissa;
   private final byte sizeExponent;
   private int usedBytes;
@@ -88,9 +89,7 @@ sealed class PoolPage implements Page permits PoolGatherPage {
 
   @Override
   public void prefetch() {
-    if (isOnDisk()) {
-      pool.prefetch(this);
-    }
+    PagePool.prefetchAll(List.of(this));
   }
 
   @Override

@@ -92,13 +92,18 @@ final class BlockEncoder {
   private void selectRows(int limit) {
     long bytes = 0;
     int count = 0;
+    int lastOffset = layout.rowBytes() - 1;
+    int lastBytes = 0;
     for (; count < limit; count++) {
-      int size = NativeMemory.getInt(LongArrays.get(rows, count) + BufferedRowLayout.SIZE_OFFSET);
+      long row = LongArrays.get(rows, count);
+      int size = NativeMemory.getInt(row + BufferedRowLayout.SIZE_OFFSET);
+      lastBytes += NativeMemory.getByte(row + lastOffset);
       if (bytes + size > BlockFormat.TARGET_BYTES && count > 0) {
         break;
       }
       bytes += size;
     }
+    LongArrays.set(values, 0, lastBytes); // Keeps the loads of the second cache lines alive.
     rowCount = count;
     rowBytes = bytes;
   }

@@ -85,9 +85,8 @@ final class Run {
   /** Prefetches {@code pageCount} pages, from the one that holds {@code offset}. */
   void prefetchPages(int offset, int pageCount) {
     int firstIndex = offset / pageBytes;
-    for (int index = firstIndex; index < Math.min(firstIndex + pageCount, pages.length); index++) {
-      pages[index].prefetch();
-    }
+    Page.prefetchAll(
+        Arrays.asList(pages).subList(firstIndex, Math.min(firstIndex + pageCount, pages.length)));
   }
 
   boolean isFreed() {

@@ -52,7 +52,10 @@ public final class ShuffleWriter implements OutputWriter {
     this.partitioner = partitionCount == 1 ? Partitioner.SINGLE : partitioner;
     this.partitionCount = partitionCount;
     this.targetBufferBytes =
-        Math.clamp(partitionCount * BUFFER_BYTES_PER_PARTITION, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+        Math.clamp(
+            Math.min(partitionCount * BUFFER_BYTES_PER_PARTITION, task.getFairShareBytes() / 6),
+            MIN_BUFFER_BYTES,
+            MAX_BUFFER_BYTES);
     this.layout = new BufferedRowLayout(types);
     this.runs = new RunList(task, partitionCount, store);
     this.reservation =
@@ -99,11 +102,20 @@ public final class ShuffleWriter implements OutputWriter {
     scratch.release(mark);
     rowCount += batch.rowCount();
     if (buffer.sizeBytes() > targetBufferBytes) {
-      flushRows(
-          blocks.sizeBytes() + buffer.sizeBytes() / 4
-              >= Math.min(partitionCount * TARGET_SEGMENT_BYTES, MAX_RUN_BYTES),
-          true);
+      flushRows(isRunComplete(), true);
     }
+  }
+
+  /** Returns whether the segments are long enough, or the blocks have used up the fair share. */
+  private boolean isRunComplete() {
+    long additionalBytes = buffer.sizeBytes() / 4;
+    long runBytes = blocks.sizeBytes() + additionalBytes;
+    if (runBytes >= Math.min(partitionCount * TARGET_SEGMENT_BYTES, MAX_RUN_BYTES)) {
+      return true;
+    }
+    long shareBytes = task.getFairShareBytes();
+    return runBytes >= shareBytes / 4
+        && task.getReservedBytes() - reservation.availableBytes() + additionalBytes > shareBytes;
   }
 
   private boolean isEmpty() {
@@ -125,6 +137,9 @@ public final class ShuffleWriter implements OutputWriter {
     task.scratch().release(mark);
     buffer.clear();
     isFlushing = false;
+    if (blocks.isEmpty()) {
+      reservation.releaseUnused();
+    }
     if (mayMerge) {
       runs.mergeFullLevels();
     }

@@ -55,7 +55,7 @@ final class SlicePrefetcher {
 
   /** Queues the reads of the added slices in one burst, so that the disk gets them together. */
   void startReads() {
-    pendingPages.forEach(Page::prefetch);
+    Page.prefetchAll(pendingPages);
     pendingPages.clear();
     openPage = null;
   }

@@ -98,11 +98,16 @@ final class RowGroupScanner {
           refusedAtBytes <= MIN_SPOOL_BYTES
               || context.task().estimateGrantableBytes() > 2 * refusedAtBytes;
       if (!mayFit
-          || (!tryScanDirectly(FAST_WHOLE_PAGE_BYTES)
+          || (!tryScanDirectly(getPreferredWholePageBytes())
               && !(hasLargeChunk() && tryScanDirectly(SMALL_WHOLE_PAGE_BYTES)))) {
         scanThroughSpool(Math.min(rowGroup.rowCount() - assembler.nextRow(), getSpoolRowCount()));
       }
     }
+  }
+
+  private int getPreferredWholePageBytes() {
+    return Math.clamp(
+        context.task().getFairShareBytes() / 2, SMALL_WHOLE_PAGE_BYTES, FAST_WHOLE_PAGE_BYTES);
   }
 
   private long getSpoolRowCount() {

@@ -52,6 +52,8 @@ public final class CoordinatorMain {
   private static void haltProcess(Throwable failure) {
     try {
       LOG.error("The coordinator stops after a fatal error", failure);
+      // The launcher reports the end of this stream when a node exits during start-up.
+      System.err.println(failure);
     } finally {
       Runtime.getRuntime().halt(1);
     }

@@ -9,6 +9,9 @@ import io.willow.client.ResultRows;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -167,6 +170,15 @@ class RecoveryTest {
     cluster.runCommand("cluster", "restart-node", "coordinator-2", "--force-rejoin");
 
     assertThat(cluster.getClient().getTable("t").rowCount()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void failedStartNamesItsCause() throws IOException {
+    int port = URI.create(cluster.getClient().getClusterStatus().nodes().get(2).url()).getPort();
+    cluster.runCommand("cluster", "stop-node", "coordinator-3");
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(cluster.tryCommand("cluster", "up").errors()).contains("Address already in use");
+    }
   }
 
   private static void killWorkers() {

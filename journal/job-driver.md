@@ -58,3 +58,27 @@ One-line changes of the production source at commit d747119, each run on 10,000 
 
 The first is rare enough that the 300 seeds in CI only just cover it. `ProtocolBug` keeps three
 violations, injected in the model, as permanent tests of the invariants.
+
+## A second review for lost data
+
+A model read the driver, commit, repair and garbage collection code again, looking for races.
+
+| Finding | Evidence | Change |
+|---|---|---|
+| Wrong result: in the run `CREATE VIEW v` over `t`, `INSERT INTO t`, read `v`, the reader did not wait for the insert. The order was right, but locks were expanded only through committed views | Release 0.1.0 committed a sum of 1, expected 5,000,050,001 | The submitter expands the views of its run and of unfinished jobs. Doing that in the state machine would change how old logs replay |
+| A replica restarted with an empty disk between its sync and the task's report, and the commit named a file with one copy | A simulation test fails without the change | A replica counts only if its connection is older than the attempt, or than the job for an adopted attempt |
+| A worker whose listing failed never answered, and was never listed again. The catalog kept counting the copies on a dead disk | By reading | The listing ends, and unlisted copies are repaired |
+| The scrubber only logged `EIO` | By reading | Handled as a checksum failure |
+
+The simulation could not find the first, as it has no views, or the last two, as its disks never return
+errors. It missed the second because it counted a file's copies when they were written.
+
+No way to delete a live file was found, other than a majority of lost logs (raft-rejoin.md).
+
+## A coordinator without workers
+
+Such a coordinator reports the number that it reaches through the log, and the leader moves its jobs if
+another reaches twice as many. The log makes the logic part of the simulation; polling would not.
+The first version counted the workers that were not yet suspected. When all workers lost power, the
+coordinators suspected them at different times, and a job moved twice for nothing. It now counts those
+heard from in the last 2.5 s.

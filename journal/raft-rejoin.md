@@ -37,3 +37,26 @@ None but the chosen one was built, so there are no comparative timings.
 The Ratis client and its retry cache are not used. Each process numbers its entries, keeps one in
 flight and resends it until it sees it applied; the state machine drops duplicates. That batches
 commands under load, keeps them in order, and puts the retry logic inside the simulated code.
+
+## Corrupt logs
+
+A coordinator with a corrupt log used to exit. The obvious fix, discarding the log and rejoining as with an
+empty disk, is unsafe twice over:
+
+- Ratis preallocates segments, so a write that a power loss tears is a checksum error, not a short file.
+  One power loss could make all three coordinators discard their logs. An invalid entry that is followed
+  only by zeros is therefore truncated instead. A flipped bit in the last entry looks the same; that is an
+  old disk, which the guard covers.
+- The guard accepted any reports once all peers had answered, even if two of three disks were empty. The
+  third may lack acknowledged commits, whose files garbage collection would then delete. A node now keeps
+  a marker file from the loss of its log until it has caught up, and marked nodes do not count. An empty
+  log cannot serve as the marker: a new cluster has empty logs, and a half-recovered node does not.
+
+The files are verified before Ratis opens them. Catching its start-up exception would not tell corruption
+from a full disk or a later format version.
+
+## One of three down, and a second restarts
+
+The restarted node cannot know that its disk is current, so it waits. A marker of clean shutdown does not
+help, since a backup of a stopped node has it too. Only an operator knows; `--force-rejoin` says so for one
+start, and the node still honors the reports that it can get.

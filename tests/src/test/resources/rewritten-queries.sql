@@ -59,3 +59,28 @@ SELECT email, a, b, c, sum(b + 1) OVER (PARTITION BY tier) AS d FROM (
 SELECT tier, count(DISTINCT zone_id) AS a, sum(DISTINCT account_id) FILTER (WHERE zone_id > 3) AS b, avg(zone_id) AS c
   FROM accounts GROUP BY tier HAVING count(*) > 1 AND tier <> 1;
 SELECT count(DISTINCT zone_id) AS a, count(DISTINCT email) AS b, avg(zone_id) AS c FROM accounts WHERE zone_id < -5;
+-- plan: device.screen.width
+SELECT device.os AS a, count(device.screen) AS b, count(device) AS c, sum(device.screen.width) AS d
+  FROM zones LEFT JOIN clicks ON zone_id = duration AND device.screen.width < 300 GROUP BY device.os;
+SELECT count(*) AS a, count(device.os) AS b FROM clicks WHERE device.screen.width IS NULL;
+-- Ranges of very different widths, some of them empty.
+-- plan: Explode
+SELECT tier, count(*) AS a, sum(click_id) AS b FROM clicks JOIN accounts a
+  ON click_id - 300000 BETWEEN a.account_id - 60000 AND a.account_id - 60009 + zone_id * zone_id * tier WHERE email < '01' GROUP BY tier;
+-- plan: Explode
+SELECT tier, count(*) AS a, count(price) AS b FROM (SELECT * FROM clicks WHERE click_id < 9000) LEFT JOIN accounts a
+  ON price > a.account_id * 0.01 AND a.account_id * 0.01 + 0.03 >= price AND zone_id = 2 GROUP BY tier;
+-- plan: Union
+SELECT tier, count(*) AS a FROM (SELECT * FROM clicks WHERE click_id < 9000) c LEFT JOIN (SELECT * FROM accounts WHERE account_id < 2000) a
+  ON c.account_id = a.account_id OR (duration = a.account_id AND tier > 0) GROUP BY tier;
+SELECT (duration, account_id % 3) NOT IN (SELECT zone_id, region FROM zones) AS a, count(*) AS b FROM clicks GROUP BY 1;
+-- plan: (?i)bool_or
+SELECT count(DISTINCT account_id) AS a, count(DISTINCT CASE WHEN duration < 9 THEN account_id END) AS b,
+  sum(DISTINCT IF(price > 99, account_id, NULL)) AS c, count(*) AS d FROM clicks GROUP BY click_id % 3;
+-- plan: ^(?!.*Window)
+SELECT click_id, sum(price) OVER () AS a, max(duration + 1) OVER (PARTITION BY duration > 500) AS b,
+  count(*) FILTER (WHERE price > 5) OVER () AS c FROM clicks;
+-- plan: Window.*SUM
+SELECT duration > 300 AS k, median(price) AS a, quantile_disc(price, 0.75) FILTER (WHERE duration > 100) AS b,
+  quantile_cont(price, 0) AS c, avg(click_id) AS d, avg(duration) AS e
+  FROM (SELECT click_id, duration, CAST(device.screen.width AS DOUBLE) AS price FROM clicks) GROUP BY 1;

@@ -51,7 +51,7 @@ public enum AggregateFunction {
   PERCENTILE("quantile_cont"),
   /** The least value whose cumulative share reaches the fraction. Exact at every accuracy. */
   PERCENTILE_APPROX("approx_percentile", "quantile_disc"),
-  /** The planner's form of PERCENTILE, which also takes the value's rank and the value count. */
+  /** The planner's form of PERCENTILE, which also takes a rank, the value count and a weight. */
   RANKED_PERCENTILE,
   RANKED_PERCENTILE_APPROX;
 

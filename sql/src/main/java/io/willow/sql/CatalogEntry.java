@@ -5,8 +5,16 @@ import java.util.List;
 
 /** What the planner knows about a name. */
 public sealed interface CatalogEntry {
-  /** {@code rowCount} may be an estimate. {@code sizeBytes} is the size of the files. */
-  record Table(Schema schema, List<String> partitionColumns, long rowCount, long sizeBytes)
+  /**
+   * {@code rowCount} may be an estimate. {@code sizeBytes} is the size of the files. If they are
+   * columnar, a scan may name a struct field as {@code column.field}.
+   */
+  record Table(
+      Schema schema,
+      List<String> partitionColumns,
+      long rowCount,
+      long sizeBytes,
+      boolean isColumnar)
       implements CatalogEntry {}
 
   record View(String query) implements CatalogEntry {}

@@ -49,7 +49,8 @@ public class TestCatalog implements PlanningContext {
         new Schema(Stream.of(columns).map(name -> new Field(name, getType(name))).toList()),
         List.of(),
         rowCount,
-        rowCount * 30);
+        rowCount * 30,
+        true);
   }
 
   private static DataType getType(String column) {

@@ -31,7 +31,8 @@ class QueryRewriteTest {
           CASE WHEN i % 31 = 0 THEN NULL WHEN i % 7 = 0 THEN 5 ELSE CAST(hash(i) % 100000 AS BIGINT) END AS account_id,
           CASE WHEN i % 13 > 0 THEN CAST(hash(i + 1) % 1000 AS INT) END AS duration,
           CAST(hash(i + 2) % 9999 / 100 AS DECIMAL(9, 2)) AS price,
-          CASE WHEN i % 17 > 0 THEN '/page/' || hash(i + 3) % 5000 END AS url
+          CASE WHEN i % 17 > 0 THEN '/page/' || hash(i + 3) % 5000 END AS url,
+          CASE WHEN i % 19 > 0 THEN {'os': nullif('os' || i % 4, 'os0'), 'screen': CASE WHEN i % 3 > 0 THEN {'width': i // 1000} END} END AS device
         FROM range(600000) AS indexes(i)
         """);
     oracle.createTable(

@@ -102,7 +102,9 @@ final class SnapshotContext implements PlanningContext {
                     listing.schema(),
                     listing.partitionColumns(),
                     countRows(listing) * sizeFactor,
-                    sumFileBytes(listing) * sizeFactor));
+                    sumFileBytes(listing) * sizeFactor,
+                    listing.files().stream()
+                        .allMatch(file -> file.format().equals(FileFormat.PARQUET))));
   }
 
   private static TableFile toTableFile(TableVersion.Block block) {

@@ -22,8 +22,9 @@ import java.util.stream.DoubleStream;
 /**
  * Computes percentiles from collected entries, each an encoded value and fraction argument.
  *
- * <p>The ranked functions also receive each value's rank and the group's value count. They collect
- * only the one or two values that each fraction needs, so a group may have any size.
+ * <p>The ranked functions also receive each row's last rank, the group's value count and the number
+ * of values that the row stands for. They collect only the one or two values that each fraction
+ * needs, so a group may have any size.
  */
 public final class Percentiles {
   private static final double[] MEDIAN = {0.5};
@@ -68,8 +69,12 @@ public final class Percentiles {
         NestedEncoding.writeElement(arguments.column(1), row, buffer);
         fractions = readFractions(buffer.address());
       }
+      long endIndex = arguments.column(2).getLong(row);
       if (isNeeded(
-          arguments.column(2).getLong(row) - 1, arguments.column(3).getLong(row), fractions)) {
+          endIndex - arguments.column(4).getLong(row),
+          endIndex,
+          arguments.column(3).getLong(row),
+          fractions)) {
         Selection.set(selection, selectedCount++, row);
       }
     }
@@ -77,11 +82,11 @@ public final class Percentiles {
   }
 
   /** The first value is always needed, because its entry supplies the fractions and the count. */
-  private boolean isNeeded(long index, long valueCount, double[] fractions) {
+  private boolean isNeeded(long index, long endIndex, long valueCount, double[] fractions) {
     boolean isNeeded = index == 0;
     for (double fraction : fractions) {
       double position = getPosition(function, fraction, valueCount);
-      isNeeded |= index == (long) position || index == (long) Math.ceil(position);
+      isNeeded |= (long) position < endIndex && index <= (long) Math.ceil(position);
     }
     return isNeeded;
   }
@@ -137,7 +142,9 @@ public final class Percentiles {
     }
     for (int candidate = 0; candidate < entryCount; candidate++) {
       long entry = LongArrays.get(entries, candidate);
-      if (getLong(decode(DataType.BIGINT, findArgument(entry, 2))) == index + 1) {
+      long endIndex = getLong(decode(DataType.BIGINT, findArgument(entry, 2)));
+      if (index < endIndex
+          && index >= endIndex - getLong(decode(DataType.BIGINT, findArgument(entry, 4)))) {
         return entry;
       }
     }

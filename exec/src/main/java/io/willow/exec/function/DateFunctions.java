@@ -92,15 +92,16 @@ final class DateFunctions {
     ParsedArgument<DatePattern> pattern =
         new ParsedArgument<>(1, "yyyy-MM-dd HH:mm:ss", DatePattern::forFormatting);
     return call ->
-        call.setString(
-            pattern.get(call).format(Math.multiplyExact(call.getLong(0), microsPerUnit)));
+        pattern
+            .get(call)
+            .setFormattedResult(Math.multiplyExact(call.getLong(0), microsPerUnit), call);
   }
 
   private static RowFunction createParser(long microsPerUnit, boolean nullOnError) {
     ParsedArgument<DatePattern> pattern = new ParsedArgument<>(1, DatePattern::forParsing);
     return call -> {
       try {
-        call.setInteger(Math.floorDiv(pattern.get(call).parse(call.getString(0)), microsPerUnit));
+        call.setInteger(Math.floorDiv(pattern.get(call).parseArgument(call), microsPerUnit));
       } catch (DateTimeException e) {
         if (!nullOnError) {
           throw e;

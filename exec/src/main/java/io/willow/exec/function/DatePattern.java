@@ -2,6 +2,7 @@ package io.willow.exec.function;
 
 import io.willow.columnar.Values;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.format.DateTimeFormatter;
@@ -13,6 +14,7 @@ import java.time.temporal.TemporalQueries;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A Spark datetime pattern, which is a {@link DateTimeFormatter} pattern with two exceptions. */
 final class DatePattern {
@@ -23,8 +25,10 @@ final class DatePattern {
       Pattern.compile("(?:'[^']*+')++|([a-zA-Z])\\1*+|.", Pattern.DOTALL);
 
   private final DateTimeFormatter formatter;
+  private final @Nullable DigitPattern digits;
 
   private DatePattern(String pattern, boolean forParsing) {
+    digits = DigitPattern.tryCompile(pattern);
     boolean hasEra =
         TOKEN.matcher(pattern).results().anyMatch(token -> token.group().startsWith("G"));
     DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
@@ -53,13 +57,25 @@ final class DatePattern {
     return new DatePattern(pattern, true);
   }
 
+  void setFormattedResult(long epochMicros, Invocation call) {
+    if (digits != null && digits.tryFormat(epochMicros, call.writer())) {
+      call.setWritten();
+    } else {
+      call.setString(format(epochMicros));
+    }
+  }
+
   String format(long epochMicros) {
     return formatter.format(Values.toLocalDateTime(epochMicros).atZone(UTC));
   }
 
   /** Returns epoch microseconds. Absent fields default to those of 1970-01-01 00:00:00 UTC. */
-  long parse(String text) {
-    TemporalAccessor fields = formatter.parse(text);
+  long parseArgument(Invocation call) {
+    if (digits != null
+        && digits.tryParse(call.data(0), call.length(0)) instanceof LocalDateTime time) {
+      return Values.toEpochMicros(time);
+    }
+    TemporalAccessor fields = formatter.parse(call.getString(0));
     long localMicros = Values.toEpochMicros(getDate(fields).atTime(getTime(fields)));
     ZoneId zone = fields.query(TemporalQueries.zone());
     return zone == null ? localMicros : TimeZones.toUtc(localMicros, zone);

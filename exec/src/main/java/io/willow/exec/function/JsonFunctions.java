@@ -46,7 +46,12 @@ final class JsonFunctions {
     return switch (bound.function()) {
       case GET_JSON_OBJECT -> {
         ParsedArgument<JsonPath> path = new ParsedArgument<>(1, JsonPath::new);
-        yield readDocument((call, parser) -> path.get(call).extract(parser, call));
+        RowFunction parsed = readDocument((call, parser) -> path.get(call).extract(parser, call));
+        yield call -> {
+          if (!path.get(call).tryExtractInPlace(call)) {
+            parsed.compute(call);
+          }
+        };
       }
       case FROM_JSON ->
           readDocument(new JsonReader()::readDocument, JsonReader::setMalformedResult);

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class JsonPath {
   private final List<Step> steps = new ArrayList<>();
   private final boolean isWellFormed;
   private final boolean hasWildcard;
+  private final @Nullable JsonScanner scanner;
 
   JsonPath(String path) {
     Matcher matcher = STEP.matcher(path);
@@ -41,6 +43,13 @@ final class JsonPath {
     }
     isWellFormed = path.startsWith("$") && offset == path.length();
     hasWildcard = steps.contains(new Step(null, ALL_ELEMENTS));
+    List<String> names = steps.stream().flatMap(step -> Stream.ofNullable(step.name())).toList();
+    scanner = isWellFormed && names.size() == steps.size() ? new JsonScanner(names) : null;
+  }
+
+  /** Sets the result without a parser if that is possible. */
+  boolean tryExtractInPlace(Invocation call) {
+    return scanner != null && scanner.tryExtract(call);
   }
 
   /** Sets the result to the only match, to a JSON array of several matches, or to NULL. */

@@ -66,6 +66,9 @@ record EvaluatorFactory(WindowStorage storage, PlanNode.Window node) {
           aggregate.arguments().getFirst().index(), storage.getScratch());
     }
     FrameLocator frames = new FrameLocator(storage, node, call.frame());
+    if (PercentileEvaluator.supports(aggregate)) {
+      return new PercentileEvaluator(storage, aggregate, frames);
+    }
     return CollectingEvaluator.supports(aggregate.function())
         ? new CollectingEvaluator(storage, aggregate, node.input().types().size(), frames)
         : new FrameAggregateEvaluator(storage, aggregate, frames);

@@ -94,10 +94,7 @@ final class FrameSet {
     long leftValue = left + Long.BYTES;
     long rightValue = right + Long.BYTES;
     return NativeMemory.compare(
-        leftValue,
-        (int) (skipEntry(left) - leftValue),
-        rightValue,
-        (int) (skipEntry(right) - rightValue));
+        leftValue, skipEntry(left) - leftValue, rightValue, skipEntry(right) - rightValue);
   }
 
   private long skipEntry(long entry) {

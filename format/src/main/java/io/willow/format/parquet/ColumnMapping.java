@@ -3,6 +3,7 @@ package io.willow.format.parquet;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
 import io.willow.format.ColumnStatistics;
 import io.willow.format.HivePartitions;
@@ -29,7 +30,7 @@ public record ColumnMapping(List<Source> sources) {
     List<Source> sources = new ArrayList<>();
     for (Field column : columns.fields()) {
       String partitionValue = partitionValues.get(HivePartitions.toKey(column.name()));
-      ColumnNode node = nodes.get(column.name());
+      ColumnNode node = findNode(nodes, column.name());
       if (partitionValue != null) {
         sources.add(new Source(null, HivePartitions.parseValue(column, partitionValue)));
       } else if (node == null || node.isAlwaysNull()) {
@@ -44,6 +45,19 @@ public record ColumnMapping(List<Source> sources) {
       }
     }
     return new ColumnMapping(sources);
+  }
+
+  /** {@code name} is that of a column, or the path of a struct field with dots. */
+  private static @Nullable ColumnNode findNode(Map<String, ColumnNode> columns, String name) {
+    int dot = name.lastIndexOf('.');
+    if (dot < 0
+        || columns.containsKey(name)
+        || !(findNode(columns, name.substring(0, dot)) instanceof ColumnNode.Group parent)
+        || parent.type().kind() != TypeKind.STRUCT) {
+      return columns.get(name);
+    }
+    int index = new Schema(parent.type().children()).indexOf(name.substring(dot + 1));
+    return index < 0 ? null : parent.children().get(index);
   }
 
   /** Returns the file's columns that are read. */

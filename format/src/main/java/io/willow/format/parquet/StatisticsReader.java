@@ -37,7 +37,8 @@ final class StatisticsReader {
     boolean useDeprecated = !needsColumnOrder(leaf, metadata);
     Object min = decodeBound(leaf, useDeprecated ? statistics.getMin() : statistics.getMin_value());
     Object max = decodeBound(leaf, useDeprecated ? statistics.getMax() : statistics.getMax_value());
-    boolean mayHaveNulls = leaf.definitionLevel() > 0 && nullCount != 0;
+    // A field is also NULL where its struct is, which a writer might not count.
+    boolean mayHaveNulls = leaf.definitionLevel() > (nullCount == 0 ? 1 : 0);
     if (min == null || max == null || ColumnStatistics.compareBounds(min, max) > 0) {
       return new ColumnStatistics(null, null, mayHaveNulls, true);
     }

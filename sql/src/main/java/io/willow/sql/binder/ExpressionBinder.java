@@ -101,6 +101,9 @@ final class ExpressionBinder {
     relation = aggregate;
     grouping = newGrouping;
     assignedColumns.clear();
+    boundValues
+        .values()
+        .removeIf(value -> !readsOnly(value, findColumns(newGrouping.keys().keySet().stream())));
   }
 
   void addFilter(Expression predicate) {
@@ -257,11 +260,13 @@ final class ExpressionBinder {
         instanceof Expression known) {
       return known;
     }
-    if (SubqueryBinder.hasSubqueryOperand(call)) {
-      return new SubqueryBinder(this).bindPredicate(call);
-    }
-    if (call.isA(SqlKind.QUERY)) {
-      return new SubqueryBinder(this).bindScalar(call);
+    if (SubqueryBinder.hasSubqueryOperand(call) || call.isA(SqlKind.QUERY)) {
+      SubqueryBinder subqueries = new SubqueryBinder(this);
+      Expression value =
+          call.isA(SqlKind.QUERY) ? subqueries.bindScalar(call) : subqueries.bindPredicate(call);
+      // An alias or a position in GROUP BY leads to the same subquery again.
+      boundValues.put(call, value);
+      return value;
     }
     if (call.getKind() == SqlKind.OVER) {
       if (windowBinder == null) {

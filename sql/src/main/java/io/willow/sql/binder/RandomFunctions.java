@@ -9,6 +9,7 @@ import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.SortKey;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
 
@@ -33,9 +34,12 @@ final class RandomFunctions {
                 + environment.source().getFirstToken(call).offset();
     Relation input = binder.getRelation();
     ColumnReference copyNumber = environment.allocator().createColumn(DataType.BIGINT);
+    // Ordering by all columns gives each reader of a view the same ids, whichever columns it reads.
+    List<SortKey> order =
+        isRowId ? Lists.map(input.columns(), SortKey::createAscending) : List.of();
     binder.setRelation(
         Relation.Window.createRowNumber(
-            input, isRowId ? List.of() : input.columns(), List.of(), copyNumber));
+            input, isRowId ? List.of() : input.columns(), order, copyNumber));
     if (isRowId) {
       return Arithmetic.createOperation(ScalarFunction.SUBTRACT, copyNumber, createLong(1));
     }

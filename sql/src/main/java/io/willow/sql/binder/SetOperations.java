@@ -86,9 +86,7 @@ final class SetOperations {
             call.getKind() == SqlKind.INTERSECT ? JoinType.PROBE_SEMI : JoinType.PROBE_ANTI,
             sets.getFirst(),
             Project.create(sets.getLast(), List.of(), rightColumns),
-            Lists.map(
-                rightColumns.entrySet(),
-                pair -> new Equality(pair.getValue(), pair.getKey(), true).toExpression())),
+            Equality.equateCopies(rightColumns)),
         union.columns());
   }
 

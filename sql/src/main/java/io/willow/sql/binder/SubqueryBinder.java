@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
@@ -86,8 +87,7 @@ record SubqueryBinder(ExpressionBinder binder) {
   /** Returns whether any row of {@code subquery} compares as NULL. */
   private Expression addUnknownTest(Relation subquery, List<Expression> comparisons) {
     if (comparisons.size() > 1) {
-      return addMarkJoin(
-          subquery, List.of(createCall(ScalarFunction.IS_NULL, createConjunction(comparisons))));
+      return addUnknownRowTest(subquery, comparisons);
     }
     // For one column, only the presence of NULL and of other values matters: at most two rows.
     List<Expression> sides = ((Call) comparisons.getFirst()).arguments();
@@ -102,6 +102,28 @@ record SubqueryBinder(ExpressionBinder binder) {
         List.of(
             createCall(
                 ScalarFunction.OR, isNull, createCall(ScalarFunction.IS_NULL, sides.getFirst()))));
+  }
+
+  /** Only a row with a NULL can compare as NULL, so only such rows are compared with all others. */
+  private Expression addUnknownRowTest(Relation subquery, List<Expression> comparisons) {
+    IntFunction<Expression> hasNull =
+        side ->
+            createCall(
+                ScalarFunction.OR,
+                Lists.map(
+                    comparisons,
+                    comparison ->
+                        createCall(
+                            ScalarFunction.IS_NULL, ((Call) comparison).arguments().get(side))));
+    Expression isUnknown = createCall(ScalarFunction.IS_NULL, createConjunction(comparisons));
+    // As a hash key, this constant excludes the outer rows that have no NULL.
+    ColumnReference alwaysTrue = binder.environment.allocator().createColumn(DataType.BOOLEAN);
+    return createCall(
+        ScalarFunction.OR,
+        addMarkJoin(subquery, List.of(hasNull.apply(1), isUnknown)),
+        addMarkJoin(
+            Project.appendColumns(subquery, Map.of(alwaysTrue, Expressions.TRUE)),
+            List.of(createCall(ScalarFunction.EQUAL, hasNull.apply(0), alwaysTrue), isUnknown)));
   }
 
   Expression bindScalar(SqlNode query) {

@@ -103,13 +103,14 @@ public record AggregateRewriter(ColumnAllocator allocator) {
    * and a lower aggregation removes the duplicates. Plain measures are computed there too: on the
    * first copy if their results can be combined, and else on a further copy without arguments.
    */
-  public Relation expandDistinct(Aggregate aggregate) {
+  public Relation expandDistinct(Aggregate original) {
+    Aggregate aggregate = ConditionalDistincts.shareArguments(original, allocator);
     Collection<Measure> measures = aggregate.measures().values();
     List<List<ColumnReference>> copies =
         new ArrayList<>(
             measures.stream()
                 .filter(Measure::distinct)
-                .map(measure -> measure.streamColumns().toList())
+                .map(Measure::arguments)
                 .distinct()
                 .toList());
     if (copies.isEmpty()) {
@@ -146,12 +147,16 @@ public record AggregateRewriter(ColumnAllocator allocator) {
                           ScalarFunction.EQUAL, copyIndex, Expressions.createInteger(index));
               Measure upper;
               if (measure.distinct()) {
+                ColumnReference anyPasses = null;
+                if (measure.filter() instanceof ColumnReference filter) {
+                  anyPasses = allocator.createColumn(DataType.BOOLEAN);
+                  lowerMeasures.put(anyPasses, Measure.create(AggregateFunction.BOOL_OR, filter));
+                }
                 upper =
                     new Measure(
                         measure.function(),
                         Lists.map(measure.arguments(), distinctColumns::get),
-                        createFilter(
-                            isOwnCopy, distinctColumns.get(measure.filter()), upperFilters),
+                        createFilter(isOwnCopy, anyPasses, upperFilters),
                         false,
                         measure.orderings());
               } else {
@@ -203,7 +208,7 @@ public record AggregateRewriter(ColumnAllocator allocator) {
   }
 
   private static int findCopy(Measure measure, List<List<ColumnReference>> copies) {
-    return measure.distinct() ? copies.indexOf(measure.streamColumns().toList()) : 0;
+    return measure.distinct() ? copies.indexOf(measure.arguments()) : 0;
   }
 
   /** Each repetition of a columnar scan decodes only its own arguments and the shared keys. */

@@ -159,9 +159,7 @@ public final class Decorrelator {
             relation,
             Lists.filter(relation.columns(), column -> !copies.containsValue(column)),
             copies),
-        Lists.map(
-            copies.entrySet(),
-            copy -> new Equality(copy.getValue(), copy.getKey(), true).toExpression()));
+        Equality.equateCopies(copies));
   }
 
   /**

@@ -6,6 +6,7 @@ import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.ScalarFunction;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -30,6 +31,13 @@ public record Equality(Expression left, Expression right, boolean nullSafe) {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns a null-safe equality of each new column in {@code copies} with its value. */
+  public static List<Expression> equateCopies(Map<ColumnReference, Expression> copies) {
+    return Lists.map(
+        copies.entrySet(),
+        copy -> new Equality(copy.getValue(), copy.getKey(), true).toExpression());
   }
 
   public Expression toExpression() {

@@ -5,7 +5,9 @@ import static io.willow.sql.logical.Expressions.createCast;
 import io.willow.columnar.DataType;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.ScalarFunction;
 import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Project;
@@ -22,13 +24,28 @@ import java.util.SequencedMap;
  * @param results each original output as an expression over the upper measures
  */
 public record MeasureSplit(
+    ColumnAllocator allocator,
     Map<ColumnReference, Expression> casts,
     SequencedMap<ColumnReference, Measure> lower,
     SequencedMap<ColumnReference, Measure> upper,
     Map<ColumnReference, Expression> results) {
 
   public static boolean canSplit(Collection<Measure> measures) {
-    return measures.stream().allMatch(measure -> measure.isCombinable() || isBigintSum(measure));
+    return measures.stream()
+        .allMatch(
+            measure ->
+                toSumIfAverage(measure).isCombinable() || isBigintSum(toSumIfAverage(measure)));
+  }
+
+  private static Measure toSumIfAverage(Measure measure) {
+    return measure.function() == AggregateFunction.AVG
+        ? new Measure(
+            AggregateFunction.SUM,
+            measure.arguments(),
+            measure.filter(),
+            measure.distinct(),
+            List.of())
+        : measure;
   }
 
   /** A part of such a sum may overflow although the total does not, so parts are decimals. */
@@ -42,33 +59,48 @@ public record MeasureSplit(
       Map<ColumnReference, Measure> measures, ColumnAllocator allocator) {
     MeasureSplit split =
         new MeasureSplit(
+            allocator,
             new LinkedHashMap<>(),
             new LinkedHashMap<>(),
             new LinkedHashMap<>(),
             new LinkedHashMap<>());
     measures.forEach(
-        (output, measure) -> {
-          Measure lower = measure;
-          if (isBigintSum(measure)) {
-            Expression decimal =
-                createCast(
-                    measure.arguments().getFirst(), TypeCoercion.toDecimalType(DataType.BIGINT));
-            lower =
-                new Measure(
-                    AggregateFunction.SUM,
-                    List.of(allocator.assignColumn(decimal, split.casts)),
-                    measure.filter(),
-                    false,
-                    List.of());
-          }
-          ColumnReference partial = allocator.createColumn(lower.getType());
-          Measure upper = Measure.create(measure.getCombiner(), partial);
-          ColumnReference result = allocator.createColumn(upper.getType());
-          split.lower.put(partial, lower);
-          split.upper.put(result, upper);
-          split.results.put(output, measure.restoreEmptyResult(createCast(result, output.type())));
-        });
+        (output, measure) ->
+            split.results.put(
+                output,
+                measure.function() == AggregateFunction.AVG
+                    ? split.addAverage(measure)
+                    : measure.restoreEmptyResult(
+                        createCast(split.addMeasure(measure), output.type()))));
     return split;
+  }
+
+  private Expression addAverage(Measure average) {
+    Measure count =
+        new Measure(
+            AggregateFunction.COUNT, average.arguments(), average.filter(), false, List.of());
+    // Without rows the sum is NULL, so the count of 0 never divides.
+    return new Call(
+        ScalarFunction.DIVIDE,
+        List.of(addMeasure(toSumIfAverage(average)), addMeasure(count)),
+        average.getType());
+  }
+
+  private ColumnReference addMeasure(Measure measure) {
+    Measure part = measure;
+    if (isBigintSum(measure)) {
+      Expression decimal =
+          createCast(measure.arguments().getFirst(), TypeCoercion.toDecimalType(DataType.BIGINT));
+      part =
+          Measure.create(AggregateFunction.SUM, allocator.assignColumn(decimal, casts))
+              .withFilter(measure.filter());
+    }
+    ColumnReference partial = allocator.createColumn(part.getType());
+    Measure total = Measure.create(measure.getCombiner(), partial);
+    ColumnReference result = allocator.createColumn(total.getType());
+    lower.put(partial, part);
+    upper.put(result, total);
+    return result;
   }
 
   /** Returns the lower aggregation of {@code input}. */

@@ -1,9 +1,12 @@
 package io.willow.sql.logical;
 
+import static io.willow.sql.logical.Expressions.createLong;
+
 import io.willow.columnar.DataType;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.WindowCall;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.logical.Relation.Window;
@@ -13,17 +16,31 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 
 /**
  * Ranks the values of each percentile by windows below the aggregation. Windows sort and spill, so
  * the aggregate keeps only the values at the requested ranks instead of the whole group.
  */
 public final class PercentileRewriter {
+  private static final WindowCall.Frame ROWS_UP_TO_CURRENT =
+      new WindowCall.Frame(
+          true,
+          WindowCall.WHOLE_PARTITION.start(),
+          new WindowCall.Bound(WindowCall.BoundKind.CURRENT_ROW, 0, -1));
+
   private final ColumnAllocator allocator;
   private final Aggregate aggregate;
-  private final Map<ColumnReference, Expression> fractions = new LinkedHashMap<>();
+  private final SequencedMap<ColumnReference, Measure> percentiles = new LinkedHashMap<>();
+  private final SequencedMap<ColumnReference, Measure> others = new LinkedHashMap<>();
+  private final Map<ColumnReference, Expression> constants = new LinkedHashMap<>();
 
-  /** By value column and filter column, the columns of the rank and the count. */
+  /** By the count of a percentile's values, how many of them each row of a histogram stands for. */
+  private final Map<Measure, ColumnReference> weights = new LinkedHashMap<>();
+
+  /**
+   * By the count of a percentile's values, the columns of the last rank, the count and the weight.
+   */
   private final Map<Measure, List<ColumnReference>> rankings = new HashMap<>();
 
   private Relation input;
@@ -32,6 +49,11 @@ public final class PercentileRewriter {
     this.allocator = allocator;
     this.aggregate = aggregate;
     this.input = aggregate.input();
+    aggregate
+        .measures()
+        .forEach(
+            (output, measure) ->
+                (isPercentile(measure) ? percentiles : others).put(output, measure));
   }
 
   public static boolean isPercentile(Measure measure) {
@@ -42,25 +64,64 @@ public final class PercentileRewriter {
   }
 
   /** Requires that no measure is DISTINCT. */
-  public Relation rankValues() {
-    SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>(aggregate.measures());
-    measures.replaceAll((_, measure) -> isPercentile(measure) ? toRanked(measure) : measure);
-    return new Aggregate(Project.appendColumns(input, fractions), aggregate.keys(), measures);
+  public Relation rankRows() {
+    return aggregateRanked(others);
+  }
+
+  public boolean allowsHistogram() {
+    return MeasureSplit.canSplit(others.values());
+  }
+
+  public List<ColumnReference> listHistogramKeys() {
+    return Stream.concat(
+            aggregate.keys().stream(),
+            percentiles.values().stream().flatMap(Measure::streamColumns))
+        .distinct()
+        .toList();
+  }
+
+  /**
+   * Like {@link #rankRows}, but counts equal values first, so that only distinct ones are sorted.
+   */
+  public Relation rankHistogram() {
+    MeasureSplit split = MeasureSplit.create(others, allocator);
+    percentiles
+        .values()
+        .forEach(
+            measure ->
+                weights.computeIfAbsent(
+                    countValues(measure), _ -> allocator.createColumn(DataType.BIGINT)));
+    weights.forEach((count, weight) -> split.lower().put(weight, count));
+    input = split.aggregateParts(input, listHistogramKeys());
+    return Project.create(
+        aggregateRanked(split.upper()),
+        Lists.concat(aggregate.keys(), percentiles.keySet()),
+        split.results());
+  }
+
+  private Relation aggregateRanked(Map<ColumnReference, Measure> otherMeasures) {
+    SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>(otherMeasures);
+    percentiles.forEach((output, measure) -> measures.put(output, toRanked(measure)));
+    return new Aggregate(Project.appendColumns(input, constants), aggregate.keys(), measures);
+  }
+
+  private static Measure countValues(Measure percentile) {
+    return Measure.create(AggregateFunction.COUNT, percentile.arguments().getFirst())
+        .withFilter(percentile.filter());
   }
 
   private Measure toRanked(Measure measure) {
-    ColumnReference value = measure.arguments().getFirst();
     ColumnReference fraction =
         measure.function() == AggregateFunction.MEDIAN
-            ? allocator.assignColumn(new Expression.Literal(0.5, DataType.DOUBLE), fractions)
+            ? allocator.assignColumn(new Expression.Literal(0.5, DataType.DOUBLE), constants)
             : measure.arguments().get(1);
-    Measure count =
-        new Measure(AggregateFunction.COUNT, List.of(value), measure.filter(), false, List.of());
     return new Measure(
         measure.function() == AggregateFunction.PERCENTILE_APPROX
             ? AggregateFunction.RANKED_PERCENTILE_APPROX
             : AggregateFunction.RANKED_PERCENTILE,
-        Lists.concat(List.of(value, fraction), rankings.computeIfAbsent(count, this::addWindows)),
+        Lists.concat(
+            List.of(measure.arguments().getFirst(), fraction),
+            rankings.computeIfAbsent(countValues(measure), this::addWindows)),
         measure.filter(),
         false,
         List.of());
@@ -77,8 +138,29 @@ public final class PercentileRewriter {
             count.arguments().getFirst(), /* descending= */ false, /* nullsFirst= */ false));
     ColumnReference rank = allocator.createColumn(DataType.BIGINT);
     ColumnReference valueCount = allocator.createColumn(DataType.BIGINT);
-    input = Window.createRowNumber(input, aggregate.keys(), order, rank);
-    input = Window.createPartitionAggregate(input, aggregate.keys(), order, count, valueCount);
-    return List.of(rank, valueCount);
+    ColumnReference weight = weights.get(count);
+    Measure total = weight == null ? count : Measure.create(AggregateFunction.SUM, weight);
+    input =
+        weight == null
+            ? Window.createRowNumber(input, aggregate.keys(), order, rank)
+            : new Window(
+                input,
+                aggregate.keys(),
+                order,
+                new WindowCall(
+                    WindowCall.Function.AGGREGATE,
+                    List.of(),
+                    0,
+                    total.toCall(List.of(weight)),
+                    false,
+                    ROWS_UP_TO_CURRENT,
+                    DataType.BIGINT),
+                List.of(weight),
+                rank);
+    input = Window.createPartitionAggregate(input, aggregate.keys(), order, total, valueCount);
+    return List.of(
+        rank,
+        valueCount,
+        weight == null ? allocator.assignColumn(createLong(1), constants) : weight);
   }
 }

@@ -35,6 +35,7 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
   private static final int MAX_PREDICATE_GROWTH = 200;
 
   private static final int MAX_NODE_COUNT = 10_000;
+  private static final double MIN_ROWS_PER_HISTOGRAM_ENTRY = 3;
 
   /** {@code outputs} are the columns of {@code relation} that the statement reads. */
   public Relation optimize(Relation relation, Set<ColumnReference> outputs) {
@@ -45,14 +46,19 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
               + MAX_NODE_COUNT
               + " operators");
     }
-    Relation ordered = pushPredicates(WindowOrderer.orderWindows(relation), List.of());
-    Relation aggregated = new AggregatePusher(allocator, estimator).pushAggregates(ordered);
+    Relation ordered =
+        pushPredicates(
+            WindowOrderer.orderWindows(FieldPusher.pushFields(relation, allocator)), List.of());
+    Relation keyed =
+        new JoinKeyDeriver(allocator, estimator)
+            .deriveKeys(new WindowToJoinRewriter(allocator, estimator).rewriteWindows(ordered));
+    Relation aggregated = new AggregatePusher(allocator, estimator).pushAggregates(keyed);
     Relation narrowed = new ProjectionPusher(allocator, estimator).pushProjections(aggregated);
     return new SemiJoinReducer(estimator).reduceJoins(narrowed, outputs);
   }
 
   /** Adds the nodes of {@code relation} to {@code count}, and stops early above the limit. */
-  private static int countNodes(Relation relation, int count) {
+  static int countNodes(Relation relation, int count) {
     int total = count + 1;
     for (Relation input : relation.inputs()) {
       total = total > MAX_NODE_COUNT ? total : countNodes(input, total);
@@ -88,7 +94,16 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
           pushPredicates(new AggregateRewriter(allocator).expandDistinct(aggregate), predicates);
       case Aggregate aggregate
           when aggregate.measures().values().stream().anyMatch(PercentileRewriter::isPercentile) ->
-          pushPredicates(new PercentileRewriter(allocator, aggregate).rankValues(), predicates);
+          Filter.create(
+              rankPercentiles(
+                  new Aggregate(
+                      pushPredicates(
+                          aggregate.input(),
+                          Lists.filter(
+                              predicates, predicate -> canPush(predicate, aggregate.keys()))),
+                      aggregate.keys(),
+                      aggregate.measures())),
+              Lists.filter(predicates, predicate -> !canPush(predicate, aggregate.keys())));
       case Aggregate aggregate -> pushThrough(aggregate, aggregate.keys(), predicates);
       case Relation.Window window -> pushThrough(window, window.partitionKeys(), predicates);
       case Relation.Explode _, Relation.Expand _ ->
@@ -100,11 +115,25 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
     };
   }
 
+  private Relation rankPercentiles(Aggregate aggregate) {
+    PercentileRewriter rewriter = new PercentileRewriter(allocator, aggregate);
+    return rewriter.allowsHistogram()
+            && estimator.estimateRows(aggregate.input())
+                >= MIN_ROWS_PER_HISTOGRAM_ENTRY
+                    * estimator.estimateDistinctCount(
+                        aggregate.input(), rewriter.listHistogramKeys())
+        ? rewriter.rankHistogram()
+        : rewriter.rankRows();
+  }
+
+  private static boolean canPush(Expression predicate, List<ColumnReference> columns) {
+    return !columns.isEmpty() && readsOnly(predicate, columns);
+  }
+
   /** Pushes the predicates that read only {@code columns}; a constant one only if there are any. */
   private Relation pushThrough(
       Relation relation, List<ColumnReference> columns, List<Expression> predicates) {
-    Predicate<Expression> canPush =
-        predicate -> !columns.isEmpty() && readsOnly(predicate, columns);
+    Predicate<Expression> canPush = predicate -> canPush(predicate, columns);
     return Filter.create(
         relation.mapInputs(input -> pushPredicates(input, Lists.filter(predicates, canPush))),
         Lists.filter(predicates, canPush.negate()));

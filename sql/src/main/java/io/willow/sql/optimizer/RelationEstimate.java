@@ -7,6 +7,7 @@ import io.willow.plan.ColumnProfile;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.IntervalUnit;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Lists;
 import java.util.Collection;
@@ -56,7 +57,7 @@ final class RelationEstimate {
       default -> {
         Set<ColumnReference> arguments = findColumns(expression);
         double distinctCount =
-            expression.type().equals(DataType.BOOLEAN) ? 2 : estimateDistinctCount(arguments);
+            Math.min(estimateMaxValueCount(expression), estimateDistinctCount(arguments));
         double meanBytes =
             arguments.stream()
                 .mapToDouble(column -> estimateExpression(column).domain().meanBytes())
@@ -64,6 +65,35 @@ final class RelationEstimate {
         yield ColumnEstimate.create(
             new ColumnProfile(distinctCount, 0, Double.NaN, Double.NaN, meanBytes), rowCount);
       }
+    };
+  }
+
+  /** Bounds the values of the functions that most often make grouping keys coarser. */
+  private double estimateMaxValueCount(Expression expression) {
+    if (expression.type().equals(DataType.BOOLEAN)) {
+      return 2;
+    }
+    if (!(expression instanceof Call call) || call.arguments().isEmpty()) {
+      return 1;
+    }
+    return switch (call.function()) {
+      case QUARTER -> 4;
+      case DAY_OF_WEEK, WEEKDAY -> 7;
+      case MONTH -> 12;
+      case HOUR -> 24;
+      case DAY, YEAR -> 31;
+      case CAST, TO_DATE -> {
+        ColumnEstimate argument = estimateExpression(call.arguments().getFirst());
+        double dayCount =
+            (argument.domain().max() - argument.domain().min())
+                / (double) IntervalUnit.DAY.microseconds;
+        yield call.type().equals(DataType.DATE)
+                && call.arguments().getFirst().type().equals(DataType.TIMESTAMP)
+                && dayCount >= 0
+            ? 1 + dayCount
+            : argument.distinctCount();
+      }
+      default -> Double.POSITIVE_INFINITY;
     };
   }
 

@@ -30,7 +30,7 @@ record SemiJoinReducer(Estimator estimator) {
   /**
    * The keys are computed a second time, which has to be cheap beside the rows that they remove.
    */
-  private static final double MAX_SCANNED_ROWS_PER_TARGET_ROW = 0.6;
+  private static final double MAX_SCANNED_ROWS_PER_TARGET_ROW = 1.5;
 
   private static final double MIN_TARGET_ROWS_PER_KEY = 8;
 

@@ -29,6 +29,12 @@ final class AggregateGenerator {
   Column generateAggregate() {
     String filter =
         choices.nextBoolean(12) ? " FILTER (WHERE " + expressions.generatePredicate() + ")" : "";
+    if (choices.nextBoolean(8)) {
+      return new Column(
+          "COUNT(DISTINCT CASE WHEN %s THEN %s END)"
+              .formatted(expressions.generatePredicate(), columns.getLast().sql()),
+          ValueType.INTEGER);
+    }
     return generateCall(choices.nextBoolean(20) ? "DISTINCT " : "", filter);
   }
 
@@ -47,6 +53,9 @@ final class AggregateGenerator {
   private Column generateCall(String quantifier, String suffix) {
     Column argument = expressions.generateAny(1);
     ValueType type = argument.type();
+    if (quantifier.isEmpty() && choices.nextBoolean(20)) {
+      return generateHolisticCall(argument, suffix);
+    }
     String rest = "(" + quantifier + argument.sql() + ")" + suffix;
     if (choices.nextBoolean(30)) {
       return new Column(
@@ -63,6 +72,21 @@ final class AggregateGenerator {
           default -> extreme;
         };
     return new Column(choices.nextBoolean(60) ? specific : extreme, type);
+  }
+
+  /** Generates an aggregate whose state holds input values. */
+  private Column generateHolisticCall(Column argument, String suffix) {
+    String extreme = choices.pickOne("MIN_BY(#, #)", "MAX_BY(#, #)");
+    String specific =
+        switch (argument.type()) {
+          case INTEGER -> choices.pickOne("QUANTILE_DISC(#, 0.75)", "COUNT(DISTINCT # % 50)");
+          case DOUBLE -> "MEDIAN(CAST(# AS DOUBLE))";
+          case DATE, TIMESTAMP -> "QUANTILE_DISC(#, 0.25)";
+          default -> extreme;
+        };
+    return new Column(
+        choices.pickOne(extreme, specific, specific).replace("#", argument.sql()) + suffix,
+        argument.type());
   }
 
   /**

@@ -251,6 +251,11 @@ final class QueryGenerator {
           getExpressions(left).generate(ValueType.INTEGER, 0)
               + " = "
               + right.columns().getFirst().sql());
+    } else if (choices.nextBoolean(20)) {
+      conditions.add(
+          choices.nextBoolean(60)
+              ? generateRange(choices.pickDistinct(List.of(left, right), 2))
+              : "(" + generateEquality(left, right) + " OR " + generateEquality(left, right) + ")");
     } else if (choices.nextBoolean(90)) {
       conditions.addAll(
           choices.generateList(1, choices.nextInt(1, 2), () -> generateEquality(left, right)));
@@ -279,11 +284,21 @@ final class QueryGenerator {
         + ")";
   }
 
+  private String generateRange(List<Source> sides) {
+    Column point = choices.pickOne(sides.getFirst().columns());
+    ExpressionGenerator bounds = getExpressions(sides.getLast());
+    return "(%s BETWEEN %s AND %s)"
+        .formatted(point.sql(), bounds.generate(point.type(), 0), bounds.generate(point.type(), 1));
+  }
+
   private Source generateSubquerySource(Source outer) {
     Source inner = generateScan(10 * MAX_PAIR_COUNT / (outer.maxRowCount() + 1));
     List<String> predicates = choices.generateList(0, 1, getExpressions(inner)::generatePredicate);
     if (choices.nextBoolean(60)) {
-      predicates.add(generateEquality(outer, inner));
+      predicates.add(
+          choices.nextBoolean(85)
+              ? generateEquality(outer, inner)
+              : generateRange(choices.pickDistinct(List.of(outer, inner), 2)));
     }
     if (choices.nextBoolean(10)) {
       predicates.add(generateSubqueryPredicate(inner));

@@ -96,8 +96,10 @@ final class LeafReader implements ColumnReader {
   public Vector read(int rowCount, Scratch scratch) {
     RleDecoder levels = page.definitionLevels;
     long validity = 0;
-    if (levels != null && levels.peekRepeatedValue(rowCount) == 1) {
+    if (levels != null && levels.peekRepeatedValue(rowCount) == leaf.definitionLevel()) {
       levels.skip(rowCount);
+    } else if (leaf.definitionLevel() > 1) {
+      return readEntries(rowCount, scratch).values();
     } else if (levels != null) {
       validity = levels.readBitmap(rowCount, scratch);
     }

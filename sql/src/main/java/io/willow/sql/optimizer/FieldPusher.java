@@ -1,0 +1,145 @@
+package io.willow.sql.optimizer;
+
+import static io.willow.sql.logical.Expressions.findColumns;
+import static io.willow.sql.logical.Expressions.substitute;
+
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.CatalogEntry;
+import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Filter;
+import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Project;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/**
+ * Makes scans read struct fields as columns of their own, named {@code column.field}. The other
+ * fields are then not decoded, and the field has its dictionary and its statistics.
+ */
+final class FieldPusher {
+  private final ColumnAllocator allocator;
+
+  /** The field accesses of the whole plan, by the column that they start from. */
+  private final Map<ColumnReference, Map<Expression, ColumnReference>> fieldsByColumn =
+      new HashMap<>();
+
+  private FieldPusher(ColumnAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  static Relation pushFields(Relation relation, ColumnAllocator allocator) {
+    FieldPusher pusher = new FieldPusher(allocator);
+    pusher.collectAccesses(relation);
+    return pusher.fieldsByColumn.isEmpty() ? relation : pusher.rewriteRelation(relation);
+  }
+
+  private void collectAccesses(Relation relation) {
+    relation.streamExpressions().forEach(this::collectAccesses);
+    relation.inputs().forEach(this::collectAccesses);
+  }
+
+  private void collectAccesses(Expression expression) {
+    if (expression instanceof Call call) {
+      if (findRoot(call) instanceof ColumnReference column) {
+        fieldsByColumn
+            .computeIfAbsent(column, _ -> new LinkedHashMap<>())
+            .computeIfAbsent(call, _ -> allocator.createColumn(call.type()));
+      } else {
+        call.arguments().forEach(this::collectAccesses);
+      }
+    }
+  }
+
+  private static Expression findRoot(Expression access) {
+    return access instanceof Call call && call.function() == ScalarFunction.GET_FIELD
+        ? findRoot(call.arguments().getFirst())
+        : access;
+  }
+
+  private Relation rewriteRelation(Relation original) {
+    Relation relation = original.mapInputs(this::rewriteRelation);
+    Set<ColumnReference> inputColumns =
+        findColumns(relation.inputs().stream().flatMap(input -> input.columns().stream()));
+    Map<Expression, ColumnReference> fields = new LinkedHashMap<>();
+    inputColumns.forEach(column -> fields.putAll(fieldsByColumn.getOrDefault(column, Map.of())));
+    fields.values().retainAll(inputColumns);
+    UnaryOperator<Expression> replace = expression -> substitute(expression, fields);
+    return switch (relation) {
+      case Relation.Scan scan when scan.table().isColumnar() -> addFields(scan);
+      case Filter filter -> new Filter(filter.input(), Lists.map(filter.conjuncts(), replace));
+      case Join join ->
+          new Join(
+              join.type(),
+              join.left(),
+              join.right(),
+              Lists.map(join.conjuncts(), replace),
+              join.mark());
+      case Project project -> {
+        SequencedMap<ColumnReference, Expression> assignments =
+            new LinkedHashMap<>(project.assignments());
+        assignments.replaceAll((_, value) -> replace.apply(value));
+        fields.forEach(
+            (access, field) -> {
+              if (findRoot(access).equals(assignments.get(findRoot(access)))) {
+                assignments.put(field, field);
+              }
+            });
+        yield new Project(project.input(), assignments);
+      }
+      default -> relation;
+    };
+  }
+
+  private Relation addFields(Relation.Scan scan) {
+    CatalogEntry.Table table = scan.table();
+    List<Field> schema = new ArrayList<>(table.schema().fields());
+    List<ColumnReference> columns = new ArrayList<>(scan.columns());
+    for (ColumnReference column : scan.columns()) {
+      fieldsByColumn
+          .getOrDefault(column, Map.of())
+          .forEach(
+              (access, field) -> {
+                List<String> path = listPath(access, scan);
+                String name = String.join(".", path);
+                if (path.stream().noneMatch(part -> part.contains("."))
+                    && table.schema().indexOf(name) < 0) {
+                  schema.add(new Field(name, field.type()));
+                  columns.add(field);
+                }
+              });
+    }
+    return new Relation.Scan(
+        scan.name(),
+        new CatalogEntry.Table(
+            new Schema(schema),
+            table.partitionColumns(),
+            table.rowCount(),
+            table.sizeBytes(),
+            true),
+        columns);
+  }
+
+  private static List<String> listPath(Expression access, Relation.Scan scan) {
+    if (access instanceof Call call
+        && call.arguments().getLast() instanceof Literal(Integer index, _)) {
+      Expression struct = call.arguments().getFirst();
+      return Lists.concat(
+          listPath(struct, scan), List.of(struct.type().children().get(index).name()));
+    }
+    return List.of(scan.table().schema().field(scan.columns().indexOf(access)).name());
+  }
+}

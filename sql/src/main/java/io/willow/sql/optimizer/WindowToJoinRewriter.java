@@ -1,0 +1,97 @@
+package io.willow.sql.optimizer;
+
+import static io.willow.sql.logical.Expressions.findColumns;
+
+import io.willow.plan.AggregateCall;
+import io.willow.plan.AggregateFunction;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.JoinType;
+import io.willow.plan.WindowCall;
+import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.Equality;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Measure;
+import io.willow.sql.logical.PercentileRewriter;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Aggregate;
+import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Project;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Computes an aggregate over few, large window partitions, such as {@code sum(x) OVER ()}, by an
+ * aggregation and a join. That reads the input twice, but a window would sort each partition in one
+ * task.
+ */
+record WindowToJoinRewriter(ColumnAllocator allocator, Estimator estimator) {
+  private static final double MIN_ROWS_PER_PARTITION = 100_000;
+  private static final int MAX_COPIED_NODES = 20;
+
+  Relation rewriteWindows(Relation relation) {
+    return rewriteWindow(relation.mapInputs(this::rewriteWindows));
+  }
+
+  private Relation rewriteWindow(Relation relation) {
+    if (!(relation instanceof Relation.Window window)
+        || !(window.call().aggregate() instanceof AggregateCall call)
+        || !window.call().frame().equals(WindowCall.WHOLE_PARTITION)
+        || !window.orderKeys().isEmpty()
+        || call.type().isNested()
+        || call.function() == AggregateFunction.STRING_AGG) {
+      return relation;
+    }
+    Measure measure =
+        new Measure(
+            call.function(),
+            Lists.map(call.arguments(), argument -> window.operands().get(argument.index())),
+            call.filterColumn() == AggregateCall.NO_FILTER
+                ? null
+                : window.operands().get(call.filterColumn()),
+            false,
+            call.orderings());
+    Relation source = skipTotals(window.input(), findColumns(window.streamExpressions()));
+    double rowCount = estimator.estimateRows(window.input());
+    if (PercentileRewriter.isPercentile(measure)
+        || Optimizer.countNodes(source, 0) > MAX_COPIED_NODES
+        || hasWindow(source)
+        || rowCount
+            < MIN_ROWS_PER_PARTITION
+                * estimator.estimateDistinctCount(window.input(), window.partitionKeys())) {
+      return relation;
+    }
+    Map<ColumnReference, Expression> keys = new LinkedHashMap<>();
+    window.partitionKeys().forEach(key -> keys.put(allocator.createColumn(key.type()), key));
+    Relation totals =
+        new Aggregate(
+            Project.appendColumns(source, keys),
+            List.copyOf(keys.keySet()),
+            new LinkedHashMap<>(Map.of(window.output(), measure)));
+    return new Join(JoinType.PROBE_OUTER, window.input(), totals, Equality.equateCopies(keys));
+  }
+
+  /** Skips nodes that keep each row once and add only other columns, as earlier rewrites do. */
+  private static Relation skipTotals(Relation relation, Set<ColumnReference> columns) {
+    boolean keepsRows =
+        relation instanceof Project
+            || (relation instanceof Join join
+                && join.type() == JoinType.PROBE_OUTER
+                && join.right() instanceof Aggregate totals
+                && join.conjuncts().stream()
+                    .flatMap(conjunct -> Equality.match(conjunct, totals.columns()).stream())
+                    .map(Equality::left)
+                    .toList()
+                    .containsAll(totals.keys()));
+    return keepsRows && relation.inputs().getFirst().columns().containsAll(columns)
+        ? skipTotals(relation.inputs().getFirst(), columns)
+        : relation;
+  }
+
+  private static boolean hasWindow(Relation relation) {
+    return relation instanceof Relation.Window
+        || relation.inputs().stream().anyMatch(WindowToJoinRewriter::hasWindow);
+  }
+}

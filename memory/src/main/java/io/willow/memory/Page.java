@@ -2,6 +2,7 @@ package io.willow.memory;
 
 import io.willow.memory.pool.PagePool;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A handle to a contiguous pool buffer, aligned to 4 KB.
@@ -71,6 +72,12 @@ public interface Page {
   static void prefetchAll(List<Page> pages) {
     PagePool.prefetchAll(pages);
   }
+
+  /**
+   * Returns a future that completes when the read in progress, if any, ends. Unlike a pin, awaiting
+   * it can be a safe point.
+   */
+  CompletableFuture<?> getReadCompletion();
 
   /**
    * Frees a page that the caller has not pinned; see {@link Reservation#free} otherwise. If readers

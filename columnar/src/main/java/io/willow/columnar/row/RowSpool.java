@@ -10,6 +10,7 @@ import io.willow.memory.Scratch;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * An append-only sequence of rows in pages. Rows are contiguous within a page and never span pages;
@@ -161,6 +162,13 @@ public final class RowSpool implements AutoCloseable {
     return true;
   }
 
+  /** Prefetches the last pages, and returns the end of the last one's read. */
+  public CompletableFuture<?> prefetchLastPages() {
+    int pageCount = Math.ceilDiv(RowSpoolReader.DEFAULT_PREFETCH_BYTES, pageBytes);
+    pages.reversed().stream().limit(pageCount).forEach(Page::prefetch);
+    return pages.getLast().getReadCompletion();
+  }
+
   public long getLastPageRowCount() {
     return rowCount - firstRowIndexes[pages.size() - 1];
   }
@@ -177,9 +185,6 @@ public final class RowSpool implements AutoCloseable {
       if (!target.reservation.tryEnsureAvailable(page.sizeBytes())) {
         return false;
       }
-      pages
-          .get(Math.max(0, pages.size() - 1 - RowSpoolReader.DEFAULT_PREFETCH_BYTES / pageBytes))
-          .prefetch();
       target.reservation.pinReadOnly(page);
     }
     if (pinned) {

@@ -110,12 +110,7 @@ public final class ExternalSorter implements AutoCloseable {
         throw new MinimumTooSmallException(
             RowScatter.computeFirstRowBytes(layout, remainder, scratch));
       }
-      long bufferedRowCount = buffer.getRowCount();
-      if (appendedCount == 0) {
-        // A refusal may come with a revocation, which frees memory sooner than writing a run.
-        task.safePoint();
-      }
-      spillIfNeeded(appendedCount == 0 && buffer.getRowCount() == bufferedRowCount);
+      spillIfNeeded(/* isBufferFull= */ appendedCount == 0);
       start += appendedCount;
     }
     inputRowCount += batch.rowCount();
@@ -188,12 +183,12 @@ public final class ExternalSorter implements AutoCloseable {
 
   private void restoreUnsortedRows() {
     while (unsortedRows.getRowCount() > 0) {
+      task.await(unsortedRows.prefetchLastPages());
       boolean isBufferFull = !buffer.tryTakeLastPage(unsortedRows);
       if (isBufferFull && buffer.getRowCount() == 0) {
         throw new MinimumTooSmallException(unsortedRows.getMaxPageBytes());
       }
       spillIfNeeded(isBufferFull);
-      task.safePoint();
     }
   }
 

@@ -25,6 +25,9 @@ public final class ScheduledTask extends Account {
   /** Whether the task has yet to see a revocation or cancellation, and so gets the next core. */
   boolean urgent;
 
+  /** Whether the task lent its core to the victims of its request, and so gets it back. */
+  boolean hasLentCore;
+
   /** Whether the request to yield lapses once every urgent task has a core. */
   boolean yieldsOnlyToUrgentTask;
 

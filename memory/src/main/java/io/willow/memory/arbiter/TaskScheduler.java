@@ -190,6 +190,7 @@ public final class TaskScheduler {
     task.yieldsOnlyToUrgentTask = false;
     // A victim that stops between safe points has not seen its revocation yet.
     task.urgent = state == WAITING_FOR_DISK && task.isVictim();
+    task.hasLentCore = state == WAITING_FOR_GRANT;
     boolean quantumEnded = state == RUNNABLE && hasQuantumEnded(task);
     tasks.transition(task, state);
     if (quantumEnded) {
@@ -317,6 +318,10 @@ public final class TaskScheduler {
     return task;
   }
 
+  private boolean hasPrecedence(ScheduledTask task) {
+    return task.hasLentCore || isRevoking(task);
+  }
+
   /** Returns whether others wait for {@code task} to complete a recent revocation. */
   private boolean isRevoking(ScheduledTask task) {
     return task.getRevocationBytes() > 0
@@ -324,12 +329,12 @@ public final class TaskScheduler {
   }
 
   /**
-   * Prefers an urgent task, a revoking one, the longest wait of {@code overdueNanos} or more, and
-   * then age.
+   * Prefers an urgent task, one with precedence, the longest wait of {@code overdueNanos} or more,
+   * and then age.
    */
   private @Nullable ScheduledTask selectRunnableTask(long overdueNanos) {
     ScheduledTask selected = null;
-    ScheduledTask revoking = null;
+    ScheduledTask preferred = null;
     // Otherwise younger tasks would in turn grow into the memory of paused ones, and spill it too.
     boolean rotatesCores = tasks.countTasks(PAUSED) == 0;
     long earliestStartNanos = clock.getAsLong() - overdueNanos + 1;
@@ -340,15 +345,15 @@ public final class TaskScheduler {
       if (task.urgent) {
         return task;
       }
-      if (revoking == null && isRevoking(task)) {
-        revoking = task;
+      if (preferred == null && hasPrecedence(task)) {
+        preferred = task;
       }
       if (selected == null || (rotatesCores && task.stateStartNanos() < earliestStartNanos)) {
         selected = task;
         earliestStartNanos = Math.min(earliestStartNanos, task.stateStartNanos());
       }
     }
-    return revoking == null ? selected : revoking;
+    return preferred == null ? selected : preferred;
   }
 
   /** The last region is kept for victims, unless no other task would ever release one. */
@@ -393,7 +398,7 @@ public final class TaskScheduler {
     int waitingCount = 0;
     for (ScheduledTask task : tasks.getTasks(RUNNABLE)) {
       if (!task.urgent
-          && (isRevoking(task) || tasks.outranksRunningTask(task))
+          && (hasPrecedence(task) || tasks.outranksRunningTask(task))
           && canGetScratchRegion(task)) {
         waitingCount++;
       }

@@ -41,7 +41,7 @@ public final class PagePool implements AutoCloseable {
   private static final long PREFETCH_TIMEOUT_NANOS = 500_000_000;
 
   /** While writes are in progress, this fraction of their share is kept for {@link #expedite}. */
-  private static final int RESERVE_DIVISOR = 4;
+  private static final int RESERVE_DIVISOR = 16;
 
   private final PoolLock lock = new PoolLock();
   private final BlockAllocator allocator;
@@ -258,6 +258,14 @@ public final class PagePool implements AutoCloseable {
     for (Page page : pages) {
       startPrefetch((PoolPage) page, nowNanos);
     }
+  }
+
+  CompletableFuture<?> getReadCompletion(PoolPage page) {
+    return lock.<CompletableFuture<?>>call(
+        () ->
+            page.frame == null || page.frame.loaded == null
+                ? CompletableFuture.completedFuture(true)
+                : page.frame.loaded.copy());
   }
 
   private void startPrefetch(PoolPage page, long nowNanos) {

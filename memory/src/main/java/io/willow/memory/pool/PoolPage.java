@@ -4,6 +4,7 @@ import io.willow.memory.Page;
 import io.willow.memory.spill.DiskCopy;
 import io.willow.memory.spill.DiskRead;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -90,6 +91,11 @@ sealed class PoolPage implements Page permits PoolGatherPage {
   @Override
   public void prefetch() {
     PagePool.prefetchAll(List.of(this));
+  }
+
+  @Override
+  public CompletableFuture<?> getReadCompletion() {
+    return pool.getReadCompletion(this);
   }
 
   @Override

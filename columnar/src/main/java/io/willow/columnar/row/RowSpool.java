@@ -165,7 +165,7 @@ public final class RowSpool implements AutoCloseable {
   /** Prefetches the last pages, and returns the end of the last one's read. */
   public CompletableFuture<?> prefetchLastPages() {
     int pageCount = Math.ceilDiv(RowSpoolReader.DEFAULT_PREFETCH_BYTES, pageBytes);
-    pages.reversed().stream().limit(pageCount).forEach(Page::prefetch);
+    Page.prefetchAll(pages.subList(Math.max(0, pages.size() - pageCount), pages.size()).reversed());
     return pages.getLast().getReadCompletion();
   }
 

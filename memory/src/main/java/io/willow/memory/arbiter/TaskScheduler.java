@@ -356,7 +356,10 @@ public final class TaskScheduler {
     return preferred == null ? selected : preferred;
   }
 
-  /** The last region is kept for victims, unless no other task would ever release one. */
+  /**
+   * The last region is kept for victims and priority tasks, unless no other task would ever release
+   * one.
+   */
   private boolean canGetScratchRegion(ScheduledTask task) {
     if (!task.needsScratchRegion() || freeScratchRegions.size() > 1) {
       return true;
@@ -365,6 +368,7 @@ public final class TaskScheduler {
         && task.state() != QUEUED
         && (task.urgent
             || isRevoking(task)
+            || tasks.outranksRunningTask(task)
             || tasks.countSelfSufficientTasks() == tasks.countTasks(RUNNABLE));
   }
 

@@ -297,6 +297,7 @@ final class Combiner implements Revocable, AutoCloseable {
 
   @Override
   public void revoke(long targetBytes) {
+    table.revokeGrowth();
     if (!isBusy && reservation.pinnedBytes() > reservation.minimumBytes()) {
       cache.close();
       if (reservation.pinnedBytes() > reservation.minimumBytes()) {

@@ -49,6 +49,7 @@ final class GroupTable implements AutoCloseable {
   private @Nullable Page slotPage;
   private HashSlots slots = new HashSlots(0, 0);
   private boolean hasInexactHashes;
+  private boolean isGrowthRevoked;
   private int groupCount;
   private int groupLimit;
   private long previousSlotBytes;
@@ -80,13 +81,16 @@ final class GroupTable implements AutoCloseable {
    * @return whether every row has a group
    */
   boolean findGroups(Batch keys, long groups, boolean mayInsert) {
+    isGrowthRevoked = false;
     if (slotPage == null) {
-      replaceSlots(reservation.allocate(initialSlotBytes));
+      Page page = reservation.allocate(initialSlotBytes);
+      replaceSlots(page);
+      HashSlots.clearPage(page, task, () -> false);
     } else if (groupCount > slots.getCount() / (slotPage.sizeBytes() < SPARSE_SLOT_BYTES ? 4 : 2)) {
       tryGrowSlots();
     }
     while (!lookUp(keys, groups, mayInsert)) {
-      if (!mayInsert || groupCount < groupLimit || !tryGrowSlots()) {
+      if (!mayInsert || groupCount < groupLimit || isGrowthRevoked || !tryGrowSlots()) {
         return false;
       }
     }
@@ -133,22 +137,33 @@ final class GroupTable implements AutoCloseable {
       previousSlotBytes = 0;
       larger = reservation.tryAllocate(2 * bytes);
     }
-    if (larger != null) {
-      replaceSlots(larger);
+    return larger != null && tryMoveSlots(larger);
+  }
+
+  private boolean tryMoveSlots(Page page) {
+    boolean isMoved = false;
+    try {
+      HashSlots.clearPage(page, task, () -> isGrowthRevoked);
+      slots.copyTo(HashSlots.of(page), task, () -> isGrowthRevoked);
+      isMoved = !isGrowthRevoked;
+      return isMoved;
+    } finally {
+      if (isMoved) {
+        replaceSlots(page);
+      } else {
+        reservation.free(page);
+      }
     }
-    return larger != null;
+  }
+
+  /** Abandons a rehash in progress, which for a large table would delay a revocation by seconds. */
+  void revokeGrowth() {
+    isGrowthRevoked = true;
   }
 
   private void replaceSlots(Page page) {
-    try {
-      HashSlots.clearPage(page, task);
-      if (slotPage != null) {
-        slots.moveTo(HashSlots.of(page), task);
-      }
-    } finally {
-      freeSlots();
-      slotPage = page;
-    }
+    freeSlots();
+    slotPage = page;
     slots = HashSlots.of(page);
     groupLimit = slots.getCount() / 4 * 3;
   }

@@ -6,6 +6,7 @@ import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
+import java.util.function.BooleanSupplier;
 
 /**
  * A pinned page of slots for linear probing. A slot is a 32-bit hash above a {@link RowArena} id,
@@ -14,8 +15,11 @@ import io.willow.memory.TaskContext;
  * @param mask the number of slots minus one
  */
 public record HashSlots(long address, int mask) {
-  /** Moving this many slots takes well under a millisecond. */
-  private static final int CHUNK_SLOT_COUNT = 1 << 15;
+  /** Copying this many slots takes well under a millisecond. */
+  private static final int SAFE_POINT_SLOT_COUNT = 1 << 15;
+
+  private static final int BLOCK_SLOT_COUNT = 1024;
+  private static final int CLEAR_STEP_BYTES = 1 << 20;
 
   public HashSlots {
     if (Integer.bitCount(mask + 1) != 1) {
@@ -107,50 +111,59 @@ public record HashSlots(long address, int mask) {
     return (int) ((-hashDifference & -(slot & 0xFFFFFFFFL)) >>> 63);
   }
 
-  /** Zeroes the used bytes of {@code page}, with safe points if it is large. */
-  public static void clearPage(Page page, TaskContext task) {
-    int chunkBytes = 8 * CHUNK_SLOT_COUNT * Long.BYTES;
-    for (int offset = 0; offset < page.usedBytes(); offset += chunkBytes) {
+  /**
+   * Zeroes the used bytes of {@code page}, with safe points if it is large. Stops once {@code
+   * isRevoked}.
+   */
+  public static void clearPage(Page page, TaskContext task, BooleanSupplier isRevoked) {
+    for (int offset = 0;
+        offset < page.usedBytes() && !isRevoked.getAsBoolean();
+        offset += CLEAR_STEP_BYTES) {
       if (offset > 0) {
         task.safePoint();
       }
       NativeMemory.fill(
-          page.address() + offset, Math.min(chunkBytes, page.usedBytes() - offset), (byte) 0);
+          page.address() + offset, Math.min(CLEAR_STEP_BYTES, page.usedBytes() - offset), (byte) 0);
     }
   }
 
   /**
-   * Moves all entries to the empty {@code target}, and leaves these slots undefined. Has safe
-   * points if there are many.
+   * Copies all entries to the empty {@code target}, with safe points if there are many. Stops once
+   * {@code isRevoked}.
    */
-  public void moveTo(HashSlots target, TaskContext task) {
-    int chunkSlotCount = Math.min(getCount(), CHUNK_SLOT_COUNT);
-    for (int start = 0; start < getCount(); start += chunkSlotCount) {
-      if (start > 0) {
+  public void copyTo(HashSlots target, TaskContext task, BooleanSupplier isRevoked) {
+    Scratch scratch = task.scratch();
+    int blockSlotCount = Math.min(getCount(), BLOCK_SLOT_COUNT);
+    for (int start = 0; start < getCount() && !isRevoked.getAsBoolean(); start += blockSlotCount) {
+      if (start > 0 && start % SAFE_POINT_SLOT_COUNT == 0) {
         task.safePoint();
       }
-      new HashSlots(LongArrays.slice(address, start), chunkSlotCount - 1).moveChunkTo(target);
+      long mark = scratch.mark();
+      long entries = LongArrays.allocate(blockSlotCount, scratch);
+      target.insertEntries(entries, collectEntries(start, start + blockSlotCount, entries));
+      scratch.release(mark);
     }
   }
 
-  private void moveChunkTo(HashSlots target) {
-    int count = compact();
+  private void insertEntries(long entries, int count) {
     for (int i = 0; i < count; i++) {
-      long slot = LongArrays.get(address, i);
-      int index = (int) (slot >>> 32) & target.mask;
-      while (LongArrays.get(target.address, index) != 0) {
-        index = (index + 1) & target.mask;
+      long slot = LongArrays.get(entries, i);
+      int index = (int) (slot >>> 32) & mask;
+      while (LongArrays.get(address, index) != 0) {
+        index = (index + 1) & mask;
       }
-      LongArrays.set(target.address, index, slot);
+      LongArrays.set(address, index, slot);
     }
   }
 
-  /** Moves the occupied slots to the front without a branch, and returns their count. */
-  private int compact() {
+  /**
+   * Copies the occupied slots of {@code [start, end)} without a branch, and returns their count.
+   */
+  private int collectEntries(int start, int end, long entries) {
     int count = 0;
-    for (int index = 0; index < getCount(); index++) {
+    for (int index = start; index < end; index++) {
       long slot = LongArrays.get(address, index);
-      LongArrays.set(address, count, slot);
+      LongArrays.set(entries, count, slot);
       count += (int) ((slot | -slot) >>> 63);
     }
     return count;

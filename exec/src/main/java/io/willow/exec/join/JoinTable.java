@@ -135,7 +135,10 @@ final class JoinTable implements AutoCloseable {
     if (page == null) {
       return false;
     }
-    HashSlots.clearPage(page, memory.context().task());
+    HashSlots.clearPage(page, memory.context().task(), isRevoked);
+    if (isRevoked.getAsBoolean()) {
+      return false;
+    }
     if (!isCompact) {
       columns.createDictionaries();
     }

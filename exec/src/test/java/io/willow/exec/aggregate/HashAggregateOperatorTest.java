@@ -32,6 +32,7 @@ import io.willow.columnar.testing.TestBatches;
 import io.willow.exec.BatchSink;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.hash.HashTestRunner;
+import io.willow.exec.hash.RevokingTask;
 import io.willow.exec.sort.SortTestData;
 import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.testing.TaskHarness;
@@ -169,6 +170,23 @@ class HashAggregateOperatorTest {
     AggregateCase input = createCase(9000, row -> row % 5000L);
     HashTestRunner.assertRevocableAtEverySafePoint(
         TWO_STEP_MINIMUM_BYTES, input::createTwoSteps, input.computeExpectedRows());
+  }
+
+  @Test
+  void givesSameRowsIfEveryLargeRehashIsRevoked() {
+    AggregateCase input = createCase(120_000, row -> row % 80_000 * 1_000_003L);
+
+    List<List<?>> output =
+        run(
+            TaskHarness.withBudget(MINIMUM_BYTES, 64 << 20),
+            plain ->
+                input.createSingleStep(
+                    // Scratch is in use at the safe points of a rehash, but not between batches.
+                    new OperatorContext(
+                        new RevokingTask(plain.task(), _ -> !plain.scratch().isEmpty()),
+                        plain.maxRowBytes())));
+
+    assertSameRows(output, run(TaskHarness.ample(), input::createSingleStep));
   }
 
   @Test

@@ -191,6 +191,7 @@ public final class PagePool implements AutoCloseable {
    * Serves the pin that waits for {@code load}, if any, out of order and from the reserve. A victim
    * of a revocation must not wait for writes, because other tasks wait for it.
    */
+  @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
   public void expedite(CompletableFuture<?> load) {
     lock.run(
         () -> {

@@ -52,6 +52,9 @@ empty disk, is unsafe twice over:
   a marker file from the loss of its log until it has caught up, and marked nodes do not count. An empty
   log cannot serve as the marker: a new cluster has empty logs, and a half-recovered node does not.
 
+A disk may also persist the blocks of one write out of order, which looks like corruption. The valid prefix
+of the open segment is therefore kept, so that an operator can still recover if that hits every node.
+
 The files are verified before Ratis opens them. Catching its start-up exception would not tell corruption
 from a full disk or a later format version.
 

@@ -2,6 +2,7 @@ package io.willow.coordinator.raft;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -9,19 +10,25 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.util.MD5FileUtil;
@@ -57,15 +64,22 @@ final class RaftDirectory {
     try (Stream<Path> paths = Files.walk(directory)) {
       files = paths.toList();
     }
+    Optional<Path> latestSnapshot =
+        files.stream()
+            .filter(file -> getSnapshotIndex(file) >= 0)
+            .max(Comparator.comparingLong(RaftDirectory::getSnapshotIndex));
     for (Path file : files) {
       try {
-        verifyFile(file);
+        if (latestSnapshot.equals(Optional.of(file))) {
+          verifySnapshot(file.toFile());
+        } else {
+          verifyFile(file);
+        }
       } catch (FileSystemException e) {
         throw e; // A file that cannot be opened may be intact.
       } catch (IOException | IllegalArgumentException | IllegalStateException e) {
         markLost(file + " is corrupt (" + e.getMessage() + ")");
-        Path quarantine = Path.of(directory + "-corrupt-" + System.currentTimeMillis());
-        LOG.warn("Moved {} to {}", directory, Files.move(directory, quarantine));
+        LOG.warn("Moved {} to {}", directory, Files.move(directory, newQuarantinePath()));
         return;
       }
     }
@@ -101,13 +115,27 @@ final class RaftDirectory {
     }
   }
 
+  private Path newQuarantinePath() {
+    return Path.of(directory + "-corrupt-" + Instant.now());
+  }
+
+  /** Returns -1 for a file that is not a snapshot. */
+  private static long getSnapshotIndex(Path file) {
+    Matcher name = SimpleStateMachineStorage.SNAPSHOT_REGEX.matcher(file.getFileName().toString());
+    return name.matches() ? Long.parseLong(name.group(2)) : -1;
+  }
+
+  private static void verifySnapshot(File file) throws IOException {
+    if (MD5FileUtil.getDigestFileForFile(file).exists()) {
+      MD5FileUtil.verifySavedMD5(file, MD5FileUtil.computeMd5ForFile(file));
+    }
+  }
+
   private void verifyFile(Path file) throws IOException {
     String name = file.getFileName().toString();
     LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
     if (segment != null) {
       verifySegment(segment);
-    } else if (Files.exists(MD5FileUtil.getDigestFileForFile(file.toFile()).toPath())) {
-      MD5FileUtil.verifySavedMD5(file.toFile(), MD5FileUtil.computeMd5ForFile(file.toFile()));
     } else if (name.equals("raft-meta")) {
       verifyVote(file);
     } else if (name.equals("raft-meta.conf")) {
@@ -115,7 +143,7 @@ final class RaftDirectory {
     }
   }
 
-  private static void verifySegment(LogSegmentPath segment) throws IOException {
+  private void verifySegment(LogSegmentPath segment) throws IOException {
     String[] indexes = segment.getPath().getFileName().toString().split("[_-]", -1);
     boolean isOpen = indexes[1].equals("inprogress");
     AtomicInteger validBytes = new AtomicInteger(SegmentedRaftLogFormat.getHeaderLength());
@@ -131,31 +159,35 @@ final class RaftDirectory {
       if (!isOpen && entryCount != Long.parseLong(indexes[2]) - Long.parseLong(indexes[1]) + 1) {
         throw new IOException("the segment ends after " + entryCount + " entries");
       }
-    } catch (ChecksumException e) {
-      if (!isOpen || !truncateTornEntry(segment.getPath(), validBytes.get())) {
+    } catch (FileSystemException | CorruptedFileException e) {
+      throw e; // Not even the header is readable.
+    } catch (IOException e) {
+      if (!isOpen) {
         throw e;
+      }
+      Path file = segment.getPath();
+      if (!(e instanceof ChecksumException && isLastEntry(file, validBytes.get()))) {
+        // The valid prefix stays, in case every other log is damaged too.
+        markLost(file + " is corrupt at offset " + validBytes);
+        Files.copy(file, newQuarantinePath());
+      }
+      LOG.warn("Truncating {} at offset {}", file, validBytes, e);
+      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+        channel.truncate(validBytes.get()).force(true);
       }
     }
   }
 
   /**
-   * Removes the invalid entry at {@code offset} if only preallocated zeros follow it. One power
-   * loss can tear an unacknowledged write on every coordinator, so that must not count as a lost
-   * log.
+   * Returns whether only preallocated zeros follow the entry at {@code offset}. One power loss can
+   * tear an unacknowledged write on every coordinator, so that must not count as a lost log.
    */
-  private static boolean truncateTornEntry(Path file, int offset) throws IOException {
+  private static boolean isLastEntry(Path file, int offset) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     int entryBytes =
         CodedInputStream.newInstance(bytes, offset, bytes.length - offset).readRawVarint32();
-    if (IntStream.range(offset + getFrameBytes(entryBytes), bytes.length)
-        .anyMatch(index -> bytes[index] != 0)) {
-      return false;
-    }
-    LOG.warn("Removing a partly written entry at offset {} of {}", offset, file);
-    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-      channel.truncate(offset).force(true);
-    }
-    return true;
+    return IntStream.range(offset + getFrameBytes(entryBytes), bytes.length)
+        .allMatch(index -> bytes[index] == 0);
   }
 
   /** An entry is stored as its length, its bytes and a checksum. */

@@ -17,9 +17,11 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs real Ratis servers on real disks, connected by direct calls. */
+@Timeout(300)
 class RaftNodeTest {
   private static final List<String> MEMBER_IDS = List.of("a", "b", "c");
 
@@ -53,6 +55,7 @@ class RaftNodeTest {
   private final Map<String, Member> members = new ConcurrentHashMap<>();
   private volatile Predicate<RaftRequest> isBlockedFromIsolated = _ -> false;
   private final Set<String> startedIds = new HashSet<>();
+  private RaftNode.StartMode restartMode = RaftNode.StartMode.REJOIN;
   private volatile String isolatedId = "";
 
   @AfterEach
@@ -146,6 +149,26 @@ class RaftNodeTest {
     assertThat(members.values()).allMatch(member -> member.state().values.contains("first"));
   }
 
+  @Test
+  void damagedMajorityWaitsAndKeepsItsValidEntriesWhenForced() throws Exception {
+    startAllMembers();
+    commitValue("first", 0);
+    stopMembers();
+    for (Path segment : findFiles("", "log_inprogress_.*")) {
+      Files.write(segment, new byte[] {0, 0, 0, 1}, StandardOpenOption.APPEND);
+    }
+    startAllMembers();
+    while (!members.get("a").node().getRejoinWaitReason().contains("c has lost its log")) {
+      Thread.sleep(5);
+    }
+    stopMembers();
+    restartMode = RaftNode.StartMode.FORCE_REJOIN;
+    startAllMembers();
+    commitValue("second", 0);
+
+    assertThat(members.values()).allMatch(member -> member.state().values.contains("first"));
+  }
+
   private List<Path> findFiles(String diskName, String pattern) throws IOException {
     try (Stream<Path> files = Files.walk(directory.resolve(diskName))) {
       return files.filter(file -> file.getFileName().toString().matches(pattern)).toList();
@@ -177,7 +200,7 @@ class RaftNodeTest {
                 MEMBER_IDS,
                 directory.resolve(diskName),
                 8,
-                startedIds.add(id) ? RaftNode.StartMode.BOOTSTRAP : RaftNode.StartMode.REJOIN),
+                startedIds.add(id) ? RaftNode.StartMode.BOOTSTRAP : restartMode),
             transport,
             state);
     node.start();

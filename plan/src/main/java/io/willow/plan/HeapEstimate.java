@@ -2,6 +2,7 @@ package io.willow.plan;
 
 import io.willow.columnar.Field;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Estimates the Java heap that a running task keeps, which grows with its plan and not with its
@@ -14,7 +15,12 @@ public final class HeapEstimate {
   private static final int COLUMN_BYTES = 128;
   private static final int EXPAND_ENTRY_BYTES = 64;
   private static final int CALL_BYTES = 256;
+  private static final int LITERAL_BYTES = 200;
+  private static final int LITERAL_BYTES_PER_CHARACTER = 6;
   private static final int STATEFUL_CALL_BYTES = 1 << 10;
+
+  /** The buffers for one CSV or JSON record of the largest size. */
+  private static final int TEXT_SCAN_BYTES = 2560 << 10;
 
   /** A compiled pattern with the DFA states of ordinary text. */
   private static final int REGEX_BYTES = 32 << 10;
@@ -24,7 +30,16 @@ public final class HeapEstimate {
 
   private HeapEstimate() {}
 
-  public static long estimateTaskBytes(Stage stage) {
+  public static long estimateTaskBytes(
+      Stage stage, Function<PlanNode.Scan, List<ScanSplit>> splits) {
+    boolean readsText =
+        stage.findNodes(PlanNode.Scan.class).stream()
+            .flatMap(scan -> splits.apply(scan).stream())
+            .anyMatch(split -> split.format() instanceof FileFormat.Text);
+    return estimatePlanBytes(stage) + (readsText ? TEXT_SCAN_BYTES : 0);
+  }
+
+  private static long estimatePlanBytes(Stage stage) {
     long bytes =
         stage.findNodes(PlanNode.class).stream().mapToLong(HeapEstimate::estimateNodeBytes).sum();
     return stage.output() instanceof StageOutput.Table
@@ -34,7 +49,7 @@ public final class HeapEstimate {
 
   /** Returns the minimum reservation that a worker can guarantee if its heap fits such a task. */
   public static long getEquivalentMinimumBytes(Stage stage) {
-    return POOL_BYTES_PER_HEAP_BYTE * estimateTaskBytes(stage);
+    return POOL_BYTES_PER_HEAP_BYTE * estimatePlanBytes(stage);
   }
 
   private static long estimateNodeBytes(PlanNode node) {
@@ -43,13 +58,15 @@ public final class HeapEstimate {
           case PlanNode.Scan scan ->
               (long) FILE_LEAF_BYTES
                       * FileMinimums.countLeaves(scan.columns().stream().map(Field::type).toList())
-                  + estimateCallBytes(scan.filters());
-          case PlanNode.Filter filter -> estimateCallBytes(List.of(filter.predicate()));
-          case PlanNode.Project project -> estimateCallBytes(project.expressions());
+                  + estimateExpressionBytes(scan.filters());
+          case PlanNode.Values values ->
+              values.rows().stream().mapToLong(HeapEstimate::estimateExpressionBytes).sum();
+          case PlanNode.Filter filter -> estimateExpressionBytes(List.of(filter.predicate()));
+          case PlanNode.Project project -> estimateExpressionBytes(project.expressions());
           case PlanNode.Expand expand ->
               (long) EXPAND_ENTRY_BYTES * expand.projections().size() * node.types().size();
           case PlanNode.Join join ->
-              join.residual() == null ? 0 : estimateCallBytes(List.of(join.residual()));
+              join.residual() == null ? 0 : estimateExpressionBytes(List.of(join.residual()));
           case PlanNode.Aggregate aggregate ->
               (long) STATEFUL_CALL_BYTES * aggregate.calls().size();
           case PlanNode.Window window -> (long) STATEFUL_CALL_BYTES * window.calls().size();
@@ -58,12 +75,18 @@ public final class HeapEstimate {
     return stateBytes + (long) COLUMN_BYTES * node.types().size();
   }
 
-  private static long estimateCallBytes(List<Expression> expressions) {
+  private static long estimateExpressionBytes(List<? extends Expression> expressions) {
     long bytes = 0;
     for (Expression expression : expressions) {
-      if (expression instanceof Expression.Call call) {
+      if (expression instanceof Expression.Literal literal) {
         bytes +=
-            estimateCallBytes(call.arguments())
+            LITERAL_BYTES
+                + (literal.value() instanceof String text
+                    ? (long) LITERAL_BYTES_PER_CHARACTER * text.length()
+                    : 0);
+      } else if (expression instanceof Expression.Call call) {
+        bytes +=
+            estimateExpressionBytes(call.arguments())
                 + switch (call.function()) {
                   case REGEXP_LIKE,
                       REGEXP_EXTRACT,

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.JobState;
 import io.willow.api.MemoryBudget;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** P4 on one 256 MB worker with a small spill disk: a job commits, or is refused unstarted. */
@@ -79,6 +81,7 @@ class MemoryLimitsTest {
         "from_json('[\"' || repeat('a\\\\ud83d\\\\ude00', 99999) || '\"]', 'ARRAY<STRING>')[0] ="
             + " repeat('a😀', 99999)",
         "url_decode(url_encode(s)) = s",
+        "length(format_string(repeat('%1$s', 5000), left(s, 5000))) = 25000000",
         "format_string('%d<%s>%-4.2s|', i, s, s) = '0<' || s || '>é   |'",
         "transform(sequence(i, 900000), x -> x + 1) = sequence(i + 1, 900001)",
         "size(array_distinct(sort_array(sequence(i, 900000), false))) = 900001"
@@ -104,8 +107,23 @@ class MemoryLimitsTest {
   }
 
   @Test
-  void planThatExceedsTheHeapIsRefused() {
-    String calls = joinColumns("regexp_extract(c%1$d, '([a-f]+)%1$d') AS r%1$d", 999);
+  void footerMetadataIsSkippedWithoutLoading() throws SQLException {
+    Path file = cluster.getFilesDirectory().resolve("annotated.parquet");
+    oracle.executeSql(
+        "COPY (SELECT 1 AS i) TO '" + file + "' (KV_METADATA {text: repeat('x', 60000000)})");
+    cluster.attachTable("annotated", file);
+    assertThat(cluster.queryRows("SELECT i FROM annotated")).containsExactly(List.of("1"));
+  }
+
+  static List<String> listLargeExpressions() {
+    return List.of(
+        joinColumns("regexp_extract(c%1$d, '([a-f]+)%1$d') AS r%1$d", 999),
+        "c0 IN (" + joinColumns("'%d" + "x".repeat(10_000) + "'", 380) + ") AS r");
+  }
+
+  @ParameterizedTest(name = "{index}")
+  @MethodSource("listLargeExpressions")
+  void planThatExceedsTheHeapIsRefused(String calls) {
     var job =
         cluster
             .runJobs("CREATE TABLE refused AS SELECT " + calls + " FROM many_columns")

@@ -15,16 +15,16 @@ record LargeFormatArgument(Invocation call, int index) implements Formattable {
     UnaryOperator<String> conversion =
         text ->
             (flags & FormattableFlags.UPPERCASE) == 0 ? text : text.toUpperCase(formatter.locale());
-    StringBuilder pending = (StringBuilder) formatter.out();
+
     if (precision < 0) {
-      call.writer().writeUtf8(pending.toString());
-      pending.setLength(0);
+      formatter.flush();
       TextChunks.writeConverted(call, index, conversion);
       return;
     }
     byte[] prefix = NativeMemory.toByteArray(call.data(index), Invocation.MAX_SMALL_VALUE_BYTES);
     String text = conversion.apply(new String(prefix, UTF_8).substring(0, precision));
     String padding = " ".repeat(Math.max(0, width - text.length()));
-    pending.append((flags & FormattableFlags.LEFT_JUSTIFY) == 0 ? padding + text : text + padding);
+    formatter.format(
+        "%s", (flags & FormattableFlags.LEFT_JUSTIFY) == 0 ? padding + text : text + padding);
   }
 }

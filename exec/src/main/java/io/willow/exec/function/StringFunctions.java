@@ -310,7 +310,13 @@ final class StringFunctions {
   private static RowFunction createFormat() {
     ParsedArgument<String> format = new ParsedArgument<>(0, StringFunctions::checkFormat);
     return RowFunction.nullAware(
-        call -> call.setString(call.isNull(0) ? null : formatArguments(call, format.get(call))));
+        call -> {
+          if (call.isNull(0)) {
+            call.setNull();
+          } else {
+            formatArguments(call, format.get(call));
+          }
+        });
   }
 
   private static String checkFormat(String format) {
@@ -320,8 +326,7 @@ final class StringFunctions {
     return format;
   }
 
-  /** Writes the result up to its last large argument, and returns the rest. */
-  private static String formatArguments(Invocation call, String format) {
+  private static void formatArguments(Invocation call, String format) {
     @Nullable Object[] values = new Object[call.argumentCount() - 1];
     for (int index = 1; index < call.argumentCount(); index++) {
       if (!call.isNull(index)) {
@@ -331,6 +336,7 @@ final class StringFunctions {
         values[index - 1] = isLarge ? new LargeFormatArgument(call, index) : call.getObject(index);
       }
     }
-    return new Formatter(new StringBuilder(), Locale.US).format(format, values).toString();
+    new Formatter(new OffHeapText(call.writer()), Locale.US).format(format, values).flush();
+    call.setWritten();
   }
 }

@@ -32,7 +32,7 @@ public final class Thrift {
       String subject, InputStream input, long maxBytes, ProtocolAction action) {
     try {
       action.run(
-          new TCompactProtocol(
+          new TruncatingProtocol(
               new TIOStreamTransport(input),
               Math.min(maxBytes, MAX_STRING_BYTES),
               Math.min(maxBytes, MAX_LIST_SIZE)));

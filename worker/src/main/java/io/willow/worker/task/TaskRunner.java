@@ -42,7 +42,7 @@ final class TaskRunner {
   }
 
   double estimateHeapShare() {
-    return HeapEstimate.estimateTaskBytes(stage) / (double) TASK_HEAP_BYTES;
+    return HeapEstimate.estimateTaskBytes(stage, sources::getSplits) / (double) TASK_HEAP_BYTES;
   }
 
   long computeMinimumBytes(long maxRowBytes) {

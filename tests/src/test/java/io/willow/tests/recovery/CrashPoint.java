@@ -44,10 +44,12 @@ record CrashPoint(String className, String methodName, boolean isAfter, boolean 
         EventRequestManager requests = machine.eventRequestManager();
         enableRequest(
             requests.createStepRequest(thread, StepRequest.STEP_MIN, StepRequest.STEP_OUT));
-        thread.resume();
-        while (!awaitSuspendedThread(List.of(machine)).equals(thread)) {
-          // Other threads stay at the method's entry.
-        }
+        // Other threads continue too: the method may need them, or the carriers that they pin.
+        ThreadReference suspended = thread;
+        do {
+          suspended.resume();
+          suspended = awaitSuspendedThread(machines.keySet());
+        } while (!suspended.equals(thread));
       }
       (killsAll ? processes : List.of(machines.get(machine)))
           .forEach(ProcessHandle::destroyForcibly);

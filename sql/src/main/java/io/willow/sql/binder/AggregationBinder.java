@@ -13,6 +13,7 @@ import io.willow.sql.logical.AggregateRewriter;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation.Aggregate;
+import io.willow.sql.logical.SortKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -36,7 +37,7 @@ import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.jspecify.annotations.Nullable;
 
 /** Binds GROUP BY and the aggregate calls of a SELECT. */
-record AggregationBinder(ExpressionBinder binder) {
+record AggregationBinder(ExpressionBinder binder, List<SortKey> inputOrder) {
   private static final int MAX_GROUPING_SETS = 4_096;
 
   void bindAggregation(SqlSelect select, List<SqlNode> order) {
@@ -69,7 +70,8 @@ record AggregationBinder(ExpressionBinder binder) {
     Map<Measure, ColumnReference> measureColumns = new LinkedHashMap<>();
     Map<SqlNode, Expression> results = new HashMap<>();
     boolean isPlain = sets.size() == 1 && sets.getFirst().containsAll(keys.keySet());
-    List<ColumnReference> groupKeys = isPlain ? List.copyOf(keys.values()) : null;
+    AggregateCallBinder.Groups groups =
+        isPlain ? new AggregateCallBinder.Groups(List.copyOf(keys.values()), inputOrder) : null;
     Function<Measure, Expression> evaluator =
         measure ->
             measureColumns.computeIfAbsent(
@@ -78,7 +80,10 @@ record AggregationBinder(ExpressionBinder binder) {
       results.put(
           call,
           binder.environment.locateErrors(
-              call, () -> AggregateSyntax.parse(call).bindResult(binder, groupKeys, evaluator)));
+              call,
+              () ->
+                  new AggregateCallBinder(AggregateSyntax.parse(call), binder, groups, evaluator)
+                      .bindCall()));
     }
     SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>();
     measureColumns.forEach((measure, column) -> measures.put(column, measure));
@@ -159,7 +164,7 @@ record AggregationBinder(ExpressionBinder binder) {
         items.add(() -> binder.bindExpression(SqlUtil.stripAs(item)));
       }
     }
-    return ExpressionBinder.selectByPosition(items, position).get();
+    return OrderByBinder.selectByPosition(items, position).get();
   }
 
   private static List<List<Expression>> multiplySets(

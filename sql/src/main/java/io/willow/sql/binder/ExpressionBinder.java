@@ -23,7 +23,6 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Project;
-import io.willow.sql.logical.SortKey;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.Token;
 import java.util.HashMap;
@@ -167,47 +166,6 @@ final class ExpressionBinder {
   /** Binds {@code (a, b)} as two values and anything else as one. */
   List<Expression> bindRow(SqlNode node) {
     return Lists.map(Operators.listRowFields(node), this::bindExpression);
-  }
-
-  /** Binds ORDER BY items, which may give names or positions of {@code outputs}, or ALL of them. */
-  List<SortKey> bindOrderBy(List<SqlNode> items, List<NamedColumn> outputs) {
-    return items.stream()
-        .flatMap(item -> environment.locateErrors(item, () -> bindSortKeys(item, outputs)).stream())
-        .toList();
-  }
-
-  private List<SortKey> bindSortKeys(SqlNode item, List<NamedColumn> outputs) {
-    SqlKind kind = item.getKind();
-    if (kind == SqlKind.DESCENDING || kind == SqlKind.NULLS_FIRST || kind == SqlKind.NULLS_LAST) {
-      return Lists.map(
-          bindSortKeys(((SqlCall) item).operand(0), outputs),
-          key ->
-              new SortKey(
-                  key.column(),
-                  key.descending() || kind == SqlKind.DESCENDING,
-                  kind == SqlKind.NULLS_FIRST));
-    }
-    List<Expression> values =
-        switch (item) {
-          case SqlNumericLiteral position when !outputs.isEmpty() ->
-              List.of(selectByPosition(outputs, position).value());
-          case SqlIdentifier _ when !outputs.isEmpty() && Operators.isMarker(item, "$all") ->
-              Lists.map(outputs, NamedColumn::value);
-          case SqlIdentifier name when name.isSimple() ->
-              List.of(
-                  new Scope(outputs).findColumn(name.names).orElseGet(() -> bindExpression(item)));
-          default -> List.of(bindExpression(item));
-        };
-    return Lists.map(values, value -> SortKey.createAscending(assignColumn(value)));
-  }
-
-  static <T> T selectByPosition(List<T> items, SqlNumericLiteral literal) {
-    int position = literal.intValue(true);
-    if (position < 1 || position > items.size()) {
-      throw Errors.createInvalid(
-          "Position " + position + " is not in the select list of " + items.size() + " columns");
-    }
-    return items.get(position - 1);
   }
 
   /** Rewrites an expression over the FROM clause into one over the aggregation, if there is one. */

@@ -116,7 +116,9 @@ final class Pivots {
     if (!Collections.disjoint(findColumns(consumed.stream()), measures.keySet())) {
       throw Errors.createInvalid("An aggregate function is not allowed here");
     }
-    return syntax.bindResult(binder, null, measure -> addMeasure(measure.withFilter(filter)));
+    return new AggregateCallBinder(
+            syntax, binder, null, measure -> addMeasure(measure.withFilter(filter)))
+        .bindCall();
   }
 
   private ColumnReference addMeasure(Measure measure) {

@@ -64,7 +64,7 @@ public final class QueryBinder {
       return query;
     }
     ExpressionBinder binder = new ExpressionBinder(query, environment);
-    List<SortKey> keys = binder.bindOrderBy(order, query.columns());
+    List<SortKey> keys = new OrderByBinder(binder, query.columns()).bindItems(order);
     return new BoundQuery(binder.getRelation(), query.columns(), keys);
   }
 

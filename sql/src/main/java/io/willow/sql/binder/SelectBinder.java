@@ -37,7 +37,7 @@ final class SelectBinder {
   BoundQuery bindSelect() {
     applyFilter(select.getWhere());
     binder.enterSelectList(select);
-    new AggregationBinder(binder).bindAggregation(select, order);
+    new AggregationBinder(binder, from.order()).bindAggregation(select, order);
     applyFilter(select.getHaving());
     List<NamedColumn> outputs = new ArrayList<>();
     Map<ColumnReference, Map<String, ColumnReference>> namesByColumn = new HashMap<>();
@@ -49,7 +49,7 @@ final class SelectBinder {
     }
     applyFilter(select.getQualify());
     binder.enterOrderBy();
-    List<SortKey> keys = binder.bindOrderBy(order, outputs);
+    List<SortKey> keys = new OrderByBinder(binder, outputs).bindItems(order);
     Relation relation = binder.getRelation();
     if (select.isDistinct()) {
       List<ColumnReference> columns =

@@ -59,7 +59,7 @@ final class WindowBinder {
     List<ColumnReference> partitionKeys =
         Lists.map(
             window.getPartitionList(), key -> binder.assignColumn(binder.bindExpression(key)));
-    List<SortKey> orderKeys = binder.bindOrderBy(window.getOrderList(), List.of());
+    List<SortKey> orderKeys = new OrderByBinder(binder, List.of()).bindItems(window.getOrderList());
     List<ColumnReference> operands = new ArrayList<>();
     Frame frame =
         window.getLowerBound() == null && orderKeys.isEmpty()
@@ -77,12 +77,18 @@ final class WindowBinder {
     }
     AggregateSyntax syntax = AggregateSyntax.parse(over.operand(0));
     Function function = findFunction(syntax.getName());
+    AggregateCallBinder.Groups groups =
+        frame.equals(WindowCall.WHOLE_PARTITION)
+            ? new AggregateCallBinder.Groups(partitionKeys, List.of())
+            : null;
     Expression result =
         function == Function.AGGREGATE
-            ? syntax.bindResult(
-                binder,
-                frame.equals(WindowCall.WHOLE_PARTITION) ? partitionKeys : null,
-                measure -> addAggregate(measure, partitionKeys, orderKeys, frame, operands))
+            ? new AggregateCallBinder(
+                    syntax,
+                    binder,
+                    groups,
+                    measure -> addAggregate(measure, partitionKeys, orderKeys, frame, operands))
+                .bindCall()
             : addWindow(
                 bindCall(function, syntax, frame, operands), partitionKeys, orderKeys, operands);
     results.put(over, result);

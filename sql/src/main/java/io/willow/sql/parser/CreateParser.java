@@ -149,6 +149,10 @@ final class CreateParser {
           || tokens.acceptKeywords("CLUSTER", "BY")
           || tokens.acceptKeywords("SORTED", "BY")) {
         tokens.skipParentheses();
+      } else if (tokens.acceptKeywords("ROW", "FORMAT", "DELIMITED")) {
+        format = "TEXTFILE";
+        tokens.skipTokens(
+            tokens.findAtSameDepth(0, "STORED", "LOCATION", "PARTITIONED", "TBLPROPERTIES", "AS"));
       } else if (tokens.acceptKeywords("INTO")) {
         tokens.readToken();
         tokens.expectKeyword("BUCKETS");

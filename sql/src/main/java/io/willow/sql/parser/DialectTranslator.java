@@ -1,23 +1,15 @@
 package io.willow.sql.parser;
 
-import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Literal;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.Token.Kind;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.apache.calcite.avatica.util.Casing;
-import org.apache.calcite.avatica.util.Quoting;
-import org.apache.calcite.sql.parser.SqlParseException;
-import org.apache.calcite.sql.parser.SqlParser;
-import org.apache.calcite.sql.parser.babel.SqlBabelParserImpl;
-import org.apache.calcite.sql.validate.SqlConformanceEnum;
 
 /**
  * Rewrites a Spark SQL query token by token into text that Calcite's grammar accepts, and parses
@@ -25,8 +17,7 @@ import org.apache.calcite.sql.validate.SqlConformanceEnum;
  *
  * <p>All names are quoted. Constants and types become {@code $constant(index)}, so their values
  * follow Spark's rules. Special call syntax becomes an ordinary call, and syntax that Calcite lacks
- * becomes a marker name such as {@code $div} inside syntax that it has. Each output line comes from
- * one source token, which maps Calcite's positions back to the source.
+ * becomes a marker name such as {@code $div} inside syntax that it has.
  */
 final class DialectTranslator {
   static final int MAX_NESTING_DEPTH = 200;
@@ -34,30 +25,20 @@ final class DialectTranslator {
   /** Calcite parses a chain of operators in quadratic time. */
   private static final int MAX_CHAIN_TERMS = 10_000;
 
-  private static final SqlParser.Config PARSER_CONFIG =
-      SqlParser.config()
-          .withParserFactory(SqlBabelParserImpl.FACTORY)
-          .withConformance(SqlConformanceEnum.BABEL)
-          .withQuoting(Quoting.BACK_TICK)
-          .withUnquotedCasing(Casing.UNCHANGED)
-          .withIdentifierMaxLength(1 << 16);
-
   private static final Pattern MARKER =
       Pattern.compile("\\$(all|any|as|cast|concat|constant|div|except|lambda|sets|CUBE|ROLLUP)|<<");
 
   private final TokenStream tokens;
   private final ConstantParser constantParser;
   private final TableScope scope;
-  private final StringBuilder output = new StringBuilder();
-  private final List<Token> lineTokens = new ArrayList<>();
-  private final List<Expression> constants = new ArrayList<>();
-  private final List<ParsedQuery> rowCountQueries = new ArrayList<>();
+  private final CalciteInput output;
   private boolean followsDistributeBy;
 
   DialectTranslator(TokenStream tokens, Map<String, String> parameters, TableScope scope) {
     this.tokens = tokens;
     this.constantParser = new ConstantParser(tokens, parameters);
     this.scope = scope;
+    this.output = new CalciteInput(tokens);
   }
 
   /** Parses all remaining tokens. */
@@ -67,30 +48,7 @@ final class DialectTranslator {
     }
     translateSequence("", 0);
     tokens.expectEnd();
-    lineTokens.add(tokens.peekToken(0));
-    try {
-      return new ParsedQuery(
-          SqlParser.create(output + " ", PARSER_CONFIG).parseQuery(),
-          tokens,
-          lineTokens,
-          constants,
-          rowCountQueries,
-          scope);
-    } catch (SqlParseException failure) {
-      if (failure.getCause() instanceof StackOverflowError overflow) {
-        throw overflow;
-      }
-      Token token =
-          lineTokens.get(
-              Math.clamp(
-                  failure.getPos() == null ? 0 : failure.getPos().getLineNum() - 1,
-                  0,
-                  lineTokens.size() - 1));
-      throw tokens.createError(
-          ErrorCode.SYNTAX_ERROR,
-          token,
-          "Syntax error at or near " + TokenStream.describeToken(token));
-    }
+    return output.parseQuery(scope);
   }
 
   /** Translates up to the closing parenthesis of a call to {@code function}, or to the end. */
@@ -115,12 +73,12 @@ final class DialectTranslator {
       }
       Expression constant = constantParser.readConstant();
       if (constant != null) {
-        emitConstant(constant);
+        output.emitConstant(constant);
         continue;
       }
       Token token = tokens.readToken();
       if (lacksFrom && token.isAnyOf("WHERE", "HAVING", "LATERAL")) {
-        emitText("FROM (SELECT 1)");
+        output.emitText("FROM (SELECT 1)");
       }
       boolean startsClause =
           token.isAnyOf("FROM", "WHERE", "HAVING", "LATERAL")
@@ -134,14 +92,14 @@ final class DialectTranslator {
       if (token.isAnyOf("(")) {
         translateParentheses(tokens.peekToken(-2).getKeyword(), depth);
       } else if (!isQuery && isStarAmongArguments(token)) {
-        emitText("`$all`");
+        output.emitText("`$all`");
       } else if (token.isAnyOf("ORDER")
           && Set.of("ARRAY_AGG", "COLLECT_LIST", "STRING_AGG", "LISTAGG").contains(function)) {
-        emitText(") WITHIN GROUP (ORDER");
+        output.emitText(") WITHIN GROUP (ORDER");
       } else if (!translateSeparator(function, token)
           && !translateOperator(token, depth)
           && !translateClause(function, token, depth)) {
-        emitText(
+        output.emitText(
             token.isName() && !Keywords.isKeyword(tokens) ? quoteName(token.text()) : token.text());
       }
     }
@@ -169,7 +127,9 @@ final class DialectTranslator {
                   "LIMIT",
                   "UNION"));
       tokens.insertTokens(Lists.concat(selectClause, fromClause));
-      emitText(selectClause.isEmpty() ? "SELECT *" : "");
+      if (selectClause.isEmpty()) {
+        output.emitText("SELECT *");
+      }
     } else if ((tokens.peekToken(1).isName()
             && !tokens.peekToken(1).isAnyOf("AS", "IS", "IN")
             && tokens.acceptKeywords("TABLE"))
@@ -178,7 +138,7 @@ final class DialectTranslator {
             && tokens
                 .peekToken(tokens.findAtSameDepth(1, "ORDER", "LIMIT"))
                 .isAnyOf("ORDER", "LIMIT"))) {
-      emitText("SELECT * FROM");
+      output.emitText("SELECT * FROM");
     }
   }
 
@@ -190,18 +150,15 @@ final class DialectTranslator {
             || (tokens.peekToken(-2).isAnyOf("(") && tokens.peekToken(0).isAnyOf(",")));
   }
 
-  /**
-   * Calcite accepts only a number or a dynamic parameter, so an expression is parsed separately.
-   */
   private void translateRowCount(Token keyword) {
-    emitText(keyword.text() + " ?");
+    output.emitText(keyword.text());
     TokenStream query = tokens.extractSelectItem(tokens.findAtSameDepth(0, "OFFSET"));
-    rowCountQueries.add(
+    output.emitRowCount(
         new DialectTranslator(query, constantParser.parameters(), scope).parseQuery());
   }
 
   private void translateParentheses(String function, int depth) {
-    emitText("(");
+    output.emitText("(");
     Token first = tokens.peekToken(0);
     boolean startsWithUnit =
         switch (function) {
@@ -210,20 +167,20 @@ final class DialectTranslator {
           default -> false;
         };
     if (first.kind() == Kind.WORD && startsWithUnit) {
-      emitString(tokens.readToken().text());
+      output.emitString(tokens.readToken().text());
     } else if (function.equals("TRIM")) {
       // trim(side, [characters,] string)
-      emitString(
+      output.emitString(
           first.isAnyOf("BOTH", "LEADING", "TRAILING") ? tokens.readToken().getKeyword() : "BOTH");
       tokens.acceptKeywords("FROM");
-      emitText(",");
+      output.emitText(",");
     }
     boolean outerFollowsDistributeBy = followsDistributeBy;
     followsDistributeBy = false;
     translateSequence(function, depth + 1);
     followsDistributeBy = outerFollowsDistributeBy;
     tokens.expectKeyword(")");
-    emitText(")");
+    output.emitText(")");
   }
 
   /** Replaces a keyword that separates the arguments of {@code function} by a comma. */
@@ -237,9 +194,9 @@ final class DialectTranslator {
           default -> false;
         };
     if (isSeparator) {
-      emitText(",");
+      output.emitText(",");
       if (token.isAnyOf("AS")) {
-        emitConstant(new Literal(null, TypeParser.readType(tokens)));
+        output.emitConstant(new Literal(null, TypeParser.readType(tokens)));
       }
     }
     return isSeparator;
@@ -247,20 +204,20 @@ final class DialectTranslator {
 
   private boolean translateOperator(Token token, int depth) {
     switch (token.getKeyword()) {
-      case "==" -> emitText("=");
-      case "!" -> emitText("NOT");
+      case "==" -> output.emitText("=");
+      case "!" -> output.emitText("NOT");
       // The binder tells this from a minus by its source token. Calcite refuses an infix use.
-      case "~" -> emitText(endsWithOperand() ? "~" : "-");
-      case "DIV" -> emitText("/ `$div` /");
-      case "||" -> emitText("+ `$concat` +");
+      case "~" -> output.emitText(output.endsWithOperand() ? "~" : "-");
+      case "DIV" -> output.emitText("/ `$div` /");
+      case "||" -> output.emitText("+ `$concat` +");
       case "|", "^", "&", "<<", ">>", ">>>" ->
-          emitText("<< `$" + token.text() + "`(" + depth + ") <<");
-      case "->" -> emitText(", `$lambda`,");
+          output.emitText("<< `$" + token.text() + "`(" + depth + ") <<");
+      case "->" -> output.emitText(", `$lambda`,");
       case "::" -> {
         // A subscript has the precedence of a postfix cast.
-        emitText("[`$cast`(");
-        emitConstant(new Literal(null, TypeParser.readType(tokens)));
-        emitText(")]");
+        output.emitText("[`$cast`(");
+        output.emitConstant(new Literal(null, TypeParser.readType(tokens)));
+        output.emitText(")]");
       }
       default -> {
         return false;
@@ -279,13 +236,13 @@ final class DialectTranslator {
     } else if (token.isAnyOf("GROUPING")
         && next.isAnyOf("SETS")
         && !previous.isAnyOf("BY", ",", "(")) {
-      emitText(", `$sets`, GROUPING");
+      output.emitText(", `$sets`, GROUPING");
     } else if (token.isAnyOf("REGEXP") && !next.isAnyOf("(")) {
-      emitText("RLIKE");
+      output.emitText("RLIKE");
     } else if (token.isAnyOf("AS") && function.equals("STRUCT")) {
-      emitText(", `$as`, " + quoteName(tokens.readName()));
+      output.emitText(", `$as`, " + quoteName(tokens.readName()));
     } else if (token.isAnyOf("SEMI", "ANTI") && next.isAnyOf("JOIN") && !previous.isAnyOf("LEFT")) {
-      emitText("LEFT " + token.text());
+      output.emitText("LEFT " + token.text());
     } else if (token.isAnyOf("LATERAL") && tokens.acceptKeywords("VIEW")) {
       translateLateralView(depth);
     } else if (next.isAnyOf("(") && ParsedQuery.isGeneratorName(token.text())) {
@@ -296,20 +253,20 @@ final class DialectTranslator {
         && Keywords.isKeyword(tokens)) {
       translateInlineTable(depth);
     } else if (token.isAnyOf("EXCEPT") && previous.isAnyOf("*") && tokens.acceptKeywords("(")) {
-      emitText(", `$except`");
+      output.emitText(", `$except`");
       translateParentheses("", depth);
     } else if (token.isAnyOf("FOR") && Set.of("PIVOT", "UNPIVOT", "NULLS").contains(function)) {
-      emitText("FOR");
+      output.emitText("FOR");
     } else if (token.isAnyOf("ALL", "ANY", "SOME")
         && previous.isAnyOf("LIKE", "ILIKE")
         && next.isAnyOf("(")) {
-      emitText(token.isAnyOf("ALL") ? "`$all`" : "`$any`");
+      output.emitText(token.isAnyOf("ALL") ? "`$all`" : "`$any`");
     } else if (token.isAnyOf("ALL") && previous.isAnyOf("BY")) {
-      emitText("`$all`");
+      output.emitText("`$all`");
     } else if (token.isAnyOf("WITH")
         && next.isAnyOf("ROLLUP", "CUBE")
         && !tokens.peekToken(1).isAnyOf("AS", "(")) {
-      emitText(", `$" + tokens.readToken().getKeyword() + "`");
+      output.emitText(", `$" + tokens.readToken().getKeyword() + "`");
     } else if (token.isAnyOf("DISTRIBUTE", "CLUSTER", "SORT") && tokens.acceptKeywords("BY")) {
       translateLayoutClause(function, token);
     } else {
@@ -321,7 +278,7 @@ final class DialectTranslator {
   /** A total order by the keys clusters the rows and sorts each task's rows. */
   private void translateLayoutClause(String function, Token token) {
     if (function.equals("OVER")) {
-      emitText(token.isAnyOf("SORT") ? "ORDER BY" : "PARTITION BY");
+      output.emitText(token.isAnyOf("SORT") ? "ORDER BY" : "PARTITION BY");
       return;
     }
     int length = tokens.findAtSameDepth(0, "SORT", "LIMIT", "UNION");
@@ -333,48 +290,50 @@ final class DialectTranslator {
       tokens.skipTokens(length);
       return;
     }
-    emitText(token.isAnyOf("SORT") && followsDistributeBy ? "," : "ORDER BY");
+    output.emitText(token.isAnyOf("SORT") && followsDistributeBy ? "," : "ORDER BY");
     followsDistributeBy = token.isAnyOf("DISTRIBUTE");
   }
 
   private void translateGenerator(Token name, boolean isTable, int depth) {
-    emitText((isTable ? "TABLE(" : "(") + quoteName(name.text()));
+    output.emitText((isTable ? "TABLE(" : "(") + quoteName(name.text()));
     tokens.expectKeyword("(");
     translateParentheses("", depth);
     if (!isTable && tokens.acceptKeywords("AS", "(")) {
       // The row (generator, $as(names)) stands for several aliases.
-      emitText(", `$as`");
+      output.emitText(", `$as`");
       translateParentheses("", depth);
     }
-    emitText(")");
+    output.emitText(")");
   }
 
   private void translateInlineTable(int depth) {
     String prefix = "(VALUES";
     do {
-      emitText(prefix);
+      output.emitText(prefix);
       prefix = ",";
 
       Expression constant = constantParser.readConstant();
       if (constant != null) {
-        emitConstant(constant);
+        output.emitConstant(constant);
       } else {
         tokens.expectKeyword("(");
         translateParentheses("", depth);
       }
     } while (tokens.acceptKeywords(","));
-    emitText(")");
+    output.emitText(")");
   }
 
   private void translateLateralView(int depth) {
     String suffix = tokens.acceptKeywords("OUTER") ? "_outer" : "";
-    emitText("CROSS JOIN LATERAL TABLE(" + quoteName(tokens.readName() + suffix));
+    output.emitText("CROSS JOIN LATERAL TABLE(" + quoteName(tokens.readName() + suffix));
     tokens.expectKeyword("(");
     translateParentheses("", depth);
-    emitText(") AS " + quoteName(tokens.peekToken(0).isAnyOf("AS") ? "$view" : tokens.readName()));
+    output.emitText(
+        ") AS " + quoteName(tokens.peekToken(0).isAnyOf("AS") ? "$view" : tokens.readName()));
     if (tokens.acceptKeywords("AS")
         || (tokens.peekToken(0).isName() && !Keywords.isKeywordNext(tokens))) {
-      emitText("(" + String.join(",", tokens.readList(() -> quoteName(tokens.readName()))) + ")");
+      output.emitText(
+          "(" + String.join(",", tokens.readList(() -> quoteName(tokens.readName()))) + ")");
     }
   }
 
@@ -382,45 +341,5 @@ final class DialectTranslator {
     return "`"
         + (name.isEmpty() ? " " : name).replace("`", "``").replace('\n', ' ').replace('\r', ' ')
         + "`";
-  }
-
-  private void emitString(String value) {
-    emitConstant(new Literal(value, DataType.VARCHAR));
-  }
-
-  private void emitConstant(Expression constant) {
-    // Calcite's grammar needs plain integers in LIMIT and OFFSET.
-    if (constant instanceof Literal(Integer value, DataType type)
-        && type.equals(DataType.INTEGER)
-        && value >= 0
-        && !followsComplement()) {
-      emitText(value.toString());
-      return;
-    }
-    String call = "`" + ParsedQuery.CONSTANT_FUNCTION + "`(" + constants.size() + ")";
-    // Calcite refuses a bare call as a frame offset.
-    emitText(tokens.peekToken(0).isAnyOf("PRECEDING", "FOLLOWING") ? "(" + call + ")" : call);
-    constants.add(constant);
-  }
-
-  /** Calcite folds a minus into a plain integer, which would lose a bitwise complement. */
-  private boolean followsComplement() {
-    int distance = -2;
-    while (tokens.peekToken(distance).isAnyOf("(", "-", "+")) {
-      distance--;
-    }
-    return tokens.peekToken(distance).isAnyOf("~");
-  }
-
-  private boolean endsWithOperand() {
-    return "`)]0123456789".indexOf(output.charAt(output.length() - 2)) >= 0;
-  }
-
-  private void emitText(String text) {
-    if (text.isEmpty()) {
-      return;
-    }
-    output.append(text).append('\n');
-    lineTokens.add(tokens.peekToken(-1));
   }
 }

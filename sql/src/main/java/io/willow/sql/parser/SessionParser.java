@@ -17,8 +17,8 @@ record SessionParser(TokenStream tokens, Session session) {
   private static final Pattern MAINTENANCE =
       Pattern.compile(
           "(ANALYZE|REFRESH|MSCK|REPAIR|UNCACHE|CLEAR CACHE|COMMENT ON|CREATE"
-              + " (DATABASE|SCHEMA|NAMESPACE)|ALTER TABLE .* (RECOVER PARTITIONS|(UN)?SET"
-              + " TBLPROPERTIES)) ");
+              + " (DATABASE|SCHEMA|NAMESPACE)|ALTER TABLE .* (ADD (IF NOT EXISTS )?PARTITION(?!.*"
+              + " LOCATION )|RECOVER PARTITIONS|(UN)?SET TBLPROPERTIES)) ");
 
   private static final Pattern DEFINITION =
       Pattern.compile("(SET|USE|CACHE|CREATE (OR REPLACE )?(GLOBAL )?TEMP(ORARY)? VIEW) ");
@@ -27,7 +27,7 @@ record SessionParser(TokenStream tokens, Session session) {
           "(?i)(?:CREATE[\\w\\s]{1,99}?\\sVIEW|CACHE\\s++(?:LAZY\\s++)?TABLE)\\s++([^\\s(]++)\\s*+\\S");
   private static final Pattern DROPPED_NAME =
       Pattern.compile("(?i)DROP\\s++(?:VIEW|TABLE)\\s++(?:IF\\s++EXISTS\\s++)?(\\S++)");
-  private static final int MAX_PREFIX_TOKENS = 32;
+  private static final int MAX_PREFIX_TOKENS = 256;
 
   /**
    * {@code temporaryViews} are the names that a DROP removes from the session and not the catalog.

@@ -1,0 +1,218 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createCast;
+import static io.willow.sql.logical.Expressions.createString;
+import static io.willow.sql.logical.Expressions.requireValue;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.AggregateCall;
+import io.willow.plan.AggregateFunction;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Measure;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.SortKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlSelectKeyword;
+import org.jspecify.annotations.Nullable;
+
+/** Binds one call of an aggregate function as an expression over one or more measures. */
+final class AggregateCallBinder {
+  private final AggregateSyntax syntax;
+  private final String name;
+  private final ExpressionBinder binder;
+  private final @Nullable Groups groups;
+  private final Function<Measure, Expression> evaluator;
+  private final @Nullable ColumnReference filter;
+
+  /**
+   * The columns whose equal values make up the aggregated rows, and the order of a sorted input.
+   */
+  record Groups(List<ColumnReference> keys, List<SortKey> order) {}
+
+  /**
+   * {@code groups} is null for grouping sets and moving frames. {@code evaluator} gives the column
+   * with a measure's result.
+   */
+  AggregateCallBinder(
+      AggregateSyntax syntax,
+      ExpressionBinder binder,
+      @Nullable Groups groups,
+      Function<Measure, Expression> evaluator) {
+    this.syntax = syntax;
+    this.name = syntax.getName();
+    this.binder = binder;
+    this.groups = syntax.call().getFunctionQuantifier() == null ? groups : null;
+    this.evaluator = evaluator;
+    this.filter =
+        syntax.filter() == null ? null : binder.assignColumn(binder.bindPredicate(syntax.filter()));
+  }
+
+  Expression bindCall() {
+    List<Expression> values =
+        Lists.map(
+            binder.bindArguments(syntax.getArguments()),
+            value -> requireValue(binder.applyGrouping(value)));
+    List<SortKey> keys = new OrderByBinder(binder, List.of()).bindItems(syntax.order());
+    if (syntax.isAggregate()
+        && syntax.call().getFunctionQuantifier() == null
+        && FunctionMacros.findMacro(name, values.size()) instanceof FunctionMacros.Macro macro) {
+      return binder.bindWithAggregates(
+          inner ->
+              new AggregateCallBinder(
+                      AggregateSyntax.parse(inner), binder, null, this::evaluateMeasure)
+                  .bindCall(),
+          () -> binder.expandMacro(macro, values));
+    }
+    if (groups != null && name.equals("mode")) {
+      return evaluateMeasure(createMode(values, keys, groups));
+    }
+    if (groups != null
+        && !groups.order.isEmpty()
+        && values.size() == 1
+        && name.matches("(first|last)(_value)?")) {
+      return evaluateMeasure(createFirstOrLast(values.getFirst(), groups));
+    }
+    if (groups != null
+        && keys.isEmpty()
+        && name.matches("collect_list|array_agg|string_agg|listagg")) {
+      return evaluateMeasure(createMeasure(values, groups.order));
+    }
+    if (name.matches("percentile_(cont|disc)") && keys.size() == 1) {
+      return bindOrderedPercentile(keys.getFirst(), values);
+    }
+    return bindValues(values, keys);
+  }
+
+  private Expression bindValues(List<Expression> values, List<SortKey> keys) {
+    if (name.contains("percentile")
+        && values.size() > 1
+        && values.get(1) instanceof Call fractions
+        && fractions.function() == ScalarFunction.MAKE_ARRAY
+        && !fractions.arguments().isEmpty()) {
+      // Over a moving frame, only a single fraction is computed incrementally.
+      List<Expression> results =
+          Lists.map(
+              fractions.arguments(),
+              fraction -> bindValues(replaceItem(values, 1, requireValue(fraction)), keys));
+      return createCall(
+          ScalarFunction.NVL2,
+          results.getFirst(),
+          NestedValues.createArray(results),
+          Expressions.UNTYPED_NULL);
+    }
+    if (name.matches("sum|avg|mean|median|.*percentile.*")
+        && !values.isEmpty()
+        && Interval.find(values.getFirst()) instanceof Interval interval) {
+      return interval
+          .withAmount(bindValues(replaceItem(values, 0, interval.getAmount()), keys))
+          .toExpression();
+    }
+    return evaluateMeasure(createMeasure(values, keys));
+  }
+
+  private static List<Expression> replaceItem(
+      List<Expression> values, int index, Expression value) {
+    List<Expression> replaced = new ArrayList<>(values);
+    replaced.set(index, value);
+    return replaced;
+  }
+
+  private Expression evaluateMeasure(Measure measure) {
+    return evaluator.apply(measure.withFilter(filter));
+  }
+
+  private Expression bindOrderedPercentile(SortKey key, List<Expression> fractions) {
+    Expression value =
+        key.column().type().isNumeric() ? createCast(key.column(), DataType.DOUBLE) : key.column();
+    UnaryOperator<Expression> orient =
+        number -> key.descending() ? createCall(ScalarFunction.NEGATE, number) : number;
+    return orient.apply(
+        bindValues(Lists.concat(List.of(orient.apply(value)), fractions), List.of()));
+  }
+
+  private Measure createFirstOrLast(Expression value, Groups rows) {
+    ColumnReference number = binder.environment.allocator().createColumn(DataType.BIGINT);
+    binder.setRelation(
+        Relation.Window.createRowNumber(
+            binder.getRelation(), rows.keys.stream().distinct().toList(), rows.order, number));
+    return Measure.create(
+        name.startsWith("first") ? AggregateFunction.MIN_BY : AggregateFunction.MAX_BY,
+        binder.assignColumn(value),
+        binder.assignColumn(
+            syntax.ignoreNulls()
+                ? createCall(ScalarFunction.NVL2, value, number, Expressions.UNTYPED_NULL)
+                : number));
+  }
+
+  /** A window counts each value. The least value wins a tie, or the greatest with DESC. */
+  private Measure createMode(List<Expression> values, List<SortKey> keys, Groups rows) {
+    List<Expression> operands = Lists.concat(Lists.map(keys, SortKey::column), values);
+    Errors.checkArgumentCount(name, operands, 1, 2);
+    ColumnReference value = binder.assignColumn(operands.getFirst());
+    ColumnReference count = binder.environment.allocator().createColumn(DataType.BIGINT);
+    binder.setRelation(
+        Relation.Window.createPartitionAggregate(
+            binder.getRelation(),
+            Lists.concat(rows.keys, List.of(value)).stream().distinct().toList(),
+            List.of(),
+            Measure.create(AggregateFunction.COUNT, value).withFilter(filter),
+            count));
+    return !keys.isEmpty() && keys.getFirst().descending()
+        ? Measure.create(AggregateFunction.MAX_BY, value, count)
+        : Measure.create(
+            AggregateFunction.MIN_BY,
+            value,
+            binder.assignColumn(createCall(ScalarFunction.NEGATE, count)));
+  }
+
+  private Measure createMeasure(List<Expression> operands, List<SortKey> keys) {
+    AggregateFunction function =
+        syntax.findFunction().orElseThrow(() -> Errors.createUnsupported("This use of " + name));
+    if (!keys.isEmpty()
+        && function != AggregateFunction.STRING_AGG
+        && function != AggregateFunction.COLLECT_LIST) {
+      throw Errors.createUnsupported("This ORDER BY in " + name);
+    }
+    List<Expression> values = operands;
+    if (function == AggregateFunction.STRING_AGG && values.size() == 1) {
+      values = List.of(values.getFirst(), createString(""));
+    } else if (function == AggregateFunction.APPROX_COUNT_DISTINCT && values.size() == 2) {
+      // An exact count has every relative error that a caller can ask for.
+      return new Measure(
+          AggregateFunction.COUNT,
+          List.of(binder.assignColumn(values.getFirst())),
+          null,
+          /* distinct= */ true,
+          List.of());
+    }
+    List<ColumnReference> arguments = new ArrayList<>();
+    for (DataType type : function.getParameterTypes(Lists.map(values, Expression::type))) {
+      arguments.add(binder.assignColumn(createCast(values.get(arguments.size()), type)));
+    }
+    keys.forEach(key -> arguments.add(key.column()));
+    SqlLiteral quantifier = syntax.call().getFunctionQuantifier();
+    // Removing duplicates first keeps them from counting against the size limit of a set.
+    boolean distinct =
+        function == AggregateFunction.COLLECT_SET
+            || (quantifier != null
+                && quantifier.getValue() == SqlSelectKeyword.DISTINCT
+                && function != AggregateFunction.MIN
+                && function != AggregateFunction.MAX);
+    return new Measure(
+        function,
+        arguments,
+        null,
+        distinct,
+        Lists.map(keys, key -> new AggregateCall.Ordering(key.descending(), key.nullsFirst())));
+  }
+}

@@ -44,3 +44,15 @@ A dictionary that the writer had abandoned was read as a column's distinct count
 broadcast 24 M rows (1.8 GB). The shared table was refused, every task joined privately, and the job
 finished in 97 CPU s instead of 11. The estimate is fixed. The driver cannot yet undo a broadcast that
 turns out too large.
+
+## Broadcast tables under pressure
+
+A builder could pause, or wait for input, with a partial table that only its next batch would free. It now
+defers pauses, and a revocation frees the rows at its next safe point.
+
+When a broadcast is too large to share, every task joins all of it, so the work was the product of the task
+count and the broadcast's size. Planning the job again would remove that, but a later driver must derive the
+same plan, so it needs a new decision in the log; it was not built. Instead each task gets as much input as the
+broadcast has. `underestimated_join` at scale 0.15 broadcasts 15 million rows to two 256 MB workers. In
+alternating runs it took 37.6, 39.7 and 36.6 s before and 28.1, 27.5 and 25.7 s after, and spilled 13.3 and
+7.5 GB. The later build also has the first two changes of revocation-latency.md.

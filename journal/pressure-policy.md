@@ -33,11 +33,20 @@ more than six tasks hold memory, so there is seldom anyone to pause.
   the pool, three more never started. After a second of that, admission now revokes.
 - The first guard-removal test for thrashing passed without the guard. One setting both damped resumption
   and detected shared pressure, so zeroing it also switched pausing off. They are now separate.
+- Any two short tasks counted as shared pressure, so a hot task's neighbor paused itself instead of shrinking
+  the hot task. A shortage now counts only if no much larger task can cover it. The first F1 benchmark could
+  not show this, because its tasks never asked for memory again.
+- Cores kept rotating while tasks were paused, so each young task in turn grew into the freed memory and paused
+  too. Runs of two seconds hid it. On a 30 GB worker, 96 sorts of twice the pool filled a 22 GB spill disk.
+  With cores going by age while any task is paused, three times the pool finished on that disk. On 256 MB
+  nothing changed: 13.9 to 14.9 s against 14.7 to 15.5 s.
+- The first patch for F3 made refused tasks poll. The run hung without a watchdog report, because polling
+  tasks run. No production code polls for memory, but the watchdog would not see such a livelock.
 
 ## Decided by reasoning, not measured
 
 - A task that grows alone pauses nobody and can shrink only tasks twice its size, so a hot key spills its
-  own data. In the benchmark it caused no revocation at all.
+  own data.
 - A request may wait 50 ms for its victims, although the design says that it returns at once. Otherwise the
   oldest task would spill just before the memory it asked for arrives.
 - Tasks are admitted only when a core is free for them. The minimums of 96 idle tasks, about 4 MB each on

@@ -1,0 +1,54 @@
+# Revocation latency
+
+## Problem
+
+The targets are a p99 of 5 ms from a request to the victim's safe point, and 50 ms to its first freed
+bytes. With real sorts the figures were up to 65 and 461 ms. They also understated the tail: a revocation
+that timed out after 500 ms was never recorded, nor was one of a shared table. Both now are.
+
+A temporary patch logged every slow revocation with the victim's state at the request, the state in which
+it spent most of the wait, and its stack. Figures are from 256 MB processes on 8-core VMs unless stated. A
+run of `simultaneous_growth` has 60 to 130 revocations, so its p99 is nearly its maximum.
+
+## Changes
+
+| Commit | Cause found | Change | Effect |
+|---|---|---|---|
+| 0db7022 | A victim that deferred yielded at once and waited a quantum, or found no scratch region | It keeps its core until it has revoked, and the last region is kept for it | Not measured alone |
+| b573140 | A sort freed nothing until it had written a whole run | During input it unpins pages unsorted. Later it frees its entries, 16 bytes a row, as they are read | With the row above, 48 sorts, one run each: first freed 96 to 10 ms; at 100 MiB/s, 449 to 19 ms, and safe point 23 to 5.5 ms |
+| f265e4d | The first batch of a row group decompressed a page of every column | A safe point after each page | Nightly jobs under budget cuts, one run each: safe point 50 to 21 ms. Telemetry stayed at 59 ms, from disk waits |
+| 21477ca | A victim's allocation queued behind spill writes | A reserve of free memory for victims; safe points in the Parquet writer | See below |
+| 2d6ab68 | Only the youngest task was asked to yield, even in a long step | The first task at a safe point yields | None on sorts, whose steps are short: 0.7 to 1.5 ms against 0.9 to 3.8 ms |
+| 027d662 | A rehash ran to its end: 94 ms on a 512 MB worker | It has safe points, and a revocation abandons it | Not measured alone |
+
+## The slow disk
+
+48 sorts at 100 MiB/s on a loaded 32-core machine. The variants of one group ran at the same time. The same
+variant differed by 20% between groups, so compare only within one.
+
+| Group | Variant | Runs | Seconds | Safe point p99, ms |
+|---|---|---|---|---|
+| 1 | Reserve of 1/4 of the write-back share | 3 | 14.3 to 16.7 | 33 to 60 |
+| 1 | No reserve | 3 | 13.0 to 15.0 | 30 to 43 |
+| 2 | No reserve; reading back unsorted pages is a safe point | 6 | 8.2 to 10.4 | 10 to 19 |
+| 2 | The same, and a refused sort unpins before it writes a run | 6 | 9.8 to 12.9 | 10 to 31 |
+| 3 | As the first of group 2 | 10 | 9.7 to 12.6 | 10 to 44, median 11 |
+| 3 | With a reserve of 1/16. Kept | 10 | 8.9 to 12.4 | 4 to 23, median 7 |
+
+The reserve first looked useless, because the tail was a read that the new sort code had added. Unpinning on
+a refusal was a wrong guess: it spilled a fifth more, presumably because unsorted pages are written twice.
+It was removed in the commit that added `Page.getReadCompletion`.
+
+## Large workers
+
+On a 30 GB worker with a young generation of 219 MB, the five longest pauses were 61 to 88 ms. With 32 MB
+the longest was 21 to 30 ms in three runs. The survivors are page handles. The longest grant took 3.2 s,
+because a task that lent its core to its victims then queued for a new one. It now gets the core back; the
+longest grant of a later 64 GB run took 0.25 s.
+
+## What remains
+
+- A Parquet page of up to 16 MB is decompressed in one call of 10 to 30 ms. Streaming it is half as fast.
+- A read of a spilled page is not a safe point in joins and merges. At 100 MiB/s it can take 40 to 70 ms.
+- A sort frees nothing during its first pass over the buffer, which for 16 million rows exceeds the 500 ms
+  timeout. Abandoning that pass would repeat work, and sorting in small runs would slow every sort that fits.

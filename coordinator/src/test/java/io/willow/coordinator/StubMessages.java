@@ -33,7 +33,8 @@ public final class StubMessages {
         POOL_BYTES / 2);
   }
 
-  public static WorkerEvent.Heartbeat createHeartbeat(long spillBytes, long spillBudgetBytes) {
+  public static WorkerEvent.Heartbeat createHeartbeat(
+      long spillBytes, long spillBudgetBytes, boolean isHostOverloaded) {
     MemoryStatistics memory =
         new MemoryStatistics(
             new MemoryStatistics.Grants(POOL_BYTES, 0, 0, 0, 0, 0, 0),
@@ -41,7 +42,7 @@ public final class StubMessages {
             new MemoryStatistics.Pages(0, 0, 0, 0),
             new MemoryStatistics.Spill(0, 0, 0, spillBytes, spillBudgetBytes, 0),
             null);
-    return new WorkerEvent.Heartbeat(memory, 1L << 40, 0, Forecast.IDLE);
+    return new WorkerEvent.Heartbeat(memory, 1L << 40, 0, Forecast.IDLE, isHostOverloaded);
   }
 
   public static WorkerEvent.TaskSucceeded createSuccess(

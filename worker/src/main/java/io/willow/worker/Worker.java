@@ -49,6 +49,7 @@ public final class Worker implements AutoCloseable {
   private final BlockMaintenance maintenance;
   private final RpcServer dataServer;
   private final WorkerInfo info;
+  private final HostLoad hostLoad = new HostLoad(Path.of("/proc"));
   private final List<CoordinatorSession> sessions = new CopyOnWriteArrayList<>();
   private final Thread heartbeatThread =
       Thread.ofPlatform().name("heartbeat").unstarted(this::sendHeartbeats);
@@ -178,7 +179,8 @@ public final class Worker implements AutoCloseable {
         environment.memory().getStatistics(),
         Path.of(info.dataDirectory()).toFile().getUsableSpace(),
         environment.blocks().getStoredBytes(),
-        environment.memory().computeForecast());
+        environment.memory().computeForecast(),
+        !isIdle && hostLoad.isOverloaded());
   }
 
   private void broadcastEvent(WorkerEvent event) {

@@ -9,6 +9,7 @@ import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.WorkerReport;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ public final class WorkerRegistry {
   /** Fewer late workers may have been paused independently. See journal/thousand-workers.md. */
   private static final int MIN_OVERLOADED_WORKERS = 8;
 
+  private static final long OVERLOAD_REPORT_TTL_MILLIS = 30_000;
   private static final long ABORT_INTERVAL_MILLIS = 1_000;
   private static final long MIN_FREE_DISK_BYTES = 64L << 20;
 
@@ -55,6 +57,7 @@ public final class WorkerRegistry {
   private final Listener listener;
   private final TaskPlacement placement;
   private final Map<String, WorkerSession> sessions = new LinkedHashMap<>();
+  private final Map<String, Long> overloadReportMillisByHost = new HashMap<>();
   private long lastCheckMillis;
   private long lastAbortMillis;
   private long lastChangeMillis;
@@ -188,6 +191,9 @@ public final class WorkerRegistry {
     if (event instanceof WorkerEvent.Heartbeat heartbeat) {
       worker.heartbeat = heartbeat;
       adjustHeartbeatInterval(worker);
+      if (heartbeat.isHostOverloaded()) {
+        overloadReportMillisByHost.put(worker.getInfo().address().host(), loop.getElapsedMillis());
+      }
       var tasks = heartbeat.memory().tasks();
       placement.applyReport(
           worker.getSlots(),
@@ -243,9 +249,16 @@ public final class WorkerRegistry {
         available.stream().filter(worker -> worker.monitor.isOverdue(nowMillis)).toList();
     // When most workers are late at once, shared overload is likelier than independent failures.
     boolean isWidespread = overdue.size() * 2 > available.size() || areHostsOverloaded(available);
+    overloadReportMillisByHost
+        .values()
+        .removeIf(millis -> nowMillis - millis > OVERLOAD_REPORT_TTL_MILLIS);
+    boolean hasNewSuspects = false;
     for (WorkerSession worker : overdue) {
+      boolean mayBeOverloaded =
+          isWidespread || overloadReportMillisByHost.containsKey(worker.getInfo().address().host());
       long silenceMillis = worker.monitor.getSilenceMillis(nowMillis);
-      if (!isWidespread || silenceMillis > HeartbeatMonitor.MAX_TIMEOUT_MILLIS) {
+      if (!mayBeOverloaded || silenceMillis > HeartbeatMonitor.MAX_TIMEOUT_MILLIS) {
+        hasNewSuspects = true;
         LOG.warn(
             "{} has sent nothing for {} ms; its work moves elsewhere",
             worker.getId(),
@@ -253,8 +266,7 @@ public final class WorkerRegistry {
         setAvailable(worker, false);
       }
     }
-    if (nowMillis - lastAbortMillis >= ABORT_INTERVAL_MILLIS
-        || (!overdue.isEmpty() && !isWidespread)) {
+    if (nowMillis - lastAbortMillis >= ABORT_INTERVAL_MILLIS || hasNewSuspects) {
       lastAbortMillis = nowMillis;
       abortTransfers();
     }

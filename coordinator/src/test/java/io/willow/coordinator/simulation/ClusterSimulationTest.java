@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.willow.api.JobState;
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableVersion;
@@ -266,6 +267,23 @@ class ClusterSimulationTest {
     cluster.time.runFor(31_000);
     cluster.checkConvergence();
     assertThat(cluster.checker.state.catalog().findTable("a")).isEqualTo(committed);
+  }
+
+  @Test
+  void workerOnAnOverloadedHostHasTheLongestTimeout() {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    SimulatedWorker overloaded = cluster.workers.get(0);
+    SimulatedWorker onOtherHost = cluster.workers.get(1);
+    overloaded.isHostOverloaded = true;
+    cluster.time.runFor(2_000);
+    overloaded.process.freeze(60_000);
+    onOtherHost.process.freeze(60_000);
+    WorkerRegistry registry = cluster.consensus.leader.controlPlane.getContext().workers();
+    cluster.time.runFor(10_000);
+    assertThat(registry.isAvailable(onOtherHost.id)).isFalse();
+    assertThat(registry.isAvailable(overloaded.id)).isTrue();
+    cluster.time.runFor(6_000);
+    assertThat(registry.isAvailable(overloaded.id)).isFalse();
   }
 
   @Test

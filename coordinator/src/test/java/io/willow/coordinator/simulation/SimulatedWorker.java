@@ -63,6 +63,7 @@ final class SimulatedWorker extends SimulatedNode {
   private final Map<Long, HeldJob> jobs = new TreeMap<>();
   private final Map<String, SimulatedChannel> channels = new TreeMap<>();
   int slowdownFactor = 1;
+  boolean isHostOverloaded;
   long spillBudgetBytes = 1L << 40;
 
   SimulatedWorker(SimulatedCluster cluster, String id, String failureDomain) {
@@ -109,7 +110,7 @@ final class SimulatedWorker extends SimulatedNode {
       if (channel != null && !channel.isClosed()) {
         channel.send(
             orphans.isEmpty()
-                ? StubMessages.createHeartbeat(getSpillBytes(), spillBudgetBytes)
+                ? StubMessages.createHeartbeat(getSpillBytes(), spillBudgetBytes, isHostOverloaded)
                 : new WorkerEvent.OrphanedJobs(orphans));
       } else if (canCall(coordinator)) {
         channel = new SimulatedChannel(this, coordinator);

@@ -26,8 +26,14 @@ public sealed interface WorkerEvent {
    * @param freeDiskBytes the usable space in the data directory
    * @param storedBytes the total size of the worker's blocks
    * @param forecast the predicted demand of the tasks of all drivers
+   * @param isHostOverloaded whether processes on the host may get no CPU time for seconds
    */
-  record Heartbeat(MemoryStatistics memory, long freeDiskBytes, long storedBytes, Forecast forecast)
+  record Heartbeat(
+      MemoryStatistics memory,
+      long freeDiskBytes,
+      long storedBytes,
+      Forecast forecast,
+      boolean isHostOverloaded)
       implements WorkerEvent {}
 
   /** The outcome of an attempt, sent as soon as it is known. */

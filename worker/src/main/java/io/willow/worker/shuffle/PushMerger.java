@@ -74,10 +74,11 @@ public final class PushMerger implements AutoCloseable {
     permits.acquireUninterruptibly();
     try {
       PushedRuns merge = merges.get(request.outputId());
-      if (merge == null || !merge.tryClaimSource(request.sourceIndex())) {
+      if (merge == null) {
         throw new IllegalStateException("No merge expects " + request);
       }
-      List<Run> group = merge.addRun(receiveRun(connection, merge.getPartitionCount()));
+      List<Run> group =
+          merge.addPush(request.sourceIndex(), receiveRun(connection, merge.getPartitionCount()));
       while (!group.isEmpty()) {
         group = merge.addRun(combineRuns(group, merge.getPartitionCount()));
       }

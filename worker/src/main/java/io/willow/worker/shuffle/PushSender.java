@@ -53,21 +53,30 @@ public final class PushSender {
     }
     permits.acquireUninterruptibly();
     try (ConnectionPool.Lease lease = connections.newLease(target.worker())) {
-      Connection connection =
-          lease.sendRequest(new DataRequest.PushShuffle(target.outputId(), command.sourceIndex()));
-      SliceSender sender = new SliceSender(connection);
-      for (int partition = target.firstPartition();
-          partition < target.endPartition();
-          partition++) {
-        sender.appendStream(store.openCursor(createFetch(command, target, partition)));
-      }
-      sender.flushPending();
-      if (ChunkStream.readChunkLength(connection) != 0) {
-        throw new IOException(connection.peerName() + " answered a push with data");
+      try {
+        sendPartitions(command, target, lease);
+      } catch (IOException _) {
+        // A busy merger closes idle connections, possibly the pooled one just now.
+        sendPartitions(command, target, lease);
       }
       lease.recycle();
     } finally {
       permits.release();
+    }
+  }
+
+  private void sendPartitions(
+      WorkerCommand.PushOutputs command, MergeTarget target, ConnectionPool.Lease lease)
+      throws IOException {
+    Connection connection =
+        lease.sendRequest(new DataRequest.PushShuffle(target.outputId(), command.sourceIndex()));
+    SliceSender sender = new SliceSender(connection);
+    for (int partition = target.firstPartition(); partition < target.endPartition(); partition++) {
+      sender.appendStream(store.openCursor(createFetch(command, target, partition)));
+    }
+    sender.flushPending();
+    if (ChunkStream.readChunkLength(connection) != 0) {
+      throw new IOException(connection.peerName() + " answered a push with data");
     }
   }
 

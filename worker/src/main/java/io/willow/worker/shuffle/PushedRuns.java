@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The runs that one merge has received. They are published only when every source has delivered
- * exactly one complete push, so a failed push leaves the merge unfinished forever. Thread-safe.
+ * The runs that one merge has received. They are published only when every source has delivered one
+ * complete push. Thread-safe.
  */
 final class PushedRuns {
   /** Bounds the time for which a push waits for runs to be combined. */
@@ -17,7 +17,7 @@ final class PushedRuns {
   private final WorkerCommand.StartMerge command;
   private final long shortRunBytes;
   private final Consumer<List<Run>> publisher;
-  private final BitSet claimedSources = new BitSet();
+  private final BitSet receivedSources = new BitSet();
   private final List<Run> shortRuns = new ArrayList<>();
   private final List<Run> longRuns = new ArrayList<>();
   private int finishedSourceCount;
@@ -34,15 +34,16 @@ final class PushedRuns {
     return command.partitionCount();
   }
 
-  /** Returns false if the source is unknown or has pushed before. */
-  synchronized boolean tryClaimSource(int sourceIndex) {
+  /** Like {@link #addRun}, but ignores a repeated push, whose acknowledgement was lost. */
+  synchronized List<Run> addPush(int sourceIndex, Run run) {
     if (sourceIndex < 0
         || sourceIndex >= command.sourceCount()
-        || claimedSources.get(sourceIndex)) {
-      return false;
+        || receivedSources.get(sourceIndex)) {
+      run.free();
+      return List.of();
     }
-    claimedSources.set(sourceIndex);
-    return true;
+    receivedSources.set(sourceIndex);
+    return addRun(run);
   }
 
   /**

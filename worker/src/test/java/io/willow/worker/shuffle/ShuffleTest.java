@@ -358,7 +358,8 @@ class ShuffleTest {
 
     IntStream.range(1, sourceCount).forEach(pushMap);
     pushMap.accept(1);
-    assertThat(((WorkerEvent.MergeEnded) events.take()).error()).isNotNull();
+    pushMap.accept(sourceCount);
+    assertThat(((WorkerEvent.MergeEnded) events.take()).error()).contains("does not exist");
     TaskInput.Merged input = new TaskInput.Merged(target, 3, 5);
     Supplier<List<List<Object>>> mergedReader =
         () -> readInput(input.toShuffle(), input.getLocations(), () -> {});

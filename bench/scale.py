@@ -20,6 +20,9 @@ from willow_cluster import ClusterClient
 from workload import Job, list_jobs
 
 
+REPORT_KEYS = ("seconds", "spilled_bytes", "pause_count", "task_retry_count", "speculative_task_count")
+
+
 def run_workload(cluster: ClusterClient, workload_directory: Path) -> bool:
     """Return whether every job committed. The per-worker counters run from each worker's start."""
     cluster.attach_tables(workload_directory)
@@ -35,7 +38,7 @@ def run_workload(cluster: ClusterClient, workload_directory: Path) -> bool:
         "total_jobs": len(report["jobs"]),
         "committed_jobs": committed_job_count,
         "started_task_count": sum(job["started_task_count"] for job in report["jobs"]),
-        **{key: report[key] for key in ("seconds", "spilled_bytes", "pause_count", "task_retry_count")},
+        **{key: report[key] for key in REPORT_KEYS},
     }
     print(json.dumps(summary), flush=True)
     return bool(committed_job_count == len(report["jobs"]))

@@ -461,7 +461,7 @@ public final class JobDriver {
 
   JobProgress getProgress(boolean includeStages) {
     if (prepared == null) {
-      return new JobProgress(job.id(), 0, getCounters(), waitReason, List.of());
+      return new JobProgress(job.id(), 0, getCounters(), waitReason, List.of(), List.of());
     }
     List<StageStatus> stages =
         includeStages
@@ -472,7 +472,8 @@ public final class JobDriver {
         prepared.graph().getProgress(),
         getCounters(),
         findWaitReason(prepared.execution()),
-        stages);
+        stages,
+        includeStages ? prepared.graph().listBusyWorkerIds() : List.of());
   }
 
   private @Nullable String findWaitReason(JobExecution execution) {

@@ -426,7 +426,10 @@ final class JobExecution {
                   stage,
                   task,
                   false,
-                  worker -> !worker.equals(attempt.worker()) && worker.getSlots().hasIdleCore());
+                  worker ->
+                      !worker.equals(attempt.worker())
+                          && worker.getSlots().hasIdleCore()
+                          && !context.workers().isHostOverloaded(worker));
           if (refusal != null) {
             return;
           }

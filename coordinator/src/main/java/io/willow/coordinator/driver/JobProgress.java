@@ -5,10 +5,15 @@ import io.willow.coordinator.state.JobOutcome;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A driver's volatile knowledge of its job. {@code stages} is empty unless it was requested. */
+/**
+ * A driver's volatile knowledge of its job. Both lists are empty unless stages were requested.
+ *
+ * @param busyWorkerIds the workers that have unfinished attempts
+ */
 public record JobProgress(
     long jobId,
     double fraction,
     JobOutcome.Counters counters,
     @Nullable String waitReason,
-    List<StageStatus> stages) {}
+    List<StageStatus> stages,
+    List<String> busyWorkerIds) {}

@@ -160,6 +160,15 @@ final class StageGraph {
     return profiles;
   }
 
+  List<String> listBusyWorkerIds() {
+    return stages.values().stream()
+        .flatMap(stage -> stage.getTasks().stream())
+        .flatMap(task -> task.attempts.stream())
+        .map(attempt -> attempt.worker().getId())
+        .distinct()
+        .toList();
+  }
+
   double getProgress() {
     return stages.values().stream()
         .mapToDouble(

@@ -248,14 +248,13 @@ public final class WorkerRegistry {
     List<WorkerSession> overdue =
         available.stream().filter(worker -> worker.monitor.isOverdue(nowMillis)).toList();
     // When most workers are late at once, shared overload is likelier than independent failures.
-    boolean isWidespread = overdue.size() * 2 > available.size() || areHostsOverloaded(available);
+    boolean isWidespread = overdue.size() * 2 > available.size() || areManyWorkersLate(available);
     overloadReportMillisByHost
         .values()
         .removeIf(millis -> nowMillis - millis > OVERLOAD_REPORT_TTL_MILLIS);
     boolean hasNewSuspects = false;
     for (WorkerSession worker : overdue) {
-      boolean mayBeOverloaded =
-          isWidespread || overloadReportMillisByHost.containsKey(worker.getInfo().address().host());
+      boolean mayBeOverloaded = isWidespread || isHostOverloaded(worker);
       long silenceMillis = worker.monitor.getSilenceMillis(nowMillis);
       if (!mayBeOverloaded || silenceMillis > HeartbeatMonitor.MAX_TIMEOUT_MILLIS) {
         hasNewSuspects = true;
@@ -272,7 +271,12 @@ public final class WorkerRegistry {
     }
   }
 
-  private static boolean areHostsOverloaded(List<WorkerSession> available) {
+  /** Returns whether a worker on the host of {@code worker} recently reported a long run queue. */
+  public boolean isHostOverloaded(WorkerSession worker) {
+    return overloadReportMillisByHost.containsKey(worker.getInfo().address().host());
+  }
+
+  private static boolean areManyWorkersLate(List<WorkerSession> available) {
     long lateCount = available.stream().filter(worker -> worker.monitor.wasRecentlyLate()).count();
     return lateCount >= Math.max(MIN_OVERLOADED_WORKERS, available.size() / 10);
   }

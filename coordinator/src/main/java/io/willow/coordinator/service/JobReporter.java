@@ -101,7 +101,7 @@ final class JobReporter {
         access.call(control -> createStatus(control, job, progress)),
         job.spec().describeStatement(),
         job.spec().inputs(),
-        progress == null ? List.of() : inspector.addWaitReasons(job.id(), progress.stages()));
+        progress == null ? List.of() : inspector.addWaitReasons(progress));
   }
 
   static Job findJob(JobTable jobs, String idOrName) {

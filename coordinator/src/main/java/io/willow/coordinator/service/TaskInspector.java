@@ -1,6 +1,7 @@
 package io.willow.coordinator.service;
 
 import io.willow.api.StageStatus;
+import io.willow.coordinator.driver.JobProgress;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.memory.TaskState;
 import io.willow.rpc.control.WorkerCommand;
@@ -35,18 +36,22 @@ public final class TaskInspector {
     this.access = access;
   }
 
-  List<StageStatus> addWaitReasons(long jobId, List<StageStatus> stages) {
-    if (stages.stream().allMatch(stage -> stage.runningTaskCount() == 0)) {
+  List<StageStatus> addWaitReasons(JobProgress progress) {
+    List<StageStatus> stages = progress.stages();
+    if (progress.busyWorkerIds().isEmpty()) {
       return stages;
     }
-    Inspection inspection = new Inspection(jobId);
+    Inspection inspection = new Inspection(progress.jobId());
     long requestId =
         access.call(
             control -> {
               inspections.put(++lastRequestId, inspection);
-              for (WorkerSession worker : control.getContext().workers().listAvailable()) {
-                worker.send(new WorkerCommand.ListTasks(lastRequestId));
-                inspection.pendingWorkerCount++;
+              for (String workerId : progress.busyWorkerIds()) {
+                WorkerSession worker = control.getContext().workers().findAvailable(workerId);
+                if (worker != null) {
+                  worker.send(new WorkerCommand.ListTasks(lastRequestId));
+                  inspection.pendingWorkerCount++;
+                }
               }
               return lastRequestId;
             });

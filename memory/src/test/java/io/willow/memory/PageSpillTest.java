@@ -89,6 +89,26 @@ class PageSpillTest extends ManagerTestBase {
   }
 
   @Test
+  void unreadablePageDoesNotFailOtherPagesOfItsBatch() throws IOException {
+    start(newConfig());
+    addPages(2 * POOL_PAGE_COUNT);
+    // Ends write-back, which would extend the file again.
+    pages.subList(POOL_PAGE_COUNT, pages.size()).forEach(filled -> filled.page().free());
+    FilledPage intact;
+    try (RandomAccessFile file =
+        new RandomAccessFile(directory.resolve("pages.spill").toFile(), "rw")) {
+      intact = pages.get(file.read());
+      file.setLength(PAGE_BYTES);
+    }
+    Page truncated = pages.get(POOL_PAGE_COUNT / 3).page();
+    Page.prefetchAll(List.of(truncated, intact.page()));
+    waitUntil(intact.page()::isResident);
+    intact.verify(reservation);
+    assertThatThrownBy(() -> reservation.pinReadOnly(truncated))
+        .isInstanceOf(PageLostException.class);
+  }
+
+  @Test
   void gatherPageFailsAfterItsSourceIsFreed() {
     start(newConfig());
     addPages(2 * POOL_PAGE_COUNT);

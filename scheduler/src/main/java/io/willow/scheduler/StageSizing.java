@@ -12,7 +12,7 @@ public final class StageSizing {
   private static final int MAX_PARTITION_COUNT = 4_096;
 
   /** Each partition shortens the blocks that a map task encodes from its buffer. */
-  private static final int MAX_SPARE_PARTITION_COUNT = 128;
+  private static final int MAX_SPARE_PARTITION_COUNT = 512;
 
   private static final int MAX_SCAN_TASK_COUNT = 20_000;
   private static final long MIN_TASK_BYTES = 4L << 20;

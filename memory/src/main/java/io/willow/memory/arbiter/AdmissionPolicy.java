@@ -74,7 +74,11 @@ final class AdmissionPolicy {
   }
 
   private double sumHeapShares() {
-    return tasks.getAdmittedTasks().stream().mapToDouble(task -> task.spec.heapShare()).sum();
+    double total = 0;
+    for (ScheduledTask task : tasks.getAdmittedTasks()) {
+      total += task.spec.heapShare();
+    }
+    return total;
   }
 
   /** Spilling is cheaper than an idle core, but further tasks start only if they cause none. */

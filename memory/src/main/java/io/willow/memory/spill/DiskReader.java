@@ -14,8 +14,8 @@ final class DiskReader {
   /** A batch completes as a whole, so a larger one would delay its first page. */
   private static final int MAX_BATCH_BYTES = 512 << 10;
 
-  /** A read and the address of its stored bytes, which is not its page if they are compressed. */
-  private record StagedRead(DiskRead read, long storedAddress) {}
+  /** A read and its transfers, which go to a buffer instead of its page if it is compressed. */
+  private record StagedRead(DiskRead read, List<SpillFile.Transfer> transfers) {}
 
   private final SpillFile file;
   private final int bufferBytes;
@@ -37,36 +37,47 @@ final class DiskReader {
 
   /** Performs one batch of reads, and returns false if the queue was empty. */
   boolean readBatch(long bufferAddress) {
-    List<SpillFile.Transfer> transfers = new ArrayList<>();
-    List<StagedRead> batch = takeBatch(bufferAddress, transfers);
-    if (batch.isEmpty()) {
-      return false;
+    List<StagedRead> batch = takeBatch(bufferAddress);
+    if (!batch.isEmpty()) {
+      performReads(batch);
     }
+    return !batch.isEmpty();
+  }
+
+  private void performReads(List<StagedRead> batch) {
+    List<SpillFile.Transfer> transfers = new ArrayList<>();
+    batch.forEach(staged -> transfers.addAll(staged.transfers));
     try {
       file.readExtents(transfers);
     } catch (IOException | RuntimeException e) {
-      batch.forEach(staged -> staged.read.callback().finishRead(e));
-      return true;
-    }
-    for (StagedRead staged : batch) {
-      Throwable failure = null;
-      try {
-        if (staged.read instanceof DiskRead.WholePage page) {
-          decodePage(page, staged.storedAddress);
-        }
-      } catch (IOException | RuntimeException e) {
-        failure = e;
+      if (batch.size() == 1) {
+        batch.getFirst().read.callback().finishRead(e);
+      } else {
+        // One unreadable extent must not lose the other pages of its batch.
+        batch.forEach(staged -> performReads(List.of(staged)));
       }
-      staged.read.callback().finishRead(failure);
+      return;
     }
-    return true;
+    batch.forEach(this::completeRead);
   }
 
-  /** Dequeues reads of one urgency, and adds their extents to {@code transfers}. */
-  private synchronized List<StagedRead> takeBatch(
-      long bufferAddress, List<SpillFile.Transfer> transfers) {
+  private void completeRead(StagedRead staged) {
+    Throwable failure = null;
+    try {
+      if (staged.read instanceof DiskRead.WholePage page) {
+        decodePage(page, staged.transfers.getFirst().address());
+      }
+    } catch (IOException | RuntimeException e) {
+      failure = e;
+    }
+    staged.read.callback().finishRead(failure);
+  }
+
+  /** Dequeues reads of one urgency. */
+  private synchronized List<StagedRead> takeBatch(long bufferAddress) {
     ArrayDeque<DiskRead> queue = urgentReads.isEmpty() ? prefetches : urgentReads;
     List<StagedRead> batch = new ArrayList<>();
+    int extentCount = 0;
     long batchBytes = 0;
     long bufferedBytes = 0;
     while (!queue.isEmpty() && batchBytes < MAX_BATCH_BYTES) {
@@ -79,10 +90,12 @@ final class DiskReader {
       }
       if (!batch.isEmpty()
           && (bufferedBytes > bufferBytes
-              || transfers.size() + extents.size() > AsyncReadContext.MAX_READ_COUNT)) {
+              || extentCount + extents.size() > AsyncReadContext.MAX_READ_COUNT)) {
         break;
       }
-      batch.add(new StagedRead(queue.remove(), address));
+      List<SpillFile.Transfer> transfers = new ArrayList<>(extents.size());
+      batch.add(new StagedRead(queue.remove(), transfers));
+      extentCount += extents.size();
       for (Extent extent : extents) {
         transfers.add(new SpillFile.Transfer(extent, address));
         address += extent.bytes();

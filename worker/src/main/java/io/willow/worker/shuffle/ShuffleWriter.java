@@ -23,7 +23,7 @@ public final class ShuffleWriter implements OutputWriter {
   private static final long BUFFER_BYTES_PER_PARTITION = 6 << 10;
 
   /** Reading a segment of this size costs little more than its bytes. */
-  private static final long TARGET_SEGMENT_BYTES = 32 << 10;
+  private static final long TARGET_SEGMENT_BYTES = 64 << 10;
 
   private static final long MAX_RUN_BYTES = 32 << 20;
 

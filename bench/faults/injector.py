@@ -110,7 +110,7 @@ class FaultInjector:
             kind = remaining_kinds.pop()
             if kind in DISK_FAULTS:
                 self.wait_for_repair()
-            if self.history.list_events("error"):
+            if self.history.list_events("error") and not min_seconds:
                 break
             fault = self.draw_fault(kind, interval_seconds)
             self.threads.append(self.history.start_thread(partial(self.apply_fault, fault)))

@@ -15,7 +15,7 @@ from functools import partial
 from itertools import accumulate
 
 from faults.history import Event, History
-from faults.rest_client import RestClient
+from faults.rest_client import RefusedError, RestClient
 
 WRITER_COUNT = 3
 REPLACE_INTERVAL = 4
@@ -56,6 +56,21 @@ class Ledger:
         if job["state"] != "committed":
             raise RuntimeError(f"run {request_id} did not commit: {job}")
 
+    def repeat_version(self, writer: int, version: int) -> None:
+        """A run that has left the job history, even during this call, must be refused as already finished."""
+        try:
+            self.submit_version(writer, version)
+        except RefusedError:
+            if not self.is_refused_as_expired(writer, version):
+                raise
+
+    def is_refused_as_expired(self, writer: int, version: int) -> bool:
+        try:
+            self.submit_version(writer, version)
+        except RefusedError as error:
+            return "has already finished, and its report has expired" in str(error)
+        return False
+
     def run_writer(self, writer: int, generator: random.Random) -> None:
         version = 0
         while not self.stop_event.wait(generator.uniform(0, 0.5)):
@@ -63,7 +78,7 @@ class Ledger:
             start_time = time.time()
             # A concurrent request repeats the id of this version or of any earlier one.
             repeated_version = generator.choice([version, generator.randint(1, version)])
-            repetition = self.history.start_thread(partial(self.submit_version, writer, repeated_version))
+            repetition = self.history.start_thread(partial(self.repeat_version, writer, repeated_version))
             self.submit_version(writer, version)
             self.history.record_event("write", start_time=start_time, writer=writer, version=version)
             repetition.join()

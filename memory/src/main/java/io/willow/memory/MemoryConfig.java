@@ -67,15 +67,16 @@ public record MemoryConfig(
     requirePositive("usefulShareBytes", usefulShareBytes);
     requirePageSize("pageBytes", pageBytes);
     requirePageSize("scratchBytes", scratchBytes);
-    if (processLimit != null && processLimit.minPoolBytes() > poolBytes) {
+    if (processLimit != null && processLimit.guaranteedPoolBytes() > poolBytes) {
       throw new IllegalArgumentException(
-          "minPoolBytes=%d exceeds poolBytes=%d".formatted(processLimit.minPoolBytes(), poolBytes));
+          "guaranteedPoolBytes=%d exceeds poolBytes=%d"
+              .formatted(processLimit.guaranteedPoolBytes(), poolBytes));
     }
   }
 
-  /** Returns the size below which the pool never shrinks. */
-  public long getMinPoolBytes() {
-    return processLimit == null ? poolBytes : processLimit.minPoolBytes();
+  /** Returns the part of the pool that minimum reservations can count on. */
+  public long getGuaranteedPoolBytes() {
+    return processLimit == null ? poolBytes : processLimit.guaranteedPoolBytes();
   }
 
   public static Builder builder(long poolBytes, Path spillDirectory) {

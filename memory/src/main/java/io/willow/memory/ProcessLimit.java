@@ -5,6 +5,7 @@ package io.willow.memory;
  *
  * @param limitBytes the limit on the pool plus the JVM's heap, code, stacks and native allocations
  * @param slackBytes stays unused, for what the JVM can allocate before the pool has shrunk
- * @param minPoolBytes the pool never shrinks below this size, and every task's minimum must fit it
+ * @param guaranteedPoolBytes the part of the pool that a lone task's minimum may take, however
+ *     large the JVM is. The pool is otherwise free to shrink to half of this
  */
-public record ProcessLimit(long limitBytes, long slackBytes, long minPoolBytes) {}
+public record ProcessLimit(long limitBytes, long slackBytes, long guaranteedPoolBytes) {}

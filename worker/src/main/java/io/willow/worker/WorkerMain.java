@@ -36,7 +36,7 @@ public final class WorkerMain {
             new ProcessLimit(
                 config.getLong("worker.memory.bytes"),
                 config.getLong("worker.memory.slack-bytes", 0),
-                Math.min(poolBytes, config.getLong("worker.pool.min-bytes", poolBytes))))
+                Math.min(poolBytes, config.getLong("worker.pool.guaranteed-bytes", poolBytes))))
         .cores(cores)
         .usefulShareBytes(USEFUL_SHARE_BYTES)
         .taskSlots(

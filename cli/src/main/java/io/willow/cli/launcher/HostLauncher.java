@@ -233,7 +233,8 @@ public final class HostLauncher {
     Properties configuration = createConfiguration(id, port);
     configuration.setProperty("worker.memory.bytes", Long.toString(settings.workerMemoryBytes()));
     configuration.putIfAbsent("worker.pool.bytes", Long.toString(options.getPoolBytes()));
-    configuration.putIfAbsent("worker.pool.min-bytes", Long.toString(options.getMinPoolBytes()));
+    configuration.putIfAbsent(
+        "worker.pool.guaranteed-bytes", Long.toString(options.getGuaranteedPoolBytes()));
     configuration.putIfAbsent("worker.memory.slack-bytes", Long.toString(options.getSlackBytes()));
     configuration.setProperty("worker.cores", Integer.toString(settings.workerCores()));
     if (settings.taskSlots() > 0) {

@@ -43,8 +43,8 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
     return getUnreservedBytes() + (isSmall() ? 24 * MEGABYTE : 0);
   }
 
-  /** Returns the size below which the pool never shrinks. */
-  public long getMinPoolBytes() {
+  /** Returns the part of the pool that minimum reservations can count on. */
+  public long getGuaranteedPoolBytes() {
     return isSmall() ? getUnreservedBytes() : getPoolBytes() / 8 * 7;
   }
 
@@ -97,7 +97,8 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
 
         // Compiled code grows with the variety of queries, and must stay within the slack. Its own
         // segment keeps a full cache from failing the creation of adapters.
-        "-XX:ReservedCodeCacheSize=" + (limitBytes < 512 * MEGABYTE && !usesTls ? "32m" : "48m"),
+        "-XX:ReservedCodeCacheSize="
+            + (limitBytes >= 512 * MEGABYTE ? "48m" : usesTls ? "36m" : "32m"),
         "-XX:+SegmentedCodeCache",
         "-XX:CICompilerCount=" + getCompilerThreadCount(),
         // Per-row loops reach these thresholds within milliseconds. Per-batch code mostly does not,

@@ -26,7 +26,7 @@ record PoolLayout(
     long poolBytes = config.poolBytes();
     int regionCount =
         Math.clamp(
-            config.getMinPoolBytes() / 4 / config.scratchBytes(),
+            config.getGuaranteedPoolBytes() / 4 / config.scratchBytes(),
             config.cores() + 1,
             2 * config.cores() + 1);
     SpillBuffers buffers = SpillBuffers.forPool(poolBytes);
@@ -35,10 +35,11 @@ record PoolLayout(
             + config.spill().directories().size() * buffers.getBytesPerDisk();
     long writeBackBytes = Math.min(poolBytes / 16, MAX_WRITE_BACK_BYTES);
     long grantableBytes = poolBytes - fixedBytes - writeBackBytes;
-    if (fixedBytes + writeBackBytes >= config.getMinPoolBytes()) {
+    if (fixedBytes + writeBackBytes >= config.getGuaranteedPoolBytes()) {
       throw new IllegalArgumentException(
           "poolBytes=%d does not cover %d bytes of scratch and spill buffers for cores=%d; enlarge the pool or use fewer cores"
-              .formatted(config.getMinPoolBytes(), fixedBytes + writeBackBytes, config.cores()));
+              .formatted(
+                  config.getGuaranteedPoolBytes(), fixedBytes + writeBackBytes, config.cores()));
     }
     return new PoolLayout(regionCount, buffers, fixedBytes, writeBackBytes, grantableBytes);
   }

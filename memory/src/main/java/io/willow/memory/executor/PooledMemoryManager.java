@@ -137,9 +137,9 @@ public final class PooledMemoryManager implements MemoryManager {
     return schedulerLock.call(this::getMaxMinimumBytes);
   }
 
-  /** A minimum is never revoked, so it must fit the pool at its smallest. */
+  /** A minimum is never revoked, so it must fit the guaranteed part of the pool. */
   private long getMaxMinimumBytes(TaskScheduler scheduler) {
-    return scheduler.getMaxMinimumBytes() - (config.poolBytes() - config.getMinPoolBytes());
+    return scheduler.getMaxMinimumBytes() - (config.poolBytes() - config.getGuaranteedPoolBytes());
   }
 
   @Override

@@ -14,24 +14,25 @@ final class ResidentSizeController {
   private final long maxPoolBytes;
   private long poolBytes;
   private long windowStartNanos;
-  private long windowMinPoolBytes;
+  private long windowLowestBytes;
 
   ResidentSizeController(ProcessLimit limit, long maxPoolBytes, long nowNanos) {
     this.limit = limit;
     this.maxPoolBytes = maxPoolBytes;
     this.poolBytes = maxPoolBytes;
     this.windowStartNanos = nowNanos;
-    this.windowMinPoolBytes = maxPoolBytes;
+    this.windowLowestBytes = maxPoolBytes;
   }
 
   /** Returns the pool size, given that {@code overheadBytes} outside the pool are resident. */
   long updatePoolBytes(long overheadBytes, long nowNanos) {
     long availableBytes = (limit.limitBytes() - limit.slackBytes() - overheadBytes) & -STEP_BYTES;
-    windowMinPoolBytes = Math.clamp(availableBytes, limit.minPoolBytes(), windowMinPoolBytes);
-    if (windowMinPoolBytes < poolBytes || nowNanos - windowStartNanos >= GROWTH_DELAY_NANOS) {
-      poolBytes = windowMinPoolBytes;
+    windowLowestBytes =
+        Math.clamp(availableBytes, limit.guaranteedPoolBytes() / 2, windowLowestBytes);
+    if (windowLowestBytes < poolBytes || nowNanos - windowStartNanos >= GROWTH_DELAY_NANOS) {
+      poolBytes = windowLowestBytes;
       windowStartNanos = nowNanos;
-      windowMinPoolBytes = maxPoolBytes;
+      windowLowestBytes = maxPoolBytes;
     }
     return poolBytes;
   }

@@ -37,8 +37,8 @@ class ProcessLimitTest {
             new ProcessLimit(256 * MEGABYTE, 24 * MEGABYTE, 90 * MEGABYTE), 128 * MEGABYTE, 0);
     assertThat(controller.updatePoolBytes(80 * MEGABYTE, 1)).isEqualTo(128 * MEGABYTE);
     assertThat(controller.updatePoolBytes(121 * MEGABYTE, 2)).isEqualTo(110 * MEGABYTE);
-    assertThat(controller.updatePoolBytes(200 * MEGABYTE, 3)).isEqualTo(90 * MEGABYTE);
-    assertThat(controller.updatePoolBytes(112 * MEGABYTE, 4)).isEqualTo(90 * MEGABYTE);
+    assertThat(controller.updatePoolBytes(200 * MEGABYTE, 3)).isEqualTo(45 * MEGABYTE);
+    assertThat(controller.updatePoolBytes(112 * MEGABYTE, 4)).isEqualTo(45 * MEGABYTE);
     assertThat(controller.updatePoolBytes(80 * MEGABYTE, 2 * SECOND_NANOS))
         .isEqualTo(120 * MEGABYTE);
     assertThat(controller.updatePoolBytes(80 * MEGABYTE, 3 * SECOND_NANOS))
@@ -74,19 +74,19 @@ class ProcessLimitTest {
   }
 
   @Test
-  void processAboveItsLimitGrantsOnlyTheSmallestPool() throws InterruptedException {
+  void processAboveItsLimitGrantsLittleButAdmitsTheLargestMinimum() throws InterruptedException {
     MemoryConfig config =
         MemoryConfig.builder(64 * MEGABYTE, directory)
             .cores(1)
-            .processLimit(new ProcessLimit(MEGABYTE, 0, 16 * MEGABYTE))
+            .processLimit(new ProcessLimit(MEGABYTE, 0, 32 * MEGABYTE))
             .build();
     try (MemoryManager manager = MemoryManager.create(config)) {
       while (isGrantable(manager, 16 * MEGABYTE)) {
         Thread.sleep(1);
       }
-      assertThat(isGrantable(manager, 4 * MEGABYTE)).isTrue();
+      assertThat(isGrantable(manager, MEGABYTE)).isTrue();
       long maxBytes = manager.getMaxMinimumBytes();
-      assertThat(maxBytes).isBetween(8 * MEGABYTE, 16 * MEGABYTE);
+      assertThat(maxBytes).isBetween(16 * MEGABYTE, 32 * MEGABYTE);
       assertThat(manager.submit(TaskSpec.of("largest", maxBytes), _ -> 1).result().join()).isOne();
       assertThatThrownBy(() -> manager.submit(TaskSpec.of("too large", maxBytes + 1), _ -> 1))
           .isInstanceOf(AdmissionRefusedException.class);

@@ -84,3 +84,9 @@ SELECT click_id, sum(price) OVER () AS a, max(duration + 1) OVER (PARTITION BY d
 SELECT duration > 300 AS k, median(price) AS a, quantile_disc(price, 0.75) FILTER (WHERE duration > 100) AS b,
   quantile_cont(price, 0) AS c, avg(click_id) AS d, avg(duration) AS e
   FROM (SELECT click_id, duration, CAST(device.screen.width AS DOUBLE) AS price FROM clicks) GROUP BY 1;
+-- plan: Union
+SELECT a.tier, count(*) AS n FROM (SELECT * FROM accounts WHERE email < '04') a JOIN (SELECT * FROM accounts WHERE email < '08') b
+  ON a.account_id < b.account_id + b.zone_id * 9 AND b.account_id <= a.account_id + a.zone_id - 5 GROUP BY a.tier;
+-- plan: row_id
+SELECT count(DISTINCT u) AS a, round(avg(r), 1) AS b, count(*) FILTER (WHERE r = s) AS c
+  FROM (SELECT uuid() AS u, random() AS r, random() AS s FROM clicks WHERE duration > 50);

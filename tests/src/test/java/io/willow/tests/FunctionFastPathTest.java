@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
-/** Compares the byte-level paths of JSON and date functions with the libraries that they bypass. */
+/**
+ * Compares the byte-level paths of JSON, date and split functions with the libraries that they
+ * bypass.
+ */
 class FunctionFastPathTest {
   /** Replaces, inserts or deletes one character of {@code text}, in every possible way. */
   private static final String MUTANTS =
@@ -40,6 +43,14 @@ class FunctionFastPathTest {
         "date_format(try_to_timestamp(s, 'yyyy-MM-dd HH:mm:ss'), 'yyyyMMdd HH:00:ss')",
         "date_format(try_to_timestamp(s, 'yyyy-MM-dd HH:mm:ss[]'), 'yyyyMMdd HH:00:ss[]')",
         "(" + MUTANTS.formatted("0004-02-29 20:50:50", "0123469+-: T") + ")");
+  }
+
+  @Test
+  void literalSplitAgreesWithRegularExpression() {
+    assertSameResults(
+        "IF(s LIKE 'x%', NULL, split(s, '::', 4) || split(s, r'\\|'))",
+        "IF(s LIKE 'x%', NULL, split(s, '(::)', 4) || split(s, '[|]'))",
+        "(" + MUTANTS.formatted("::a:::é|b::long text::", ":|x") + ")");
   }
 
   private void assertSameResults(String fast, String reference, String table) {

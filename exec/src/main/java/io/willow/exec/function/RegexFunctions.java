@@ -4,6 +4,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.StringView;
 import io.willow.memory.NativeMemory;
+import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
 import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ final class RegexFunctions {
                           : 0));
       case REGEXP_COUNT -> withMatcher(RegexFunctions::countMatches);
       case REGEXP_REPLACE -> withMatcher(RegexFunctions::replaceAll);
-      case SPLIT -> withMatcher(RegexFunctions::split);
+      case SPLIT -> createSplit();
       case STR_TO_MAP -> {
         ParsedArgument<Regex> entryDelimiter =
             new ParsedArgument<>(1, ",", RegexFunctions::compile);
@@ -137,6 +138,42 @@ final class RegexFunctions {
 
   private static int readDigit(long position, long end) {
     return position < end ? Character.digit(NativeMemory.getByte(position) & 0xFF, 10) : -1;
+  }
+
+  /** Most delimiters are plain text, which a byte search finds several times as fast. */
+  private static RowFunction createSplit() {
+    RowFunction splitByPattern = withMatcher(RegexFunctions::split);
+    ParsedArgument<byte[]> literal = new ParsedArgument<>(1, RegexFunctions::toLiteral);
+    return call -> {
+      byte[] delimiter = literal.get(call);
+      if (delimiter.length == 0) {
+        splitByPattern.compute(call);
+      } else {
+        splitByLiteral(call, delimiter);
+      }
+    };
+  }
+
+  /** Returns the only text that {@code pattern} matches, or nothing if that is not obvious. */
+  private static byte[] toLiteral(String pattern) {
+    return (pattern.matches("[\\w \t,;:/=&#@~-]++")
+            ? pattern
+            : pattern.matches("\\\\\\p{Punct}") ? pattern.substring(1) : "")
+        .getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static void splitByLiteral(Invocation call, byte[] delimiter) {
+    int offset = 0;
+    for (int partCount = 1; partCount != call.getInt(2, -1); partCount++) {
+      int end = Utf8.indexOf(call.data(0), call.length(0), offset, delimiter);
+      if (end < 0) {
+        break;
+      }
+      writeElement(call, offset, end);
+      offset = end + delimiter.length;
+    }
+    writeElement(call, offset, call.length(0));
+    call.setWritten();
   }
 
   private static void split(Invocation call, Utf8Matcher matcher) {

@@ -9,6 +9,7 @@ import io.willow.format.ColumnStatistics;
 import io.willow.format.HivePartitions;
 import io.willow.format.TypeMerger;
 import io.willow.plan.DataFile;
+import io.willow.plan.MetadataColumns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,8 @@ public record ColumnMapping(List<Source> sources) {
       ColumnNode node = findNode(nodes, column.name());
       if (partitionValue != null) {
         sources.add(new Source(null, HivePartitions.parseValue(column, partitionValue)));
+      } else if (node == null && column.equals(MetadataColumns.FILE_NAME)) {
+        sources.add(new Source(null, file.location()));
       } else if (node == null || node.isAlwaysNull()) {
         sources.add(new Source(null, null));
       } else if (column.type().equals(TypeMerger.mergeTypes(column.type(), node.type()))) {

@@ -17,6 +17,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
+import io.willow.plan.MetadataColumns;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
@@ -220,11 +221,9 @@ final class ExpressionBinder {
     }
     if (SubqueryBinder.hasSubqueryOperand(call) || call.isA(SqlKind.QUERY)) {
       SubqueryBinder subqueries = new SubqueryBinder(this);
-      Expression value =
-          call.isA(SqlKind.QUERY) ? subqueries.bindScalar(call) : subqueries.bindPredicate(call);
-      // An alias or a position in GROUP BY leads to the same subquery again.
-      boundValues.put(call, value);
-      return value;
+      return rememberValue(
+          call,
+          call.isA(SqlKind.QUERY) ? subqueries.bindScalar(call) : subqueries.bindPredicate(call));
     }
     if (call.getKind() == SqlKind.OVER) {
       if (windowBinder == null) {
@@ -257,7 +256,10 @@ final class ExpressionBinder {
       return NestedValues.bindNamedFields(call, this);
     }
     if (Set.of("rand", "random", "uuid", "monotonically_increasing_id").contains(name)) {
-      return RandomFunctions.bindCall(call, this);
+      return rememberValue(call, RandomFunctions.bindCall(call, this));
+    }
+    if (name.equals("input_file_name")) {
+      return rememberValue(call, ScanMetadata.bindColumn(MetadataColumns.FILE_NAME, this));
     }
     List<Expression> arguments = bindArguments(call.getOperandList());
     if (FunctionMacros.findMacro(name, arguments.size()) instanceof FunctionMacros.Macro macro) {
@@ -266,6 +268,14 @@ final class ExpressionBinder {
     return grouping != null && (name.equals("grouping") || name.equals("grouping_id"))
         ? grouping.createGroupingId(arguments)
         : FunctionCalls.createFunctionCall(name, arguments, environment.context().getStartTime());
+  }
+
+  /**
+   * An alias, or a position in GROUP BY, can lead to a call that has extended the relation before.
+   */
+  private Expression rememberValue(SqlCall call, Expression value) {
+    setBoundValue(call, value);
+    return value;
   }
 
   /** Binds the operands of a function, among which a star stands for its columns. */

@@ -6,6 +6,7 @@ import static io.willow.sql.logical.Expressions.createLong;
 import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.MetadataColumns;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
@@ -15,8 +16,8 @@ import org.apache.calcite.sql.SqlCall;
 
 /**
  * Binds {@code rand} and {@code uuid}. A rerun task must reproduce their values in any row order,
- * so they hash a seed, the row's content and its number among identical rows. {@code
- * monotonically_increasing_id} numbers all rows.
+ * so they hash a seed and either the row's position in its file, or its content and its number
+ * among identical rows. {@code monotonically_increasing_id} numbers all rows.
  */
 final class RandomFunctions {
   private RandomFunctions() {}
@@ -33,6 +34,15 @@ final class RandomFunctions {
             : (environment.context().getStartTime().toEpochMilli() << 22)
                 + environment.source().getFirstToken(call).offset();
     Relation input = binder.getRelation();
+    ScalarFunction function = isUuid ? ScalarFunction.SEEDED_UUID : ScalarFunction.SEEDED_RANDOM;
+    // A row's position is fixed for one job, but a given seed must also survive a rewritten table.
+    if (!isRowId && call.operandCount() == 0 && ScanMetadata.isAvailable(input)) {
+      return createCall(
+          function,
+          createLong(seed),
+          ScanMetadata.bindColumn(MetadataColumns.FILE_NAME, binder),
+          ScanMetadata.bindColumn(MetadataColumns.ROW_ID, binder));
+    }
     ColumnReference copyNumber = environment.allocator().createColumn(DataType.BIGINT);
     // Ordering by all columns gives each reader of a view the same ids, whichever columns it reads.
     List<SortKey> order =
@@ -44,7 +54,6 @@ final class RandomFunctions {
       return Arithmetic.createOperation(ScalarFunction.SUBTRACT, copyNumber, createLong(1));
     }
     return createCall(
-        isUuid ? ScalarFunction.SEEDED_UUID : ScalarFunction.SEEDED_RANDOM,
-        Lists.<Expression>concat(List.of(createLong(seed), copyNumber), input.columns()));
+        function, Lists.<Expression>concat(List.of(createLong(seed), copyNumber), input.columns()));
   }
 }

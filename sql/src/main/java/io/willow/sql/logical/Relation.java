@@ -2,6 +2,8 @@ package io.willow.sql.logical;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
@@ -86,6 +88,20 @@ public sealed interface Relation {
   /** {@code columns} correspond to the fields of the table's schema. */
   record Scan(String name, CatalogEntry.Table table, List<ColumnReference> columns)
       implements Relation {
+    /** Adds a struct field or a metadata column. */
+    public Scan withColumn(Field field, ColumnReference column) {
+      Schema schema = new Schema(Lists.concat(table.schema().fields(), List.of(field)));
+      return new Scan(
+          name,
+          new CatalogEntry.Table(
+              schema,
+              table.partitionColumns(),
+              table.rowCount(),
+              table.sizeBytes(),
+              table.isColumnar()),
+          Lists.concat(columns, List.of(column)));
+    }
+
     public PlanNode.Scan toPlanNode(
         List<ColumnReference> outputs, List<Expression> conjuncts, boolean sampled) {
       List<ColumnReference> layout =

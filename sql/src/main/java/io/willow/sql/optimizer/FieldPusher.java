@@ -4,20 +4,17 @@ import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.substitute;
 
 import io.willow.columnar.Field;
-import io.willow.columnar.Schema;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
-import io.willow.sql.CatalogEntry;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -105,32 +102,19 @@ final class FieldPusher {
   }
 
   private Relation addFields(Relation.Scan scan) {
-    CatalogEntry.Table table = scan.table();
-    List<Field> schema = new ArrayList<>(table.schema().fields());
-    List<ColumnReference> columns = new ArrayList<>(scan.columns());
+    Relation.Scan extended = scan;
     for (ColumnReference column : scan.columns()) {
-      fieldsByColumn
-          .getOrDefault(column, Map.of())
-          .forEach(
-              (access, field) -> {
-                List<String> path = listPath(access, scan);
-                String name = String.join(".", path);
-                if (path.stream().noneMatch(part -> part.contains("."))
-                    && table.schema().indexOf(name) < 0) {
-                  schema.add(new Field(name, field.type()));
-                  columns.add(field);
-                }
-              });
+      for (Map.Entry<Expression, ColumnReference> access :
+          fieldsByColumn.getOrDefault(column, Map.of()).entrySet()) {
+        List<String> path = listPath(access.getKey(), scan);
+        Field field = new Field(String.join(".", path), access.getValue().type());
+        if (path.stream().noneMatch(part -> part.contains("."))
+            && extended.table().schema().indexOf(field.name()) < 0) {
+          extended = extended.withColumn(field, access.getValue());
+        }
+      }
     }
-    return new Relation.Scan(
-        scan.name(),
-        new CatalogEntry.Table(
-            new Schema(schema),
-            table.partitionColumns(),
-            table.rowCount(),
-            table.sizeBytes(),
-            true),
-        columns);
+    return extended;
   }
 
   private static List<String> listPath(Expression access, Relation.Scan scan) {

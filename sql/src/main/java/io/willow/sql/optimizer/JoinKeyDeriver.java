@@ -64,7 +64,12 @@ record JoinKeyDeriver(ColumnAllocator allocator, Estimator estimator) {
             join, alternatives, Lists.filter(join.conjuncts(), other -> !other.equals(conjunct)));
       }
     }
-    return RangeCondition.find(join).map(range -> range.joinByBins(allocator)).orElse(null);
+    List<RangeCondition> ranges =
+        RangeCondition.find(join).map(List::of).orElseGet(() -> RangeCondition.splitOverlap(join));
+    List<Relation> branches = Lists.map(ranges, range -> range.joinByBins(allocator));
+    return branches.isEmpty()
+        ? null
+        : branches.size() == 1 ? branches.getFirst() : new Relation.Union(branches, join.columns());
   }
 
   /** Each pair of rows comes from the first alternative that it satisfies. */

@@ -4,6 +4,7 @@ import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createInteger;
 import static io.willow.sql.logical.Expressions.createLong;
+import static io.willow.sql.logical.Expressions.readsOnly;
 
 import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Join conditions that put a point of one input between two bounds of the other.
@@ -66,6 +68,39 @@ record RangeCondition(JoinInput points, Expression point, Expression low, Expres
       }
     }
     return Optional.empty();
+  }
+
+  /**
+   * Divides a join on overlapping ranges by which range starts first; the other's start is then a
+   * point in it. Returns no conditions for any other join.
+   */
+  static List<RangeCondition> splitOverlap(Join join) {
+    List<Expression> starts =
+        join.conjuncts().stream()
+            .flatMap(conjunct -> listAscendingOperands(conjunct).stream().limit(1))
+            .toList();
+    for (Expression left : Lists.filter(starts, start -> readsOnly(start, join.left().columns()))) {
+      for (Expression right :
+          Lists.filter(
+              starts,
+              start ->
+                  start.type().equals(left.type()) && readsOnly(start, join.right().columns()))) {
+        List<RangeCondition> halves =
+            Stream.of(ScalarFunction.LESS_THAN_OR_EQUAL, ScalarFunction.GREATER_THAN)
+                .map(
+                    order ->
+                        Lists.concat(join.conjuncts(), List.of(createCall(order, left, right))))
+                .flatMap(
+                    conjuncts ->
+                        find(new Join(JoinType.INNER, join.left(), join.right(), conjuncts))
+                            .stream())
+                .toList();
+        if (halves.size() == 2) {
+          return halves;
+        }
+      }
+    }
+    return List.of();
   }
 
   /** The two comparisons may have different common types. */

@@ -15,6 +15,7 @@ import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
+import io.willow.plan.MetadataColumns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -262,7 +263,10 @@ final class RowGroupScanner {
     ColumnMapping.Source source = mapping.sources().get(column);
     ColumnReader reader =
         switch (source.node()) {
-          case null -> new ConstantReader(type, source.constant());
+          case null ->
+              context.columns().field(column).equals(MetadataColumns.ROW_ID)
+                  ? new RowIdReader(readContext.rowGroup().offset())
+                  : new ConstantReader(type, source.constant());
           case Leaf leaf -> new LeafReader(readContext, leaf, type);
           case Group group -> new NestedReader(readContext, group, type);
         };

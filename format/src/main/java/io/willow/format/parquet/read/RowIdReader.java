@@ -1,0 +1,34 @@
+package io.willow.format.parquet.read;
+
+import io.willow.columnar.Vector;
+import io.willow.columnar.row.LongArrays;
+import io.willow.memory.Scratch;
+import io.willow.plan.MetadataColumns;
+
+/** Produces {@link MetadataColumns#ROW_ID} by counting from a hash of the row group's offset. */
+final class RowIdReader implements ColumnReader {
+  private long nextId;
+
+  RowIdReader(long rowGroupOffset) {
+    nextId = rowGroupOffset * 0x9E3779B97F4A7C15L;
+  }
+
+  @Override
+  public int prepare(int maxRows, Scratch scratch) {
+    return maxRows;
+  }
+
+  @Override
+  public Vector read(int rowCount, Scratch scratch) {
+    Vector ids = Vector.allocate(MetadataColumns.ROW_ID.type(), rowCount, scratch);
+    for (int row = 0; row < rowCount; row++) {
+      LongArrays.set(ids.values(), row, nextId++);
+    }
+    return ids;
+  }
+
+  @Override
+  public void skip(long rowCount) {
+    nextId += rowCount;
+  }
+}

@@ -269,7 +269,7 @@ final class JobExecution {
         || corruptAttempts.contains(id)
         || !result.blocks().stream()
             .allMatch(block -> isDurable(block, worker, getEarliestStartMillis(attempt)))) {
-      links.cancelAttempt(worker, id);
+      freeUnusedOutput(worker, id);
       return;
     }
     stage.setOutput(task, new Task.Output(id, worker, result.blocks()));
@@ -308,6 +308,17 @@ final class JobExecution {
     return domainCount >= context.state().members().getCommitCopyCount();
   }
 
+  /**
+   * Running readers may still name a replaced output, so it then stays until its stage is released.
+   */
+  private void freeUnusedOutput(WorkerSession worker, TaskAttemptId id) {
+    if (graph.getStage(id.stageId()).consumers.stream()
+        .flatMap(consumer -> consumer.getTasks().stream())
+        .allMatch(reader -> reader.attempts.isEmpty())) {
+      links.cancelAttempt(worker, id);
+    }
+  }
+
   private void releaseIfConsumed(StageExecution stage) {
     ClusterCapacity capacity = context.workers().getCapacity();
     if (stage.consumers.stream().allMatch(StageExecution::isComplete)
@@ -330,7 +341,7 @@ final class JobExecution {
     merges.discardMerge(id);
     Task task = graph.findTask(id);
     if (task != null && task.output != null && task.output.id().equals(id)) {
-      links.cancelAttempt(task.output.worker(), id);
+      freeUnusedOutput(task.output.worker(), id);
       task.failedWorkerId = task.output.worker().getId();
       graph.getStage(id.stageId()).setOutput(task, null);
     }

@@ -287,6 +287,19 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void wronglySuspectedWorkerKeepsOutputThatRunningReadersNeed() {
+    for (int victim = 0; victim < 5; victim++) {
+      SimulatedCluster cluster = startReplacement();
+      cluster.workers.forEach(worker -> worker.slowdownFactor = 200);
+      waitForWriteStage(cluster);
+      cluster.workers.forEach(worker -> worker.slowdownFactor = 1);
+      cluster.workers.get(victim).process.freeze(6_000);
+      cluster.checkConvergence();
+      assertThat(cluster.missingOutputCount).isZero();
+    }
+  }
+
+  @Test
   void speculativeAttemptsOvertakeSlowWorker() {
     SimulatedCluster cluster = startReplacement();
     cluster.workers.getFirst().slowdownFactor = 100_000;

@@ -43,6 +43,7 @@ final class SimulatedCluster {
   int mergedReadCount;
   int localFetchCount;
   int fetchCount;
+  int missingOutputCount;
 
   SimulatedCluster(long seed, ProtocolBug bug) {
     this(seed, bug, new PushMergePolicy(PushMergePolicy.DEFAULT_MIN_SOURCE_COUNT), 1);

@@ -306,6 +306,7 @@ final class SimulatedWorker extends SimulatedNode {
       HeldJob job = source.jobs.get(jobId);
       Output output = job == null ? null : job.outputs.get(attempt);
       if (output == null || !canCall(source)) {
+        cluster.missingOutputCount += output == null ? 1 : 0;
         throw new TaskFailureException(
             new TaskFailure.InputLost(
                 source.id, List.of(attempt), !canCall(source), "fetch failed"));

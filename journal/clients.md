@@ -22,4 +22,7 @@ single runs on a busy machine.
 | A Gson tree per 16 KB of rows, C1 only | 24.8 s | 50.5 s |
 | Jackson's streaming parser and generator on bytes, with C2 | 6.8 s | 7.1 s |
 
+Parsing bytes directly was a mistake: it refused strings with invalid UTF-8, which real logs have. The parser now
+reads through a decoder that replaces them.
+
 C2 had been off to shorten start-up. By itself it cut the old client's CPU time for 1 million rows from 8.0 to 4.5 s.

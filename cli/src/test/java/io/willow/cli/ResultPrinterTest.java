@@ -10,6 +10,7 @@ import io.willow.cli.ResultPrinter.Format;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -54,15 +55,24 @@ class ResultPrinterTest {
     }
   }
 
+  @Test
+  void replacesInvalidUtf8() throws IOException {
+    assertThat(printRows("[1,\"aÿb\",2]\n".getBytes(StandardCharsets.ISO_8859_1), Format.CSV))
+        .endsWith("1,a\uFFFDb,2\n");
+  }
+
   private static String printRows(String lines, Format format) throws IOException {
+    return printRows(lines.getBytes(UTF_8), format);
+  }
+
+  private static String printRows(byte[] lines, Format format) throws IOException {
     List<ColumnInfo> columns =
         List.of(
             new ColumnInfo("number", "DECIMAL(3,2)"),
             new ColumnInfo("text", "VARCHAR"),
             new ColumnInfo("nested", "MAP"));
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    new ResultPrinter(
-            new QueryResult(columns, new ByteArrayInputStream(lines.getBytes(UTF_8))), output)
+    new ResultPrinter(new QueryResult(columns, new ByteArrayInputStream(lines)), output)
         .printResult(format);
     return output.toString(UTF_8);
   }

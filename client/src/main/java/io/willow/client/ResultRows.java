@@ -1,5 +1,7 @@
 package io.willow.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -7,6 +9,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.willow.api.QueryResult;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +20,6 @@ public final class ResultRows {
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .disable(JsonFactory.Feature.CHARSET_DETECTION)
           .streamReadConstraints(
               StreamReadConstraints.builder()
                   .maxNameLength(Integer.MAX_VALUE)
@@ -31,7 +33,8 @@ public final class ResultRows {
   public ResultRows(QueryResult result) {
     columnCount = result.columns().size();
     try {
-      parser = FACTORY.createParser(result.rows());
+      // Strings may hold invalid UTF-8, which this reader replaces with U+FFFD.
+      parser = FACTORY.createParser(new InputStreamReader(result.rows(), UTF_8));
     } catch (IOException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -23,8 +23,12 @@ final class CoordinatorJvmOptions {
           "-Xmn48m",
           "-XX:TieredStopAtLevel=1");
 
-  /** For a large cluster, where each collection pause leaves many task slots empty. */
-  private static final List<String> LOW_LATENCY_FLAGS = List.of("-XX:+UseZGC");
+  /**
+   * For a large cluster, where each collection pause leaves many task slots empty. So does the
+   * first touch of heap memory on a virtual machine, for up to a second.
+   */
+  private static final List<String> LOW_LATENCY_FLAGS =
+      List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch");
 
   private CoordinatorJvmOptions() {}
 
@@ -34,6 +38,9 @@ final class CoordinatorJvmOptions {
             List.of(
                 "-Xmx" + (heapBytes >> 20) + "m",
                 "-Xss8m",
+                // Platform poller threads wake a blocked reader directly; the default takes two
+                // hops.
+                "-Djdk.pollerMode=1",
                 "-XX:ReservedCodeCacheSize=128m",
                 "-XX:TrimNativeHeapInterval=10000",
                 // Each run of the command line leaves a session, and the default keeps 20,480.
@@ -41,6 +48,7 @@ final class CoordinatorJvmOptions {
     if (heapBytes >= LOW_LATENCY_HEAP_BYTES) {
       // ZGC cannot load a cache that was recorded with compressed object pointers.
       flags.addAll(LOW_LATENCY_FLAGS);
+      flags.add("-Xms" + (heapBytes >> 20) + "m");
     } else {
       flags.addAll(SMALL_FOOTPRINT_FLAGS);
       flags.addAll(aotCacheFlags);

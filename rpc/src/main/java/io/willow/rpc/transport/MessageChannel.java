@@ -33,7 +33,12 @@ public final class MessageChannel<I, O> implements AutoCloseable {
   private final RecordCodec<I> incomingCodec;
   private final RecordCodec<O> outgoingCodec;
 
-  // Guarded by this.
+  /** Not a monitor, from which the JVM wakes a virtual thread only through a further thread. */
+  private final ReentrantLock lock = new ReentrantLock();
+
+  private final Condition queueChanged = lock.newCondition();
+
+  // Guarded by lock.
   private final ArrayDeque<byte[]> queue = new ArrayDeque<>();
   private long queuedBytes;
 
@@ -65,21 +70,29 @@ public final class MessageChannel<I, O> implements AutoCloseable {
           "A %s message of %d bytes exceeds the limit of %d bytes"
               .formatted(message.getClass().getSimpleName(), bytes.length, MAX_MESSAGE_BYTES));
     }
-    synchronized (this) {
+    lock.lock();
+    try {
       if (queuedBytes > MAX_QUEUED_BYTES) {
         close();
       } else if (isOpen()) {
         queue.add(bytes);
         queuedBytes += bytes.length;
-        notifyAll();
+        queueChanged.signalAll();
       }
+    } finally {
+      lock.unlock();
     }
   }
 
   /** Waits until the queue is short or the channel is closed: back-pressure for bulk senders. */
-  public synchronized void awaitCapacity() throws InterruptedException {
-    while (queuedBytes > TARGET_FRAME_BYTES) {
-      wait();
+  public void awaitCapacity() throws InterruptedException {
+    lock.lock();
+    try {
+      while (queuedBytes > TARGET_FRAME_BYTES) {
+        queueChanged.await();
+      }
+    } finally {
+      lock.unlock();
     }
   }
 
@@ -109,19 +122,24 @@ public final class MessageChannel<I, O> implements AutoCloseable {
   }
 
   @SuppressWarnings("WaitNotInLoop") // A spurious wakeup only sends a keepalive early.
-  private synchronized Frame takeFrame() throws InterruptedException {
-    if (queue.isEmpty() && isOpen()) {
-      wait(KEEPALIVE_INTERVAL.toMillis());
+  private Frame takeFrame() throws InterruptedException {
+    lock.lock();
+    try {
+      if (queue.isEmpty() && isOpen()) {
+        var _ = queueChanged.awaitNanos(KEEPALIVE_INTERVAL.toNanos());
+      }
+      List<byte[]> messages = new ArrayList<>();
+      int frameBytes = 0;
+      while (!queue.isEmpty() && frameBytes < TARGET_FRAME_BYTES) {
+        messages.add(queue.remove());
+        frameBytes += messages.getLast().length;
+      }
+      queuedBytes -= frameBytes;
+      queueChanged.signalAll();
+      return new Frame(messages);
+    } finally {
+      lock.unlock();
     }
-    List<byte[]> messages = new ArrayList<>();
-    int frameBytes = 0;
-    while (!queue.isEmpty() && frameBytes < TARGET_FRAME_BYTES) {
-      messages.add(queue.remove());
-      frameBytes += messages.getLast().length;
-    }
-    queuedBytes -= frameBytes;
-    notifyAll();
-    return new Frame(messages);
   }
 
   public boolean isOpen() {
@@ -130,10 +148,15 @@ public final class MessageChannel<I, O> implements AutoCloseable {
 
   /** Closes the connection and drops unsent messages. Idempotent and thread-safe. */
   @Override
-  public synchronized void close() {
+  public void close() {
     connection.close();
-    queue.clear();
-    queuedBytes = 0;
-    notifyAll();
+    lock.lock();
+    try {
+      queue.clear();
+      queuedBytes = 0;
+      queueChanged.signalAll();
+    } finally {
+      lock.unlock();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.willow.tests;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -122,7 +123,7 @@ class SecurityTest {
     }
     nodes.forEach(node -> files.add(Path.of("/proc/" + node.pid() + "/cmdline")));
     for (Path file : files) {
-      assertThat(Files.readString(file)).as("%s", file).doesNotContain(readToken());
+      assertThat(Files.readString(file, ISO_8859_1)).as("%s", file).doesNotContain(readToken());
     }
   }
 

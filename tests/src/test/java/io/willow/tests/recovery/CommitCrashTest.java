@@ -66,7 +66,6 @@ class CommitCrashTest {
   @ParameterizedTest
   @MethodSource("listCrashPoints")
   void crashLeavesOldOrNewTableAndJobCommitsOnce(CrashPoint point) throws Exception {
-    cluster.queryRows(INCREMENT); // Loads the classes of every step.
     int oldVersion = readVersion();
     FutureTask<?> job = new FutureTask<>(() -> cluster.queryRows(INCREMENT));
 

@@ -6,9 +6,11 @@ import com.sun.jdi.ThreadReference;
 import com.sun.jdi.VMDisconnectedException;
 import com.sun.jdi.VirtualMachine;
 import com.sun.jdi.connect.AttachingConnector;
+import com.sun.jdi.event.ClassPrepareEvent;
 import com.sun.jdi.event.Event;
 import com.sun.jdi.event.EventSet;
 import com.sun.jdi.event.LocatableEvent;
+import com.sun.jdi.request.ClassPrepareRequest;
 import com.sun.jdi.request.EventRequest;
 import com.sun.jdi.request.EventRequestManager;
 import com.sun.jdi.request.StepRequest;
@@ -36,7 +38,7 @@ record CrashPoint(String className, String methodName, boolean isAfter, boolean 
       for (ProcessHandle process : processes) {
         machines.put(attachDebugger(process), process);
       }
-      machines.keySet().forEach(this::setBreakpoint);
+      machines.keySet().forEach(this::requestBreakpoint);
       trigger.run();
       ThreadReference thread = awaitSuspendedThread(machines.keySet());
       VirtualMachine machine = thread.virtualMachine();
@@ -77,14 +79,18 @@ record CrashPoint(String className, String methodName, boolean isAfter, boolean 
     }
   }
 
-  /** The class must be loaded already. */
-  private void setBreakpoint(VirtualMachine machine) {
-    for (ReferenceType type : machine.classesByName(className)) {
-      enableRequest(
-          machine
-              .eventRequestManager()
-              .createBreakpointRequest(type.methodsByName(methodName).getFirst().location()));
-    }
+  private void requestBreakpoint(VirtualMachine machine) {
+    ClassPrepareRequest loading = machine.eventRequestManager().createClassPrepareRequest();
+    loading.addClassFilter(className);
+    enableRequest(loading);
+    machine.classesByName(className).forEach(this::setBreakpoint);
+  }
+
+  private void setBreakpoint(ReferenceType type) {
+    enableRequest(
+        type.virtualMachine()
+            .eventRequestManager()
+            .createBreakpointRequest(type.methodsByName(methodName).getFirst().location()));
   }
 
   private static void enableRequest(EventRequest request) {
@@ -100,6 +106,10 @@ record CrashPoint(String className, String methodName, boolean isAfter, boolean 
         for (Event event : events == null ? List.<Event>of() : events) {
           if (event instanceof LocatableEvent stop) {
             return stop.thread();
+          }
+          if (event instanceof ClassPrepareEvent loading) {
+            setBreakpoint(loading.referenceType());
+            events.resume();
           }
         }
       }

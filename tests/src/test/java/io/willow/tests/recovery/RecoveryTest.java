@@ -68,10 +68,10 @@ class RecoveryTest {
 
   @Test
   void flippedBitsInShuffleOutputCauseRecomputation() throws IOException {
-    // The shuffle is larger than the pool, so part of it is on disk.
+    // Even compressed, the shuffle is larger than the pool, so part of it is on disk.
     String tags =
-        "(SELECT md5(CAST(id * 1000 + k AS STRING)) AS tag"
-            + " FROM (SELECT id, explode(sequence(1, 400)) AS k FROM t))";
+        "(SELECT sha2(CAST(id * 1000 + k AS STRING), 512) AS tag"
+            + " FROM (SELECT id, explode(sequence(1, 200)) AS k FROM t))";
     // The map stage finishes, but the stage that writes the table waits for a second worker.
     cluster.runCommand("cluster", "stop-node", "worker-2");
     String runId =
@@ -94,9 +94,10 @@ class RecoveryTest {
     }
     startStoppedNodes();
 
-    assertThat(cluster.awaitRun(runId).taskRetryCount()).isPositive();
+    long retryCount = cluster.awaitRun(runId).taskRetryCount();
     String digest = "SELECT count(*), sum(crc32(tag)) FROM ";
     assertThat(cluster.queryRows(digest + "grouped")).isEqualTo(cluster.queryRows(digest + tags));
+    assertThat(retryCount).isPositive();
   }
 
   @Test

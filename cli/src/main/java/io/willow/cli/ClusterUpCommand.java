@@ -140,9 +140,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = cluster.getDirectory();
     HostSettings settings = configureDirectory(directory);
-    if (settings.aotCacheMode() == AotCacheMode.ON) {
-      AotCacheCommand.buildIfPossible();
-    }
+
     HostLauncher launcher = new HostLauncher(directory);
     List<String> nodeIds = launcher.listNodeIds();
     List<String> startedIds = launcher.startNodes(nodeIds);
@@ -186,6 +184,10 @@ final class ClusterUpCommand implements Callable<Integer> {
       properties.setProperty("allow-path", String.join(",", locations));
     }
     HostSettings settings = HostSettings.parse(properties);
+    // Training comes first, because other processes could meanwhile take the chosen ports.
+    if (settings.aotCacheMode() == AotCacheMode.ON) {
+      AotCacheCommand.buildIfPossible();
+    }
     if (!directory.isInitialized()) {
       directory.initialize(
           Collections.nCopies(requireNonNullElse(coordinatorCount, 3), settings.host()));

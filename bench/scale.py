@@ -19,7 +19,6 @@ from reference import load_references
 from willow_cluster import ClusterClient
 from workload import Job, list_jobs
 
-
 REPORT_KEYS = ("seconds", "spilled_bytes", "pause_count", "task_retry_count", "speculative_task_count")
 
 

@@ -90,3 +90,6 @@ SELECT a.tier, count(*) AS n FROM (SELECT * FROM accounts WHERE email < '04') a 
 -- plan: row_id
 SELECT count(DISTINCT u) AS a, round(avg(r), 1) AS b, count(*) FILTER (WHERE r = s) AS c
   FROM (SELECT uuid() AS u, random() AS r, random() AS s FROM clicks WHERE duration > 50);
+-- plan: \[MAX\S*, MIN\S*, MAX
+SELECT account_id - max(account_id + 1) OVER (PARTITION BY zone_id) AS a, tier - min(tier * 2) OVER (PARTITION BY zone_id) AS b,
+  max(length(email)) OVER (PARTITION BY zone_id) AS c FROM accounts;

@@ -20,9 +20,9 @@ public enum AggregateFunction {
   MIN,
   MAX,
   /** The least value that is not NULL, because rows have no order. */
-  ANY_VALUE("first", "arbitrary"),
+  ANY_VALUE("first", "first_value", "arbitrary"),
   /** The greatest value that is not NULL. */
-  LAST,
+  LAST("last_value"),
   BOOL_AND("every"),
   BOOL_OR("some", "any"),
   /** The value of the only row, NULL without rows, and an error with more than one. */
@@ -48,9 +48,9 @@ public enum AggregateFunction {
   STRING_AGG("listagg"),
   MEDIAN,
   /** Takes a value and a fraction or an array of fractions, and interpolates. */
-  PERCENTILE("quantile_cont"),
+  PERCENTILE("quantile_cont", "percentile_cont"),
   /** The least value whose cumulative share reaches the fraction. Exact at every accuracy. */
-  PERCENTILE_APPROX("approx_percentile", "quantile_disc"),
+  PERCENTILE_APPROX("approx_percentile", "quantile_disc", "percentile_disc"),
   /** The planner's form of PERCENTILE, which also takes a rank, the value count and a weight. */
   RANKED_PERCENTILE,
   RANKED_PERCENTILE_APPROX;

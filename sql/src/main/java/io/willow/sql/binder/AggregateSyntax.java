@@ -4,8 +4,10 @@ import io.willow.plan.AggregateFunction;
 import io.willow.sql.logical.Lists;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
@@ -18,6 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** A call with the FILTER, WITHIN GROUP and IGNORE NULLS clauses that Calcite wraps around it. */
 record AggregateSyntax(
     SqlCall call, @Nullable SqlNode filter, List<SqlNode> order, boolean ignoreNulls) {
+  private static final Map<String, AggregateFunction> FUNCTIONS =
+      Arrays.stream(AggregateFunction.values())
+          .flatMap(function -> function.sqlNames().stream().map(name -> Map.entry(name, function)))
+          .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+
   static AggregateSyntax parse(SqlCall call) {
     if (!call.isA(
         Set.of(
@@ -66,12 +73,6 @@ record AggregateSyntax(
   }
 
   Optional<AggregateFunction> findFunction() {
-    String name =
-        getName()
-            .replaceFirst("^percentile_(cont|disc)$", "quantile_$1")
-            .replaceFirst("^(first|last)_value$", "$1");
-    return Arrays.stream(AggregateFunction.values())
-        .filter(function -> function.sqlNames().contains(name))
-        .findFirst();
+    return Optional.ofNullable(FUNCTIONS.get(getName()));
   }
 }

@@ -6,7 +6,9 @@ import static io.willow.sql.logical.Expressions.requireValue;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.TypeKind;
+import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.ScalarFunction;
@@ -28,6 +30,8 @@ import org.apache.calcite.sql.fun.SqlLikeOperator;
 
 /** Binds the operators of Calcite's grammar. */
 record Operators(ExpressionBinder binder) {
+  private static final int MAX_LIST_SIZE = 100_000;
+
   Expression bindOperator(SqlCall call) {
     return switch (call.getKind()) {
       case AND, OR ->
@@ -195,6 +199,11 @@ record Operators(ExpressionBinder binder) {
   private static List<SqlNode> requireList(SqlNode node) {
     if (!(node instanceof SqlNodeList list)) {
       throw Errors.createInvalid("IN needs a list or a subquery");
+    }
+    if (list.size() > MAX_LIST_SIZE) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "An IN list has more than " + MAX_LIST_SIZE + " items; join a table instead");
     }
     return list;
   }

@@ -236,9 +236,10 @@ public record AggregateRewriter(ColumnAllocator allocator) {
               merged.put(output, Measure.create(AggregateFunction.MIN, part));
             });
     List<Relation> branches = new ArrayList<>();
-    for (int index = 0; index < copies.size(); index++) {
-      SequencedMap<ColumnReference, Measure> own = new LinkedHashMap<>(parts);
-      own.values().removeIf(measure -> findCopy(measure, copies) != branches.size());
+    List<SequencedMap<ColumnReference, Measure>> partsByCopy =
+        Lists.map(copies, _ -> new LinkedHashMap<>());
+    parts.forEach((part, measure) -> partsByCopy.get(findCopy(measure, copies)).put(part, measure));
+    for (SequencedMap<ColumnReference, Measure> own : partsByCopy) {
       Map<ColumnReference, Expression> padded = new LinkedHashMap<>();
       parts.keySet().forEach(part -> padded.put(part, keepIf(own.containsKey(part), part)));
       branches.add(

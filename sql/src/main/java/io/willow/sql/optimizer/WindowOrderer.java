@@ -1,44 +1,50 @@
 package io.willow.sql.optimizer;
 
-import static io.willow.sql.logical.Expressions.findColumns;
+import static io.willow.sql.logical.Expressions.readsOnly;
 
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Project;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reorders stacked windows so that those with equal keys are adjacent and share shuffles and sorts.
  */
 final class WindowOrderer {
-  private WindowOrderer() {}
+  private final List<Relation.Window> pendingWindows = new ArrayList<>();
+  private final SequencedMap<ColumnReference, Expression> pendingColumns = new LinkedHashMap<>();
+  private Relation result;
 
-  static Relation orderWindows(Relation relation) {
-    List<Relation.Unary> pending = new ArrayList<>();
-    Relation result = relation;
+  private WindowOrderer(Relation relation) {
+    result = relation;
     while (result instanceof Relation.Unary node && onlyAppendsColumns(node)) {
-      pending.addFirst(node);
+      if (node instanceof Project project) {
+        project
+            .assignments()
+            .reversed()
+            .forEach(
+                (column, value) -> {
+                  if (!column.equals(value)) {
+                    pendingColumns.putFirst(column, value);
+                  }
+                });
+      } else {
+        pendingWindows.addFirst((Relation.Window) node);
+      }
       result = node.input();
     }
     result = result.mapInputs(WindowOrderer::orderWindows);
-    Relation.Window previous = null;
-    while (!pending.isEmpty()) {
-      Relation input = result;
-      Relation next = pending.remove(chooseNext(pending, Set.copyOf(input.columns()), previous));
-      if (next instanceof Project project) {
-        result = Project.appendColumns(input, getComputedColumns(project));
-      } else {
-        previous = (Relation.Window) next;
-        result = next.mapInputs(_ -> input);
-      }
-    }
-    return result;
+  }
+
+  static Relation orderWindows(Relation relation) {
+    return new WindowOrderer(relation).addPendingNodes();
   }
 
   private static boolean onlyAppendsColumns(Relation.Unary node) {
@@ -48,40 +54,47 @@ final class WindowOrderer {
                 .allMatch(column -> column.equals(project.assignments().get(column))));
   }
 
-  private static Map<ColumnReference, Expression> getComputedColumns(Project project) {
-    Map<ColumnReference, Expression> computed = new LinkedHashMap<>(project.assignments());
-    computed.entrySet().removeIf(entry -> entry.getKey().equals(entry.getValue()));
-    return computed;
+  private Relation addPendingNodes() {
+    List<ColumnReference> partitionKeys =
+        pendingWindows.isEmpty() ? List.of() : pendingWindows.getFirst().partitionKeys();
+    for (addComputableColumns(); !pendingWindows.isEmpty(); addComputableColumns()) {
+      partitionKeys = addWindowGroup(partitionKeys);
+    }
+    return result;
   }
 
-  /** Returns the index of the cheapest node whose inputs are available, as the first one's are. */
-  private static int chooseNext(
-      List<Relation.Unary> pending,
-      Set<ColumnReference> available,
-      Relation.@Nullable Window previous) {
-    int best = 0;
-    for (int index = 1; index < pending.size(); index++) {
-      Relation node = pending.get(index);
-      if (rankCost(node, previous) < rankCost(pending.get(best), previous)
-          && available.containsAll(
-              findColumns(
-                  node instanceof Project project
-                      ? getComputedColumns(project).values().stream()
-                      : node.streamExpressions()))) {
-        best = index;
+  private void addComputableColumns() {
+    Set<ColumnReference> available = Set.copyOf(result.columns());
+    Map<ColumnReference, Expression> computable = new LinkedHashMap<>(pendingColumns);
+    computable.values().removeIf(value -> !readsOnly(value, available));
+    if (!computable.isEmpty()) {
+      pendingColumns.keySet().removeAll(computable.keySet());
+      result = Project.appendColumns(result, computable);
+      addComputableColumns();
+    }
+  }
+
+  /**
+   * Adds the windows of one operator, without a shuffle if possible, and returns its partition
+   * keys.
+   */
+  private List<ColumnReference> addWindowGroup(List<ColumnReference> currentKeys) {
+    Set<ColumnReference> available = Set.copyOf(result.columns());
+    List<Relation.Window> ready =
+        Lists.filter(
+            pendingWindows, window -> window.streamExpressions().allMatch(available::contains));
+    Relation.Window first =
+        ready.stream()
+            .filter(window -> window.partitionKeys().equals(currentKeys))
+            .findFirst()
+            .orElse(ready.getFirst());
+    for (Relation.Window window : ready) {
+      if (window.partitionKeys().equals(first.partitionKeys())
+          && window.orderKeys().equals(first.orderKeys())) {
+        result = window.mapInputs(_ -> result);
+        pendingWindows.removeIf(pending -> pending.output().equals(window.output()));
       }
     }
-    return best;
-  }
-
-  /** From cheapest: the same operator, a projection, a further sort, a further shuffle. */
-  private static int rankCost(Relation node, Relation.@Nullable Window previous) {
-    if (!(node instanceof Relation.Window window)) {
-      return 1;
-    }
-    if (previous == null || !window.partitionKeys().equals(previous.partitionKeys())) {
-      return 3;
-    }
-    return window.orderKeys().equals(previous.orderKeys()) ? 0 : 2;
+    return first.partitionKeys();
   }
 }

@@ -13,7 +13,7 @@ import java.util.Set;
  */
 public final class Script {
   private static final int MAX_STATEMENT_COUNT = 5_000;
-  private static final int MAX_TOTAL_JOB_CHARACTERS = 64 << 20;
+  private static final int MAX_TOTAL_JOB_CHARACTERS = 16 << 20;
 
   /** {@code sql} ends with {@code statement}, at the line number that it has in the script. */
   public record Job(String sql, String statement) {}

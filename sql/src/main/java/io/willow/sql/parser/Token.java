@@ -1,6 +1,5 @@
 package io.willow.sql.parser;
 
-import java.util.Arrays;
 import java.util.Locale;
 
 /**
@@ -23,7 +22,12 @@ public record Token(Kind kind, String text, int offset) {
   }
 
   boolean isAnyOf(String... keywords) {
-    return Arrays.asList(keywords).contains(getKeyword());
+    for (String keyword : keywords) {
+      if (text.equalsIgnoreCase(keyword)) {
+        return kind == Kind.WORD || kind == Kind.SYMBOL;
+      }
+    }
+    return false;
   }
 
   static String quoteName(String name) {

@@ -1,6 +1,5 @@
 package io.willow.sql.physical;
 
-import io.willow.columnar.sort.SortColumn;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
@@ -10,6 +9,7 @@ import io.willow.plan.WindowCall;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SortKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 record WindowPlanner(FragmentPlanner planner, Relation.Window window) {
   /** Above this rank, a partial top-N below the shuffle removes too few rows to pay. */
   private static final int MAX_PARTIAL_RANK = 1_000;
+
+  /** Each call adds to an operator's minimum reservation. */
+  private static final int MAX_CALLS_PER_OPERATOR = 128;
 
   private static final Set<WindowCall.Function> RANKINGS =
       Set.of(
@@ -38,17 +41,46 @@ record WindowPlanner(FragmentPlanner planner, Relation.Window window) {
             conjuncts,
             conjunct -> limit == null || !limit.isExact || !conjunct.equals(limit.conjunct));
     Set<ColumnReference> read = FragmentPlanner.addColumns(required, residuals.stream());
-    if (read.contains(window.output())) {
-      return addWindow(planSortedInput(limit, read)).addFilter(residuals);
+    List<Relation.Window> group = limit == null ? listGroup() : List.of(window);
+    Relation.Window lowest = group.getFirst();
+    List<Relation.Window> calls = Lists.filter(group, member -> read.contains(member.output()));
+    if (calls.isEmpty() && limit == null) {
+      return planner.planRelation(lowest.input(), read).addFilter(residuals);
     }
-    return (limit == null
-            ? planner.planRelation(window.input(), read)
-            : planSortedInput(limit, read))
-        .addFilter(residuals);
+    // This node identifies the group's sort in every copy of the plan, whichever calls it reads.
+    Relation.Window sort =
+        Relation.Window.createRowNumber(
+            lowest.input(), window.partitionKeys(), window.orderKeys(), lowest.output());
+    Fragment sorted =
+        sortInput(
+            limit,
+            planner
+                .tieBreaks()
+                .planInput(
+                    planner,
+                    sort,
+                    FragmentPlanner.addColumns(
+                        read, calls.stream().flatMap(Relation::streamExpressions))));
+    return (calls.isEmpty() ? sorted : addWindow(sorted, calls)).addFilter(residuals);
   }
 
-  private Fragment planSortedInput(@Nullable RankLimit limit, Set<ColumnReference> required) {
-    Fragment input = planner.tieBreaks().planInput(planner, window, required);
+  /**
+   * Lists, from the lowest, the stacked windows that have these keys and read none of each other.
+   */
+  private List<Relation.Window> listGroup() {
+    List<Relation.Window> group = new ArrayList<>(List.of(window));
+    while (group.size() < MAX_CALLS_PER_OPERATOR
+        && group.getFirst().input() instanceof Relation.Window below
+        && below.partitionKeys().equals(window.partitionKeys())
+        && below.orderKeys().equals(window.orderKeys())
+        && group.stream().noneMatch(member -> member.operands().contains(below.output()))) {
+      group.addFirst(below);
+    }
+    return group;
+  }
+
+  private Fragment sortInput(@Nullable RankLimit limit, Fragment unsorted) {
+    Fragment input = unsorted;
     if (!input.distribution().colocates(window.partitionKeys())) {
       input =
           planner
@@ -65,23 +97,17 @@ record WindowPlanner(FragmentPlanner planner, Relation.Window window) {
     return input.columns().isEmpty() ? input : input.addSort(getSortKeys());
   }
 
-  /** Shares the operator below if it has the same partitioning and order. */
-  private Fragment addWindow(Fragment input) {
-    List<Integer> partitionKeys = input.getIndexes(window.partitionKeys());
-    List<SortColumn> orderKeys = input.getSortColumns(window.orderKeys());
-    List<Integer> operands = input.getIndexes(window.operands());
-    List<WindowCall> calls = List.of(window.call().mapColumns(operands::get));
+  private Fragment addWindow(Fragment input, List<Relation.Window> calls) {
     PlanNode node =
-        input.node() instanceof PlanNode.Window below
-                && below.partitionKeys().equals(partitionKeys)
-                && below.orderKeys().equals(orderKeys)
-                && operands.stream().allMatch(index -> index < below.input().types().size())
-            ? new PlanNode.Window(
-                below.input(), partitionKeys, orderKeys, Lists.concat(below.calls(), calls))
-            : new PlanNode.Window(input.node(), partitionKeys, orderKeys, calls);
+        new PlanNode.Window(
+            input.node(),
+            input.getIndexes(window.partitionKeys()),
+            input.getSortColumns(window.orderKeys()),
+            Lists.map(
+                calls, call -> call.call().mapColumns(input.getIndexes(call.operands())::get)));
     return new Fragment(
         node,
-        Lists.concat(input.columns(), List.of(window.output())),
+        Lists.concat(input.columns(), Lists.map(calls, Relation.Window::output)),
         input.distribution(),
         input.order());
   }

@@ -18,18 +18,40 @@ final class FileSink implements AutoCloseable {
 
   private final TaskContext task;
   private final OutputFile file;
-  private final Page buffer;
+  private final Page fixedBuffer;
+  private Page buffer;
   private int bufferedBytes;
   private long position;
 
   FileSink(TaskContext task, OutputFile file, Page buffer) {
     this.task = task;
     this.file = file;
+    this.fixedBuffer = buffer;
     this.buffer = buffer;
   }
 
   long position() {
     return position;
+  }
+
+  /**
+   * Runs {@code writes} with {@code largeBuffer}, whose size is a multiple of the fixed buffer's.
+   * The task then gives up its core, and waits for another, once for many writes.
+   */
+  void runWithBuffer(Page largeBuffer, Runnable writes) {
+    switchBuffer(largeBuffer, 0);
+    writes.run();
+    int wholeBytes = bufferedBytes - bufferedBytes % fixedBuffer.sizeBytes();
+    if (wholeBytes > 0) {
+      runBlocking(() -> writeBufferedBytes(wholeBytes));
+    }
+    switchBuffer(fixedBuffer, wholeBytes);
+  }
+
+  private void switchBuffer(Page target, int writtenBytes) {
+    bufferedBytes -= writtenBytes;
+    NativeMemory.copy(buffer.address() + writtenBytes, target.address(), bufferedBytes);
+    buffer = target;
   }
 
   void write(PagedBytes source, long offset, long bytes) {
@@ -57,11 +79,18 @@ final class FileSink implements AutoCloseable {
   }
 
   private void flushBuffer() throws IOException {
-    int paddingBytes = -bufferedBytes & (OutputFile.BLOCK_BYTES - 1);
-    NativeMemory.fill(buffer.address() + bufferedBytes, paddingBytes, (byte) 0);
-    file.write(
-        NativeMemory.asByteBuffer(buffer.address(), bufferedBytes + paddingBytes), bufferedBytes);
+    writeBufferedBytes(bufferedBytes);
     bufferedBytes = 0;
+  }
+
+  private void writeBufferedBytes(int totalBytes) throws IOException {
+    for (int offset = 0; offset < totalBytes; offset += fixedBuffer.sizeBytes()) {
+      long address = buffer.address() + offset;
+      int bytes = Math.min(totalBytes - offset, fixedBuffer.sizeBytes());
+      int paddingBytes = -bytes & (OutputFile.BLOCK_BYTES - 1);
+      NativeMemory.fill(address + bytes, paddingBytes, (byte) 0);
+      file.write(NativeMemory.asByteBuffer(address, bytes + paddingBytes), bytes);
+    }
   }
 
   void finish(long rowCount) {

@@ -42,6 +42,12 @@ public final class ParquetWriter implements AutoCloseable {
   private static final int TARGET_FILE_BYTES = 128 << 20;
   private static final int OUTPUT_BUFFER_BYTES = 256 << 10;
 
+  /** A revocation may have to wait until a buffer of this size has served one row group. */
+  private static final int MAX_OUTPUT_BUFFER_BYTES = 8 << 20;
+
+  /** The larger buffer takes at most this fraction of the task's fair share. */
+  private static final int OUTPUT_BUFFER_SHARE_DIVISOR = 32;
+
   private final TaskContext task;
   private final OutputFileFactory files;
   private final FileSchema schema;
@@ -152,6 +158,22 @@ public final class ParquetWriter implements AutoCloseable {
 
   private void finishRowGroup() {
     FileSink sink = getOrCreateFile();
+    long maxBytes =
+        Math.min(MAX_OUTPUT_BUFFER_BYTES, task.getFairShareBytes() / OUTPUT_BUFFER_SHARE_DIVISOR);
+    long bytes = Long.highestOneBit(Math.min(2 * spool.getSpooledBytes(), maxBytes));
+    Page largeBuffer = bytes > OUTPUT_BUFFER_BYTES ? columnReservation.tryAllocate(bytes) : null;
+    if (largeBuffer == null) {
+      writeRowGroup(sink);
+      return;
+    }
+    try {
+      sink.runWithBuffer(largeBuffer, () -> writeRowGroup(sink));
+    } finally {
+      columnReservation.free(largeBuffer);
+    }
+  }
+
+  private void writeRowGroup(FileSink sink) {
     long start = sink.position();
     List<ColumnChunk> chunks = new ArrayList<>();
     long uncompressedBytes = 0;

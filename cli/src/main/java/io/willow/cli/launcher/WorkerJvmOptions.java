@@ -73,26 +73,28 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
     return Math.clamp(Math.min(cores / 2, 2 + limitBytes / (8192 * MEGABYTE)), 2, 8);
   }
 
-  public List<String> listFlags() {
-    int thresholdDivisor = getCompileThresholdDivisor();
-    long heapMegabytes = getHeapBytes() / MEGABYTE;
-    // A pause grows with the page handles that survive it, and so with the young generation.
-    long youngMegabytes = Math.min(heapMegabytes / 4, Math.max(32, 2L * cores));
+  private List<String> listHeapFlags() {
+// A pause idles every core, so large workers collect less often and in parallel.
+boolean isParallel = cores >= 8 && limitBytes >= 8192 * MEGABYTE;
+long heapMegabytes = getHeapBytes() / MEGABYTE;
+// A pause grows with the page handles that survive it, and so with the young generation.
+long youngMegabytes = Math.min(heapMegabytes / 4, isParallel ? 8L * cores : 32);
+return List.of(isParallel ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC", "-XX:-UseAdaptiveSizePolicy",
+"-Xms" + (isSmall() ? youngMegabytes + heapMegabytes / 3 : heapMegabytes) + "m",
+"-Xmx" + (heapMegabytes + EXTRA_HEAP_MEGABYTES) + "m",
+"-Xmn" + youngMegabytes + "m", "-XX:MinHeapFreeRatio=35", "-XX:MaxHeapFreeRatio=45", "-XX:-ShrinkHeapInSteps");
+}
 
-    List<String> flags = new ArrayList<>();
+public List<String> listFlags() {
+    int thresholdDivisor = getCompileThresholdDivisor();
+    List<String> flags = new ArrayList<>(listHeapFlags());
     if (isSmall()) {
       // The shared archive is resident as a whole, including classes that a worker never loads.
       flags.add("-Xshare:off");
     }
     Collections.addAll(
         flags,
-        "-XX:+UseSerialGC",
-        "-Xms" + (isSmall() ? youngMegabytes + heapMegabytes / 3 : heapMegabytes) + "m",
-        "-Xmx" + (heapMegabytes + EXTRA_HEAP_MEGABYTES) + "m",
-        "-Xmn" + youngMegabytes + "m",
-        "-XX:MinHeapFreeRatio=35",
-        "-XX:MaxHeapFreeRatio=45",
-        "-XX:-ShrinkHeapInSteps",
+        
         "-Xss512k",
 
         // Compiled code grows with the variety of queries, and must stay within the slack. Its own

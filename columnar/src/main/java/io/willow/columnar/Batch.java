@@ -1,6 +1,7 @@
 package io.willow.columnar;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -94,5 +95,14 @@ public final class Batch {
   public Batch slice(int offset, int count) {
     return withSelection(
         offset == 0 ? selection : Selection.toArray(selection) + 4L * offset, count);
+  }
+
+  /** Sets the bit of each column that may have a NULL. */
+  public void markNullableColumns(BitSet nullableColumns) {
+    for (int column = 0; column < columnCount(); column++) {
+      if (column(column).mayHaveNulls()) {
+        nullableColumns.set(column);
+      }
+    }
   }
 }

@@ -45,6 +45,26 @@ public final class StringView {
     NativeMemory.putLong(view + 8, rest);
   }
 
+  /**
+   * Like {@link #set(long, long, int)}, for bytes in a page or in scratch, past whose end it may
+   * read. It has no branch on the length of a short string, which would be unpredictable.
+   */
+  public static void setFromPool(long view, long data, int length) {
+    long prefix = NativeMemory.getInt(data);
+    long rest = data;
+    if (length <= MAX_INLINE_LENGTH) {
+      prefix &= getLowBytesMask(Math.min(length, 4));
+      rest = NativeMemory.getLong(data + 4) & getLowBytesMask(Math.max(length - 4, 0));
+    }
+    NativeMemory.putLong(view, (prefix << 32) | length);
+    NativeMemory.putLong(view + 8, rest);
+  }
+
+  /** Shifts twice, because one shift by 64 bits would have no effect. */
+  private static long getLowBytesMask(int byteCount) {
+    return ~(-1L << (4 * byteCount) << (4 * byteCount));
+  }
+
   /** Returns the first word of the view of a string. */
   static long readHead(long data, int length) {
     long prefix = length >= 4 ? NativeMemory.getInt(data) : readUpToFourBytes(data, length);

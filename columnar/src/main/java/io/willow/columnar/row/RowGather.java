@@ -33,6 +33,12 @@ public final class RowGather {
     return gatherVector(layout, column, nullBits, rows, count, scratch);
   }
 
+  /** Like {@link #gatherColumn}, but saves a pass if the caller knows that no value is NULL. */
+  public static Vector gatherNonNullColumn(
+      RowLayout layout, int column, long rows, int count, Scratch scratch) {
+    return gatherVector(layout, column, 0, rows, count, scratch);
+  }
+
   /** Returns the row count at which a gathered batch fills a producer's share of the scratch. */
   public static int getMaxBatchRows(RowLayout layout, Scratch scratch) {
     long rowBytes = Long.BYTES;
@@ -116,7 +122,7 @@ public final class RowGather {
       long row = LongArrays.get(rows, index);
       int start = NativeMemory.getInt(row + offset);
       int end = NativeMemory.getInt(row + offset + Integer.BYTES);
-      StringView.set(views + (long) StringView.BYTES * index, row + start, end - start);
+      StringView.setFromPool(views + (long) StringView.BYTES * index, row + start, end - start);
     }
   }
 }

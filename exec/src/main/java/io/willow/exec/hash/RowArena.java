@@ -1,5 +1,7 @@
 package io.willow.exec.hash;
 
+import io.willow.columnar.Selection;
+import io.willow.columnar.row.LongArrays;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import java.util.ArrayList;
@@ -76,6 +78,13 @@ public final class RowArena implements AutoCloseable {
 
   public long getAddress(int id) {
     return pageAddresses[getPageNumber(id)] + getOffset(id);
+  }
+
+  /** Stores the address of each of the {@code count} rows in {@code ids}. */
+  public void resolveIds(long ids, int count, long addresses) {
+    for (int i = 0; i < count; i++) {
+      LongArrays.set(addresses, i, getAddress(Selection.get(ids, i)));
+    }
   }
 
   public int getPageNumber(int id) {

@@ -25,6 +25,7 @@ import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.plan.Expression;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,7 @@ final class JoinTable implements AutoCloseable {
   private final RowLayout layout;
   private final Reservation reservation;
   private final RowArena arena;
+  private final BitSet nullableColumns = new BitSet();
   private final TableColumns columns;
   private @Nullable Page index;
   private long rowCount;
@@ -73,7 +75,7 @@ final class JoinTable implements AutoCloseable {
     this.schema = schema;
     this.layout = schema.getTableLayout();
     this.reservation = reservation;
-    this.columns = new TableColumns(layout, reservation);
+    this.columns = new TableColumns(layout, nullableColumns, reservation);
     this.arena = new RowArena(reservation, pageBytes);
   }
 
@@ -90,6 +92,7 @@ final class JoinTable implements AutoCloseable {
     RowScatter.computeRowSizes(layout, batch, sizes, scratch);
     Batch appended = batch.slice(0, allocateRows(sizes, batch.rowCount(), rows));
     RowScatter.scatter(layout, appended, rows, scratch);
+    batch.markNullableColumns(nullableColumns);
     if (schema.hasIntegerKey()) {
       extendKeyRange(
           Arguments.toLongs(schema.getBuildKeys(appended), 0, scratch), appended.rowCount());

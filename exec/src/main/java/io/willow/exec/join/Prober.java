@@ -34,6 +34,9 @@ final class Prober {
   /** A batch that ends within this many rounds postpones a revocation instead of sweeping. */
   private static final int MAX_POSTPONED_ROUNDS = 4;
 
+  /** With fewer chains, a round of one step does not repay its fixed cost. */
+  private static final int MIN_INTERLEAVED_CHAINS = 400;
+
   private final JoinSchema schema;
   private final JoinOutput output;
   private final HashMemory memory;
@@ -113,9 +116,7 @@ final class Prober {
     /** Compares each key with the head of its chain only, which stands for the whole chain. */
     private void verifyHeads() {
       long heads = LongArrays.allocate(chainCount, scratch);
-      for (int i = 0; i < chainCount; i++) {
-        LongArrays.set(heads, i, arena.getAddress(Selection.get(chainIds, i)));
-      }
+      arena.resolveIds(chainIds, chainCount, heads);
       long mismatches = matcher.findMismatches(keys, chainRows, heads, chainCount);
       isExact = mismatches == 0;
     }
@@ -130,7 +131,11 @@ final class Prober {
           sweepPages();
           return;
         }
-        int stepCount = table.hasChains() ? maxPairCount / chainCount : 1;
+        // Steps along one chain wait for each other, whereas steps of different chains overlap.
+        int stepCount =
+            table.hasChains() && chainCount < MIN_INTERLEAVED_CHAINS
+                ? maxPairCount / chainCount
+                : 1;
         if (stepCount > 1) {
           takeSteps(stepCount);
         } else {
@@ -142,14 +147,22 @@ final class Prober {
 
     private void takeOneStep() {
       int count = Math.min(chainCount, maxPairCount);
-      boolean hasChains = table.hasChains();
-      for (int i = 0; i < count; i++) {
-        long row = arena.getAddress(Selection.get(chainIds, i));
-        LongArrays.set(pairBuildRows, i, row);
-        Selection.set(chainIds, i, hasChains ? findNextId(row) : 0);
+      arena.resolveIds(chainIds, count, pairBuildRows);
+      if (table.hasChains()) {
+        advanceChains(count);
+      } else {
+        NativeMemory.fill(chainIds, 4L * count, (byte) 0);
       }
       NativeMemory.copy(chainRows, pairProbeRows, 4L * count);
       pairCount = count;
+    }
+
+    private void advanceChains(int count) {
+      long ids = chainIds;
+      long rows = pairBuildRows;
+      for (int i = 0; i < count; i++) {
+        Selection.set(ids, i, findNextId(LongArrays.get(rows, i)));
+      }
     }
 
     private void takeSteps(int stepCount) {
@@ -185,7 +198,7 @@ final class Prober {
 
     private void sweepPages() {
       // The dictionaries go with the pins, which for a shared table another thread releases.
-      columns = new TableColumns(schema.getTableLayout(), memory.table());
+      columns = columns.withoutDictionaries();
       while (chainCount > 0) {
         int pageNumber = findLastPageNumber();
         Page page = arena.getPage(pageNumber);

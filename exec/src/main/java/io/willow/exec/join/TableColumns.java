@@ -8,6 +8,7 @@ import io.willow.columnar.row.RowLayout;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,13 @@ final class TableColumns implements AutoCloseable {
   private static final int MAX_DICTIONARY_COUNT = 16;
 
   private final RowLayout layout;
+  private final BitSet nullableColumns;
   private final Reservation reservation;
   private final @Nullable ColumnDictionary[] dictionaries;
 
-  TableColumns(RowLayout layout, Reservation reservation) {
+  /** {@code nullableColumns} has every column that holds a NULL when it is gathered. */
+  TableColumns(RowLayout layout, BitSet nullableColumns, Reservation reservation) {
+    this.nullableColumns = nullableColumns;
     this.layout = layout;
     this.reservation = reservation;
     this.dictionaries = new ColumnDictionary[layout.getColumnCount()];
@@ -61,9 +65,17 @@ final class TableColumns implements AutoCloseable {
 
   Vector gatherColumn(int column, long rows, int count, Scratch scratch) {
     ColumnDictionary dictionary = dictionaries[column];
-    return dictionary == null
+    if (dictionary != null) {
+      return dictionary.gather(rows, count, scratch);
+    }
+    return nullableColumns.get(column)
         ? RowGather.gatherColumn(layout, column, rows, count, scratch)
-        : dictionary.gather(rows, count, scratch);
+        : RowGather.gatherNonNullColumn(layout, column, rows, count, scratch);
+  }
+
+  /** Returns the same columns without dictionaries. */
+  TableColumns withoutDictionaries() {
+    return new TableColumns(layout, nullableColumns, reservation);
   }
 
   private void dropDictionary(int column) {

@@ -137,7 +137,7 @@ final class BlockDecoder {
         Selection.set(literalRows, literalCount++, i);
       } else {
         long string = StageDictionary.getStringAddress(dictionary, code);
-        StringView.set(view, string, StageDictionary.getStringLength(string));
+        StringView.setFromPool(view, string, StageDictionary.getStringLength(string));
       }
     }
     return literalCount;
@@ -182,7 +182,7 @@ final class BlockDecoder {
     for (int i = 0; i < count; i++) {
       long view = views + 16L * i;
       int length = StringView.length(view);
-      StringView.set(view, data, length);
+      StringView.setFromPool(view, data, length);
       data += length;
     }
     return data;

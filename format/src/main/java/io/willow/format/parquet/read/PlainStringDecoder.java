@@ -57,7 +57,7 @@ final class PlainStringDecoder implements ValueDecoder {
         NativeMemory.putLong(view, head);
         NativeMemory.putLong(view + 8, data);
       } else {
-        StringView.set(view, data, (int) length);
+        StringView.setFromPool(view, data, (int) length);
       }
     }
     input.take(position - input.position());

@@ -19,7 +19,9 @@ class CompilerMemoryTest {
                 "--coordinators=1",
                 "--worker-cores=2",
                 "--worker-memory=256m",
-                "--worker-jvm-options=-XX:+PrintCompilation");
+                // The lower thresholds compile the per-batch code too, as a long run would.
+                "--worker-jvm-options=-XX:+PrintCompilation"
+                    + " -XX:CompileCommand=CompileThresholdScaling,io.willow.*::*,0.01");
         DuckDbOracle oracle = new DuckDbOracle(cluster)) {
       oracle.createTable(
           "events",

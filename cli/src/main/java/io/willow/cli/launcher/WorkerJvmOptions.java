@@ -59,42 +59,33 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
     return (isSmall() ? 24 : 64) * MEGABYTE;
   }
 
-  /**
-   * Threads in C1 code contend for its profiling counters, which slows each iteration and loses
-   * increments, so workers with many cores promote to C2 earlier. Workers below 2 GB do not,
-   * because more compilation raises the resident size. See journal/jit-compilation.md.
-   */
-  private int getCompileThresholdDivisor() {
-    return limitBytes < 2048 * MEGABYTE ? 1 : Math.clamp((long) cores * cores / 16, 1, 16);
-  }
-
-  /** The native overhead grows by one compilation's 64 MB memory limit per 8 GB of limitBytes. */
-  private int getCompilerThreadCount() {
-    return Math.clamp(Math.min(cores / 2, 2 + limitBytes / (8192 * MEGABYTE)), 2, 8);
-  }
-
   private List<String> listHeapFlags() {
-// A pause idles every core, so large workers collect less often and in parallel.
-boolean isParallel = cores >= 8 && limitBytes >= 8192 * MEGABYTE;
-long heapMegabytes = getHeapBytes() / MEGABYTE;
-// A pause grows with the page handles that survive it, and so with the young generation.
-long youngMegabytes = Math.min(heapMegabytes / 4, isParallel ? 8L * cores : 32);
-return List.of(isParallel ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC", "-XX:-UseAdaptiveSizePolicy",
-"-Xms" + (isSmall() ? youngMegabytes + heapMegabytes / 3 : heapMegabytes) + "m",
-"-Xmx" + (heapMegabytes + EXTRA_HEAP_MEGABYTES) + "m",
-"-Xmn" + youngMegabytes + "m", "-XX:MinHeapFreeRatio=35", "-XX:MaxHeapFreeRatio=45", "-XX:-ShrinkHeapInSteps");
-}
+    // A pause idles every core, so large workers collect less often and in parallel.
+    boolean isParallel = cores >= 8 && limitBytes >= 8192 * MEGABYTE;
+    long heapMegabytes = getHeapBytes() / MEGABYTE;
+    // A pause grows with the page handles that survive it, and so with the young generation.
+    long youngMegabytes = Math.min(heapMegabytes / 4, isParallel ? 8L * cores : 32);
+    return List.of(
+        isParallel ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
+        "-XX:-UseAdaptiveSizePolicy",
+        "-Xms" + (isSmall() ? youngMegabytes + heapMegabytes / 3 : heapMegabytes) + "m",
+        "-Xmx" + (heapMegabytes + EXTRA_HEAP_MEGABYTES) + "m",
+        "-Xmn" + youngMegabytes + "m",
+        "-XX:MinHeapFreeRatio=35",
+        "-XX:MaxHeapFreeRatio=45",
+        "-XX:-ShrinkHeapInSteps");
+  }
 
-public List<String> listFlags() {
-    int thresholdDivisor = getCompileThresholdDivisor();
+  public List<String> listFlags() {
+
     List<String> flags = new ArrayList<>(listHeapFlags());
+    flags.addAll(new WorkerCompilerOptions(limitBytes, cores).listFlags());
     if (isSmall()) {
       // The shared archive is resident as a whole, including classes that a worker never loads.
       flags.add("-Xshare:off");
     }
     Collections.addAll(
         flags,
-        
         "-Xss512k",
 
         // Compiled code grows with the variety of queries, and must stay within the slack. Its own
@@ -104,17 +95,6 @@ public List<String> listFlags() {
         "-XX:+SegmentedCodeCache",
         // Growth of the code cache by this percentage triggers a full GC: 120 ms on a 64 GB worker.
         "-XX:SweeperThreshold=" + (isSmall() ? 15 : 90),
-        "-XX:CICompilerCount=" + getCompilerThreadCount(),
-        // Per-row loops reach these thresholds within milliseconds. Per-batch code mostly does not,
-        // and does not inline compiled loops again. See journal/jit-compilation.md.
-        "-XX:Tier4InvocationThreshold=" + 100_000 / thresholdDivisor,
-        "-XX:Tier4MinInvocationThreshold=" + 200 / thresholdDivisor,
-        "-XX:Tier4CompileThreshold=" + 300_000 / thresholdDivisor,
-        "-XX:Tier4BackEdgeThreshold=" + 600_000 / thresholdDivisor,
-        "-XX:InlineSmallCode=800",
-        "-XX:CompileCommand=quiet",
-        // TLS uses the processor's AES and GHASH instructions only from code that C2 has compiled.
-        "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*,0.005",
         "-XX:CompileCommand=MemLimit,*.*," + getSlackBytes() / MEGABYTE + "m",
         "-XX:TrimNativeHeapInterval=1000",
         "-XX:ActiveProcessorCount=" + cores,

@@ -1,0 +1,61 @@
+package io.willow.cli.launcher;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * When and how a worker's JIT compilers compile. journal/jit-compilation.md has the measurements.
+ */
+record WorkerCompilerOptions(long limitBytes, int cores) {
+  /**
+   * Methods that run per batch or per page and have large call trees. Inlining them gains nothing,
+   * and makes the compilations of their callers exceed the memory limit.
+   */
+  private static final List<String> NEVER_INLINED_METHODS =
+      List.of(
+          "io.willow.memory.executor.AbstractReservation::*",
+          "io.willow.memory.executor.SchedulerLock::call",
+          "io.willow.memory.pool.PoolLock::call",
+          "io.willow.memory.spill.DiskReader::*",
+          "io.willow.memory.spill.DiskWriter::*",
+          "io.willow.exec.aggregate.Combiner::*",
+          "io.willow.exec.aggregate.GroupTable::*",
+          "io.willow.exec.sort.SortBuffer::*",
+          "io.willow.columnar.sort.BlockSorter::sort",
+          "io.willow.format.parquet.write.PageSpool::*");
+
+  /**
+   * Threads in C1 code contend for its profiling counters, which slows each iteration and loses
+   * increments, so workers with many cores promote to C2 earlier. Workers below 2 GB do not,
+   * because more compilation raises the resident size.
+   */
+  private int getThresholdDivisor() {
+    return limitBytes < 2L << 30 ? 1 : Math.clamp((long) cores * cores / 16, 1, 16);
+  }
+
+  /** The native overhead grows by one compilation's 64 MB memory limit per 8 GB of limitBytes. */
+  private int getThreadCount() {
+    return Math.clamp(Math.min(cores / 2, 2 + limitBytes / (8L << 30)), 2, 8);
+  }
+
+  List<String> listFlags() {
+    int thresholdDivisor = getThresholdDivisor();
+    List<String> flags = new ArrayList<>();
+    Collections.addAll(
+        flags,
+        "-XX:CICompilerCount=" + getThreadCount(),
+        // Per-row loops reach these thresholds within milliseconds. Per-batch code mostly does not,
+        // and does not inline compiled loops again.
+        "-XX:Tier4InvocationThreshold=" + 100_000 / thresholdDivisor,
+        "-XX:Tier4MinInvocationThreshold=" + 200 / thresholdDivisor,
+        "-XX:Tier4CompileThreshold=" + 300_000 / thresholdDivisor,
+        "-XX:Tier4BackEdgeThreshold=" + 600_000 / thresholdDivisor,
+        "-XX:InlineSmallCode=800",
+        "-XX:CompileCommand=quiet",
+        // TLS uses the processor's AES and GHASH instructions only from code that C2 has compiled.
+        "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*,0.005");
+    NEVER_INLINED_METHODS.forEach(method -> flags.add("-XX:CompileCommand=dontinline," + method));
+    return flags;
+  }
+}

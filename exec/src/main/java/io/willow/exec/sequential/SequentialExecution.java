@@ -32,6 +32,8 @@ public final class SequentialExecution implements AutoCloseable {
   /** Covers the headers that operators add to a row, and is the precision of the size search. */
   private static final long ROW_SLACK_BYTES = 64 << 10;
 
+  private static final long INITIAL_SCRATCH_SLACK_BYTES = 3 << 20;
+
   private final TaskContext task;
   private final TaskSources sources;
   private final long maxExchangeRowBytes;
@@ -108,7 +110,7 @@ public final class SequentialExecution implements AutoCloseable {
           new MemoryMinimums(
               task.pageBytes(), inputRowBytes + extraBytes, inputValueBytes + extraBytes);
       try {
-        return runWithScratch(
+        return runWithGrowingScratch(
             task.unassignedMinimumBytes() - minimum.applyAsLong(minimums), minimums, step);
       } catch (MinimumTooSmallException _) {
         tooSmallBytes = extraBytes;
@@ -129,12 +131,26 @@ public final class SequentialExecution implements AutoCloseable {
             task.unassignedMinimumBytes() >> 20));
   }
 
-  private <T> T runWithScratch(
+  /** Scratch is pinned, and whatever is not pinned stays available to the JVM. */
+  private <T> T runWithGrowingScratch(
       long maxScratchBytes, MemoryMinimums minimums, Function<OperatorContext, T> step) {
     if (maxScratchBytes < task.scratch().capacityBytes()) {
       throw new ScratchExhaustedException(task.scratch().capacityBytes(), 0, maxScratchBytes);
     }
-    long scratchBytes = Page.roundDownSize(maxScratchBytes);
+    for (long bytes = minimums.maxRowBytes() + INITIAL_SCRATCH_SLACK_BYTES;
+        bytes < maxScratchBytes;
+        bytes *= 2) {
+      try {
+        return runWithScratch(Page.roundDownSize(bytes), minimums, step);
+      } catch (ScratchExhaustedException _) {
+        // The next iteration has more.
+      }
+    }
+    return runWithScratch(Page.roundDownSize(maxScratchBytes), minimums, step);
+  }
+
+  private <T> T runWithScratch(
+      long scratchBytes, MemoryMinimums minimums, Function<OperatorContext, T> step) {
     try (Reservation reservation = task.newReservation("operator scratch", scratchBytes)) {
       Page page = reservation.allocate(scratchBytes);
       try {

@@ -22,7 +22,7 @@ DURATIONS = (0.05, 0.2, 0.4, 0.6, 0.8, 1.3, 2.4)
 TARGETS = ["worker", "worker", "leader", "coordinator"]
 DISK_FAULTS = ("erased-disk", "old-disk", "flip-stored", "flip-log", "drain")
 WORKER_FAULTS = ("flip-stored", "flip-spilled", "drain")
-RESTARTING_FAULTS = ("kill", "kill-many", "restart", "erased-disk", "old-disk", "drain")
+RESTARTING_FAULTS = ("kill", "kill-many", "restart", "erased-disk", "old-disk", "flip-log", "drain")
 FLIPPED_BLOCK_COUNT = 20
 REPAIR_CONFIRMATION_COUNT = 10
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -31,6 +32,10 @@ import picocli.CommandLine.Parameters;
     showDefaultValues = true)
 public final class ControlPlaneBenchmark implements Callable<Integer> {
   private static final int INTERVAL_SECONDS = 10;
+
+  /** Until then the first jobs are being planned, so a free slot may have no runnable task. */
+  private static final int WARM_UP_SECONDS = 20;
+
   private static final int JOBS_PER_RUN = 1_000;
   private static final int MAX_QUEUED_RUNS = 20;
   private static final String WIDE_JOB =
@@ -72,7 +77,7 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
       description = "Sets the task duration")
   private int startsPerSecond;
 
-  @Option(names = "--jobs", defaultValue = "23000")
+  @Option(names = "--jobs", defaultValue = "25000")
   private int jobCount;
 
   @Option(names = "--seconds", defaultValue = "70")
@@ -115,12 +120,16 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
 
   private void measureTaskStarts(WillowClient client, StubFleet fleet) throws InterruptedException {
     String runId = submitJobs(client, 0, jobCount, WIDE_JOB);
+    List<StubFleet.Interval> warmIntervals = new ArrayList<>();
     for (int seconds = INTERVAL_SECONDS; seconds <= durationSeconds; seconds += INTERVAL_SECONDS) {
       long startNanos = System.nanoTime();
       fleet.endInterval();
       Thread.sleep(Duration.ofSeconds(INTERVAL_SECONDS));
       double elapsedSeconds = (System.nanoTime() - startNanos) / 1e9;
       StubFleet.Interval interval = fleet.endInterval();
+      if (seconds > WARM_UP_SECONDS) {
+        warmIntervals.add(interval);
+      }
       printLine(
           Map.of(
               "seconds",
@@ -134,6 +143,15 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
               "refill_p99_ms",
               interval.getRefillMillis(0.99)));
     }
+    StubFleet.Interval total = StubFleet.Interval.mergeIntervals(warmIntervals);
+    printLine(
+        Map.of(
+            "total_starts",
+            total.startCount(),
+            "total_refill_p50_ms",
+            total.getRefillMillis(0.5),
+            "total_refill_p99_ms",
+            total.getRefillMillis(0.99)));
     printLine(
         client.getRun(runId, 0).jobs().stream()
             .collect(

@@ -8,6 +8,7 @@ import io.willow.rpc.transport.Transport;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -20,6 +21,15 @@ import org.jspecify.annotations.Nullable;
 final class StubFleet implements AutoCloseable {
   /** {@code refillNanos} is sorted: the time from a task's end until its slot had a new task. */
   record Interval(long startCount, long[] refillNanos) {
+    static Interval mergeIntervals(List<Interval> intervals) {
+      return new Interval(
+          intervals.stream().mapToLong(Interval::startCount).sum(),
+          intervals.stream()
+              .flatMapToLong(interval -> Arrays.stream(interval.refillNanos))
+              .sorted()
+              .toArray());
+    }
+
     double getRefillMillis(double quantile) {
       return refillNanos.length == 0
           ? 0

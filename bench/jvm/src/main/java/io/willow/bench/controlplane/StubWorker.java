@@ -1,5 +1,7 @@
 package io.willow.bench.controlplane;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.memory.Forecast;
 import io.willow.memory.LatencySummary;
 import io.willow.memory.MemoryCurve;
@@ -36,10 +38,13 @@ final class StubWorker {
       new TaskStatistics(
           "", TaskState.FINISHED, 0, 0, 1 << 20, MemoryCurve.ZERO, 1_000_000, 0, 0, 0, 0, 0, 0, 0);
 
+  private record Merge(AtomicInteger missingPushCount, Session driver) {}
+
   private final StubFleet fleet;
   private final WorkerInfo info;
   private final AtomicInteger taskCount = new AtomicInteger();
   private final Set<BlockId> blocks = ConcurrentHashMap.newKeySet();
+  private final Map<TaskAttemptId, Merge> merges = new ConcurrentHashMap<>();
   private volatile int busyHeartbeatMillis = WorkerCommand.SetHeartbeatInterval.INITIAL_MILLIS;
 
   StubWorker(StubFleet fleet, String id, int slotCount) {
@@ -102,6 +107,14 @@ final class StubWorker {
                 .computeIfAbsent(stage.jobId(), _ -> new HashMap<>())
                 .put(stage.stageId(), stage.partitionCount());
         case WorkerCommand.StartTasks start -> start.tasks().forEach(this::startTask);
+        case WorkerCommand.StartMerge merge -> {
+          merges.put(merge.outputId(), new Merge(new AtomicInteger(merge.sourceCount()), this));
+          channel.send(new WorkerEvent.MergeStarted(merge.outputId()));
+        }
+        case WorkerCommand.PushOutputs push ->
+            push.targets()
+                .forEach(
+                    target -> fleet.getWorker(target.worker().id()).receivePush(target.outputId()));
         case WorkerCommand.EndJob end -> partitionCounts.remove(end.jobId());
         case WorkerCommand.AdoptJob adopt ->
             channel.send(new WorkerEvent.JobAdopted(adopt.jobId(), adopt.epoch(), List.of()));
@@ -144,6 +157,14 @@ final class StubWorker {
     fleet.getWorker(replicaId).blocks.add(blockId);
     return List.of(
         new WrittenBlock(blockId, MAP_OUTPUT_BYTES, 1, Map.of(), List.of(info.id(), replicaId)));
+  }
+
+  private void receivePush(TaskAttemptId outputId) {
+    Merge merge = requireNonNull(merges.get(outputId));
+    if (merge.missingPushCount().decrementAndGet() == 0) {
+      merges.remove(outputId);
+      merge.driver().channel.send(new WorkerEvent.MergeEnded(outputId, null));
+    }
   }
 
   int getTaskCount() {

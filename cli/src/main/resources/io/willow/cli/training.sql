@@ -76,7 +76,8 @@ SELECT * FROM (SELECT long_key, text, ROW_NUMBER() OVER (PARTITION BY long_key O
 WHERE n <= 2;
 
 CREATE TABLE streamed_window AS
-SELECT id, LAG(time_value) OVER w AS previous, SUM(int_value) OVER (w ROWS UNBOUNDED PRECEDING) AS total
+SELECT id, LAG(time_value) OVER w AS previous, SUM(int_value) OVER (w ROWS UNBOUNDED PRECEDING) AS total,
+    SUM(id) OVER (w ROWS 3 PRECEDING) AS recent_total
 FROM facts WINDOW w AS (PARTITION BY long_key ORDER BY id);
 
 CREATE TABLE buffered_window AS

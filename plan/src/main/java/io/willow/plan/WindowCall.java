@@ -2,6 +2,7 @@ package io.willow.plan;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
+import io.willow.memory.Page;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
@@ -22,6 +23,9 @@ public record WindowCall(
     boolean ignoreNulls,
     Frame frame,
     DataType type) {
+  /** The values of a frame of this many rows fit in the smallest page. */
+  private static final int MAX_STREAMING_FRAME_ROWS = Page.MIN_BYTES / Long.BYTES;
+
   /** The history of a streaming LAG keeps its validity bits in one word. */
   private static final int MAX_STREAMING_LAG_OFFSET = Long.SIZE - 1;
 
@@ -49,7 +53,9 @@ public record WindowCall(
       case AGGREGATE ->
           isIntegerSum()
               && frame.rows()
-              && frame.start().kind() == BoundKind.UNBOUNDED_PRECEDING
+              && (frame.start().kind() == BoundKind.UNBOUNDED_PRECEDING
+                  || (frame.start().kind() == BoundKind.PRECEDING
+                      && frame.start().offset() < MAX_STREAMING_FRAME_ROWS))
               && frame.end().kind() == BoundKind.CURRENT_ROW;
       case PERCENT_RANK, CUME_DIST, NTILE, LEAD, FIRST_VALUE, LAST_VALUE, NTH_VALUE -> false;
     };

@@ -63,7 +63,7 @@ record EvaluatorFactory(WindowStorage storage, PlanNode.Window node) {
   private WindowEvaluator createAggregateEvaluator(WindowCall call, AggregateCall aggregate) {
     if (call.isStreaming()) {
       return new RunningSumEvaluator(
-          aggregate.arguments().getFirst().index(), storage.getScratch());
+          storage, aggregate.arguments().getFirst().index(), call.frame().start());
     }
     FrameLocator frames = new FrameLocator(storage, node, call.frame());
     if (PercentileEvaluator.supports(aggregate)) {

@@ -11,17 +11,28 @@ import io.willow.columnar.WillowException;
 import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
+import io.willow.plan.WindowCall.Bound;
 
-/** SUM of integers over ROWS UNBOUNDED PRECEDING, which needs no buffered rows. */
+/** SUM of integers over a ROWS frame that ends at the current row, which needs no buffered rows. */
 final class RunningSumEvaluator implements WindowEvaluator {
   private final int column;
   private final Scratch scratch;
+
+  /** The most rows in a frame; {@link Long#MAX_VALUE} if it is unbounded. */
+  private final long frameRows;
+
+  /** The last {@code frameRows} values of a bounded frame, oldest first; otherwise 0. */
+  private final long history;
+
   private long runningSum;
   private long lastNonNullIndex;
 
-  RunningSumEvaluator(int column, Scratch scratch) {
+  RunningSumEvaluator(WindowStorage storage, int column, Bound start) {
     this.column = column;
-    this.scratch = scratch;
+    this.scratch = storage.getScratch();
+    this.frameRows = start.hasOffset() ? start.offset() + 1 : Long.MAX_VALUE;
+    this.history =
+        start.hasOffset() ? storage.createBuffer().allocate((int) frameRows * Long.BYTES) : 0;
   }
 
   @Override
@@ -43,8 +54,17 @@ final class RunningSumEvaluator implements WindowEvaluator {
     } else {
       lastNonNullIndex = batch.firstRowIndex() + count - 1;
     }
-    accumulateValues(values, count, batch.partitionStarts(), batch.firstRowIndex());
+    long leavingValues =
+        history == 0
+            ? scratch.allocateZeroed((long) Long.BYTES * count)
+            : findLeavingValues(batch, values);
+    accumulateValues(values, leavingValues, count, batch.partitionStarts(), batch.firstRowIndex());
     return Vector.flat(DataType.BIGINT, values, validity);
+  }
+
+  @Override
+  public long getScratchBytesPerRow(long maxPartitionRows) {
+    return 3L * Long.BYTES;
   }
 
   private static void widenInts(long source, int count, long target) {
@@ -61,7 +81,8 @@ final class RunningSumEvaluator implements WindowEvaluator {
         lastNonNullIndex = batch.firstRowIndex() + row;
       } else {
         LongArrays.set(values, row, 0);
-        if (lastNonNullIndex < LongArrays.get(batch.partitionStarts(), row)) {
+        if (lastNonNullIndex < LongArrays.get(batch.partitionStarts(), row)
+            || batch.firstRowIndex() + row - lastNonNullIndex >= frameRows) {
           Validity.setNull(validity, row);
         }
       }
@@ -69,15 +90,41 @@ final class RunningSumEvaluator implements WindowEvaluator {
     return validity;
   }
 
-  private void accumulateValues(long values, int count, long partitionStarts, long firstRowIndex) {
+  /**
+   * Returns the value that leaves the frame at each row, or 0 if none does, and advances the
+   * history.
+   */
+  private long findLeavingValues(WindowBatch batch, long values) {
+    int count = batch.rowCount();
+    long historyBytes = frameRows * Long.BYTES;
+    long leavingValues = LongArrays.allocate((int) frameRows + count, scratch);
+    NativeMemory.copy(history, leavingValues, historyBytes);
+    NativeMemory.copy(values, leavingValues + historyBytes, (long) Long.BYTES * count);
+    NativeMemory.copy(LongArrays.slice(leavingValues, count), history, historyBytes);
+    long partitionStarts = batch.partitionStarts();
+    long firstLeavingIndex = batch.firstRowIndex() - frameRows;
+    for (int row = 0; row < count; row++) {
+      long outsideMask = (firstLeavingIndex + row - LongArrays.get(partitionStarts, row)) >> 63;
+      LongArrays.set(leavingValues, row, LongArrays.get(leavingValues, row) & ~outsideMask);
+    }
+    return leavingValues;
+  }
+
+  private void accumulateValues(
+      long values, long leavingValues, int count, long partitionStarts, long firstRowIndex) {
     long sum = runningSum;
     long overflowBits = 0;
     for (int row = 0; row < count; row++) {
       long previousSum =
           sum & ((LongArrays.get(partitionStarts, row) - (firstRowIndex + row)) >> 63);
       long value = LongArrays.get(values, row);
-      sum = previousSum + value;
-      overflowBits |= (previousSum ^ sum) & (value ^ sum);
+      long leavingValue = LongArrays.get(leavingValues, row);
+      long extendedSum = previousSum + value;
+      sum = extendedSum - leavingValue;
+      // If both steps overflow, they wrap in opposite directions and the sum is exact.
+      overflowBits |=
+          ((previousSum ^ extendedSum) & (value ^ extendedSum))
+              ^ ((extendedSum ^ leavingValue) & (extendedSum ^ sum));
       LongArrays.set(values, row, sum);
     }
     if (overflowBits < 0) {

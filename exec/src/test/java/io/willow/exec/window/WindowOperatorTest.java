@@ -208,6 +208,30 @@ class WindowOperatorTest {
   }
 
   @Test
+  void slidingSumOverflowsOnlyIfItsFrameDoes() {
+    Frame frame = new Frame(true, new Bound(BoundKind.PRECEDING, 1, -1), RUNNING.end());
+    WindowCall sum =
+        createAggregate(
+            AggregateFunction.SUM,
+            List.of(new ColumnReference(0, DataType.BIGINT)),
+            AggregateCall.NO_FILTER,
+            frame);
+    PlanNode.Window node = createNode(List.of(DataType.BIGINT), List.of(), List.of(), List.of(sum));
+
+    assertThat(
+            runWindow(
+                node,
+                generateRows(5000, row -> List.of(row % 2 == 0 ? Long.MAX_VALUE : 0L)),
+                false))
+        .hasSize(5000)
+        .allMatch(row -> Objects.equals(row.get(1), Long.MAX_VALUE));
+    assertThatThrownBy(
+            () ->
+                runWindow(node, List.of(List.of(-1L), List.of(Long.MAX_VALUE), List.of(1L)), false))
+        .hasMessageContaining("overflows BIGINT");
+  }
+
+  @Test
   void reportsOverflowOfARunningSum() {
     WindowCall sum =
         createAggregate(

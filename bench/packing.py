@@ -1,9 +1,13 @@
-"""Compare memory policies. Each run learns on one night and is measured on a second with new data."""
+"""Compare memory policies.
+
+Each variant has its own cluster, which learns on the first night. The clusters then take turns on each further night.
+"""
 
 import argparse
 import json
 import shlex
 import tempfile
+from contextlib import ExitStack
 from copy import copy
 from pathlib import Path
 from typing import Any
@@ -40,31 +44,32 @@ def drop_tables(cluster: WillowCluster, names: list[str]) -> None:
         cluster.run_command("run", directory)
 
 
-def measure_policy(launcher: Path, settings: ClusterSettings, first: Path, second: Path) -> dict[str, Any]:
-    """Return the second night's report, with the measurements under `summary`."""
-    with (
-        tempfile.TemporaryDirectory(prefix="willow-") as directory,
-        WillowCluster(launcher, Path(directory, "cluster"), settings, [first, second, Path(directory)]) as cluster,
-    ):
-        cluster.attach_tables(first)
-        cluster.run_jobs(first / "jobs")
-        first_report = read_report(cluster)
-        drop_tables(cluster, [*list_tables(first), *(job.name for job in list_jobs(first))])
-        cluster.attach_tables(second)
-        summary = measure_run(cluster, second, Path(directory, "outputs"), None, None)
-        report = read_report(cluster)
-        task_seconds = sum(stage["cpu_seconds"] for job in report["jobs"] for stage in job["stages"])
-        core_count = settings.worker_count * settings.worker_core_count
-        report["summary"] = {
-            **summary,
-            "first_night_s": first_report["seconds"],
-            "task_count": sum(job["started_task_count"] for job in report["jobs"]),
-            "task_cpu_seconds": round(task_seconds, 1),
-            "busy_core_fraction": round(task_seconds / report["seconds"] / core_count, 2),
-            "prediction_errors": [compute_prediction_error(first_report), compute_prediction_error(report)],
-            "outputs_match": check_outputs(second, Path(directory, "outputs")),
-        }
-        return report
+def learn_profiles(cluster: WillowCluster, workload: Path) -> dict[str, Any]:
+    """Run a night, drop its tables and return its report."""
+    cluster.attach_tables(workload)
+    cluster.run_jobs(workload / "jobs")
+    report = read_report(cluster)
+    drop_tables(cluster, [*list_tables(workload), *(job.name for job in list_jobs(workload))])
+    return report
+
+
+def measure_night(cluster: WillowCluster, workload: Path) -> dict[str, Any]:
+    """Run and check a night, drop its tables, and return its report with the measurements under `summary`."""
+    cluster.attach_tables(workload)
+    with tempfile.TemporaryDirectory(dir=cluster.directory.parent) as output_directory:
+        summary = measure_run(cluster, workload, Path(output_directory), None, None)
+        summary["outputs_match"] = check_outputs(workload, Path(output_directory))
+    report = read_report(cluster)
+    drop_tables(cluster, [*list_tables(workload), *(job["name"] for job in report["jobs"])])
+    task_seconds = sum(stage["cpu_seconds"] for job in report["jobs"] for stage in job["stages"])
+    core_count = cluster.settings.worker_count * cluster.settings.worker_core_count
+    summary.update(
+        task_count=sum(job["started_task_count"] for job in report["jobs"]),
+        task_cpu_seconds=round(task_seconds, 1),
+        busy_core_fraction=round(task_seconds / report["seconds"] / core_count, 2),
+        prediction_error=compute_prediction_error(report),
+    )
+    return {**report, "settings": vars(cluster.settings), "summary": summary}
 
 
 def main() -> None:
@@ -73,29 +78,39 @@ def main() -> None:
     cluster_parser.add_argument("--workers", type=parse_positive_integer, default=4)
     cluster_parser.add_argument("--worker-cores", type=parse_positive_integer, default=4)
     cluster_parser.add_argument("--worker-memory-mib", type=parse_positive_integer, default=512)
+    cluster_parser.add_argument("--task-slots", type=parse_positive_integer)
     parser = argparse.ArgumentParser(description=__doc__, parents=[cluster_parser])
     parser.add_argument(
         "variants", nargs="+", help="a policy, then cluster options of this script or of `cluster up`, as one argument"
     )
-    parser.add_argument("--nights", type=Path, nargs=2, required=True, metavar="DIR")
-    parser.add_argument("--repeats", type=parse_positive_integer, default=3)
+    parser.add_argument("--nights", type=Path, nargs="+", required=True, metavar="DIR")
     parser.add_argument("--reports", type=Path, metavar="DIR", help="keep each run's report, for calibration")
     arguments = parser.parse_args()
-    for index, variant in enumerate(arguments.variants * arguments.repeats):
-        policy, *options = shlex.split(variant)
-        cluster, extra_options = cluster_parser.parse_known_args(options, copy(arguments))
-        settings = ClusterSettings(
-            cluster.workers,
-            cluster.worker_memory_mib,
-            cluster.worker_cores,
-            memory_policy=policy,
-            extra_options=tuple(extra_options),
-        )
-        report = measure_policy(cluster.launcher, settings, arguments.nights[0], arguments.nights[1])
-        print(json.dumps({"variant": variant, **report["summary"]}), flush=True)
-        if arguments.reports is not None:
-            arguments.reports.mkdir(parents=True, exist_ok=True)
-            (arguments.reports / f"{index:02}.json").write_text(json.dumps({**report, "settings": vars(settings)}))
+    with tempfile.TemporaryDirectory(prefix="willow-") as directory, ExitStack() as stack:
+        clusters = {}
+        for variant in arguments.variants:
+            policy, *options = shlex.split(variant)
+            known, extra_options = cluster_parser.parse_known_args(options, copy(arguments))
+            settings = ClusterSettings(
+                known.workers,
+                known.worker_memory_mib,
+                known.worker_cores,
+                task_slot_count=known.task_slots,
+                memory_policy=policy,
+                extra_options=tuple(extra_options),
+            )
+            allowed_paths = [*arguments.nights, Path(directory)]
+            cluster = WillowCluster(known.launcher, Path(directory, str(len(clusters))), settings, allowed_paths)
+            clusters[variant] = stack.enter_context(cluster)
+            error = compute_prediction_error(learn_profiles(cluster, arguments.nights[0]))
+            print(json.dumps({"variant": variant, "night": 1, "prediction_error": error}), flush=True)
+        for night, workload in enumerate(arguments.nights[1:], start=2):
+            for variant, cluster in clusters.items():
+                report = measure_night(cluster, workload)
+                print(json.dumps({"variant": variant, "night": night, **report["summary"]}), flush=True)
+                if arguments.reports is not None:
+                    arguments.reports.mkdir(parents=True, exist_ok=True)
+                    (arguments.reports / f"{cluster.directory.name}-{night}.json").write_text(json.dumps(report))
 
 
 if __name__ == "__main__":

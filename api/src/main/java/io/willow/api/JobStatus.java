@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A job's progress or outcome.
  *
+ * @param queuedSeconds the time from submission to admission, or else to the job's end or to now
  * @param seconds the time from admission to the job's end, or to now
  * @param progress the estimated completed fraction, from 0 to 1
  * @param waitReason why a queued job has not been admitted
@@ -15,6 +16,7 @@ public record JobStatus(
     String name,
     JobState state,
     long submittedAtMillis,
+    double queuedSeconds,
     double seconds,
     double progress,
     long startedTaskCount,

@@ -1,23 +1,22 @@
 package io.willow.cli;
 
 import io.willow.api.Json;
-import io.willow.api.StageStatus;
 import io.willow.cli.launcher.ByteSizes;
 import io.willow.cli.launcher.WorkerJvmOptions;
+import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryPolicy;
-import io.willow.memory.TaskDemand;
+import io.willow.memory.executor.PoolLayout;
 import io.willow.scheduler.simulation.ClusterModel;
+import io.willow.scheduler.simulation.CostModel;
+import io.willow.scheduler.simulation.JobModel;
 import io.willow.scheduler.simulation.NightSimulation;
-import io.willow.scheduler.simulation.StageModel;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.DoubleStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -29,9 +28,6 @@ import picocli.CommandLine.Parameters;
         "Predict a run's makespan on another cluster, from the report of 'run --report FILE"
             + " --report-stages'.")
 final class SimulateCommand implements Callable<Integer> {
-  private record ReportedJob(@Nullable List<StageStatus> stages) {}
-
-  private record Report(List<ReportedJob> jobs) {}
 
   @Parameters(paramLabel = "REPORT")
   Path reportFile = Path.of("");
@@ -53,6 +49,24 @@ final class SimulateCommand implements Callable<Integer> {
       paramLabel = "SIZE",
       description = "Bytes per second of each worker's disk.")
   String diskBandwidth = "1g";
+
+  @Option(
+      names = "--input-bandwidth",
+      paramLabel = "SIZE",
+      description = "Bytes per second at which each worker can read table files.")
+  String inputBandwidth = "4g";
+
+  @Option(
+      names = "--network-bandwidth",
+      paramLabel = "SIZE",
+      description = "Bytes per second that each worker can receive from the others.")
+  String networkBandwidth = "3g";
+
+  @Option(
+      names = "--costs",
+      paramLabel = "JSON",
+      description = "CPU costs, as bench/calibrate_simulator.py prints them.")
+  String costs = Json.GSON.toJson(CostModel.DEFAULT);
 
   @Option(names = "--memory-policy", paramLabel = "POLICY")
   String policy = "elastic";
@@ -82,54 +96,44 @@ final class SimulateCommand implements Callable<Integer> {
           "--copies and --scale must be positive, got " + copyCount + " and " + scale);
     }
     SplittableRandom random = new SplittableRandom(1);
-    List<List<StageModel>> jobs = new ArrayList<>();
-    for (List<StageStatus> stages : readJobs()) {
-      for (int copy = 0; copy < copyCount; copy++) {
-        double factor =
-            scale * Math.exp(random.nextGaussian(-sizeSpread * sizeSpread / 2, sizeSpread));
-        jobs.add(stages.stream().map(stage -> createModel(stage).scaleData(factor)).toList());
-      }
-    }
+    long poolBytes = new WorkerJvmOptions(ByteSizes.parseSize(workerMemory), cores).getPoolBytes();
     ClusterModel cluster =
         new ClusterModel(
             workerCount,
             cores,
             taskSlots == 0 ? 4 * cores : taskSlots,
-            new WorkerJvmOptions(ByteSizes.parseSize(workerMemory), cores).getPoolBytes(),
+            poolBytes,
+            PoolLayout.of(MemoryConfig.builder(poolBytes, Path.of("")).cores(cores).build())
+                .grantableBytes(),
             ByteSizes.parseSize(diskBandwidth),
+            ByteSizes.parseSize(inputBandwidth),
+            ByteSizes.parseSize(networkBandwidth),
             MemoryPolicy.parse(policy),
-            prediction);
+            prediction,
+            Json.GSON.fromJson(costs, CostModel.class));
+    List<JobModel> jobs = copyJobs(SimulationInput.readJobs(reportFile), random);
     System.out.println(Json.GSON.toJson(NightSimulation.simulateNight(cluster, jobs, random)));
     return 0;
   }
 
-  private List<List<StageStatus>> readJobs() throws IOException {
-    List<List<StageStatus>> jobs =
-        Stream.ofNullable(Json.GSON.fromJson(Files.readString(reportFile), Report.class))
-            .flatMap(report -> Stream.ofNullable(report.jobs()))
-            .flatMap(List::stream)
-            .flatMap(job -> Stream.ofNullable(job.stages()))
-            .filter(
-                stages ->
-                    !stages.isEmpty()
-                        && stages.stream().allMatch(stage -> stage.finishedTaskCount() > 0))
-            .toList();
-    if (jobs.isEmpty()) {
-      throw new IOException(
-          reportFile
-              + " has no finished stages; write it with 'run --report FILE --report-stages'");
+  /** The jobs of one copy read the same tables, so they share its size. */
+  private List<JobModel> copyJobs(List<JobModel> measuredJobs, SplittableRandom random) {
+    double[] factors =
+        DoubleStream.generate(() -> Math.exp(random.nextGaussian(0, sizeSpread)))
+            .limit(copyCount)
+            .toArray();
+    double meanFactor = DoubleStream.of(factors).average().orElseThrow();
+    List<JobModel> jobs = new ArrayList<>();
+    for (double factor : factors) {
+      int firstIndex = jobs.size();
+      for (JobModel job : measuredJobs) {
+        jobs.add(
+            new JobModel(
+                job.predecessorIndexes().stream().map(index -> firstIndex + index).toList(),
+                job.stages(),
+                scale * factor / meanFactor));
+      }
     }
     return jobs;
-  }
-
-  private static StageModel createModel(StageStatus stage) {
-    return new StageModel(
-        stage.inputStageIds(),
-        stage.finishedTaskCount(),
-        new TaskDemand(
-            (long) (stage.cpuSeconds() * 1e9 / stage.finishedTaskCount()),
-            stage.meanPeakTaskBytes()),
-        new TaskDemand((long) (stage.maxTaskCpuSeconds() * 1e9), stage.peakTaskBytes()),
-        stage.outputBytes());
   }
 }

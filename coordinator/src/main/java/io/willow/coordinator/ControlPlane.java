@@ -26,6 +26,7 @@ import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.PushMergePolicy;
+import io.willow.scheduler.SizingOptions;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -86,7 +87,7 @@ public final class ControlPlane {
       Members.Coordinator self,
       Environment environment,
       int unshardedJobCount,
-      long maxTaskBytes,
+      SizingOptions sizingOptions,
       PushMergePolicy pushMergePolicy,
       DemandPredictor predictor) {
     this.self = self;
@@ -102,7 +103,7 @@ public final class ControlPlane {
             state,
             new Proposer(self.sessionId(), loop, environment.log()),
             new WorkerRegistry(loop, environment.random(), state.members(), router),
-            maxTaskBytes,
+            sizingOptions,
             pushMergePolicy,
             predictor);
     reachability = new WorkerReachability(context);

@@ -38,6 +38,7 @@ import io.willow.rpc.transport.TlsContexts;
 import io.willow.rpc.transport.Transport;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.PushMergePolicy;
+import io.willow.scheduler.SizingOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -115,7 +116,9 @@ public final class CoordinatorNode implements AutoCloseable {
             new ControlPlane.Environment(
                 loop, new SplittableRandom(), bridge, preparer, new ServiceObserver()),
             Math.toIntExact(config.getLong("coordinator.unsharded-jobs", DEFAULT_UNSHARDED_JOBS)),
-            config.getLong("coordinator.max-task-bytes", Long.MAX_VALUE),
+            new SizingOptions(
+                config.getLong("coordinator.max-task-bytes", Long.MAX_VALUE),
+                config.getLong("scheduler.partition-size-percent", 100)),
             new PushMergePolicy(
                 Math.toIntExact(
                     config.getLong(

@@ -14,6 +14,9 @@ import io.willow.memory.TaskDemand;
 public record DemandPredictor(boolean usesStagePeak, boolean usesHistory, double errorFactor) {
   public static final DemandPredictor DEFAULT = new DemandPredictor(false, true, 1);
 
+  /** The page buffers, partial aggregate and shuffle buffer of a task that streams its input. */
+  private static final long TYPICAL_SCAN_BYTES = 16L << 20;
+
   public TaskDemand predictDemand(StageProfile current, StageProfile history, TaskSlice slice) {
     if (errorFactor == 0) {
       return new TaskDemand(1, 0);
@@ -26,6 +29,8 @@ public record DemandPredictor(boolean usesStagePeak, boolean usesHistory, double
               demand.cpuNanos(), Math.max(current.maxPeakBytes(), history.maxPeakBytes()));
     } else if (profile.taskCount() == 0 && slice instanceof TaskSlice.Partitions) {
       demand = new TaskDemand(demand.cpuNanos(), slice.inputBytes());
+    } else if (profile.taskCount() == 0) {
+      demand = new TaskDemand(demand.cpuNanos(), Math.min(slice.inputBytes(), TYPICAL_SCAN_BYTES));
     }
     return demand.scaleBy(errorFactor, errorFactor);
   }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Orders jobs by rank, which minimizes their slowdown, except that a job goes first once any
@@ -56,6 +57,16 @@ public final class JobQueue<T> {
   /** Returns a view of the runnable jobs in rank order. */
   public Collection<T> getRunnableJobs() {
     return runnableByRank.values();
+  }
+
+  /**
+   * Returns the first of the next {@code limit} jobs that {@code isPreferred}, or else the next.
+   */
+  public T chooseJob(int coreCount, int limit, Predicate<T> isPreferred) {
+    T next = getNextJob(coreCount);
+    return isPreferred.test(next)
+        ? next
+        : getRunnableJobs().stream().limit(limit).filter(isPreferred).findFirst().orElse(next);
   }
 
   /** Returns the job that runs next. At least one job must be runnable. */

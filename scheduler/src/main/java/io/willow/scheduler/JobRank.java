@@ -13,6 +13,16 @@ public record JobRank(long runMillis, long millis) {
   /** Keeps the adjustment for size below the five minutes at which a worker preempts a task. */
   private static final long MILLIS_PER_DOUBLING = 5_000;
 
+  private static final int SKEWED_TASK_FACTOR = 2;
+
+  /**
+   * Returns the rank of a task on its worker. A skewed task precedes the other tasks of its run,
+   * since its stage lasts as long as it does.
+   */
+  public long getTaskAge(long inputBytes, long meanInputBytes) {
+    return inputBytes > SKEWED_TASK_FACTOR * meanInputBytes ? runMillis : millis;
+  }
+
   public static JobRank of(long submittedAtMillis, int priority, WorkEstimate work) {
     long runMillis = submittedAtMillis - priority * MILLIS_PER_PRIORITY;
     double doublings = Math.log1p(work.cpuNanos() / 1e6) / Math.log(2);

@@ -1,9 +1,15 @@
 package io.willow.scheduler;
 
+import java.util.List;
+
 /** The part of a stage's input that one task reads. Broadcast inputs are always read whole. */
 public sealed interface TaskSlice {
   /** Returns the decoded size of the slice: estimated for splits, exact for partitions. */
   long inputBytes();
+
+  static long getMeanInputBytes(List<TaskSlice> slices) {
+    return (long) slices.stream().mapToLong(TaskSlice::inputBytes).average().orElse(0);
+  }
 
   /** The range {@code [first, end)} of the concatenated splits of the stage's scans. */
   record Splits(int first, int end, long inputBytes) implements TaskSlice {}

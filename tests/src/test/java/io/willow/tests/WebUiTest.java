@@ -124,6 +124,7 @@ class WebUiTest {
                         0,
                         0,
                         0,
+                        0,
                         null,
                         "waits for table_" + index))
             .toList();

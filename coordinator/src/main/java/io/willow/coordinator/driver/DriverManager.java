@@ -165,15 +165,11 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   /** Returns the first runnable job that accepts a free worker, or else the first of all. */
   private JobDriver chooseDriver() {
-    WorkerSlots worker =
-        context.workers().getTopology().getGroupCount() > 1
-            ? context.workers().getPlacement().sampleFreeWorker()
-            : null;
-    return Stream.concat(Stream.of(getNextDriver()), runnableDrivers.stream())
-        .limit(getBacklogLimit())
-        .filter(driver -> worker == null || driver.acceptsWorker(worker))
-        .findFirst()
-        .orElseGet(this::getNextDriver);
+    WorkerSlots worker = context.workers().getPlacement().sampleFreeWorker();
+    return queue.chooseJob(
+        context.workers().getCapacity().coreCount(),
+        getBacklogLimit(),
+        driver -> worker == null || driver.acceptsWorker(worker));
   }
 
   private int getBacklogLimit() {

@@ -22,7 +22,6 @@ import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.JobQueue;
 import io.willow.scheduler.JobRank;
-import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.WorkEstimate;
 import io.willow.scheduler.WorkerSlots;
 import java.io.UncheckedIOException;
@@ -197,7 +196,7 @@ public final class JobDriver {
             context,
             job.id(),
             assignment.epoch(),
-            rank.millis(),
+            rank,
             graph,
             new JobAffinity(context, graph.getScanBytes(), run.spec().priority()),
             () -> applyEvent(() -> {}));
@@ -299,7 +298,7 @@ public final class JobDriver {
                 assignment.epoch(),
                 current
                     .graph()
-                    .chooseShape(stage, new StageSizing(capacity, context.maxTaskBytes()))));
+                    .chooseShape(stage, context.sizingOptions().createSizing(capacity))));
         stage.mayBePushed =
             context
                 .pushMergePolicy()
@@ -350,7 +349,11 @@ public final class JobDriver {
   }
 
   boolean acceptsWorker(WorkerSlots worker) {
-    return requireNonNull(prepared).execution().getAffinity().acceptsWorker(worker);
+    JobExecution execution = requireNonNull(prepared).execution();
+    StageExecution stage = runnableStages.getFirst();
+    return execution.getAffinity().acceptsWorker(worker)
+        && (run.spec().priority() > 0
+            || worker.isComplementedBy(execution.predictDemand(stage, stage.getNextPendingTask())));
   }
 
   void startNextTask() {

@@ -15,6 +15,7 @@ import io.willow.rpc.control.TaskResources;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.ClusterCapacity;
+import io.willow.scheduler.JobRank;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkerSlots;
@@ -48,7 +49,7 @@ final class JobExecution {
   private final long jobId;
   private final long epoch;
   private final long firstAttemptNumber;
-  private final long rank;
+  private final JobRank rank;
   private final StageGraph graph;
   private final JobAffinity affinity;
   private final WorkerLinks links;
@@ -67,7 +68,7 @@ final class JobExecution {
       ControlContext context,
       long jobId,
       long epoch,
-      long rank,
+      JobRank rank,
       StageGraph graph,
       JobAffinity affinity,
       Runnable changeListener) {
@@ -184,7 +185,13 @@ final class JobExecution {
         worker,
         stage,
         new TaskAssignment(
-            id, inputs, new TaskResources(rank, maxRowBytes, demand), replicaCandidates));
+            id,
+            inputs,
+            new TaskResources(
+                rank.getTaskAge(task.slice.inputBytes(), stage.getMeanInputBytes()),
+                maxRowBytes,
+                demand),
+            replicaCandidates));
     startedTaskCount++;
     if (!task.attempts.isEmpty()) {
       speculativeTaskCount++;
@@ -196,7 +203,7 @@ final class JobExecution {
     return null;
   }
 
-  private TaskDemand predictDemand(StageExecution stage, Task task) {
+  TaskDemand predictDemand(StageExecution stage, Task task) {
     return context
         .predictor()
         .predictDemand(

@@ -55,6 +55,7 @@ final class StageExecution {
   /** Each stage is assumed to halve its input, since exact sizes are known only when it ends. */
   private final long estimatedInputBytes;
 
+  private long meanInputBytes;
   private int outputCount;
   private int outputVersion;
 
@@ -97,6 +98,11 @@ final class StageExecution {
             .mapToObj(index -> new Task(index, slices.get(index)))
             .toList();
     pendingTasks.addAll(tasks);
+    meanInputBytes = TaskSlice.getMeanInputBytes(slices);
+  }
+
+  long getMeanInputBytes() {
+    return meanInputBytes;
   }
 
   boolean hasLayout() {

@@ -9,6 +9,7 @@ import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.PushMergePolicy;
+import io.willow.scheduler.SizingOptions;
 import java.util.List;
 import java.util.Objects;
 
@@ -19,7 +20,7 @@ public record ControlContext(
     ClusterState state,
     Proposer proposer,
     WorkerRegistry workers,
-    long maxTaskBytes,
+    SizingOptions sizingOptions,
     PushMergePolicy pushMergePolicy,
     DemandPredictor predictor) {
   private static final long LISTING_MILLIS = 20_000;

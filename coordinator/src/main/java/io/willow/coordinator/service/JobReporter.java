@@ -149,6 +149,9 @@ final class JobReporter {
         job.spec().name(),
         job.getState(),
         run.submittedAtMillis(),
+        toSeconds(
+            run.submittedAtMillis(),
+            job.startedAtMillis() == 0 ? endMillis : job.startedAtMillis()),
         job.startedAtMillis() == 0 ? 0 : toSeconds(job.startedAtMillis(), endMillis),
         outcome != null ? 1 : fraction,
         counters.startedTaskCount(),

@@ -8,6 +8,7 @@ import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.StateCodec;
 import io.willow.scheduler.DemandPredictor;
+import io.willow.scheduler.SizingOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +40,7 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog 
             new Members.Coordinator(id, cluster.random.nextLong(1, Long.MAX_VALUE), 0, ""),
             environment,
             1,
-            Long.MAX_VALUE,
+            SizingOptions.DEFAULT,
             cluster.pushMergePolicy,
             DemandPredictor.DEFAULT);
     controlPlane.start();

@@ -15,8 +15,8 @@ public class Account implements Comparable<Account> {
 
   Runnable revocationTimeoutListener = () -> {};
 
-  /** How many tasks' shares this account is entitled to. */
-  final int weight;
+  /** The time that the account loses without its memory, relative to a typical task. */
+  final double weight;
 
   /** Never revoked. */
   final long minimumBytes;
@@ -38,7 +38,7 @@ public class Account implements Comparable<Account> {
 
   long pendingDeadlineNanos;
 
-  Account(long age, long sequence, long minimumBytes, int weight) {
+  Account(long age, long sequence, long minimumBytes, double weight) {
     this.age = age;
     this.sequence = sequence;
     this.minimumBytes = minimumBytes;

@@ -4,6 +4,7 @@ import io.willow.memory.MemoryPolicy;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskState;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a queued task starts and when a paused task resumes. */
 final class AdmissionPolicy {
@@ -12,6 +13,14 @@ final class AdmissionPolicy {
 
   /** Tasks that all wait for input, one of them this long, must not keep others from starting. */
   private static final long INPUT_STALL_NANOS = 1_000_000_000;
+
+  private static final long OVERFLOW_LIFETIME_NANOS = 20_000_000;
+
+  /** A shortage spreads, and a task that lacks a little spills much. See journal/packing.md. */
+  private static final double SHORT_TASKS_PER_MISSING_PEAK = 12;
+
+  /** What a task gains that can run only while others wait for I/O, in cores. */
+  private static final double IO_OVERLAP_CORES = 0.25;
 
   private final ArbiterSettings settings;
   private final Arbiter arbiter;
@@ -44,8 +53,8 @@ final class AdmissionPolicy {
   }
 
   /**
-   * Grants the minimum of {@code task}, the oldest queued task, if it may start now. The sum of
-   * minimums always fits, so every admitted task can finish whatever the others do (F3).
+   * Grants the minimum of {@code task} if it may start now. The sum of minimums always fits, so
+   * every admitted task can finish whatever the others do (F3).
    */
   boolean tryAdmit(ScheduledTask task) {
     int admittedCount = tasks.getAdmittedTasks().size();
@@ -57,8 +66,8 @@ final class AdmissionPolicy {
             : arbiter.budgetBytes();
     if ((admittedCount >= settings.taskSlots() && !hasPrecedence(task))
         || minimumsBytes > limitBytes
-        || (admittedCount > 0 && sumHeapShares() + task.spec.heapShare() > 1)
         || !isWorthStarting(task, minimumsBytes)
+        || (admittedCount > 0 && sumHeapShares() + task.spec.heapShare() > 1)
         || !arbiter.claimForAdmission(task.minimumBytes, limitBytes)) {
       return false;
     }
@@ -81,11 +90,11 @@ final class AdmissionPolicy {
     return total;
   }
 
-  /** Spilling is cheaper than an idle core, but further tasks start only if they cause none. */
+  /** A task starts if the work that it adds exceeds the work that the spilling it causes wastes. */
   private boolean isWorthStarting(ScheduledTask task, long minimumsBytes) {
-    if (settings.policy() == MemoryPolicy.PEAK
-        || settings.policy() == MemoryPolicy.EQUAL_SHARE
-        || tasks.getAdmittedTasks().size() < settings.targetConcurrency()
+    if (isBaseline()
+        || (tasks.getAdmittedTasks().size() < settings.targetConcurrency()
+            && (raisesThroughput(task) || tasks.isStalledOnInput(INPUT_STALL_NANOS)))
         || hasPrecedence(task)) {
       return true;
     }
@@ -98,18 +107,79 @@ final class AdmissionPolicy {
     if (minimumsBytes > arbiter.budgetBytes() / OPTIONAL_MINIMUMS_DIVISOR) {
       return false;
     }
-    return isPredictedToFit(task);
+    return task.minimumBytes <= arbiter.getUnclaimedBytes() && predictOverflowBytes(task) <= 0;
   }
 
-  /** Returns whether the memory curves of {@code task} and the admitted tasks fit at all times. */
-  private boolean isPredictedToFit(ScheduledTask task) {
+  private boolean isBaseline() {
+    return settings.policy() == MemoryPolicy.PEAK || settings.policy() == MemoryPolicy.EQUAL_SHARE;
+  }
+
+  /**
+   * Compares the core that {@code task} would use with the cores' worth of spilling it would cause.
+   */
+  private boolean raisesThroughput(ScheduledTask task) {
+    int admittedCount = tasks.getAdmittedTasks().size();
+    if (admittedCount == 0 || task.spec.predictedPeakBytes() == 0) {
+      return true;
+    }
+    long overflowBytes = Math.min(predictOverflowBytes(task), forecaster.predictPeakBytes(task));
+    ScheduledTask victim = task;
+    for (ScheduledTask admitted : tasks.getAdmittedTasks()) {
+      if (forecaster.predictPeakBytes(admitted) > forecaster.predictPeakBytes(victim)) {
+        victim = admitted;
+      }
+    }
+    double shortTaskCount =
+        Math.min(
+            admittedCount + 1,
+            SHORT_TASKS_PER_MISSING_PEAK
+                * overflowBytes
+                / (forecaster.predictPeakBytes(victim) + 1));
+    double slowdown = victim.spec.demand().spillSlowdown();
+    return shortTaskCount * slowdown / (1 + slowdown)
+        < (admittedCount < settings.cores() ? 1 : IO_OVERLAP_CORES);
+  }
+
+  /**
+   * Returns by how much the memory curves of {@code task} and the admitted tasks exceed the budget.
+   */
+  private long predictOverflowBytes(ScheduledTask task) {
+    // An idle core makes every scheduler call ask again, so the answer is kept while it is current.
+    long nowNanos = clock.getAsLong();
+    if (task.overflowVersion != tasks.getAdmissionVersion()
+        || nowNanos >= task.overflowExpiryNanos) {
+      task.overflowVersion = tasks.getAdmissionVersion();
+      task.overflowExpiryNanos = nowNanos + OVERFLOW_LIFETIME_NANOS;
+      task.overflowBytes = computeOverflowBytes(task);
+    }
+    return task.overflowBytes;
+  }
+
+  private long computeOverflowBytes(ScheduledTask task) {
     long availableBytes = arbiter.getUnclaimedBytes();
     for (ScheduledTask admitted : tasks.getAdmittedTasks()) {
       availableBytes += admitted.minimumBytes + admitted.revocableBytes;
     }
-    return task.minimumBytes <= arbiter.getUnclaimedBytes()
-        && forecaster.predictCombinedPeak(task, tasks.getAdmittedTasks(), clock.getAsLong())
-            <= availableBytes;
+    return forecaster.predictCombinedPeak(task, tasks.getAdmittedTasks(), clock.getAsLong())
+        - availableBytes;
+  }
+
+  /**
+   * Returns a much smaller queued task that fits while {@code oldest} waits for memory, or null. A
+   * task is overtaken a bounded number of times, so freed memory eventually accumulates for it
+   * (P4).
+   */
+  @Nullable ScheduledTask findBackfillTask(ScheduledTask oldest) {
+    if (isBaseline() || oldest.overtakenCount >= settings.taskSlots()) {
+      return null;
+    }
+    for (ScheduledTask task : tasks.getTasks(TaskState.QUEUED)) {
+      long peakBytes = task.spec.predictedPeakBytes();
+      if (peakBytes > 0 && 2 * peakBytes <= oldest.spec.predictedPeakBytes()) {
+        return predictOverflowBytes(task) <= 0 ? task : null;
+      }
+    }
+    return null;
   }
 
   /** Returns whether {@code task}, the oldest paused task, is now among those that never pause. */

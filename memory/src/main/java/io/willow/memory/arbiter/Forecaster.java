@@ -31,7 +31,7 @@ final class Forecaster {
       return;
     }
     cpuBias = updateBias(cpuBias, (double) cpuNanos / demand.cpuNanos());
-    double ratio = (double) (task.minimumBytes + task.peakRequestedBytes) / demand.getPeakBytes();
+    double ratio = (1.0 + task.minimumBytes + task.peakRequestedBytes) / demand.getPeakBytes();
     // The peak of a task that was short of memory is only a lower bound on its need.
     if (!task.wasShort || ratio > memoryBias) {
       memoryBias = updateBias(memoryBias, ratio);
@@ -63,6 +63,13 @@ final class Forecaster {
     // What a task holds beyond its curve, it is expected to keep.
     long excessBytes = Math.max(0, task.minimumBytes + task.revocableBytes - currentBytes);
     return Math.max(task.minimumBytes, laterBytes + excessBytes);
+  }
+
+  /** Returns the most that {@code task} is predicted to need, or holds. */
+  long predictPeakBytes(ScheduledTask task) {
+    return Math.max(
+        task.minimumBytes + task.revocableBytes,
+        (long) (task.spec.predictedPeakBytes() * memoryBias));
   }
 
   /** Returns the most that {@code task} and {@code neighbors} need together if it starts now. */

@@ -50,10 +50,10 @@ final class PressurePolicy {
   boolean relieveShortage(Account requester, long bytes, long deficitBytes, long elasticBytes) {
     long nowNanos = clock.getAsLong();
     pressureEndNanos = nowNanos + ArbiterSettings.PRESSURE_WINDOW_NANOS;
-    long requestedTotalBytes = requester.revocableBytes + bytes;
+    long weightedRequestBytes = (long) ((requester.revocableBytes + bytes) / requester.weight);
     // A shortage that one much larger task causes is not shared pressure, and pauses nobody.
     if (nowNanos >= sharedPressureEndNanos
-        && shrinkLargestAccounts(deficitBytes, requestedTotalBytes / requester.weight)) {
+        && shrinkLargestAccounts(deficitBytes, weightedRequestBytes)) {
       return true;
     }
     boolean sharedPressure = recordShortage(requester);
@@ -67,12 +67,11 @@ final class PressurePolicy {
           requestPause(requester);
           return false;
         }
-      } else if (requestedTotalBytes / requester.weight
-          <= elasticBytes / settings.targetConcurrency()) {
+      } else if (weightedRequestBytes <= elasticBytes / settings.targetConcurrency()) {
         pauseLargestTasks(firstPausable, deficitBytes);
       }
     }
-    return shrinkLargestAccounts(deficitBytes, requestedTotalBytes / requester.weight);
+    return shrinkLargestAccounts(deficitBytes, weightedRequestBytes);
   }
 
   /**
@@ -85,7 +84,7 @@ final class PressurePolicy {
       Account victim = null;
       long largestBytes = SHRINK_HYSTERESIS * floorBytes;
       for (Account account : accounts) {
-        long weightedBytes = Math.ceilDiv(account.revocableBytes, account.weight);
+        long weightedBytes = (long) Math.ceil(account.revocableBytes / account.weight);
         if (weightedBytes > largestBytes && !account.isVictim() && !account.paused) {
           victim = account;
           largestBytes = weightedBytes;
@@ -98,7 +97,7 @@ final class PressurePolicy {
       long shrinkBytes =
           Math.min(
               Math.max(missingBytes, heldBytes / MIN_SHRINK_DIVISOR),
-              heldBytes - floorBytes * victim.weight);
+              heldBytes - (long) (floorBytes * victim.weight));
       requestRevocation(victim, heldBytes - shrinkBytes);
       missingBytes -= shrinkBytes;
     }

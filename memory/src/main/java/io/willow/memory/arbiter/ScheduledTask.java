@@ -1,5 +1,6 @@
 package io.willow.memory.arbiter;
 
+import io.willow.memory.TaskDemand;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskState;
 
@@ -37,8 +38,21 @@ public final class ScheduledTask extends Account {
   /** Whether a request of the task was not granted at once, or its memory was revoked. */
   boolean wasShort;
 
+  /** How many younger tasks were admitted while this was the oldest in the queue. */
+  int overtakenCount;
+
+  /** The memory that would be missing if this queued task started, and how long that holds. */
+  long overflowBytes;
+
+  long overflowVersion;
+  long overflowExpiryNanos;
+
   ScheduledTask(TaskSpec spec, long sequence, long minimumBytes, TaskDriver driver, long nowNanos) {
-    super(spec.age(), sequence, minimumBytes, 1);
+    super(
+        spec.age(),
+        sequence,
+        minimumBytes,
+        spec.demand().spillSlowdown() / TaskDemand.DEFAULT_SPILL_SLOWDOWN);
     this.spec = spec;
     this.driver = driver;
     this.stateStartNanos = nowNanos;

@@ -310,12 +310,24 @@ public final class TaskScheduler {
     if (tasks.countTasks(QUEUED) == 0) {
       return null;
     }
-    ScheduledTask task = tasks.getTasks(QUEUED).first();
-    if (!canGetScratchRegion(task) || !admission.tryAdmit(task)) {
+    ScheduledTask oldest = tasks.getTasks(QUEUED).first();
+    if (tryAdmit(oldest)) {
+      return oldest;
+    }
+    ScheduledTask smaller = admission.findBackfillTask(oldest);
+    if (smaller == null || !tryAdmit(smaller)) {
       return null;
     }
+    oldest.overtakenCount++;
+    return smaller;
+  }
+
+  private boolean tryAdmit(ScheduledTask task) {
+    if (!canGetScratchRegion(task) || !admission.tryAdmit(task)) {
+      return false;
+    }
     tasks.transition(task, RUNNABLE);
-    return task;
+    return true;
   }
 
   private boolean hasPrecedence(ScheduledTask task) {
@@ -364,11 +376,13 @@ public final class TaskScheduler {
     if (!task.needsScratchRegion() || freeScratchRegions.size() > 1) {
       return true;
     }
+    if (freeScratchRegions.size() == 1 && tasks.outranksRunningTask(task)) {
+      return true;
+    }
     return !freeScratchRegions.isEmpty()
         && task.state() != QUEUED
         && (task.urgent
             || isRevoking(task)
-            || tasks.outranksRunningTask(task)
             || tasks.countSelfSufficientTasks() == tasks.countTasks(RUNNABLE));
   }
 

@@ -20,6 +20,7 @@ final class TaskTable {
       Stream.generate(TreeSet<ScheduledTask>::new).limit(TaskState.values().length).toList();
   private final NavigableSet<ScheduledTask> admittedTasks = new TreeSet<>();
 
+  private long admissionVersion;
   private long pauseCount;
   private long busyCoreNanos;
   private long activeTaskSeconds;
@@ -40,6 +41,11 @@ final class TaskTable {
 
   NavigableSet<ScheduledTask> getAdmittedTasks() {
     return admittedTasks;
+  }
+
+  /** Returns a number that changes whenever the set of admitted tasks does. */
+  long getAdmissionVersion() {
+    return admissionVersion;
   }
 
   /** Counts the admitted tasks that will progress whatever other tasks and nodes do. */
@@ -72,10 +78,12 @@ final class TaskTable {
     getTasks(task.state()).remove(task);
     if (newState == TaskState.FINISHED) {
       admittedTasks.remove(task);
+      admissionVersion++;
     } else {
       getTasks(newState).add(task);
       if (task.state() == TaskState.QUEUED) {
         admittedTasks.add(task);
+        admissionVersion++;
       }
     }
     task.paused = newState == TaskState.PAUSED;

@@ -14,7 +14,7 @@ import io.willow.memory.spill.SpillBuffers;
  *     prefetch overlap with computation even when every grant is pinned
  * @param grantableBytes the rest
  */
-record PoolLayout(
+public record PoolLayout(
     int scratchRegionCount,
     SpillBuffers spillBuffers,
     long fixedBytes,
@@ -22,7 +22,7 @@ record PoolLayout(
     long grantableBytes) {
   private static final long MAX_WRITE_BACK_BYTES = 256 << 20;
 
-  static PoolLayout of(MemoryConfig config) {
+  public static PoolLayout of(MemoryConfig config) {
     long poolBytes = config.poolBytes();
     int regionCount =
         Math.clamp(

@@ -14,14 +14,6 @@ class VictimSchedulingTest {
   private static final long CAPACITY_BYTES = 1000;
   private static final long QUANTUM_NANOS = 1_000_000_000;
 
-  private static final class PassiveDriver implements TaskDriver {
-    @Override
-    public void dispatch() {}
-
-    @Override
-    public void signal() {}
-  }
-
   private long nowNanos;
   private final TaskScheduler scheduler =
       new TaskScheduler(

@@ -1,16 +1,27 @@
 package io.willow.scheduler.simulation;
 
 import io.willow.memory.MemoryPolicy;
+import io.willow.scheduler.ClusterCapacity;
+import java.util.stream.LongStream;
 
-/** The simulated machines and their policy. The network is not modelled. */
+/**
+ * The simulated workers and their policy. Sizes and bandwidths are per worker.
+ *
+ * @param grantableBytes the part of the pool that tasks and their output can use
+ * @param inputBytesPerSecond the rate at which a worker can read table files
+ */
 public record ClusterModel(
     int workerCount,
     int cores,
     int taskSlots,
     long poolBytes,
+    long grantableBytes,
     long diskBytesPerSecond,
+    long inputBytesPerSecond,
+    long networkBytesPerSecond,
     MemoryPolicy policy,
-    Prediction prediction) {
+    Prediction prediction,
+    CostModel costs) {
   /** What placement and admission know about a task. */
   public enum Prediction {
     NONE,
@@ -19,14 +30,27 @@ public record ClusterModel(
   }
 
   public ClusterModel {
-    if (workerCount < 1
-        || cores < 1
-        || taskSlots < 1
-        || poolBytes < TaskModel.MINIMUM_BYTES
-        || diskBytesPerSecond < 1) {
+    if (LongStream.of(
+            workerCount,
+            cores,
+            taskSlots,
+            diskBytesPerSecond,
+            inputBytesPerSecond,
+            networkBytesPerSecond)
+        .anyMatch(value -> value < 1)) {
       throw new IllegalArgumentException(
-          "workers=%d, cores=%d, taskSlots=%d, poolBytes=%d and diskBytesPerSecond=%d must be positive"
-              .formatted(workerCount, cores, taskSlots, poolBytes, diskBytesPerSecond));
+          "workers=%d, cores=%d, taskSlots=%d and the bandwidths disk=%d, input=%d and network=%d must be positive"
+              .formatted(
+                  workerCount,
+                  cores,
+                  taskSlots,
+                  diskBytesPerSecond,
+                  inputBytesPerSecond,
+                  networkBytesPerSecond));
     }
+  }
+
+  ClusterCapacity getCapacity() {
+    return new ClusterCapacity(workerCount, workerCount * cores, workerCount * poolBytes);
   }
 }

@@ -7,162 +7,180 @@ import io.willow.memory.TaskDemand;
 import io.willow.memory.TaskSpec;
 import io.willow.scheduler.AdmissionQueue;
 import io.willow.scheduler.ClusterCapacity;
-import io.willow.scheduler.JobRank;
+import io.willow.scheduler.DemandPredictor;
+import io.willow.scheduler.JobQueue;
+import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.TaskPlacement;
-import io.willow.scheduler.WorkEstimate;
+import io.willow.scheduler.TaskSlice;
+import io.willow.scheduler.WorkerSlots;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
-/** Replays independent jobs through the production ranking, admission, placement and arbiter. */
+/** Replays jobs through the production admission, sizing, prediction, placement and arbiter. */
 public final class NightSimulation {
+  /** The completion times are percentiles over the jobs, from the start of the night. */
   public record Result(
       double makespanSeconds,
       double jobsPerHour,
+      double p50CompletionSeconds,
+      double p99CompletionSeconds,
       double busyCoreFraction,
       long taskCount,
+      long scannedBytes,
       long spilledBytes) {}
 
-  private static final class StageState {
-    final int jobIndex;
-    final int index;
-    final long rank;
-    final StageModel model;
-    final Map<WorkerModel, Long> residentOutputs = new LinkedHashMap<>();
-    int startedCount;
-    int finishedCount;
-
-    StageState(int jobIndex, int index, long rank, StageModel model) {
-      this.jobIndex = jobIndex;
-      this.index = index;
-      this.rank = rank;
-      this.model = model;
-    }
-
-    boolean isComplete() {
-      return finishedCount == model.taskCount();
-    }
-  }
-
   private static final String RUN_ID = "simulation";
+  private static final int MAX_CANDIDATE_JOBS = 128;
+
+  /** Tasks with equal input differ by up to this fraction in time and in memory. */
+  private static final double TASK_VARIATION = 0.15;
 
   private final ClusterModel cluster;
   private final ClusterCapacity capacity;
+  private final RandomGenerator random;
+  private final DemandPredictor predictor;
+  private final TaskPlacement placement;
   private final EventQueue events = new EventQueue();
   private final AdmissionQueue admission = new AdmissionQueue();
-  private final TaskPlacement placement;
-  private final Map<String, WorkerModel> workers = new LinkedHashMap<>();
-  private final List<List<StageState>> jobs = new ArrayList<>();
-  private final NavigableSet<StageState> runnableStages =
-      new TreeSet<>(
-          Comparator.<StageState>comparingLong(stage -> stage.rank)
-              .thenComparingInt(stage -> stage.jobIndex)
-              .thenComparingInt(stage -> -stage.index));
+  private final JobQueue<SimulatedJob> runningJobs = new JobQueue<>();
+  private final Map<WorkerSlots, WorkerModel> workers = new LinkedHashMap<>();
+  private final List<SimulatedJob> jobs = new ArrayList<>();
+  private final List<Double> completionSeconds = new ArrayList<>();
+  private int runningJobCount;
   private long taskCount;
-  private long endNanos;
+  private long scannedBytes;
 
   private NightSimulation(ClusterModel cluster, RandomGenerator random) {
     this.cluster = cluster;
-    capacity =
-        new ClusterCapacity(
-            cluster.workerCount(),
-            cluster.workerCount() * cluster.cores(),
-            cluster.workerCount() * cluster.poolBytes());
+    this.random = random;
+    capacity = cluster.getCapacity();
+    predictor =
+        new DemandPredictor(
+            cluster.policy() == MemoryPolicy.PEAK,
+            true,
+            cluster.prediction() == ClusterModel.Prediction.NONE ? 0 : 1);
     placement = new TaskPlacement(random);
     for (int index = 0; index < cluster.workerCount(); index++) {
-      WorkerModel worker = new WorkerModel("worker-" + index, cluster, events);
-      workers.put(worker.slots.getWorkerId(), worker);
-      placement.setAccepting(worker.slots, true);
+      WorkerModel worker = new WorkerModel("worker-" + index, cluster, events, placement);
+      workers.put(worker.slots, worker);
     }
   }
 
-  /** Each job lists its stages in dependency order. All jobs are submitted at time 0. */
+  /** All jobs are submitted at time 0. */
   public static Result simulateNight(
-      ClusterModel cluster, List<List<StageModel>> jobs, RandomGenerator random) {
+      ClusterModel cluster, List<JobModel> jobs, RandomGenerator random) {
     NightSimulation simulation = new NightSimulation(cluster, random);
-    jobs.forEach(simulation::submitJob);
+    simulation.submitJobs(jobs);
     simulation.startTasks();
     simulation.events.runEvents();
-    Collection<WorkerModel> workers = simulation.workers.values();
-    double seconds = simulation.endNanos / 1e9;
+    return simulation.createResult();
+  }
+
+  private Result createResult() {
+    double seconds = completionSeconds.get(jobs.size() - 1);
     return new Result(
         seconds,
         jobs.size() * 3600 / seconds,
-        workers.stream().mapToDouble(worker -> worker.busyNanos / 1e9).sum()
+        completionSeconds.get(jobs.size() / 2),
+        completionSeconds.get(jobs.size() * 99 / 100),
+        workers.values().stream().mapToDouble(worker -> worker.busyNanos / 1e9).sum()
             / seconds
-            / simulation.capacity.coreCount(),
-        simulation.taskCount,
-        workers.stream().mapToLong(worker -> worker.spilledBytes).sum());
+            / capacity.coreCount(),
+        taskCount,
+        scannedBytes,
+        workers.values().stream().mapToLong(worker -> worker.spilledBytes).sum());
   }
 
-  private void submitJob(List<StageModel> stages) {
-    int jobIndex = jobs.size();
-    WorkEstimate work =
-        new WorkEstimate(
-            stages.stream()
-                .mapToLong(stage -> stage.taskCount() * stage.meanTask().cpuNanos())
-                .sum(),
-            0);
-    JobRank rank = JobRank.of(0, 0, work);
-    jobs.add(
-        IntStream.range(0, stages.size())
-            .mapToObj(index -> new StageState(jobIndex, index, rank.millis(), stages.get(index)))
-            .toList());
-    admission.addCandidate(new AdmissionQueue.Candidate(jobIndex, rank, work, 0, RUN_ID, 0));
+  private void submitJobs(List<JobModel> models) {
+    StageSizing sizing = new StageSizing(capacity.getJobShare(models.size()));
+    for (JobModel model : models) {
+      SimulatedJob job = new SimulatedJob(jobs.size(), model, sizing, predictor);
+      model.predecessorIndexes().forEach(index -> jobs.get(index).dependents.add(job));
+      jobs.add(job);
+    }
+    jobs.forEach(this::queueIfReady);
+  }
+
+  private void queueIfReady(SimulatedJob job) {
+    if (job.unfinishedPredecessorCount == 0) {
+      admission.addCandidate(
+          new AdmissionQueue.Candidate(
+              job.index, job.rank, job.getRemainingWork(capacity.coreCount()), 0, RUN_ID, 0));
+    }
   }
 
   private void startTasks() {
-    for (var next = admission.admitNext(capacity);
-        next != null;
-        next = admission.admitNext(capacity)) {
+    for (AdmissionQueue.Candidate next; (next = admission.admitNext(capacity)) != null; ) {
+      runningJobCount++;
       advanceJob(jobs.get((int) next.jobId()));
     }
-    while (!runnableStages.isEmpty() && placement.hasFreeSlot()) {
-      startTask(runnableStages.first());
+    while (!runningJobs.getRunnableJobs().isEmpty() && placement.hasFreeSlot()) {
+      WorkerSlots worker = requireNonNull(placement.sampleFreeWorker());
+      startTask(
+          runningJobs.chooseJob(
+              capacity.coreCount(),
+              MAX_CANDIDATE_JOBS,
+              job ->
+                  worker.isComplementedBy(predictDemand(requireNonNull(job.findRunnableStage())))));
     }
   }
 
-  private void startTask(StageState stage) {
-    TaskDemand demand = stage.model.getDemand(stage.startedCount++);
-    if (stage.startedCount == stage.model.taskCount()) {
-      runnableStages.remove(stage);
-    }
+  private TaskDemand predictDemand(SimulatedStage stage) {
+    return predictor.predictDemand(stage.profile, stage.history, stage.getNextSlice());
+  }
+
+  private TaskDemand drawDemand(SimulatedStage stage) {
+    CostModel costs = cluster.costs();
+    TaskDemand demand =
+        stage
+            .model
+            .computeDemand(stage.getNextSlice())
+            .scaleBy(costs.getCpuFactor(cluster.poolBytes()) * drawVariation(), drawVariation());
+    return new TaskDemand(
+        demand.cpuNanos() + (long) (stage.countSegments() * costs.segmentNanos()),
+        demand.memory(),
+        stage.isScan() ? costs.scanShortageSlowdown() : costs.stateSpillSlowdown(),
+        demand.outputBytes());
+  }
+
+  private double drawVariation() {
+    return random.nextDouble(1 - TASK_VARIATION, 1 + TASK_VARIATION);
+  }
+
+  private void startTask(SimulatedJob job) {
+    SimulatedStage stage = requireNonNull(job.findRunnableStage());
+    TaskSlice slice = stage.getNextSlice();
+    TaskDemand demand = drawDemand(stage);
     TaskDemand predicted =
-        cluster.policy() == MemoryPolicy.PEAK
-            ? new TaskDemand(
-                stage.model.meanTask().cpuNanos(), stage.model.largestTask().getPeakBytes())
-            : switch (cluster.prediction()) {
-              case NONE -> new TaskDemand(1, 0);
-              case PROFILES -> stage.model.meanTask();
-              case PERFECT -> demand;
-            };
+        cluster.prediction() == ClusterModel.Prediction.PERFECT && !predictor.usesStagePeak()
+            ? demand
+            : predictDemand(stage);
     WorkerModel worker =
-        requireNonNull(
-            workers.get(
-                requireNonNull(placement.chooseWorker(predicted, List.of(), _ -> true))
-                    .getWorkerId()));
+        requireNonNull(workers.get(placement.chooseWorker(predicted, List.of(), _ -> true)));
     placement.addTask(worker.slots, predicted);
+    stage.markNextTaskStarted(worker);
+    updateQueue(job);
     taskCount++;
-    List<StageState> job = jobs.get(stage.jobIndex);
-    long shuffleBytes =
-        stage.index == job.size() - 1 ? 0 : stage.model.outputBytes() / stage.model.taskCount();
+    scannedBytes += stage.isScan() ? slice.inputBytes() : 0;
+    TaskSpec spec =
+        new TaskSpec(
+            "task",
+            job.rank.getTaskAge(slice.inputBytes(), stage.meanInputBytes),
+            stage.model.minimumBytes(),
+            0,
+            predicted);
     new TaskModel(
             worker,
-            new TaskSpec("task", stage.rank, TaskModel.MINIMUM_BYTES, 0, predicted.getPeakBytes()),
+            stage,
+            spec,
+            slice,
             demand,
-            shuffleBytes,
-            residentBytes -> {
+            observation -> {
               placement.removeTask(worker.slots, predicted);
-              stage.residentOutputs.merge(worker, residentBytes, Long::sum);
-              stage.finishedCount++;
-              endNanos = events.getNanos();
+              stage.profile = stage.profile.addTask(observation);
               if (stage.isComplete()) {
                 advanceJob(job);
               }
@@ -171,22 +189,28 @@ public final class NightSimulation {
         .submitTask();
   }
 
-  private void advanceJob(List<StageState> job) {
-    for (StageState stage : job) {
-      if (stage.startedCount == 0
-          && stage.model.inputIndexes().stream().allMatch(index -> job.get(index).isComplete())) {
-        runnableStages.add(stage);
-      }
-      if (job.stream()
-          .allMatch(
-              consumer ->
-                  consumer.isComplete() || !consumer.model.inputIndexes().contains(stage.index))) {
-        stage.residentOutputs.forEach((worker, bytes) -> worker.residentOutputBytes -= bytes);
-        stage.residentOutputs.clear();
-      }
+  private void advanceJob(SimulatedJob job) {
+    job.advanceStages(new StageSizing(capacity.getJobShare(runningJobCount)));
+    if (!job.isComplete()) {
+      updateQueue(job);
+      return;
     }
-    if (job.getLast().isComplete()) {
-      admission.removeJob(job.getLast().jobIndex, RUN_ID);
+    runningJobCount--;
+    runningJobs.removeJob(job.index);
+    admission.removeJob(job.index, RUN_ID);
+    completionSeconds.add(events.getNanos() / 1e9);
+    for (SimulatedJob dependent : job.dependents) {
+      dependent.unfinishedPredecessorCount--;
+      queueIfReady(dependent);
     }
+  }
+
+  private void updateQueue(SimulatedJob job) {
+    runningJobs.putJob(
+        job.index,
+        job,
+        job.rank,
+        job.getRemainingWork(capacity.coreCount()),
+        job.findRunnableStage() != null);
   }
 }

@@ -1,5 +1,7 @@
 package io.willow.scheduler.simulation;
 
+import static io.willow.memory.MemoryCurve.PHASE_COUNT;
+
 import io.willow.memory.TaskDemand;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskState;
@@ -7,38 +9,49 @@ import io.willow.memory.arbiter.GrantResult;
 import io.willow.memory.arbiter.ScheduledTask;
 import io.willow.memory.arbiter.TaskDriver;
 import io.willow.memory.arbiter.TaskScheduler;
-import java.util.function.LongConsumer;
+import io.willow.scheduler.TaskObservation;
+import io.willow.scheduler.TaskSlice;
+import java.util.function.Consumer;
 
-/** A task that grows linearly to its peak in a few steps, with a safe point before each. */
+/** A task that follows its memory curve, with a safe point before each phase. */
 final class TaskModel implements TaskDriver {
-  static final long MINIMUM_BYTES = 4L << 20;
-  private static final int STEP_COUNT = 3;
+  /** An operator that runs out of memory spills at least this fraction of its state. */
+  private static final double MIN_SPILLED_FRACTION = 0.5;
 
-  /** The CPU time to write a byte and read it back, calibrated in journal/packing.md. */
-  private static final double SPILL_NANOS_PER_BYTE = 4;
+  /** The bytes that a task moves through each device if it has all the memory that it needs. */
+  record Transfers(long inputBytes, long diskBytes, long networkBytes) {}
 
   private final WorkerModel worker;
+  private final SimulatedStage stage;
   private final TaskScheduler scheduler;
   private final ScheduledTask scheduled;
+  private final TaskSlice slice;
   private final TaskDemand demand;
-  private final long outputBytes;
-  private final LongConsumer completionListener;
-  private int stepIndex;
+  private final Transfers transfers;
+  private final Consumer<TaskObservation> completionListener;
+  private int phase;
   private long usedBytes;
-  private long residentOutputBytes;
   private boolean awaitsGrant;
+  private int dispatchCount;
 
-  /** {@code completionListener} receives the part of the output that stayed in memory. */
+  /** The largest part of the task's state that did not fit so far, and what was paid for. */
+  private double spilledFraction;
+
+  private double chargedFraction;
+
   TaskModel(
       WorkerModel worker,
+      SimulatedStage stage,
       TaskSpec spec,
+      TaskSlice slice,
       TaskDemand demand,
-      long outputBytes,
-      LongConsumer completionListener) {
+      Consumer<TaskObservation> completionListener) {
     this.worker = worker;
+    this.stage = stage;
     this.scheduler = worker.scheduler;
+    this.slice = slice;
     this.demand = demand;
-    this.outputBytes = outputBytes;
+    this.transfers = stage.computeTransfers(slice, worker.cluster.workerCount());
     this.completionListener = completionListener;
     this.scheduled = scheduler.createTask(spec, this);
   }
@@ -49,84 +62,144 @@ final class TaskModel implements TaskDriver {
 
   @Override
   public void dispatch() {
-    worker.events.scheduleEvent(0, this::runStep);
+    dispatchCount++;
+    worker.events.scheduleEvent(0, this::runPhase);
   }
 
   @Override
   public void signal() {
-    // Every step examines the requests.
+    // A real task reaches a safe point within a millisecond, long before its phase ends.
+    if (scheduled.getRevocationBytes() > 0) {
+      worker.events.scheduleEvent(0, this::serveRevocation);
+    }
   }
 
-  private void runStep() {
-    if (stepIndex == STEP_COUNT) {
-      worker.stateBytes -= usedBytes;
-      scheduler.finish(scheduled);
-      completionListener.accept(residentOutputBytes);
-      return;
-    }
-    if (!awaitsGrant && serveRequests()) {
-      return;
-    }
-    long neededBytes = usedBytes + demand.getPeakBytes() / STEP_COUNT;
-    long missingBytes = neededBytes - getGrantedBytes();
-    awaitsGrant =
-        missingBytes > 0
-            && !awaitsGrant
-            && scheduler.request(scheduled, missingBytes, missingBytes) == GrantResult.PENDING;
-    if (awaitsGrant) {
-      scheduler.suspend(scheduled, TaskState.WAITING_FOR_GRANT, true);
-      return;
-    }
-    setUsedBytes(Math.min(neededBytes, getGrantedBytes()));
-    long keptBytes = Math.min(outputBytes / STEP_COUNT, worker.getFreeBytes());
-    residentOutputBytes += keptBytes;
-    worker.residentOutputBytes += keptBytes;
-    stepIndex++;
-    computeAndSpill(
-        demand.cpuNanos() / STEP_COUNT,
-        neededBytes - usedBytes + outputBytes / STEP_COUNT - keptBytes);
-  }
-
-  /** Returns whether a request of the arbiter took the place of this step. */
-  private boolean serveRequests() {
-    long revokedBytes =
-        Math.min(scheduled.getRevocationBytes(), usedBytes - scheduled.minimumBytes());
+  private void serveRevocation() {
+    long revokedBytes = scheduled.getRevocationBytes();
     if (revokedBytes > 0) {
-      setUsedBytes(usedBytes - revokedBytes);
-      computeAndSpill(0, revokedBytes);
-    } else if (scheduled.isPauseRequested() && scheduled.canPause(true)) {
-      scheduler.suspend(scheduled, TaskState.PAUSED, true);
-    } else if (scheduled.isYieldRequested()) {
-      scheduler.suspend(scheduled, TaskState.RUNNABLE, true);
-    } else {
-      return false;
+      useMemory(usedBytes, getGrantedBytes() - revokedBytes);
     }
-    return true;
   }
 
-  private void computeAndSpill(long cpuNanos, long spilledBytes) {
-    long busyNanos = cpuNanos + (long) (spilledBytes * SPILL_NANOS_PER_BYTE);
-    long diskWaitNanos = spilledBytes == 0 ? 0 : worker.spillBytes(spilledBytes) - busyNanos;
-    worker.busyNanos += busyNanos;
-    worker.events.scheduleEvent(
-        busyNanos,
-        () -> {
-          if (diskWaitNanos > 0) {
-            scheduler.suspend(scheduled, TaskState.WAITING_FOR_DISK, true);
-            worker.events.scheduleEvent(diskWaitNanos, () -> scheduler.wake(scheduled));
-          } else {
-            runStep();
-          }
-        });
+  private void runPhase() {
+    if (phase == PHASE_COUNT) {
+      finishTask();
+      return;
+    }
+    if (!awaitsGrant && suspendIfRequested()) {
+      return;
+    }
+    long neededBytes = demand.memory().getBytes(phase);
+    awaitsGrant =
+        !awaitsGrant
+            && requestMemory(neededBytes) == GrantResult.PENDING
+            && trySuspend(TaskState.WAITING_FOR_GRANT);
+    if (!awaitsGrant) {
+      useMemory(neededBytes, getGrantedBytes());
+      phase++;
+      computePhase();
+    }
   }
 
-  private void setUsedBytes(long bytes) {
+  /** Grows to what is likely to be granted first, as an operator does that grows page by page. */
+  private GrantResult requestMemory(long neededBytes) {
+    GrantResult result =
+        requestTotal(Math.min(neededBytes, scheduler.estimateGrantableBytes(scheduled) / 2));
+    while (result == GrantResult.GRANTED && getGrantedBytes() < neededBytes) {
+      result = requestTotal(Math.min(neededBytes, getGrantedBytes() * 5 / 4 + 1));
+    }
+    return result;
+  }
+
+  private GrantResult requestTotal(long totalBytes) {
+    long bytes = totalBytes - getGrantedBytes();
+    return bytes <= 0 ? GrantResult.GRANTED : scheduler.request(scheduled, bytes, bytes);
+  }
+
+  private boolean suspendIfRequested() {
+    return (scheduled.isPauseRequested()
+            && scheduled.canPause(true)
+            && trySuspend(TaskState.PAUSED))
+        || (scheduled.isYieldRequested() && trySuspend(TaskState.RUNNABLE));
+  }
+
+  /** Returns false if the task keeps its core, in which case no dispatch follows. */
+  private boolean trySuspend(TaskState state) {
+    int previousCount = dispatchCount;
+    scheduler.suspend(scheduled, state, true);
+    return scheduled.state() != TaskState.RUNNING || dispatchCount > previousCount;
+  }
+
+  private void useMemory(long neededBytes, long availableBytes) {
+    if (availableBytes < neededBytes) {
+      double missingFraction = 1 - (double) availableBytes / neededBytes;
+      spilledFraction =
+          Math.max(
+              spilledFraction,
+              Math.max(missingFraction, stage.isScan() ? 0 : MIN_SPILLED_FRACTION));
+    }
+    long bytes = Math.min(neededBytes, availableBytes);
     worker.stateBytes += bytes - usedBytes;
     usedBytes = bytes;
     long unusedBytes = Math.min(getGrantedBytes() - bytes, scheduled.revocableBytes());
     if (unusedBytes > 0) {
       scheduler.release(scheduled, unusedBytes);
     }
+  }
+
+  /** Holds the core for the phase's CPU time, and then waits for the rest of its transfers. */
+  private void computePhase() {
+    CostModel costs = worker.cluster.costs();
+    double newFraction = spilledFraction - chargedFraction;
+    chargedFraction = spilledFraction;
+    // A scan that is short of memory writes short runs, which it has to merge.
+    long stateBytes =
+        (long) (newFraction * (stage.isScan() ? demand.outputBytes() : demand.getPeakBytes()));
+    long evictedBytes = worker.storeOutput(stage, demand.outputBytes() / PHASE_COUNT);
+    double slowdown =
+        newFraction * (stage.isScan() ? costs.scanShortageSlowdown() : costs.stateSpillSlowdown());
+    long busyNanos =
+        (long)
+            (demand.cpuNanos() * (1.0 / PHASE_COUNT + slowdown)
+                + evictedBytes * costs.outputSpillNanosPerByte());
+    long diskBytes = 2 * stateBytes + evictedBytes + transfers.diskBytes / PHASE_COUNT;
+    long transferNanos =
+        Math.max(
+            worker.disk.transferBytes(diskBytes),
+            Math.max(
+                worker.input.transferBytes(transfers.inputBytes / PHASE_COUNT),
+                worker.network.transferBytes(transfers.networkBytes / PHASE_COUNT)));
+    long latencyNanos =
+        (long) (1e9 * costs.diskWaitFactor() * diskBytes / worker.cluster.diskBytesPerSecond());
+    worker.spilledBytes += stateBytes + evictedBytes;
+    worker.busyNanos += busyNanos;
+    worker.events.scheduleEvent(
+        busyNanos, () -> awaitTransfers(Math.max(latencyNanos, transferNanos - busyNanos)));
+  }
+
+  private void awaitTransfers(long remainingNanos) {
+    if (remainingNanos > 0) {
+      scheduler.suspend(scheduled, TaskState.WAITING_FOR_DISK, false);
+      worker.events.scheduleEvent(remainingNanos, () -> scheduler.wake(scheduled));
+    } else {
+      runPhase();
+    }
+  }
+
+  private void finishTask() {
+    worker.stateBytes -= usedBytes;
+    scheduler.finish(scheduled);
+    long nowNanos = worker.events.getNanos();
+    long cpuNanos = scheduled.getNanosIn(TaskState.RUNNING, nowNanos);
+    long activeNanos = cpuNanos + scheduled.getNanosIn(TaskState.WAITING_FOR_DISK, nowNanos);
+    completionListener.accept(
+        new TaskObservation(
+            slice.inputBytes(),
+            cpuNanos,
+            activeNanos,
+            demand.memory(),
+            spilledFraction > 0,
+            demand.outputBytes()));
   }
 
   private long getGrantedBytes() {

@@ -1,0 +1,116 @@
+package io.willow.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.gson.JsonParseException;
+import io.willow.api.Json;
+import io.willow.api.StageStatus;
+import io.willow.api.StageUsage;
+import io.willow.memory.MemoryCurve;
+import io.willow.memory.TaskDemand;
+import io.willow.scheduler.simulation.JobModel;
+import io.willow.scheduler.simulation.StageModel;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Converts the report of {@code run --report-stages} to the simulator's jobs. */
+final class SimulationInput {
+  private static final long ASSUMED_SCAN_TASK_BYTES = 128L << 20;
+  private static final long ASSUMED_MINIMUM_BYTES = 2L << 20;
+
+  private record ReportedJob(
+      @Nullable String name, @Nullable List<String> inputs, @Nullable List<StageStatus> stages) {}
+
+  private record Report(@Nullable List<ReportedJob> jobs) {}
+
+  private SimulationInput() {}
+
+  /** Returns the jobs whose stages all ran. A report lists a job after those that it depends on. */
+  static List<JobModel> readJobs(Path reportFile) throws IOException {
+    List<JobModel> jobs = new ArrayList<>();
+    Map<String, Integer> indexesByName = new HashMap<>();
+    for (ReportedJob job : parseReport(reportFile)) {
+      List<StageStatus> stages = requireNonNullElse(job.stages(), List.of());
+      if (!stages.isEmpty() && stages.stream().allMatch(stage -> stage.finishedTaskCount() > 0)) {
+        List<String> inputs = requireNonNullElse(job.inputs(), List.of());
+        jobs.add(
+            new JobModel(
+                inputs.stream().map(indexesByName::get).filter(Objects::nonNull).toList(),
+                stages.stream().map(stage -> createModel(stage, stages)).toList(),
+                1));
+        indexesByName.put(String.valueOf(job.name()), jobs.size() - 1);
+      }
+    }
+    if (jobs.isEmpty()) {
+      throw new IOException(
+          reportFile
+              + " has no finished stages; write it with 'run --report FILE --report-stages'");
+    }
+    return jobs;
+  }
+
+  private static List<ReportedJob> parseReport(Path reportFile) throws IOException {
+    try {
+      Report report = Json.GSON.fromJson(Files.readString(reportFile), Report.class);
+      return report == null ? List.of() : requireNonNullElse(report.jobs(), List.of());
+    } catch (JsonParseException e) {
+      throw new IOException(reportFile + " is not a run report: " + e.getMessage(), e);
+    }
+  }
+
+  private static StageModel createModel(StageStatus stage, List<StageStatus> stages) {
+    List<StageStatus> producers = stage.inputStageIds().stream().map(stages::get).toList();
+    StageUsage usage = stage.usage() != null ? stage.usage() : estimateUsage(stage, producers);
+    int taskCount = stage.finishedTaskCount();
+    boolean writesTable = stage.plan().startsWith("Output table");
+    StageModel.Source source =
+        usage.scanBytes() > 0
+            ? StageModel.Source.SCAN
+            : producers.stream().allMatch(producer -> producer.plan().startsWith("Output single"))
+                ? StageModel.Source.GATHER
+                : StageModel.Source.PARTITIONS;
+    TaskDemand meanDemand =
+        new TaskDemand(
+            (long) (stage.cpuSeconds() * 1e9 / taskCount),
+            MemoryCurve.ofPhases(usage.meanMemoryBytes()::get)
+                .scaleToPeak(stage.meanPeakTaskBytes()),
+            TaskDemand.DEFAULT_SPILL_SLOWDOWN,
+            writesTable ? 0 : usage.encodedOutputBytes() / taskCount);
+    return new StageModel(
+        stage.inputStageIds(),
+        source,
+        taskCount,
+        usage.inputBytes() / taskCount,
+        usage.maxTaskInputBytes(),
+        meanDemand,
+        usage.minimumTaskBytes(),
+        writesTable ? stage.outputBytes() : 0);
+  }
+
+  /** Derives what a report of release 0.1.0 does not contain. */
+  private static StageUsage estimateUsage(StageStatus stage, List<StageStatus> producers) {
+    boolean isScan = stage.plan().lines().anyMatch(line -> line.strip().startsWith("Scan"));
+    long inputBytes =
+        isScan
+            ? ASSUMED_SCAN_TASK_BYTES * stage.finishedTaskCount()
+            : producers.stream().mapToLong(StageStatus::outputBytes).sum();
+    double largestShare =
+        stage.peakTaskBytes() / (stage.meanPeakTaskBytes() + 1.0) / stage.finishedTaskCount();
+    return new StageUsage(
+        inputBytes,
+        isScan ? inputBytes : 0,
+        (long) (inputBytes * largestShare),
+        stage.outputBytes() / 2,
+        ASSUMED_MINIMUM_BYTES,
+        Collections.nCopies(MemoryCurve.PHASE_COUNT, stage.meanPeakTaskBytes()),
+        0);
+  }
+}

@@ -1,0 +1,114 @@
+package io.willow.memory.arbiter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.memory.MemoryCurve;
+import io.willow.memory.MemoryPolicy;
+import io.willow.memory.TaskDemand;
+import io.willow.memory.TaskSpec;
+import io.willow.memory.TaskState;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Steps the scheduler by hand, on four cores with 1,000 bytes. */
+class PredictedAdmissionTest {
+  private static final long TASK_NANOS = 100_000_000;
+  private static final int SLOT_COUNT = 16;
+
+  private long nowNanos;
+  private final TaskScheduler scheduler =
+      new TaskScheduler(
+          new ArbiterSettings(
+              1_000,
+              MemoryPolicy.ELASTIC,
+              4,
+              SLOT_COUNT,
+              9,
+              10 * TASK_NANOS,
+              ArbiterSettings.Damping.DEFAULT),
+          () -> nowNanos);
+
+  @Test
+  void taskWaitsIfItsSpillingWouldCostMoreThanAnIdleCore() {
+    submitTask(MemoryCurve.ofConstant(450), 1);
+    submitTask(MemoryCurve.ofConstant(450), 1);
+    assertThat(submitTask(MemoryCurve.ofConstant(450), 1).state()).isEqualTo(TaskState.QUEUED);
+  }
+
+  @Test
+  void loneTaskStartsWhateverItsPrediction() {
+    assertThat(submitTask(MemoryCurve.ofConstant(50_000), 100).state())
+        .isEqualTo(TaskState.RUNNING);
+  }
+
+  @Test
+  void taskThatSpillsCheaplyTakesTheIdleCore() {
+    submitTask(MemoryCurve.ofConstant(450), 0.1);
+    submitTask(MemoryCurve.ofConstant(450), 0.1);
+    assertThat(submitTask(MemoryCurve.ofConstant(450), 0.1).state()).isEqualTo(TaskState.RUNNING);
+  }
+
+  @Test
+  void taskStartsOnceItsPeakMissesThatOfItsNeighbor() {
+    MemoryCurve latePeak = new MemoryCurve(50, 50, 50, 800);
+    submitTask(latePeak, 2);
+    ScheduledTask second = submitTask(latePeak, 2);
+    assertThat(second.state()).isEqualTo(TaskState.QUEUED);
+    nowNanos += TASK_NANOS / 4;
+    scheduler.tick();
+    assertThat(second.state()).isEqualTo(TaskState.RUNNING);
+    assertThat(scheduler.computeForecast().memoryBytes())
+        .startsWith(100)
+        .contains(850)
+        .endsWith(800);
+  }
+
+  @Test
+  void smallTasksOvertakeALargeOneABoundedNumberOfTimes() {
+    ScheduledTask first = submitTask(MemoryCurve.ofConstant(700), 2);
+    ScheduledTask second = submitTask(MemoryCurve.ofConstant(700), 2);
+    for (int index = 0; index <= SLOT_COUNT; index++) {
+      ScheduledTask small = submitTask(MemoryCurve.ofConstant(100), 2);
+      assertThat(small.state())
+          .isEqualTo(index < SLOT_COUNT ? TaskState.RUNNING : TaskState.QUEUED);
+      scheduler.finish(small);
+    }
+    scheduler.finish(first);
+    assertThat(second.state()).isEqualTo(TaskState.RUNNING);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40, 4_000})
+  void finishedTasksCorrectPredictionsThatAreWrongByAFactorOfTen(long predictedBytes) {
+    MemoryCurve predicted = MemoryCurve.ofConstant(predictedBytes);
+    for (int index = 0; index < 60; index++) {
+      ScheduledTask task = submitTask(predicted, 2);
+      scheduler.request(task, 400, 400);
+      nowNanos += TASK_NANOS;
+      scheduler.finish(task);
+    }
+    assertThat(Stream.generate(() -> submitTask(predicted, 2).state()).limit(3))
+        .containsExactly(TaskState.RUNNING, TaskState.RUNNING, TaskState.QUEUED);
+  }
+
+  @Test
+  void memoryMovesToTheTaskThatGainsMostFromIt() {
+    ScheduledTask sensitive = submitTask(MemoryCurve.ZERO, 1);
+    ScheduledTask tolerant = submitTask(MemoryCurve.ZERO, 0.1);
+    scheduler.request(sensitive, 600, 600);
+    scheduler.request(tolerant, 400, 400);
+    assertThat(scheduler.request(sensitive, 100, 100)).isEqualTo(GrantResult.PENDING);
+    assertThat(tolerant.getRevocationBytes()).isEqualTo(100);
+  }
+
+  private ScheduledTask submitTask(MemoryCurve memory, double spillSlowdown) {
+    ScheduledTask task =
+        scheduler.createTask(
+            new TaskSpec("task", 0, 0, 0, new TaskDemand(TASK_NANOS, memory, spillSlowdown, 0)),
+            new PassiveDriver());
+    scheduler.submit(task);
+    return task;
+  }
+}

@@ -51,6 +51,9 @@ public final class JobDriver {
   /** How long a new driver waits for workers to report their outputs before it starts tasks. */
   private static final long ADOPTION_TIMEOUT_MILLIS = 2_000;
 
+  /** Fewer workers that miss the timeout are likelier to be frozen than busy. */
+  private static final int MIN_LATE_ADOPTIONS = 8;
+
   private static final long PREPARE_RETRY_MILLIS = 500;
 
   /** With growing delays, planning outlasts I/O errors of external storage for half a minute. */
@@ -204,8 +207,30 @@ public final class JobDriver {
     phase = Phase.ADOPTING;
     if (assignment.epoch() > 1) {
       context.workers().listAvailable().forEach(execution::onWorkerAvailable);
-      context.loop().schedule(ADOPTION_TIMEOUT_MILLIS, () -> applyEvent(this::endAdoption));
+      scheduleAdoptionTimeout(execution);
     }
+  }
+
+  /**
+   * After a failover each worker answers a thousand drivers, so the wait lasts while answers
+   * arrive.
+   */
+  private void scheduleAdoptionTimeout(JobExecution execution) {
+    int pendingCount = execution.getAdoptingWorkerCount();
+    context
+        .loop()
+        .schedule(
+            ADOPTION_TIMEOUT_MILLIS,
+            () -> {
+              int remainingCount = execution.getAdoptingWorkerCount();
+              if (phase == Phase.ADOPTING
+                  && remainingCount < pendingCount
+                  && remainingCount >= MIN_LATE_ADOPTIONS) {
+                scheduleAdoptionTimeout(execution);
+              } else {
+                applyEvent(this::endAdoption);
+              }
+            });
   }
 
   private void endAdoption() {
@@ -266,7 +291,7 @@ public final class JobDriver {
   }
 
   private void advance(Prepared current) {
-    if (!current.execution().isAdopting()) {
+    if (current.execution().getAdoptingWorkerCount() == 0) {
       endAdoption();
     }
     if (phase != Phase.RUNNING) {
@@ -362,6 +387,14 @@ public final class JobDriver {
   }
 
   void onWorkerEvent(WorkerSession worker, WorkerEvent event) {
+    if (event instanceof WorkerEvent.JobAdopted adopted
+        && adopted.unfinishedAttempts().isEmpty()
+        && prepared != null
+        && prepared.execution().getAdoptingWorkerCount() > 1) {
+      // A failover brings jobs x workers of these, and none of them changes the job's next step.
+      prepared.execution().onJobAdopted(worker, adopted);
+      return;
+    }
     applyIfPrepared(
         current -> {
           switch (event) {

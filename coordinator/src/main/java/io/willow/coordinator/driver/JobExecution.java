@@ -99,8 +99,8 @@ final class JobExecution {
     return merges;
   }
 
-  boolean isAdopting() {
-    return links.isAnyAdopting();
+  int getAdoptingWorkerCount() {
+    return links.getAdoptingCount();
   }
 
   @Nullable String getWaitReason() {

@@ -56,8 +56,8 @@ final class WorkerLinks {
     return link != null && link.isAdopting;
   }
 
-  boolean isAnyAdopting() {
-    return adoptingCount > 0;
+  int getAdoptingCount() {
+    return adoptingCount;
   }
 
   /** Keeps a stage that the worker holds only if it was defined with the job's logged layout. */

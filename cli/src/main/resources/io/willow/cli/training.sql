@@ -57,13 +57,25 @@ SELECT f.id, f.label, g.low, g.total FROM facts AS f JOIN by_string AS g ON f.te
 
 CREATE TABLE many_to_many_join AS
 SELECT d.int_key, MAX(f.id + d.int_key) AS largest
-FROM facts AS f JOIN small_dimension AS d ON f.int_key % 200 = d.int_key % 200 AND f.int_value > 50 * d.int_key
+FROM facts AS f JOIN small_dimension AS d ON GREATEST(f.int_key, 80) = GREATEST(d.int_key, 80) AND f.int_value > 50 * d.int_key
 GROUP BY d.int_key;
 
 CREATE TABLE semi_join AS
 SELECT id, text FROM facts AS f
 WHERE padding IN (SELECT padding FROM by_string WHERE row_count > 3)
     AND NOT EXISTS (SELECT 1 FROM by_integer AS g WHERE g.long_key = f.id);
+
+CREATE TABLE sampled_keys AS SELECT id, text FROM facts WHERE int_key < 90;
+
+CREATE TABLE bloom_filtered_joins AS
+SELECT s.id, f.double_value, g.int_value
+FROM sampled_keys AS s LEFT JOIN facts AS f ON s.id = f.id LEFT JOIN facts AS g ON s.text = g.text;
+
+CREATE TABLE outer_join AS
+SELECT f.label, COUNT(g.label) AS match_count, MAX(g.time_value + INTERVAL '1' HOUR) AS last_time
+FROM facts AS f FULL JOIN facts AS g ON f.padding = g.padding GROUP BY f.label;
+
+CREATE TABLE by_narrow_range AS SELECT int_value, label, VARIANCE(id) AS spread FROM facts GROUP BY int_value, label;
 
 CREATE TABLE sorted_numbers AS SELECT * FROM facts ORDER BY long_key, time_value DESC;
 

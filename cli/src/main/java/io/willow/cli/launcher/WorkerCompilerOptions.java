@@ -20,7 +20,8 @@ record WorkerCompilerOptions(long limitBytes, int cores) {
           "io.willow.memory.spill.DiskReader::*",
           "io.willow.memory.spill.DiskWriter::*",
           "io.willow.exec.aggregate.Combiner::*",
-          "io.willow.exec.aggregate.GroupTable::*",
+          "io.willow.exec.aggregate.GroupTable::findGroups",
+          "io.willow.exec.aggregate.GroupTable::lookUp",
           "io.willow.exec.sort.SortBuffer::*",
           "io.willow.columnar.sort.BlockSorter::sort",
           "io.willow.format.parquet.write.PageSpool::*");

@@ -27,6 +27,7 @@ final class BlockAllocator implements AutoCloseable {
 
   private static final int ADDRESS_SPACE_FACTOR = 64;
 
+  private final int pageBytes;
   private final boolean populatesRanges;
   private final AddressSpace addressSpace;
   private final FreeRanges smallBlockRanges = new FreeRanges();
@@ -34,7 +35,7 @@ final class BlockAllocator implements AutoCloseable {
   private final FreeRanges uncommittedRanges = new FreeRanges();
 
   /**
-   * Offsets of freed blocks of the largest standard size. Reusing the last needs no tree search and
+   * Offsets of freed blocks of the standard page size. Reusing the last needs no tree search and
    * finds it in the CPU cache.
    */
   private final ArrayDeque<Long> recentBlockOffsets = new ArrayDeque<>();
@@ -45,7 +46,8 @@ final class BlockAllocator implements AutoCloseable {
   private long peakResidentBytes;
 
   /** {@code populatesRanges} makes {@link #getResidentBytes} exact instead of an upper bound. */
-  BlockAllocator(long capacityBytes, boolean populatesRanges) {
+  BlockAllocator(long capacityBytes, int pageBytes, boolean populatesRanges) {
+    this.pageBytes = pageBytes;
     this.populatesRanges = populatesRanges;
     this.capacityBytes = capacityBytes & -Page.MIN_BYTES;
     long addressBytes = AddressSpace.roundUpToHugePage(capacityBytes) * ADDRESS_SPACE_FACTOR;
@@ -82,6 +84,9 @@ final class BlockAllocator implements AutoCloseable {
 
   /** Returns whether a small block of {@code bytes} would split a retained range or decommit. */
   boolean lacksSmallRange(long bytes) {
+    if (bytes > pageBytes && bytes <= MAX_SMALL_BLOCK_BYTES && !smallBlockRanges.canTake(bytes)) {
+      mergeRecentBlocks();
+    }
     return bytes > 0
         && bytes <= MAX_SMALL_BLOCK_BYTES
         && recentBlockOffsets.isEmpty()
@@ -98,7 +103,7 @@ final class BlockAllocator implements AutoCloseable {
     }
     allocatedBytes += bytes;
     long offset =
-        bytes == MAX_SMALL_BLOCK_BYTES && !recentBlockOffsets.isEmpty()
+        bytes == pageBytes && !recentBlockOffsets.isEmpty()
             ? recentBlockOffsets.pop()
             : findOrCommitRanges(bytes).take(bytes);
     return addressSpace.baseAddress() + offset;
@@ -107,7 +112,7 @@ final class BlockAllocator implements AutoCloseable {
   void free(long address, long bytes) {
     allocatedBytes -= bytes;
     long offset = address - addressSpace.baseAddress();
-    if (bytes == MAX_SMALL_BLOCK_BYTES && recentBlockOffsets.size() < MAX_RECENT_BLOCK_COUNT) {
+    if (bytes == pageBytes && recentBlockOffsets.size() < MAX_RECENT_BLOCK_COUNT) {
       recentBlockOffsets.push(offset);
     } else {
       getRanges(bytes).add(offset, bytes);
@@ -116,7 +121,7 @@ final class BlockAllocator implements AutoCloseable {
 
   private void mergeRecentBlocks() {
     while (!recentBlockOffsets.isEmpty()) {
-      smallBlockRanges.add(recentBlockOffsets.pop(), MAX_SMALL_BLOCK_BYTES);
+      smallBlockRanges.add(recentBlockOffsets.pop(), pageBytes);
     }
   }
 

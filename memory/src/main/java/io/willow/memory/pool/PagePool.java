@@ -87,7 +87,9 @@ public final class PagePool implements AutoCloseable {
     this.targetBytes = maxPoolBytes;
     this.allocator =
         new BlockAllocator(
-            maxPoolBytes, config.processLimit() != null && maxPoolBytes < MIN_LAZY_POOL_BYTES);
+            maxPoolBytes,
+            config.pageBytes(),
+            config.processLimit() != null && maxPoolBytes < MIN_LAZY_POOL_BYTES);
     this.diskWaiter = diskWaiter;
     this.writeBackBytes = writeBackBytes;
     this.maxPrefetchBytes = config.poolBytes() / 8;

@@ -19,7 +19,7 @@ class BlockAllocatorTest {
   void fragmentationNeverFailsAnAllocationOrDamagesABlock() {
     Random random = new Random(1);
     List<Block> blocks = new ArrayList<>();
-    try (BlockAllocator allocator = new BlockAllocator(CAPACITY_BYTES, false)) {
+    try (BlockAllocator allocator = new BlockAllocator(CAPACITY_BYTES, 64 << 10, false)) {
       for (int step = 0; step < 20_000; step++) {
         long bytes =
             Page.roundUpSize(
@@ -44,7 +44,7 @@ class BlockAllocatorTest {
 
   @Test
   void freedMemoryIsReusedAcrossSizes() {
-    try (BlockAllocator allocator = new BlockAllocator(CAPACITY_BYTES, false)) {
+    try (BlockAllocator allocator = new BlockAllocator(CAPACITY_BYTES, 64 << 10, false)) {
       for (long bytes : List.of(4L << 20, 4096L, 1L << 20, 65536L, 4L << 20)) {
         List<Long> addresses = new ArrayList<>();
         while (addresses.size() * bytes < 4 << 20) {

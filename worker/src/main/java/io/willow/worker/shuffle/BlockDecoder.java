@@ -15,8 +15,8 @@ import java.util.List;
 
 /**
  * Decodes consecutive blocks into one batch, so that small blocks still give full batches. Strings
- * point into the blocks or the dictionary, unless a prefix must be restored. Checksums must have
- * been verified.
+ * point into the blocks or the dictionary, unless they are compressed or lack their prefix.
+ * Checksums must have been verified.
  */
 final class BlockDecoder {
   private final List<DataType> types;
@@ -149,8 +149,12 @@ final class BlockDecoder {
     if (prefixLength == 0) {
       return completeViews(views, count, prefix);
     }
-    long strings = scratch.allocate(sumLengths(views, count) + BufferedRowLayout.COPY_SLACK_BYTES);
-    long end = restorePrefixes(views, count, prefix, prefixLength, strings);
+    long totalBytes = sumLengths(views, count);
+    long strings = scratch.allocate(totalBytes + BufferedRowLayout.COPY_SLACK_BYTES);
+    long end =
+        prefixLength == BlockFormat.IS_COMPRESSED
+            ? LiteralCompressor.decompress(prefix, strings, totalBytes)
+            : restorePrefixes(views, count, prefix, prefixLength, strings);
     completeViews(views, count, strings);
     return end;
   }

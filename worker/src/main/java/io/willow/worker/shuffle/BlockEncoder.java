@@ -31,13 +31,17 @@ final class BlockEncoder {
   private long maxValue;
 
   BlockEncoder(
-      BufferedRowLayout layout, RowBuffer buffer, StageDictionary dictionary, Scratch scratch) {
+      BufferedRowLayout layout,
+      RowBuffer buffer,
+      StageDictionary dictionary,
+      LiteralCompressor compressor,
+      Scratch scratch) {
     this.layout = layout;
     this.buffer = buffer;
     this.scratch = scratch;
     this.maxRowCount = Math.clamp(BlockFormat.TARGET_BYTES / layout.rowBytes(), 1, Batch.MAX_ROWS);
     this.dictionary = dictionary;
-    this.strings = new StringEncoder(maxRowCount, scratch);
+    this.strings = new StringEncoder(maxRowCount, scratch, compressor);
     this.rows = scratch.allocate(8L * maxRowCount);
     this.values = scratch.allocate(8L * maxRowCount);
     this.bitmap = scratch.allocate(Validity.byteSize(maxRowCount));
@@ -119,7 +123,8 @@ final class BlockEncoder {
     return switch (type) {
       case VIEW -> {
         long end =
-            strings.encodeColumn(rows, rowCount, offset, dictionary.address(), start, target);
+            strings.encodeColumn(
+                column, rows, rowCount, offset, dictionary.address(), start, target);
         hasCodes |= (NativeMemory.getByte(start) & BlockFormat.HAS_CODES) != 0;
         yield end;
       }

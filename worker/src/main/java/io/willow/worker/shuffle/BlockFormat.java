@@ -14,9 +14,11 @@ import java.util.zip.CRC32C;
  * values   = packed                                 fixed-width types; INT128 has two
  *          | packed codes, if HAS_CODES | literals  strings; literals are those without a code
  * literals = packed lengths | common prefix length (1) | common prefix | suffixes
+ *          | packed lengths | IS_COMPRESSED (1) | compressed
  * </pre>
  *
- * where {@code packed} is {@link PackedIntegers}.
+ * where {@code packed} is {@link PackedIntegers} and {@code compressed} is {@link
+ * LiteralCompressor}.
  */
 final class BlockFormat {
   private static final int INVERTED_LENGTH_OFFSET = 4;
@@ -30,6 +32,9 @@ final class BlockFormat {
   static final int HAS_CODES = 2;
 
   static final int MAX_PREFIX_BYTES = 32;
+
+  /** Replaces the prefix length of compressed literals. */
+  static final byte IS_COMPRESSED = -1;
 
   /** The decoded size of a block's rows stays below this, unless it has only one row. */
   static final int TARGET_BYTES = 96 << 10;

@@ -2,6 +2,7 @@ package io.willow.worker.shuffle;
 
 import io.willow.memory.GatherPage;
 import io.willow.memory.MemoryManager;
+import io.willow.memory.MemoryStatistics;
 import io.willow.memory.PageLostException;
 import io.willow.memory.Reservation;
 import io.willow.memory.SpillDiskFullException;
@@ -28,6 +29,7 @@ public final class ShuffleStore implements AutoCloseable {
 
   private final String workerId;
   private final MemoryManager memory;
+  private final long poolBytes;
   private final Reservation reservation;
   private final PagePinner pinner;
   private final Semaphore indexBudget;
@@ -44,6 +46,7 @@ public final class ShuffleStore implements AutoCloseable {
       String workerId, MemoryManager memory, int servingPageCount, int indexHeapBytes) {
     this.workerId = workerId;
     this.memory = memory;
+    this.poolBytes = memory.getStatistics().grants().poolBytes();
     this.reservation =
         memory.newReservation("shuffle service", (long) servingPageCount * memory.pageBytes());
     this.pinner = new PagePinner(reservation, servingPageCount);
@@ -91,6 +94,17 @@ public final class ShuffleStore implements AutoCloseable {
       return MIN_RESIDENT_SEGMENT_BYTES;
     }
     return run.hasCachedIndex() ? MIN_SPILLED_SEGMENT_BYTES : memory.pageBytes() / 2;
+  }
+
+  /** Returns whether pages are on disk or fill half of the pool. */
+  boolean isSpillLikely() {
+    MemoryStatistics statistics = memory.getStatistics();
+    return statistics.spill().usedBytes() > 0
+        || statistics.pages().pinnedBytes() + statistics.pages().unpinnedBytes() > poolBytes / 2;
+  }
+
+  long poolBytes() {
+    return poolBytes;
   }
 
   GatherPage newGatherPage() {

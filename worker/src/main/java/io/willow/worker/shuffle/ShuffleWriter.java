@@ -37,6 +37,7 @@ public final class ShuffleWriter implements OutputWriter {
   private final BlockBuffer blocks;
   private final RunList runs;
   private final StageDictionary dictionary;
+  private final LiteralCompressor compressor;
   private long rowCount;
   private long decodedBytes;
   private boolean isFlushing;
@@ -69,6 +70,7 @@ public final class ShuffleWriter implements OutputWriter {
             .retainOrCreate(new StageDictionary.Key(writerId.jobId(), writerId.stageId()));
     this.buffer = new RowBuffer(layout, partitionCount, dictionary, reservation, task);
     this.blocks = new BlockBuffer(partitionCount, reservation, task.pageBytes());
+    this.compressor = new LiteralCompressor(types.size(), task.scratch(), store.isSpillLikely());
     reservation.setRevocable(_ -> revokeBuffer());
   }
 
@@ -148,7 +150,7 @@ public final class ShuffleWriter implements OutputWriter {
   /** One pass over the sorted rows. */
   private final class Flush {
     private final BlockEncoder encoder =
-        new BlockEncoder(layout, buffer, dictionary, task.scratch());
+        new BlockEncoder(layout, buffer, dictionary, compressor, task.scratch());
 
     /** The number of rows that are encoded. */
     private int position;

@@ -19,7 +19,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SliceCursor {
   private static final int MAX_LOOKAHEAD_SLICES = 64;
-  private static final int MAX_LOOKAHEAD_BYTES = 512 << 10;
+  private static final int MIN_LOOKAHEAD_BYTES = 512 << 10;
+  private static final int MAX_LOOKAHEAD_BYTES = 1 << 20;
+
+  /** The lookaheads of twelve cursors fit the part of the pool that prefetches may use. */
+  private static final int LOOKAHEADS_PER_POOL = 96;
 
   /** A merge costs as much as a fetch of all partitions, so only many fetches repay it. */
   private static final int MIN_READERS_FOR_MERGING = 64;
@@ -36,6 +40,7 @@ final class SliceCursor {
   private final boolean isMerging;
   private final SlicePrefetcher prefetcher;
   private final ArrayDeque<Entry> lookahead = new ArrayDeque<>();
+  private final int maxLookaheadBytes;
   private int lookaheadBytes;
   private long skipBytes;
 
@@ -57,6 +62,9 @@ final class SliceCursor {
       PagePinner pinner,
       Consumer<CompletableFuture<?>> waiter) {
     this.store = store;
+    this.maxLookaheadBytes =
+        Math.clamp(
+            store.poolBytes() / LOOKAHEADS_PER_POOL, MIN_LOOKAHEAD_BYTES, MAX_LOOKAHEAD_BYTES);
     this.request = request;
     this.pinner = pinner;
     this.waiter = waiter;
@@ -87,10 +95,10 @@ final class SliceCursor {
   /** Extends the lookahead, and returns its size in bytes, which is 0 only at the end. */
   int fillLookahead() {
     // Refilling in bursts lets the pool combine the reads of adjacent pages.
-    if (lookaheadBytes > MAX_LOOKAHEAD_BYTES / 2 || lookahead.size() > MAX_LOOKAHEAD_SLICES / 2) {
+    if (lookaheadBytes > maxLookaheadBytes / 2 || lookahead.size() > MAX_LOOKAHEAD_SLICES / 2) {
       return lookaheadBytes;
     }
-    while (lookaheadBytes < MAX_LOOKAHEAD_BYTES
+    while (lookaheadBytes < maxLookaheadBytes
         && lookahead.size() < MAX_LOOKAHEAD_SLICES
         && findNextSegment()) {
       PageSlice slice = requireNonNull(currentRun).getSlice(position, end);

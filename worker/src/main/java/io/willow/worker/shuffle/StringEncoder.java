@@ -16,7 +16,11 @@ final class StringEncoder {
   private final long lengths;
   private final long codes;
 
-  StringEncoder(int maxRowCount, Scratch scratch) {
+  private final LiteralCompressor compressor;
+  private long literalBytes;
+
+  StringEncoder(int maxRowCount, Scratch scratch, LiteralCompressor compressor) {
+    this.compressor = compressor;
     this.addresses = scratch.allocate(8L * maxRowCount);
     this.lengths = scratch.allocate(8L * maxRowCount);
     this.codes = scratch.allocate(8L * maxRowCount);
@@ -28,7 +32,8 @@ final class StringEncoder {
    * @param dictionary the address of the stage dictionary's entries, or 0
    * @param flags the address of the column's flags
    */
-  long encodeColumn(long rows, int count, int offset, long dictionary, long flags, long target) {
+  long encodeColumn(
+      int column, long rows, int count, int offset, long dictionary, long flags, long target) {
     int literalCount = separateLiterals(rows, count, offset, dictionary);
     if (literalCount < count) {
       NativeMemory.putByte(flags, (byte) (NativeMemory.getByte(flags) | BlockFormat.HAS_CODES));
@@ -39,6 +44,12 @@ final class StringEncoder {
     }
     target = PackedIntegers.encode(lengths, literalCount, target);
     int prefixLength = findCommonPrefix(literalCount);
+    if (compressor.shouldCompress(column, literalCount, literalBytes)) {
+      long end = copySuffixes(literalCount, 0, target + 1);
+      long compressedEnd = compressor.compressInPlace(column, target + 1, end);
+      NativeMemory.putByte(target, compressedEnd < end ? BlockFormat.IS_COMPRESSED : 0);
+      return compressedEnd;
+    }
     NativeMemory.putByte(target, (byte) prefixLength);
     BufferedRowLayout.copyString(LongArrays.get(addresses, 0), target + 1, prefixLength);
     return copySuffixes(literalCount, prefixLength, target + 1 + prefixLength);
@@ -47,15 +58,19 @@ final class StringEncoder {
   /** Sets each row's code, lists the strings that have none, and returns their number. */
   private int separateLiterals(long rows, int count, int offset, long dictionary) {
     int literalCount = 0;
+    long bytes = 0;
     for (int i = 0; i < count; i++) {
       long slot = LongArrays.get(rows, i) + offset;
       long address = NativeMemory.getLong(slot);
       int code = StageDictionary.getCode(dictionary, address);
       LongArrays.set(codes, i, code);
       LongArrays.set(addresses, literalCount, address);
-      LongArrays.set(lengths, literalCount, NativeMemory.getInt(slot + STRING_LENGTH_OFFSET));
+      int length = NativeMemory.getInt(slot + STRING_LENGTH_OFFSET);
+      LongArrays.set(lengths, literalCount, length);
+      bytes += length & ((code - 1) >> 31);
       literalCount += (code - 1) >>> 31;
     }
+    literalBytes = bytes;
     return literalCount;
   }
 

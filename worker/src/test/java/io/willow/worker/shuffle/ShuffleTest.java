@@ -373,6 +373,27 @@ class ShuffleTest {
   }
 
   @Test
+  void compressesRepetitiveTextWhileThePoolSpills() throws IOException {
+    startNodes(false);
+    types = List.of(DataType.VARCHAR, DataType.VARCHAR);
+    Random random = new Random(1);
+    List<List<Object>> expected =
+        IntStream.range(0, 2000)
+            .mapToObj(
+                row ->
+                    List.<Object>of(
+                        new String(random.ints(100, '!', '~').toArray(), 0, 100),
+                        (" at frame " + row).repeat(20)))
+            .toList();
+    List<Page> pages = overfillPool(nodes.get(1));
+    writeRows(1, 4, expected, random);
+    pages.forEach(Page::free);
+    assertThat(countRows(readPartitions(0, 4))).isEqualTo(countRows(expected));
+    assertThat(nodes.get(1).shuffle.getOutput(getMapId(0)).getEncodedBytes())
+        .isLessThan(2000 * 130);
+  }
+
+  @Test
   void transfersAThousandColumns() throws IOException {
     startNodes(false);
     types = Collections.nCopies(112, TYPES).stream().flatMap(List::stream).toList();
@@ -539,7 +560,7 @@ class ShuffleTest {
       writeRows(nodeIndex, 40, expected.subList(start, start + 4000), random);
     }
     DataNode node = nodes.get(nodeIndex);
-    evictAllPages(node);
+    overfillPool(node).forEach(Page::free);
 
     List<List<Object>> actual = readPartitions(0, 1);
     assertThat(node.memory.getStatistics().spill().readBytes())
@@ -554,7 +575,8 @@ class ShuffleTest {
     assertThatThrownBy(() -> readPartitions(0, 1)).hasCauseInstanceOf(InputLostException.class);
   }
 
-  private static void evictAllPages(DataNode node) {
+  /** Evicts all of the pool's pages, and returns the pages that displaced them. */
+  private static List<Page> overfillPool(DataNode node) {
     int pageBytes = node.memory.pageBytes();
     long pageCount = node.memory.getStatistics().grants().poolBytes() * 5 / 4 / pageBytes;
     List<Page> pages = new ArrayList<>();
@@ -564,7 +586,7 @@ class ShuffleTest {
         reservation.unpin(pages.getLast());
       }
     }
-    pages.forEach(Page::free);
+    return pages;
   }
 
   private static void flipBit(DataNode node, Run run, int bit) {

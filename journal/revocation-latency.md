@@ -42,12 +42,16 @@ It was removed in the commit that added `Page.getReadCompletion`.
 ## Large workers
 
 On a 30 GB worker with a young generation of 219 MB, the five longest pauses were 61 to 88 ms. With 32 MB
-the longest was 21 to 30 ms in three runs. The survivors are page handles. The longest grant took 3.2 s,
+the longest was 21 to 30 ms in four runs, two of them with a tenuring threshold of 1. The survivors are page handles. The longest grant took 3.2 s,
 because a task that lent its core to its victims then queued for a new one. It now gets the core back; the
-longest grant of a later 64 GB run took 0.25 s.
+longest grant of a later 64 GB run took 0.25 s. That run's longest pause, 121 ms, was a full collection that
+code cache growth triggered. With `SweeperThreshold=90` there was none, and the longest pause was 22 ms.
 
 ## What remains
 
+- `hot_key` with 48 tasks misses the safe point target: 7.9 and 6.8 ms in two runs of over 300 revocations. In the
+  second, six of the seven cases above 4 ms ended at the first safe point after an aggregation allocated a large
+  slot page. The likely cause is that a small, fragmented pool releases and faults in memory within that call.
 - A Parquet page of up to 16 MB is decompressed in one call of 10 to 30 ms. Streaming it is half as fast.
 - A read of a spilled page is not a safe point in joins and merges. At 100 MiB/s it can take 40 to 70 ms.
 - A sort frees nothing during its first pass over the buffer, which for 16 million rows exceeds the 500 ms

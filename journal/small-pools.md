@@ -1,0 +1,52 @@
+# Dividing a small pool among tasks and their operators
+
+The setting is that of [spill-io.md](spill-io.md): nightly workload, scale 0.5, 2 workers x 4 cores on an 8-core
+VM, one run each unless several are listed.
+
+## Problem
+
+A typical map task has a scan that needs 8 MB, a partial aggregation that takes 16 MB, and a shuffle writer that
+takes what it can get. Six such tasks shared 85 MB, first come, first served. A scan that lost decoded one column
+at a time through a spool, which also drops its dictionary encoding. A writer that lost wrote runs of three pages
+for a thousand partitions, which then needed two merge passes. At scale 1 one stage spilled 5.5 GB for 1.4 GB of output.
+
+## Fair shares
+
+The arbiter cannot know which grant is worth more, but the operators do. The two that can do with less now limit
+themselves by `TaskContext.getFairShareBytes`: an aggregation that mostly misses to a quarter of it, and the writer
+to what the rest of the task leaves.
+
+| 98 MB pool | Makespan | Spilled | Pauses |
+|---|---|---|---|
+| Before | 57.6, 55.3 s | 11.7, 12.2 GB | 12, 22 |
+| Fair shares, and fewer spare partitions | 54.2 s | 9.4 GB | 0 |
+| That, and 5 or 4 tasks instead of 6 unless more are predicted to fit | 50.3 s; 53.6 s | 8.9 GB; 8.4 GB | 0 |
+| 4 tasks, and a tenth of the share for the aggregation | 53.9 s | 8.4 GB | 2 |
+| 4 tasks, and reducers 1.4 times as large | 50.1 s | 9.1 GB | 0 |
+
+Spooling and merging each fell below 1 CPU second. The last three rows are within the noise, and were not kept.
+Limiting the slots to 8, so that fewer jobs have shuffle output alive, spilled only 4% less: one large
+stage's output is already ten times the pool. For that reason I did not try other eviction orders.
+
+## Task sizes
+
+Reducers that only probe a join peaked at 3 MB but were sized as if they held their input. Sizing by the held
+fraction cut the tasks from 3,110 to 2,640, together with a pool that grew to 118 MB; one stage at scale 1 went
+from 145 tasks to 31. Its time was not measured by itself.
+
+Limiting the spare partitions to 128 was a mistake. Scan sizes are encoded sizes, so the largest sort got 20 MB
+partitions and spilled 3.3 GB at scale 1. The limit is 512.
+
+## The cliff at 3%
+
+| 45 MB pool | Makespan | Spilled | CPU in scan spools |
+|---|---|---|---|
+| Before fair shares | 139 s | 76 GB | |
+| Fair shares, and 4 or 3 tasks unless more are predicted to fit (another VM) | 139 s; 141 s | 57 GB; 55 GB | 124 s; 135 s |
+| Target concurrency 2 (a useful share of 14 MB) | 74.1 s | 9.9 GB | 0.4 s |
+| **Target concurrency 3 (12 MB)** | **63.2, 65.3 s** | 14.6, 15.0 GB | 0.5 s |
+
+Limiting admission alone changed nothing. Presumably starved tasks report small peaks, so that more are always
+predicted to fit; tasks of older jobs also passed that limit. Lowering the target concurrency itself works,
+because the tasks beyond it also pause under pressure. One idle core in four is far cheaper than thrashing.
+The useful share is a constant that suits scans of about ten columns. Wider scans still spool in a small pool.

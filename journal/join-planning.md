@@ -56,8 +56,19 @@ NULL keys and dropping the window above an exact top-N were not measured by them
   `crash_archive`, yet CPU time did not move (17.7 to 18.2 before, 18.4 to 19.9 after, on different
   commits). It stays because it holds less shuffle data; its effect on small workers is unmeasured.
 
+## The worst gaps to DuckDB
+
+Best of two runs on an 8-core virtual machine, before and after, on commits that also differ elsewhere.
+
+| Change | Query | Before | After | DuckDB |
+|---|---|---|---|---|
+| A key filter's source may scan 1.5 rows per filtered row instead of 0.6 | TPC-H 10 | 1.42 s | 0.99 s | 0.73 s |
+| | TPC-H 20 | 0.98 s | 0.70 s | 0.54 s |
+| | TPC-H 21 | 1.94 s | 2.31 s | 1.78 s |
+| An exact average splits into a sum and a count, so it is aggregated below a rollup | TPC-DS 22 | 0.96 s | under 0.32 s | 0.24 s |
+
 ## Open
 
 A planned broadcast never turns into a shuffle at run time. `HAVING` has a fixed selectivity, so
-TPC-H 18 shuffles all of `lineitem` for a few orders. Averages and floating-point sums are not
+TPC-H 18 shuffles all of `lineitem` for a few orders. Floating-point sums and averages are not
 aggregated below joins, because their states would have to pass through the join unrounded.

@@ -15,8 +15,8 @@ public enum AggregateFunction {
   /** Counts the rows in which none of its zero or more arguments is NULL. */
   COUNT,
   COUNT_IF,
-  SUM,
-  AVG("mean"),
+  SUM("try_sum"),
+  AVG("mean", "try_avg"),
   MIN,
   MAX,
   /** The least value that is not NULL, because rows have no order. */

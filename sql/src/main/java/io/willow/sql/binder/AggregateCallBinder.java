@@ -66,12 +66,13 @@ final class AggregateCallBinder {
     if (syntax.isAggregate()
         && syntax.call().getFunctionQuantifier() == null
         && FunctionMacros.findMacro(name, values.size()) instanceof FunctionMacros.Macro macro) {
-      return binder.bindWithAggregates(
-          inner ->
-              new AggregateCallBinder(
-                      AggregateSyntax.parse(inner), binder, null, this::evaluateMeasure)
-                  .bindCall(),
-          () -> binder.expandMacro(macro, values));
+      return expandMacro(macro, values);
+    }
+    if (groups != null
+        && name.matches("skewness|kurtosis")
+        && FunctionMacros.findMacro("_" + name, values.size())
+            instanceof FunctionMacros.Macro macro) {
+      return expandMacro(macro, List.of(subtractMean(values.getFirst(), groups)));
     }
     if (groups != null && name.equals("mode")) {
       return evaluateMeasure(createMode(values, keys, groups));
@@ -91,6 +92,37 @@ final class AggregateCallBinder {
       return bindOrderedPercentile(keys.getFirst(), values);
     }
     return bindValues(values, keys);
+  }
+
+  private Expression expandMacro(FunctionMacros.Macro macro, List<Expression> values) {
+    return binder.bindWithAggregates(
+        inner ->
+            new AggregateCallBinder(
+                    AggregateSyntax.parse(inner), binder, null, this::evaluateMeasure)
+                .bindCall(),
+        () -> binder.expandMacro(macro, values));
+  }
+
+  /** Sums of powers of the values themselves would cancel where the mean is large. */
+  private Expression subtractMean(Expression value, Groups rows) {
+    ColumnReference number =
+        binder.assignColumn(FunctionCalls.createCheckedCast(value, DataType.DOUBLE));
+    return Arithmetic.createOperation(
+        ScalarFunction.SUBTRACT,
+        number,
+        addPartitionAggregate(Measure.create(AggregateFunction.AVG, number), rows.keys));
+  }
+
+  private ColumnReference addPartitionAggregate(Measure measure, List<ColumnReference> keys) {
+    ColumnReference result = binder.environment.allocator().createColumn(measure.getType());
+    binder.setRelation(
+        Relation.Window.createPartitionAggregate(
+            binder.getRelation(),
+            keys.stream().distinct().toList(),
+            List.of(),
+            measure.withFilter(filter),
+            result));
+    return result;
   }
 
   private Expression bindValues(List<Expression> values, List<SortKey> keys) {
@@ -159,14 +191,10 @@ final class AggregateCallBinder {
     List<Expression> operands = Lists.concat(Lists.map(keys, SortKey::column), values);
     Errors.checkArgumentCount(name, operands, 1, 2);
     ColumnReference value = binder.assignColumn(operands.getFirst());
-    ColumnReference count = binder.environment.allocator().createColumn(DataType.BIGINT);
-    binder.setRelation(
-        Relation.Window.createPartitionAggregate(
-            binder.getRelation(),
-            Lists.concat(rows.keys, List.of(value)).stream().distinct().toList(),
-            List.of(),
-            Measure.create(AggregateFunction.COUNT, value).withFilter(filter),
-            count));
+    ColumnReference count =
+        addPartitionAggregate(
+            Measure.create(AggregateFunction.COUNT, value),
+            Lists.concat(rows.keys, List.of(value)));
     return !keys.isEmpty() && keys.getFirst().descending()
         ? Measure.create(AggregateFunction.MAX_BY, value, count)
         : Measure.create(

@@ -68,7 +68,7 @@ record AggregateSyntax(
   boolean isAggregate() {
     return call.getOperator() instanceof SqlUnresolvedFunction
         && (findFunction().isPresent()
-            || getName().equals("mode")
+            || Set.of("mode", "skewness", "kurtosis").contains(getName())
             || getName().startsWith("regr_"));
   }
 

@@ -52,6 +52,10 @@ final class FromBinder {
               case SqlUnpivot unpivot ->
                   new Pivots(unpivot.query, environment).bindUnpivot(unpivot);
               case SqlJoin join -> bindJoin(join, environment);
+              case SqlCall call when call.getKind() == SqlKind.TABLESAMPLE ->
+                  RandomFunctions.bindSample(
+                      call,
+                      new ExpressionBinder(bindFrom(call.operand(0), environment), environment));
               case SqlCall call when call.getKind() == SqlKind.AS ->
                   applyAlias(bindFrom(call.operand(0), environment), call);
               case SqlCall call when call.getKind() == SqlKind.COLLECTION_TABLE ->

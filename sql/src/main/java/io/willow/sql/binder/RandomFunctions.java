@@ -6,6 +6,7 @@ import static io.willow.sql.logical.Expressions.createLong;
 import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
 import io.willow.plan.MetadataColumns;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Lists;
@@ -13,6 +14,10 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SortKey;
 import java.util.List;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlSampleSpec;
+import org.apache.calcite.sql.SqlSampleSpec.SqlTableSampleSpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Binds {@code rand} and {@code uuid}. A rerun task must reproduce their values in any row order,
@@ -24,36 +29,70 @@ final class RandomFunctions {
 
   static Expression bindCall(SqlCall call, ExpressionBinder binder) {
     String name = FunctionCalls.getName(call);
-    boolean isRowId = name.equals("monotonically_increasing_id");
-    boolean isUuid = name.equals("uuid");
-    Errors.checkArgumentCount(name, call.getOperandList(), 0, isUuid || isRowId ? 0 : 1);
-    Environment environment = binder.environment;
-    long seed =
+    Errors.checkArgumentCount(name, call.getOperandList(), 0, name.startsWith("rand") ? 1 : 0);
+    if (name.equals("monotonically_increasing_id")) {
+      // Ordering by all columns gives each reader of a view the same ids, whichever columns it
+      // reads.
+      List<SortKey> order = Lists.map(binder.getRelation().columns(), SortKey::createAscending);
+      return Arithmetic.createOperation(
+          ScalarFunction.SUBTRACT, addRowNumber(List.of(), order, binder), createLong(1));
+    }
+    Long seed =
         call.operandCount() == 1
             ? FunctionCalls.requireConstantLong(binder.bindOperand(call.operand(0)))
-            : (environment.context().getStartTime().toEpochMilli() << 22)
-                + environment.source().getFirstToken(call).offset();
-    Relation input = binder.getRelation();
-    ScalarFunction function = isUuid ? ScalarFunction.SEEDED_UUID : ScalarFunction.SEEDED_RANDOM;
+            : null;
+    return hashRows(
+        name.equals("uuid") ? ScalarFunction.SEEDED_UUID : ScalarFunction.SEEDED_RANDOM,
+        seed,
+        call,
+        binder);
+  }
+
+  /** Binds TABLESAMPLE over the binder's relation. */
+  static BoundQuery bindSample(SqlCall call, ExpressionBinder binder) {
+    SqlTableSampleSpec sample =
+        (SqlTableSampleSpec) call.<SqlLiteral>operand(1).getValueAs(SqlSampleSpec.class);
+    Expression random =
+        hashRows(
+            ScalarFunction.SEEDED_RANDOM,
+            sample.isRepeatable() ? Long.valueOf(sample.getRepeatableSeed()) : null,
+            call,
+            binder);
+    binder.addFilter(
+        createCall(
+            ScalarFunction.LESS_THAN,
+            random,
+            new Literal(sample.sampleRate.doubleValue(), DataType.DOUBLE)));
+    return new BoundQuery(binder.getRelation(), binder.scope.columns());
+  }
+
+  private static Expression hashRows(
+      ScalarFunction function, @Nullable Long givenSeed, SqlCall call, ExpressionBinder binder) {
+    Environment environment = binder.environment;
+    Expression seed =
+        createLong(
+            givenSeed != null
+                ? givenSeed
+                : (environment.context().getStartTime().toEpochMilli() << 22)
+                    + environment.source().getFirstToken(call).offset());
     // A row's position is fixed for one job, but a given seed must also survive a rewritten table.
-    if (!isRowId && call.operandCount() == 0 && ScanMetadata.isAvailable(input)) {
+    if (givenSeed == null && ScanMetadata.isAvailable(binder.getRelation())) {
       return createCall(
           function,
-          createLong(seed),
+          seed,
           ScanMetadata.bindColumn(MetadataColumns.FILE_NAME, binder),
           ScanMetadata.bindColumn(MetadataColumns.ROW_ID, binder));
     }
-    ColumnReference copyNumber = environment.allocator().createColumn(DataType.BIGINT);
-    // Ordering by all columns gives each reader of a view the same ids, whichever columns it reads.
-    List<SortKey> order =
-        isRowId ? Lists.map(input.columns(), SortKey::createAscending) : List.of();
-    binder.setRelation(
-        Relation.Window.createRowNumber(
-            input, isRowId ? List.of() : input.columns(), order, copyNumber));
-    if (isRowId) {
-      return Arithmetic.createOperation(ScalarFunction.SUBTRACT, copyNumber, createLong(1));
-    }
+    List<ColumnReference> columns = binder.getRelation().columns();
     return createCall(
-        function, Lists.<Expression>concat(List.of(createLong(seed), copyNumber), input.columns()));
+        function, Lists.concat(List.of(seed, addRowNumber(columns, List.of(), binder)), columns));
+  }
+
+  private static ColumnReference addRowNumber(
+      List<ColumnReference> partitionKeys, List<SortKey> order, ExpressionBinder binder) {
+    ColumnReference number = binder.environment.allocator().createColumn(DataType.BIGINT);
+    binder.setRelation(
+        Relation.Window.createRowNumber(binder.getRelation(), partitionKeys, order, number));
+    return number;
   }
 }

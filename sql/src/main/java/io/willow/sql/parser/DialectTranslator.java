@@ -233,6 +233,8 @@ final class DialectTranslator {
         && (next.isAnyOf("CAST", "(")
             || (next.kind() == Kind.NUMBER && tokens.peekToken(1).isAnyOf("+", "-", "*")))) {
       translateRowCount(token);
+    } else if (token.isAnyOf("TABLESAMPLE") && tokens.acceptKeywords("(")) {
+      translateSample();
     } else if (token.isAnyOf("GROUPING")
         && next.isAnyOf("SETS")
         && !previous.isAnyOf("BY", ",", "(")) {
@@ -323,6 +325,27 @@ final class DialectTranslator {
     output.emitText(")");
   }
 
+  /** Calcite expects the clause after the table's alias. */
+  private void translateSample() {
+    Token percentage = tokens.readToken();
+    if (percentage.kind() != Kind.NUMBER || !tokens.acceptKeywords("PERCENT", ")")) {
+      throw tokens.createSyntaxError("a number and PERCENT");
+    }
+    String clause = "TABLESAMPLE BERNOULLI(" + percentage.text() + ")";
+    if (tokens.peekToken(2).kind() == Kind.NUMBER && tokens.acceptKeywords("REPEATABLE", "(")) {
+      clause += " REPEATABLE(" + tokens.readToken().text() + ")";
+      tokens.expectKeyword(")");
+    }
+    if (tokens.acceptKeywords("AS") || isNameNext()) {
+      output.emitText(quoteName(tokens.readName()));
+    }
+    output.emitText(clause);
+  }
+
+  private boolean isNameNext() {
+    return tokens.peekToken(0).isName() && !Keywords.isKeywordNext(tokens);
+  }
+
   private void translateLateralView(int depth) {
     String suffix = tokens.acceptKeywords("OUTER") ? "_outer" : "";
     output.emitText("CROSS JOIN LATERAL TABLE(" + quoteName(tokens.readName() + suffix));
@@ -330,8 +353,7 @@ final class DialectTranslator {
     translateParentheses("", depth);
     output.emitText(
         ") AS " + quoteName(tokens.peekToken(0).isAnyOf("AS") ? "$view" : tokens.readName()));
-    if (tokens.acceptKeywords("AS")
-        || (tokens.peekToken(0).isName() && !Keywords.isKeywordNext(tokens))) {
+    if (tokens.acceptKeywords("AS") || isNameNext()) {
       output.emitText(
           "(" + String.join(",", tokens.readList(() -> quoteName(tokens.readName()))) + ")");
     }

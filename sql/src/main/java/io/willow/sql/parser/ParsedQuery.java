@@ -144,7 +144,7 @@ public final class ParsedQuery {
               case SqlUnpivot unpivot -> List.of(unpivot.query);
               case SqlJoin join -> List.of(join.getLeft(), join.getRight());
               default ->
-                  isTable && call.getKind() == SqlKind.AS
+                  isTable && call.isA(Set.of(SqlKind.AS, SqlKind.TABLESAMPLE))
                       ? List.of(call.<SqlNode>operand(0))
                       : List.of();
             };

@@ -72,6 +72,12 @@ final class BlockInputFile implements InputFile {
     }
   }
 
+  /** Each read opens the file, verifies whole chunks and makes the task give up its core. */
+  @Override
+  public int getPreferredReadBytes() {
+    return store.pageBytes();
+  }
+
   @Override
   public void close() {}
 }

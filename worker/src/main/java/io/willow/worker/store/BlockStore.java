@@ -40,6 +40,7 @@ public final class BlockStore implements AutoCloseable {
   private final ThreadPoolExecutor diskExecutor;
 
   // Senders wait for receivers while they hold a buffer, so the two must not share buffers.
+  private final int pageBytes;
   private final TransferBuffers sendBuffers;
   private final TransferBuffers receiveBuffers;
 
@@ -55,6 +56,7 @@ public final class BlockStore implements AutoCloseable {
     this.workerId = workerId;
     this.directory = new BlockDirectory(dataDirectory, corruptionListener);
     this.connections = connections;
+    this.pageBytes = memory.pageBytes();
     this.sendBuffers = new TransferBuffers(memory, "block sending", Math.max(2, cores));
     this.receiveBuffers = new TransferBuffers(memory, "block receiving", Math.max(2, cores));
     int threadCount = 2 * cores + 2;
@@ -101,6 +103,10 @@ public final class BlockStore implements AutoCloseable {
   @FunctionalInterface
   private interface ChunkConsumer {
     void accept(ByteBuffer chunk) throws IOException;
+  }
+
+  int pageBytes() {
+    return pageBytes;
   }
 
   private void readChunks(

@@ -93,3 +93,10 @@ SELECT count(DISTINCT u) AS a, round(avg(r), 1) AS b, count(*) FILTER (WHERE r =
 -- plan: \[MAX\S*, MIN\S*, MAX
 SELECT account_id - max(account_id + 1) OVER (PARTITION BY zone_id) AS a, tier - min(tier * 2) OVER (PARTITION BY zone_id) AS b,
   max(length(email)) OVER (PARTITION BY zone_id) AS c FROM accounts;
+-- plan: DIVIDE
+SELECT tier, avg(duration) AS a, count(DISTINCT c.account_id) AS b, sum(click_id) AS c, count(*) AS d,
+  avg(click_id) FILTER (WHERE tier > 1) AS e, sum(DISTINCT duration) AS f
+  FROM clicks c JOIN accounts a ON c.account_id = a.account_id GROUP BY tier;
+-- plan: DIVIDE
+SELECT avg(duration) AS a, count(DISTINCT tier) AS b, sum(click_id) AS c
+  FROM clicks c JOIN accounts a ON c.account_id = a.account_id WHERE duration + tier < 0;

@@ -41,6 +41,16 @@ class PlanShapeTest {
   }
 
   @Test
+  void anAverageBesideADistinctCountCopiesNoRows() {
+    JobPlan plan =
+        planQuery(
+            "SELECT category, count(DISTINCT user_id), avg(page_id), sum(user_id) FROM events JOIN"
+                + " pages USING (page_id) GROUP BY category");
+    assertThat(findNodes(plan, PlanNode.Expand.class))
+        .allMatch(expand -> expand.projections().size() == 1);
+  }
+
+  @Test
   void aLongJoinChainHasNoCrossJoin() {
     String tables =
         IntStream.range(0, 40)

@@ -116,7 +116,12 @@ public record AggregateRewriter(ColumnAllocator allocator) {
     if (copies.isEmpty()) {
       return aggregate;
     }
-    if (measures.stream().anyMatch(measure -> !measure.distinct() && !measure.isCombinable())) {
+    Map<ColumnReference, Measure> uncombinable = new LinkedHashMap<>(aggregate.measures());
+    uncombinable.values().removeIf(measure -> measure.distinct() || measure.isCombinable());
+    if (!uncombinable.isEmpty()) {
+      if (MeasureSplit.canSplit(uncombinable.values()) && !isCheapToRepeat(aggregate.input())) {
+        return expandWithCombinableParts(aggregate, MeasureSplit.create(uncombinable, allocator));
+      }
       copies.addFirst(List.of());
     }
     if (copies.size() > 1 && isCheapToRepeat(aggregate.input())) {
@@ -205,6 +210,33 @@ public record AggregateRewriter(ColumnAllocator allocator) {
         new Aggregate(Project.appendColumns(lower, upperFilters), aggregate.keys(), upperMeasures),
         aggregate.keys(),
         results);
+  }
+
+  /** Replaces averages and wide sums by their parts, which need no copy of their own. */
+  private Relation expandWithCombinableParts(Aggregate aggregate, MeasureSplit split) {
+    SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>(aggregate.measures());
+    measures.keySet().removeAll(split.results().keySet());
+    measures.putAll(split.lower());
+    Relation parts =
+        expandDistinct(
+            new Aggregate(
+                Project.appendColumns(aggregate.input(), split.casts()),
+                aggregate.keys(),
+                measures));
+    // Each group has one row of parts, so combining them only widens their types.
+    Map<ColumnReference, Expression> totals = new LinkedHashMap<>();
+    split
+        .upper()
+        .forEach(
+            (total, combiner) ->
+                totals.put(
+                    total, Expressions.createCast(combiner.arguments().getFirst(), total.type())));
+    Map<ColumnReference, Expression> results = new LinkedHashMap<>();
+    aggregate
+        .measures()
+        .keySet()
+        .forEach(output -> results.put(output, split.results().getOrDefault(output, output)));
+    return Project.create(Project.appendColumns(parts, totals), aggregate.keys(), results);
   }
 
   private static int findCopy(Measure measure, List<List<ColumnReference>> copies) {

@@ -6,7 +6,6 @@ import io.willow.client.WillowClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 
 /** A local cluster that is stopped and deleted on close, or when the process is interrupted. */
@@ -46,11 +45,7 @@ final class TemporaryCluster implements AutoCloseable {
       if (directory.isInitialized()) {
         HostLauncher.stopAllNodes(directory);
       }
-      try (Stream<Path> paths = Files.walk(directory.path())) {
-        for (Path path : paths.toList().reversed()) {
-          Files.delete(path);
-        }
-      }
+      ClusterDirectory.deleteTree(directory.path());
     } catch (IOException | InterruptedException failure) {
       System.err.println(
           "error: cannot remove the cluster in " + directory.path() + ": " + failure);

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.logging.Level;
+import java.util.logging.LogRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +27,18 @@ public final class CoordinatorMain {
    */
   private static final int COLLECTION_INTERVAL_SECONDS = 30;
 
+  private static final long APPENDER_WARNING_INTERVAL_MILLIS = 60_000;
+  private static long nextAppenderWarningMillis;
+
   private CoordinatorMain() {}
+
+  private static synchronized boolean isAppenderWarningDue(LogRecord warning) {
+    if (warning.getMillis() < nextAppenderWarningMillis) {
+      return false;
+    }
+    nextAppenderWarningMillis = warning.getMillis() + APPENDER_WARNING_INTERVAL_MILLIS;
+    return true;
+  }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
     Thread.currentThread().setUncaughtExceptionHandler((_, failure) -> haltProcess(failure));
@@ -34,7 +46,7 @@ public final class CoordinatorMain {
       throw new IllegalArgumentException("Usage: CoordinatorMain CONFIG_FILE");
     }
     RATIS_LOG.setLevel(Level.WARNING);
-    APPENDER_LOG.setLevel(Level.SEVERE);
+    APPENDER_LOG.setFilter(CoordinatorMain::isAppenderWarningDue);
     NodeConfig config = NodeConfig.load(Path.of(arguments[0]));
     CoordinatorNode node = new CoordinatorNode(config, CoordinatorMain::haltProcess);
     node.start();

@@ -91,7 +91,7 @@ public record ClusterDirectory(Path path) {
     syncPath(directory);
   }
 
-  static void deleteTree(Path root) throws IOException {
+  public static void deleteTree(Path root) throws IOException {
     if (Files.exists(root)) {
       try (Stream<Path> paths = Files.walk(root)) {
         for (Path path : paths.toList().reversed()) {

@@ -136,6 +136,9 @@ final class RaftDirectory {
     LogSegmentPath segment = LogSegmentPath.matchLogSegment(file);
     if (segment != null) {
       verifySegment(segment);
+    } else if (getSnapshotIndex(file) >= 0) {
+      // If even an old snapshot's digest is malformed, Ratis starts as if it had no snapshot.
+      MD5FileUtil.readStoredMd5ForFile(file.toFile());
     } else if (name.equals("raft-meta")) {
       verifyVote(file);
     } else if (name.equals("raft-meta.conf")) {

@@ -34,9 +34,11 @@ import org.apache.ratis.server.protocol.TermIndex;
  * check and TLS as every other port and lets the {@link RejoinGuard} see every vote.
  */
 final class RatisRpc implements RaftServerRpc, ServerFactory {
+  private record Follower(LogAppender appender, long term, FollowerProgress progress) {}
+
   private final PeerTransport transport;
   private final RejoinGuard guard;
-  private final Map<String, LogAppender> appenders = new ConcurrentHashMap<>();
+  private final Map<String, Follower> followers = new ConcurrentHashMap<>();
 
   /** The peers whose port was closed at the last call: their process has certainly exited. */
   private final Set<String> stoppedPeerIds = ConcurrentHashMap.newKeySet();
@@ -48,22 +50,30 @@ final class RatisRpc implements RaftServerRpc, ServerFactory {
 
   /** Sends the commit index to the followers now instead of with the next periodic heartbeat. */
   void publishCommitIndex() {
-    appenders.values().forEach(LogAppender::triggerHeartbeat);
+    followers.values().forEach(follower -> follower.appender().triggerHeartbeat());
   }
 
-  /** On the leader, returns whether the follower has replied within {@code timeoutMillis}. */
+  /**
+   * On the leader, returns whether the follower makes progress and has replied within {@code
+   * timeoutMillis}.
+   */
   boolean hasReplied(String peerId, long timeoutMillis) {
-    LogAppender appender = appenders.get(peerId);
-    return appender != null
+    Follower follower = followers.get(peerId);
+    return follower != null
+        && !follower.progress().isStalled(System.nanoTime())
         && !stoppedPeerIds.contains(peerId)
-        && appender.getFollower().getLastRpcResponseTime().elapsedTimeMs() < timeoutMillis;
+        && follower.appender().getFollower().getLastRpcResponseTime().elapsedTimeMs()
+            < timeoutMillis;
   }
 
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState state, FollowerInfo follower) {
     LogAppender appender = ServerFactory.super.newLogAppender(server, state, follower);
-    appenders.put(follower.getId().toString(), appender);
+    followers.put(
+        follower.getId().toString(),
+        new Follower(
+            appender, server.getInfo().getCurrentTerm(), new FollowerProgress(System.nanoTime())));
     return appender;
   }
 
@@ -90,8 +100,25 @@ final class RatisRpc implements RaftServerRpc, ServerFactory {
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
-    return AppendEntriesReplyProto.parseFrom(
-        call(request.getServerRequest(), RaftRequest.Kind.APPEND_ENTRIES, request.toByteArray()));
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(
+            call(
+                request.getServerRequest(),
+                RaftRequest.Kind.APPEND_ENTRIES,
+                request.toByteArray()));
+    Follower follower = followers.get(request.getServerRequest().getReplyId().toStringUtf8());
+    if (follower != null && follower.term() == request.getLeaderTerm()) {
+      follower
+          .progress()
+          .recordReply(reply.getFollowerCommit(), request.getLeaderCommit(), System.nanoTime());
+      FollowerInfo info = follower.appender().getFollower();
+      if (reply.getResult() == AppendEntriesReplyProto.AppendResult.INCONSISTENCY
+          && reply.getNextIndex() <= info.getMatchIndex()) {
+        // The follower has lost acknowledged entries. Only this call lowers its match index.
+        info.setSnapshotIndex(Math.min(reply.getFollowerCommit(), reply.getNextIndex() - 1));
+      }
+    }
+    return reply;
   }
 
   @Override

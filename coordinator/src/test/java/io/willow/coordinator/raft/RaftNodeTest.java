@@ -134,6 +134,23 @@ class RaftNodeTest {
   }
 
   @Test
+  void malformedDigestOfAnOlderSnapshotIsDetected() throws Exception {
+    startAllMembers();
+    for (int index = 0; index < 10; index++) {
+      commitValue("value-" + index, 0);
+    }
+    stopMember("a");
+    Path snapshots = findFiles("a", "sm").getFirst();
+    Files.createFile(snapshots.resolve("snapshot.1_1"));
+    Files.writeString(snapshots.resolve("snapshot.1_1.md5"), "malformed");
+    startMember("a", "a");
+    commitValue("last", 0);
+
+    assertThat(findFiles("", "a-corrupt-.*")).hasSize(1);
+    assertThat(members.get("a").state().values).hasSize(11);
+  }
+
+  @Test
   void tornLastWriteOnEveryMemberLosesNoCommit() throws Exception {
     startAllMembers();
     commitValue("first", 0);

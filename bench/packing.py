@@ -87,7 +87,7 @@ def main() -> None:
     parser.add_argument("--reports", type=Path, metavar="DIR", help="keep each run's report, for calibration")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="willow-") as directory, ExitStack() as stack:
-        clusters = {}
+        clusters: dict[str, WillowCluster] = {}
         for variant in arguments.variants:
             policy, *options = shlex.split(variant)
             known, extra_options = cluster_parser.parse_known_args(options, copy(arguments))

@@ -11,8 +11,6 @@ import io.willow.memory.TaskDemand;
  * tasks of other coordinators and those that exceed their predictions.
  */
 final class PredictedLoad {
-  /** Buffers take a part of the pool, and reading the output back a part of the bandwidth. */
-  private static final double USABLE_FRACTION = 0.7;
 
   private final int coreCount;
   private final long poolBytes;
@@ -57,23 +55,6 @@ final class PredictedLoad {
     excessCpuNanos = Math.max(0, report.forecast().remainingCpuNanos() - cpuNanos);
     excessOutputBytes = Math.max(0, report.forecast().outputBytes() - outputBytes);
     forecastAgeNanos = 0;
-  }
-
-  /**
-   * Returns whether {@code demand} adds to a resource, memory or disk, that already keeps the
-   * queued tasks from using all cores.
-   */
-  boolean addsToBottleneck(TaskDemand demand) {
-    double coreNanos = (double) cpuNanos / coreCount;
-    boolean isMemoryBound = byteNanos > USABLE_FRACTION * poolBytes * coreNanos;
-    boolean isDiskBound =
-        report.retainedBytes() > poolBytes / 16
-            && report.diskBytesPerSecond() > 0
-            && outputBytes > poolBytes
-            && 1e9 * outputBytes > USABLE_FRACTION * report.diskBytesPerSecond() * coreNanos;
-    return (isMemoryBound && 2.0 * demand.getPeakBytes() * cpuNanos > byteNanos)
-        || (isDiskBound
-            && 2.0 * demand.outputBytes() * cpuNanos > (double) outputBytes * demand.cpuNanos());
   }
 
   /** Returns when a task would finish here, if reading its input slows it by {@code readFactor}. */

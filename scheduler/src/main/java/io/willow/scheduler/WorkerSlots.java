@@ -1,7 +1,5 @@
 package io.willow.scheduler;
 
-import io.willow.memory.TaskDemand;
-
 /** One coordinator's view of the load on one worker. {@link TaskPlacement} updates it. */
 public final class WorkerSlots {
   final String workerId;
@@ -32,13 +30,6 @@ public final class WorkerSlots {
 
   public int getTaskCount() {
     return taskCount;
-  }
-
-  /**
-   * Returns false if the worker has enough tasks like {@code demand}, and needs a different kind.
-   */
-  public boolean isComplementedBy(TaskDemand demand) {
-    return taskCount < 2 * coreCount || !load.addsToBottleneck(demand);
   }
 
   public boolean hasIdleCore() {

@@ -165,7 +165,10 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   /** Returns the first runnable job that accepts a free worker, or else the first of all. */
   private JobDriver chooseDriver() {
-    WorkerSlots worker = context.workers().getPlacement().sampleFreeWorker();
+    WorkerSlots worker =
+        context.workers().getTopology().getGroupCount() > 1
+            ? context.workers().getPlacement().sampleFreeWorker()
+            : null;
     return queue.chooseJob(
         context.workers().getCapacity().coreCount(),
         getBacklogLimit(),

@@ -374,11 +374,7 @@ public final class JobDriver {
   }
 
   boolean acceptsWorker(WorkerSlots worker) {
-    JobExecution execution = requireNonNull(prepared).execution();
-    StageExecution stage = runnableStages.getFirst();
-    return execution.getAffinity().acceptsWorker(worker)
-        && (run.spec().priority() > 0
-            || worker.isComplementedBy(execution.predictDemand(stage, stage.getNextPendingTask())));
+    return requireNonNull(prepared).execution().getAffinity().acceptsWorker(worker);
   }
 
   void startNextTask() {

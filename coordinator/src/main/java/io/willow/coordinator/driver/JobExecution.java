@@ -203,7 +203,7 @@ final class JobExecution {
     return null;
   }
 
-  TaskDemand predictDemand(StageExecution stage, Task task) {
+  private TaskDemand predictDemand(StageExecution stage, Task task) {
     return context
         .predictor()
         .predictDemand(

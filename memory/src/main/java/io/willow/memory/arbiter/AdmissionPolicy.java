@@ -4,7 +4,6 @@ import io.willow.memory.MemoryPolicy;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskState;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Decides when a queued task starts and when a paused task resumes. */
 final class AdmissionPolicy {
@@ -162,24 +161,6 @@ final class AdmissionPolicy {
     }
     return forecaster.predictCombinedPeak(task, tasks.getAdmittedTasks(), clock.getAsLong())
         - availableBytes;
-  }
-
-  /**
-   * Returns a much smaller queued task that fits while {@code oldest} waits for memory, or null. A
-   * task is overtaken a bounded number of times, so freed memory eventually accumulates for it
-   * (P4).
-   */
-  @Nullable ScheduledTask findBackfillTask(ScheduledTask oldest) {
-    if (isBaseline() || oldest.overtakenCount >= settings.taskSlots()) {
-      return null;
-    }
-    for (ScheduledTask task : tasks.getTasks(TaskState.QUEUED)) {
-      long peakBytes = task.spec.predictedPeakBytes();
-      if (peakBytes > 0 && 2 * peakBytes <= oldest.spec.predictedPeakBytes()) {
-        return predictOverflowBytes(task) <= 0 ? task : null;
-      }
-    }
-    return null;
   }
 
   /** Returns whether {@code task}, the oldest paused task, is now among those that never pause. */

@@ -38,9 +38,6 @@ public final class ScheduledTask extends Account {
   /** Whether a request of the task was not granted at once, or its memory was revoked. */
   boolean wasShort;
 
-  /** How many younger tasks were admitted while this was the oldest in the queue. */
-  int overtakenCount;
-
   /** The memory that would be missing if this queued task started, and how long that holds. */
   long overflowBytes;
 

@@ -310,24 +310,12 @@ public final class TaskScheduler {
     if (tasks.countTasks(QUEUED) == 0) {
       return null;
     }
-    ScheduledTask oldest = tasks.getTasks(QUEUED).first();
-    if (tryAdmit(oldest)) {
-      return oldest;
-    }
-    ScheduledTask smaller = admission.findBackfillTask(oldest);
-    if (smaller == null || !tryAdmit(smaller)) {
+    ScheduledTask task = tasks.getTasks(QUEUED).first();
+    if (!canGetScratchRegion(task) || !admission.tryAdmit(task)) {
       return null;
     }
-    oldest.overtakenCount++;
-    return smaller;
-  }
-
-  private boolean tryAdmit(ScheduledTask task) {
-    if (!canGetScratchRegion(task) || !admission.tryAdmit(task)) {
-      return false;
-    }
     tasks.transition(task, RUNNABLE);
-    return true;
+    return task;
   }
 
   private boolean hasPrecedence(ScheduledTask task) {

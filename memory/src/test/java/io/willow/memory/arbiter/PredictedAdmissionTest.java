@@ -65,20 +65,6 @@ class PredictedAdmissionTest {
         .endsWith(800);
   }
 
-  @Test
-  void smallTasksOvertakeALargeOneABoundedNumberOfTimes() {
-    ScheduledTask first = submitTask(MemoryCurve.ofConstant(700), 2);
-    ScheduledTask second = submitTask(MemoryCurve.ofConstant(700), 2);
-    for (int index = 0; index <= SLOT_COUNT; index++) {
-      ScheduledTask small = submitTask(MemoryCurve.ofConstant(100), 2);
-      assertThat(small.state())
-          .isEqualTo(index < SLOT_COUNT ? TaskState.RUNNING : TaskState.QUEUED);
-      scheduler.finish(small);
-    }
-    scheduler.finish(first);
-    assertThat(second.state()).isEqualTo(TaskState.RUNNING);
-  }
-
   @ParameterizedTest
   @ValueSource(longs = {40, 4_000})
   void finishedTasksCorrectPredictionsThatAreWrongByAFactorOfTen(long predictedBytes) {

@@ -1,5 +1,6 @@
 package io.willow.memory.arbiter;
 
+import io.willow.memory.TaskDemand;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskState;
 import java.util.Arrays;
@@ -58,7 +59,11 @@ final class SimulatedTask implements TaskDriver {
     scheduled =
         scheduler.createTask(
             new TaskSpec(
-                "task-" + simulation.allTasks.size(), age, minimumBytes, 0, predictedBytes),
+                "task-" + simulation.allTasks.size(),
+                age,
+                minimumBytes,
+                0,
+                new TaskDemand(1_000 * predictedBytes, predictedBytes)),
             this);
   }
 

@@ -33,7 +33,6 @@ public final class NightSimulation {
       long spilledBytes) {}
 
   private static final String RUN_ID = "simulation";
-  private static final int MAX_CANDIDATE_JOBS = 128;
 
   /** Tasks with equal input differ by up to this fraction in time and in memory. */
   private static final double TASK_VARIATION = 0.15;
@@ -118,13 +117,7 @@ public final class NightSimulation {
       advanceJob(jobs.get((int) next.jobId()));
     }
     while (!runningJobs.getRunnableJobs().isEmpty() && placement.hasFreeSlot()) {
-      WorkerSlots worker = requireNonNull(placement.sampleFreeWorker());
-      startTask(
-          runningJobs.chooseJob(
-              capacity.coreCount(),
-              MAX_CANDIDATE_JOBS,
-              job ->
-                  worker.isComplementedBy(predictDemand(requireNonNull(job.findRunnableStage())))));
+      startTask(runningJobs.getNextJob(capacity.coreCount()));
     }
   }
 

@@ -38,6 +38,7 @@ public final class PooledMemoryManager implements MemoryManager {
   private final ExecutorService platformThreads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("task-io-", 0).daemon().factory());
 
+  private final Semaphore monitorWakeups = new Semaphore(0);
   private final Semaphore tickerWakeups = new Semaphore(0);
   private volatile boolean tickerIdle;
   private volatile boolean tickerStopped;
@@ -86,6 +87,8 @@ public final class PooledMemoryManager implements MemoryManager {
               config.poolBytes(),
               pool,
               this::resizePool,
+              () -> tickerIdle,
+              monitorWakeups,
               () -> tickerStopped));
     }
   }
@@ -217,11 +220,15 @@ public final class PooledMemoryManager implements MemoryManager {
     long lastTrimNanos = 0;
     long lastWatchdogNanos = 0;
     while (!tickerStopped) {
+      boolean wasIdle = tickerIdle;
       schedulerLock.run(
           scheduler -> {
             scheduler.tick();
             tickerIdle = scheduler.isIdle();
           });
+      if (wasIdle && !tickerIdle) {
+        monitorWakeups.release();
+      }
       long nowNanos = schedulerLock.getNowNanos();
       if (nowNanos - lastTrimNanos >= TRIM_INTERVAL_NANOS) {
         lastTrimNanos = nowNanos;
@@ -260,6 +267,7 @@ public final class PooledMemoryManager implements MemoryManager {
     handles.reversed().forEach(TaskHandle::cancel);
     handles.forEach(handle -> handle.result().handle((_, _) -> true).join());
     tickerStopped = true;
+    monitorWakeups.release();
     tickerWakeups.release();
     platformThreads.close();
     pool.close();

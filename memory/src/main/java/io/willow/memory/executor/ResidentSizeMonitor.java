@@ -8,8 +8,8 @@ import io.willow.memory.pool.PagePool;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 
@@ -18,16 +18,23 @@ import java.util.function.LongConsumer;
  * journal/resident-size.md.
  *
  * @param poolResizer receives each new pool size
+ * @param isIdle whether the process has no task
+ * @param wakeups released when a task arrives at an idle process
  */
 record ResidentSizeMonitor(
     ProcessLimit limit,
     long maxPoolBytes,
     PagePool pool,
     LongConsumer poolResizer,
+    BooleanSupplier isIdle,
+    Semaphore wakeups,
     BooleanSupplier isStopped)
     implements Runnable {
   private static final long NEAR_LIMIT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long DEFAULT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** Applies while there is no task and the resident size is constant. */
+  private static final long IDLE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   @Override
   public void run() {
@@ -35,6 +42,7 @@ record ResidentSizeMonitor(
         new ResidentSizeController(limit, maxPoolBytes, System.nanoTime());
     long poolBytes = maxPoolBytes;
     long committedHeapBytes = Runtime.getRuntime().totalMemory();
+    long lastOverheadBytes = 0;
     try (RandomAccessFile statm = new RandomAccessFile("/proc/self/statm", "r")) {
       while (!isStopped.getAsBoolean()) {
         long overheadBytes = pool.measureOverheadBytes(() -> readResidentBytes(statm));
@@ -52,10 +60,18 @@ record ResidentSizeMonitor(
         }
         boolean isNearLimit =
             overheadBytes + pool.getResidentBytes() > limit.limitBytes() - 3 * limit.slackBytes();
-        LockSupport.parkNanos(isNearLimit ? NEAR_LIMIT_INTERVAL_NANOS : DEFAULT_INTERVAL_NANOS);
+        long busyIntervalNanos = isNearLimit ? NEAR_LIMIT_INTERVAL_NANOS : DEFAULT_INTERVAL_NANOS;
+        boolean isQuiet = isIdle.getAsBoolean() && overheadBytes <= lastOverheadBytes;
+        lastOverheadBytes = overheadBytes;
+        if (wakeups.tryAcquire(
+            isQuiet ? IDLE_INTERVAL_NANOS : busyIntervalNanos, TimeUnit.NANOSECONDS)) {
+          wakeups.drainPermits();
+        }
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * stopped. So a server may drop the connection of a paused task at no cost.
  */
 public final class ResponseStream implements AutoCloseable {
+  /** A source that still completes a handshake after a timeout is overloaded, not lost. */
+  private static final int MAX_TIMEOUTS = 3;
+
   private final ConnectionPool.Lease lease;
   private final LongFunction<DataRequest> requestFactory;
   private final Consumer<CompletableFuture<?>> waiter;
@@ -35,6 +38,7 @@ public final class ResponseStream implements AutoCloseable {
   private long receivedBytes;
   private int chunkRemainingBytes;
   private int requestCount;
+  private int timeoutCount;
   private boolean isResumable;
   private boolean isEnded;
 
@@ -107,9 +111,11 @@ public final class ResponseStream implements AutoCloseable {
         readBlocking(target);
         return;
       } catch (IOException e) {
-        if (!isResumable
-            || e instanceof RemoteFailureException
-            || e instanceof SocketTimeoutException) {
+        boolean mayRetry =
+            e instanceof SocketTimeoutException
+                ? ++timeoutCount < MAX_TIMEOUTS
+                : isResumable && !(e instanceof RemoteFailureException);
+        if (!mayRetry) {
           failure = e;
           return;
         }

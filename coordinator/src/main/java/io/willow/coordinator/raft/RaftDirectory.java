@@ -45,6 +45,7 @@ final class RaftDirectory {
   private final RaftNode.Options options;
   private final Path directory;
   private final Path lossMarker;
+  private long lastValidIndex = -1;
 
   RaftDirectory(RaftNode.Options options) {
     this.options = options;
@@ -67,6 +68,7 @@ final class RaftDirectory {
     Optional<Path> latestSnapshot =
         files.stream()
             .filter(file -> getSnapshotIndex(file) >= 0)
+            .filter(file -> MD5FileUtil.getDigestFileForFile(file.toFile()).exists())
             .max(Comparator.comparingLong(RaftDirectory::getSnapshotIndex));
     for (Path file : files) {
       try {
@@ -81,6 +83,14 @@ final class RaftDirectory {
         markLost(file + " is corrupt (" + e.getMessage() + ")");
         LOG.warn("Moved {} to {}", directory, Files.move(directory, newQuarantinePath()));
         return;
+      }
+    }
+    // Ratis cannot append to a log that ends before the snapshot, which supersedes it.
+    if (lastValidIndex < latestSnapshot.map(RaftDirectory::getSnapshotIndex).orElse(-1L)) {
+      for (Path file : files) {
+        if (LogSegmentPath.matchLogSegment(file) != null) {
+          Files.delete(file);
+        }
       }
     }
   }
@@ -126,9 +136,7 @@ final class RaftDirectory {
   }
 
   private static void verifySnapshot(File file) throws IOException {
-    if (MD5FileUtil.getDigestFileForFile(file).exists()) {
-      MD5FileUtil.verifySavedMD5(file, MD5FileUtil.computeMd5ForFile(file));
-    }
+    MD5FileUtil.verifySavedMD5(file, MD5FileUtil.computeMd5ForFile(file));
   }
 
   private void verifyFile(Path file) throws IOException {
@@ -158,7 +166,10 @@ final class RaftDirectory {
               SizeInBytes.valueOf(2L * RaftNode.MAX_ENTRY_BYTES),
               CorruptionPolicy.EXCEPTION,
               null,
-              entry -> validBytes.addAndGet(getFrameBytes(entry.getSerializedSize())));
+              entry -> {
+                validBytes.addAndGet(getFrameBytes(entry.getSerializedSize()));
+                lastValidIndex = Math.max(lastValidIndex, entry.getIndex());
+              });
       if (!isOpen && entryCount != Long.parseLong(indexes[2]) - Long.parseLong(indexes[1]) + 1) {
         throw new IOException("the segment ends after " + entryCount + " entries");
       }

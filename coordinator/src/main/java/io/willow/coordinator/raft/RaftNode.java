@@ -88,6 +88,7 @@ public final class RaftNode implements AutoCloseable {
   private final RejoinGuard guard;
   private final RatisRpc rpc;
   private final RaftServer server;
+  private final Object appendLock = new Object();
   private final ClientId clientId = ClientId.randomId();
   private final AtomicLong nextCallId = new AtomicLong();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
@@ -244,7 +245,7 @@ public final class RaftNode implements AutoCloseable {
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto append = AppendEntriesRequestProto.parseFrom(payload);
         guard.checkLeader(append.getLeaderTerm());
-        yield server.appendEntries(append).toByteArray();
+        yield appendEntries(append);
       }
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto install = InstallSnapshotRequestProto.parseFrom(payload);
@@ -261,6 +262,17 @@ public final class RaftNode implements AutoCloseable {
         yield new byte[0];
       }
     };
+  }
+
+  private byte[] appendEntries(AppendEntriesRequestProto request) throws IOException {
+    if (request.getEntriesCount() == 0) {
+      return server.appendEntries(request).toByteArray();
+    }
+    // Ratis acknowledges a request with the first index of a pending one without appending it,
+    // even if a new leader sent other entries.
+    synchronized (appendLock) {
+      return server.appendEntries(request).toByteArray();
+    }
   }
 
   private PeerStatus getStatus() throws IOException {

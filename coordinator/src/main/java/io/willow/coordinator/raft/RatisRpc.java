@@ -105,7 +105,7 @@ final class RatisRpc implements RaftServerRpc, ServerFactory {
             call(
                 request.getServerRequest(),
                 RaftRequest.Kind.APPEND_ENTRIES,
-                request.toByteArray()));
+                limitCommitIndex(request).toByteArray()));
     Follower follower = followers.get(request.getServerRequest().getReplyId().toStringUtf8());
     if (follower != null && follower.term() == request.getLeaderTerm()) {
       follower
@@ -119,6 +119,18 @@ final class RatisRpc implements RaftServerRpc, ServerFactory {
       }
     }
     return reply;
+  }
+
+  /**
+   * A Ratis follower takes a missing previous entry for index 0, not -1, and would commit one entry
+   * that the request has not verified. If that entry is stale, the follower can never replace it.
+   */
+  private static AppendEntriesRequestProto limitCommitIndex(AppendEntriesRequestProto request) {
+    return request.hasPreviousLog()
+        ? request
+        : request.toBuilder()
+            .setLeaderCommit(Math.min(request.getLeaderCommit(), request.getEntriesCount() - 1L))
+            .build();
   }
 
   @Override

@@ -151,6 +151,23 @@ class RaftNodeTest {
   }
 
   @Test
+  void logThatIsCorruptBeforeTheSnapshotIsReplaced() throws Exception {
+    startAllMembers();
+    for (int index = 0; index < 20; index++) {
+      commitValue("value-" + index, 0);
+    }
+    stopMember("a");
+    Path segment = findFiles("a", "log_inprogress_.*").getFirst();
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[bytes.length / 4] ^= 1;
+    Files.write(segment, bytes);
+    startMember("a", "a");
+    commitValue("last", 0);
+
+    assertThat(members.get("a").state().values).hasSize(21);
+  }
+
+  @Test
   void tornLastWriteOnEveryMemberLosesNoCommit() throws Exception {
     startAllMembers();
     commitValue("first", 0);

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
+import java.util.BitSet;
 
 /** An anonymous Linux mapping whose pages become resident when they are first touched. */
 final class AddressSpace implements AutoCloseable {
@@ -31,6 +32,13 @@ final class AddressSpace implements AutoCloseable {
   private final long mappingAddress;
   private final long mappingBytes;
 
+  /**
+   * The huge pages that are disabled, because touching a range must never make more than that range
+   * resident. All others are enabled in advance: changing the advice waits for every page fault in
+   * progress, so doing it as the pool grows would serialize them.
+   */
+  private final BitSet disabledHugePages = new BitSet();
+
   AddressSpace(long bytes) {
     // The padding aligns the base and keeps reads just past the last page inside the mapping.
     mappingBytes = bytes + 2 * HUGE_PAGE_BYTES;
@@ -47,8 +55,8 @@ final class AddressSpace implements AutoCloseable {
           "mmap of %d bytes of address space failed; check ulimit -v and vm.overcommit_memory"
               .formatted(mappingBytes));
     }
-    // Touching a range must never make more than that range resident.
-    advise(0, bytes, MADV_NOHUGEPAGE);
+    // A hint: it fails on kernels without transparent huge pages.
+    advise(0, bytes, MADV_HUGEPAGE);
   }
 
   /** Returns the first usable address, aligned to a huge page. */
@@ -60,13 +68,22 @@ final class AddressSpace implements AutoCloseable {
     return (bytes + HUGE_PAGE_BYTES - 1) & -HUGE_PAGE_BYTES;
   }
 
-  /** Enables the huge pages that lie wholly inside a range that is about to be used. */
+  /** Enables only those huge pages that lie wholly inside a range that is about to be used. */
   void commit(long offset, long bytes) {
-    long startOffset = roundUpToHugePage(offset);
-    long endOffset = (offset + bytes) & -HUGE_PAGE_BYTES;
-    if (startOffset < endOffset) {
-      // A hint: it fails on kernels without transparent huge pages.
-      advise(startOffset, endOffset - startOffset, MADV_HUGEPAGE);
+    long endOffset = offset + bytes;
+    setHugePages(offset & -HUGE_PAGE_BYTES, roundUpToHugePage(offset), false);
+    setHugePages(endOffset & -HUGE_PAGE_BYTES, roundUpToHugePage(endOffset), false);
+    setHugePages(roundUpToHugePage(offset), endOffset & -HUGE_PAGE_BYTES, true);
+  }
+
+  private void setHugePages(long startOffset, long endOffset, boolean isEnabled) {
+    int start = Math.toIntExact(startOffset / HUGE_PAGE_BYTES);
+    int end = Math.toIntExact(endOffset / HUGE_PAGE_BYTES);
+    int firstChanged =
+        isEnabled ? disabledHugePages.nextSetBit(start) : disabledHugePages.nextClearBit(start);
+    if (firstChanged >= 0 && firstChanged < end) {
+      disabledHugePages.set(start, end, !isEnabled);
+      advise(startOffset, endOffset - startOffset, isEnabled ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
     }
   }
 
@@ -78,8 +95,7 @@ final class AddressSpace implements AutoCloseable {
   /** Returns a range's physical memory to the kernel. */
   void decommit(long offset, long bytes) {
     // Otherwise khugepaged would make a partly used huge page resident again.
-    long startOffset = offset & -HUGE_PAGE_BYTES;
-    advise(startOffset, roundUpToHugePage(offset + bytes) - startOffset, MADV_NOHUGEPAGE);
+    setHugePages(offset & -HUGE_PAGE_BYTES, roundUpToHugePage(offset + bytes), false);
     if (advise(offset, bytes, MADV_DONTNEED) != 0) {
       throw new IllegalStateException(
           "madvise(MADV_DONTNEED) failed: offset=%d, bytes=%d".formatted(offset, bytes));

@@ -117,7 +117,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/queries:
     post:
-      summary: Run one statement and stream its result.
+      summary: Run statements in order, and stream the result of the last.
       requestBody:
         required: true
         content:

@@ -44,7 +44,7 @@ public interface CoordinatorApi {
   JobStatus cancelJob(String idOrName);
 
   /**
-   * Runs one statement and waits for its end. A statement without a result has no columns. The
+   * Runs a script for the result of its last statement. One without a result has no columns. The
    * caller closes the result.
    */
   QueryResult executeQuery(QueryRequest request);

@@ -18,7 +18,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "sql", description = "Run one statement and print its result.")
+@Command(name = "sql", description = "Run statements and print the result of the last.")
 final class SqlCommand implements Callable<Integer> {
   @Mixin ClusterOption cluster = new ClusterOption();
 

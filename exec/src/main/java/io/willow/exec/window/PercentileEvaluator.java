@@ -22,7 +22,8 @@ final class PercentileEvaluator implements WindowEvaluator {
   /** A value as a signed sort key, and then 1 if the value counts. */
   private static final RowLayout LAYOUT = new RowLayout(List.of(), 2 * Long.BYTES);
 
-  private static final int BLOCK_ROWS = 1024;
+  private static final int BLOCK_INDEX_BITS = 6;
+  private static final int SAFE_POINT_ROWS = 1024;
 
   private final WindowStorage storage;
   private final Scratch scratch;
@@ -114,10 +115,12 @@ final class PercentileEvaluator implements WindowEvaluator {
    * Reads blocks in bit-reversed order, because sorted keys would each displace the nearest one.
    */
   private void readFrame(LongConsumer consumer) {
-    int bitCount = Long.SIZE - Long.numberOfLeadingZeros((end - start) / BLOCK_ROWS);
-    for (long index = 0; index < 1L << bitCount; index++) {
-      long blockStart = start + (Long.reverse(index) >>> (Long.SIZE - bitCount)) * BLOCK_ROWS;
-      readKeys(startReader, blockStart, Math.min(end, blockStart + BLOCK_ROWS), consumer);
+    int blockCount = 1 << BLOCK_INDEX_BITS;
+    long blockRows = Math.ceilDiv(end - start, blockCount);
+    for (int index = 0; index < blockCount; index++) {
+      long blockStart =
+          start + (Integer.reverse(index) >>> (Integer.SIZE - BLOCK_INDEX_BITS)) * blockRows;
+      readKeys(startReader, blockStart, Math.min(end, blockStart + blockRows), consumer);
     }
   }
 
@@ -128,7 +131,7 @@ final class PercentileEvaluator implements WindowEvaluator {
       if (NativeMemory.getLong(entry + Long.BYTES) != 0) {
         consumer.accept(NativeMemory.getLong(entry));
       }
-      if (index % BLOCK_ROWS == 0) {
+      if (index % SAFE_POINT_ROWS == 0) {
         storage.getTask().safePoint();
       }
     }

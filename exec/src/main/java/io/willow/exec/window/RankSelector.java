@@ -4,6 +4,7 @@ import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /**
  * Selects the key of a given rank from a multiset that changes gradually, in constant memory.
@@ -14,6 +15,7 @@ import java.util.function.LongConsumer;
  */
 final class RankSelector {
   private static final int SIDE_KEYS = 1024;
+  private static final int SAMPLE_KEYS = 512;
   static final int BYTES = 2 * SIDE_KEYS * Long.BYTES;
 
   /** Holds complemented keys, which reverses their order. */
@@ -65,6 +67,8 @@ final class RankSelector {
   long selectKey(long rank) {
     long minKey = Long.MIN_VALUE;
     long maxKey = Long.MAX_VALUE;
+    long minRank = 0;
+    long endRank = getKeyCount();
     while (rank < lower.totalCount || rank >= lower.totalCount + pivotCount) {
       boolean isLower = rank < lower.totalCount;
       Side side = isLower ? lower : upper;
@@ -74,17 +78,35 @@ final class RankSelector {
         return side.getKey((int) distance) ^ complement;
       }
       long farthestKey = side.nearCount == 0 ? pivot : side.getKey(side.nearCount - 1) ^ complement;
-      minKey = isLower ? minKey : farthestKey;
-      maxKey = isLower ? farthestKey : maxKey;
-      // Bisection bounds a distant jump to 64 passes.
+      if (isLower) {
+        maxKey = pivot - 1;
+        endRank = lower.totalCount;
+      } else {
+        minKey = pivot + 1;
+        minRank = lower.totalCount + pivotCount;
+      }
       pivot =
-          distance - side.nearCount < 4 * SIDE_KEYS
+          distance - side.nearCount < SIDE_KEYS
               ? farthestKey
-              : (minKey & maxKey) + ((minKey ^ maxKey) >> 1);
+              : estimateKey(minKey, maxKey, rank - minRank, endRank - minRank);
       clear();
       keySource.accept(this::addKey);
     }
     return pivot;
+  }
+
+  /** Estimates from a sample the key of {@code rank} among the {@code keyCount} keys of a range. */
+  private long estimateKey(long minKey, long maxKey, long rank, long keyCount) {
+    long stride = Math.ceilDiv(keyCount, SAMPLE_KEYS);
+    LongStream.Builder sample = LongStream.builder();
+    long[] seenCount = {0};
+    keySource.accept(
+        key -> {
+          if (key >= minKey && key <= maxKey && seenCount[0]++ % stride == 0) {
+            sample.add(key);
+          }
+        });
+    return sample.build().sorted().toArray()[(int) (rank / stride)];
   }
 
   /** Counts the keys on one side of the pivot, and keeps the least of them in ascending order. */

@@ -81,6 +81,9 @@ public final class Expressions {
     if (expression.type().equals(type)) {
       return expression;
     }
+    if (expression.equals(UNTYPED_NULL)) {
+      return new Literal(null, type);
+    }
     if (expression instanceof Call call && call.type().equals(TypeCoercion.NULL_TYPE)) {
       // Such a call is a CASE whose only result is NULL.
       return new Call(
@@ -112,16 +115,17 @@ public final class Expressions {
 
   /** Gives each untyped NULL its default type. */
   public static Expression requireValue(Expression expression) {
-    return expression.equals(UNTYPED_NULL)
-        ? new Literal(null, DataType.INTEGER)
-        : createCast(expression, TypeCoercion.resolveNullTypes(expression.type()));
+    return createCast(expression, resolveType(expression.type()));
   }
 
-  public static DataType findCommonType(List<? extends Expression> expressions) {
-    DataType type = findUnresolvedCommonType(expressions);
+  private static DataType resolveType(DataType type) {
     return type.equals(TypeCoercion.NULL_TYPE)
         ? DataType.INTEGER
         : TypeCoercion.resolveNullTypes(type);
+  }
+
+  public static DataType findCommonType(List<? extends Expression> expressions) {
+    return resolveType(findUnresolvedCommonType(expressions));
   }
 
   /** Like {@link #findCommonType}, but keeps the NULL type where no expression has another. */

@@ -41,7 +41,10 @@ def run_with_changing_budgets(cluster: WillowCluster, workload: Path, generator:
     with ThreadPoolExecutor(1) as executor:
         run = executor.submit(cluster.run_jobs, workload / "jobs", timeout_seconds=ROUND_TIMEOUT_SECONDS)
         while wait([run], generator.expovariate(1 / MEAN_BUDGET_INTERVAL_SECONDS)).not_done:
-            cluster.set_random_budget(generator.choice(list_healthy_workers(cluster)), generator)
+            worker = generator.choice(list_healthy_workers(cluster))
+            pool_bytes = worker["load"]["pool_bytes"]
+            budget_bytes = generator.choice([pool_bytes, generator.randrange(pool_bytes)])
+            cluster.call_api(f"workers/{worker['id']}/memory-budget", {"bytes": budget_bytes}, "PUT")
             change_count += 1
         return {**run.result(), "budget_change_count": change_count}
 

@@ -7,14 +7,11 @@ modification time. Outputs are exported, checked and deleted a few at a time, so
 import argparse
 import json
 import os
-import random
 import shutil
 import sys
 import tempfile
-from concurrent.futures import Future, ThreadPoolExecutor, wait
-from contextlib import suppress
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
 
 from check import check_job
 from duckdb_engine import open_database
@@ -22,27 +19,13 @@ from reference import load_references
 from willow_cluster import ClusterClient
 from workload import Job, list_jobs
 
-BUDGET_INTERVAL_SECONDS = 5
 REPORT_KEYS = ("seconds", "spilled_bytes", "pause_count", "task_retry_count", "speculative_task_count")
 
 
-def vary_budgets(cluster: ClusterClient, run: Future[dict[str, Any]]) -> None:
-    """Change each worker's memory budget about every `BUDGET_INTERVAL_SECONDS`, until `run` is done."""
-    generator = random.Random(1)
-    workers = [worker for worker in cluster.list_nodes("worker") if worker.get("load")]
-    while wait([run], BUDGET_INTERVAL_SECONDS / len(workers)).not_done:
-        with suppress(OSError):  # The worker or the coordinator may be down.
-            cluster.set_random_budget(generator.choice(workers), generator)
-
-
-def run_workload(cluster: ClusterClient, workload_directory: Path, varies_budgets: bool) -> bool:
+def run_workload(cluster: ClusterClient, workload_directory: Path) -> bool:
     """Return whether every job committed. The per-worker counters run from each worker's start."""
     cluster.attach_tables(workload_directory)
-    with ThreadPoolExecutor(1) as executor:
-        run = executor.submit(cluster.run_jobs, workload_directory / "jobs", timeout_seconds=None)
-        if varies_budgets:
-            vary_budgets(cluster, run)
-    report = run.result()
+    report = cluster.run_jobs(workload_directory / "jobs", timeout_seconds=None)
     workers = cluster.list_nodes("worker")
     loads = [worker["load"] for worker in workers if worker.get("load")]
     committed_job_count = sum(job["state"] == "committed" for job in report["jobs"])
@@ -94,7 +77,6 @@ def main() -> int:
     parser.add_argument("--cluster", type=Path, required=True, metavar="DIR")
     parser.add_argument("--workload", type=Path, required=True, metavar="DIR", help="under an allowed path")
     parser.add_argument("--launcher", type=Path, default=Path("bin/willow"))
-    parser.add_argument("--vary-budgets", action="store_true", help="add memory pressure that no profile predicts")
     parser.add_argument("--only", choices=("run", "check"), help="perform one of the two steps")
     parser.add_argument(
         "--shard",
@@ -108,7 +90,7 @@ def main() -> int:
     shard_index, shard_count = arguments.shard
     cluster = ClusterClient(arguments.launcher, arguments.cluster, coordinator_index=shard_index)
     workload_directory = arguments.workload.resolve()
-    is_committed = arguments.only == "check" or run_workload(cluster, workload_directory, arguments.vary_budgets)
+    is_committed = arguments.only == "check" or run_workload(cluster, workload_directory)
     is_correct = arguments.only == "run" or check_tables(
         cluster, workload_directory, slice(shard_index, None, shard_count)
     )

@@ -34,6 +34,11 @@ public final class Worker implements AutoCloseable {
 
   private static final Duration ORPHAN_REPORT_INTERVAL = Duration.ofSeconds(5);
 
+  /** Heartbeats are half of an idle worker's CPU time, so after this long they become rarer. */
+  private static final Duration LONG_IDLE_DURATION = Duration.ofSeconds(30);
+
+  private static final int LONG_IDLE_DELAY_MILLIS = 3_000;
+
   /** Below this limit the kernel's self-tuned socket buffers could exceed the worker's slack. */
   private static final long SMALL_WORKER_BYTES = 2L << 30;
 
@@ -54,6 +59,8 @@ public final class Worker implements AutoCloseable {
   private final Thread heartbeatThread =
       Thread.ofPlatform().name("heartbeat").unstarted(this::sendHeartbeats);
   private volatile boolean isIdle;
+  private volatile int idleDelayMillis;
+  private volatile long lastJobCommandNanos = System.nanoTime();
   private volatile Duration busyHeartbeatInterval =
       Duration.ofMillis(WorkerCommand.SetHeartbeatInterval.INITIAL_MILLIS);
 
@@ -130,7 +137,10 @@ public final class Worker implements AutoCloseable {
 
   private void handleCommand(WorkerCommand command, EventSink sender) {
     switch (command) {
-      case WorkerCommand.JobCommand jobCommand -> tasks.handleCommand(jobCommand, sender);
+      case WorkerCommand.JobCommand jobCommand -> {
+        lastJobCommandNanos = System.nanoTime();
+        tasks.handleCommand(jobCommand, sender);
+      }
       case WorkerCommand.ListTasks(long requestId) ->
           sender.send(new WorkerEvent.TaskList(requestId, tasks.listAttempts()));
       case WorkerCommand.ListBlocks(long requestId) ->
@@ -157,8 +167,13 @@ public final class Worker implements AutoCloseable {
     long lastOrphanReportNanos = System.nanoTime();
     while (!Thread.currentThread().isInterrupted()) {
       isIdle = !tasks.hasRunningAttempts();
-      LockSupport.parkNanos((isIdle ? IDLE_HEARTBEAT_INTERVAL : busyHeartbeatInterval).toNanos());
+      LockSupport.parkNanos(
+          (isIdle ? IDLE_HEARTBEAT_INTERVAL.plusMillis(idleDelayMillis) : busyHeartbeatInterval)
+              .toNanos());
       tasks.releaseIdleStages();
+      boolean isLongIdle =
+          isIdle && System.nanoTime() - lastJobCommandNanos > LONG_IDLE_DURATION.toNanos();
+      idleDelayMillis = isLongIdle ? LONG_IDLE_DELAY_MILLIS : 0;
       broadcastEvent(createHeartbeat());
       if (System.nanoTime() - lastOrphanReportNanos > ORPHAN_REPORT_INTERVAL.toNanos()) {
         lastOrphanReportNanos = System.nanoTime();
@@ -180,7 +195,8 @@ public final class Worker implements AutoCloseable {
         Path.of(info.dataDirectory()).toFile().getUsableSpace(),
         environment.blocks().getStoredBytes(),
         environment.memory().computeForecast(),
-        !isIdle && hostLoad.isOverloaded());
+        !isIdle && hostLoad.isOverloaded(),
+        idleDelayMillis);
   }
 
   private void broadcastEvent(WorkerEvent event) {

@@ -19,12 +19,17 @@ final class HeartbeatMonitor {
   }
 
   void recordMessage(long nowMillis) {
-    double gapMillis = (double) getSilenceMillis(nowMillis);
+    double gapMillis = (double) Math.max(0, getSilenceMillis(nowMillis));
     longestGapMillis =
         Math.max(
             Math.min(gapMillis, MAX_TIMEOUT_MILLIS / GAP_MULTIPLIER),
             longestGapMillis * Math.exp(-gapMillis / GAP_DECAY_MILLIS));
     lastMessageMillis = nowMillis;
+  }
+
+  /** Excludes an announced delay of the next message from the silence. */
+  void expectDelay(long delayMillis) {
+    lastMessageMillis += delayMillis;
   }
 
   void restartTimeout(long nowMillis) {

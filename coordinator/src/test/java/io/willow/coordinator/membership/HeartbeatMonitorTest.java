@@ -25,4 +25,14 @@ class HeartbeatMonitorTest {
     monitor.recordMessage(600_000);
     assertThat(monitor.isOverdue(600_001 + HeartbeatMonitor.MAX_TIMEOUT_MILLIS)).isTrue();
   }
+
+  @Test
+  void announcedDelayPostponesOneTimeoutAndIsNotLateness() {
+    HeartbeatMonitor monitor = new HeartbeatMonitor(0);
+    monitor.expectDelay(3_000);
+    assertThat(monitor.isOverdue(4_000)).isFalse();
+    monitor.recordMessage(4_000);
+    assertThat(monitor.wasRecentlyLate()).isFalse();
+    assertThat(monitor.isOverdue(7_000)).isTrue();
+  }
 }

@@ -27,13 +27,15 @@ public sealed interface WorkerEvent {
    * @param storedBytes the total size of the worker's blocks
    * @param forecast the predicted demand of the tasks of all drivers
    * @param isHostOverloaded whether processes on the host may get no CPU time for seconds
+   * @param idleDelayMillis how much later than usual the next heartbeat may come
    */
   record Heartbeat(
       MemoryStatistics memory,
       long freeDiskBytes,
       long storedBytes,
       Forecast forecast,
-      boolean isHostOverloaded)
+      boolean isHostOverloaded,
+      int idleDelayMillis)
       implements WorkerEvent {}
 
   /** The outcome of an attempt, sent as soon as it is known. */

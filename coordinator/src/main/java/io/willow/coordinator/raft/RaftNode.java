@@ -36,6 +36,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
@@ -250,6 +251,11 @@ public final class RaftNode implements AutoCloseable {
       case INSTALL_SNAPSHOT -> {
         InstallSnapshotRequestProto install = InstallSnapshotRequestProto.parseFrom(payload);
         guard.checkLeader(install.getLeaderTerm());
+        // Ratis would drop the second request to reload, and never apply an entry again.
+        if (server.getDivision(GROUP_ID).getStateMachine().getLifeCycleState()
+            != LifeCycle.State.RUNNING) {
+          throw new IOException(options.nodeId() + " is still loading the previous snapshot");
+        }
         yield server.installSnapshot(install).toByteArray();
       }
       case START_ELECTION ->

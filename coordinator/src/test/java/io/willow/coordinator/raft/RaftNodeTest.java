@@ -1,6 +1,7 @@
 package io.willow.coordinator.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -12,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -26,7 +28,7 @@ class RaftNodeTest {
   private static final List<String> MEMBER_IDS = List.of("a", "b", "c");
 
   /** The replicated state is the set of appended strings. */
-  private static final class StringSet implements LogConsumer {
+  private final class StringSet implements LogConsumer {
     final Set<String> values = ConcurrentHashMap.newKeySet();
 
     @Override
@@ -41,6 +43,7 @@ class RaftNodeTest {
 
     @Override
     public void restoreSnapshot(byte[] snapshot) {
+      beforeRestore.run();
       values.clear();
       new String(snapshot, StandardCharsets.UTF_8).lines().forEach(values::add);
     }
@@ -56,6 +59,8 @@ class RaftNodeTest {
   private volatile Predicate<RaftRequest> isBlockedFromIsolated = _ -> false;
   private final Set<String> startedIds = new HashSet<>();
   private RaftNode.StartMode restartMode = RaftNode.StartMode.REJOIN;
+  private volatile Runnable beforeRestore = () -> {};
+  private volatile RaftRequest lastSnapshotRequest;
   private volatile String isolatedId = "";
 
   @AfterEach
@@ -74,8 +79,16 @@ class RaftNodeTest {
     }
     String followerId = findFollowers().getFirst();
     stopMember(followerId);
+    CompletableFuture<Throwable> secondInstallation = new CompletableFuture<>();
+    beforeRestore =
+        () ->
+            secondInstallation.complete(
+                catchThrowable(
+                    () -> members.get(followerId).node().handleRequest(lastSnapshotRequest)));
     startMember(followerId, "empty");
     commitValue("after-erase", 0);
+    beforeRestore = () -> {};
+    assertThat(secondInstallation.getNow(null)).hasMessageContaining("still loading");
     assertThat(members.get(followerId).state().values).hasSize(41);
 
     stopMembers();
@@ -223,6 +236,9 @@ class RaftNodeTest {
               || ((id.equals(isolatedId) || peerId.equals(isolatedId))
                   && isBlockedFromIsolated.test(request))) {
             throw new IOException(peerId + " is unreachable");
+          }
+          if (request.kind() == RaftRequest.Kind.INSTALL_SNAPSHOT) {
+            lastSnapshotRequest = request;
           }
           return peer.node().handleRequest(request);
         };

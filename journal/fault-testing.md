@@ -68,6 +68,3 @@ set had +14% for a kill and +22% for a freeze; the undisturbed run after it was 
 - G1 slowed the coordinators' growth (643 MiB after 20 minutes, not 2,098) but did not end it. The job
   history had not reached its limit of 25,000.
 - Workers without TLS reached 252 of 256 MiB after 15 minutes, with a mean that was still rising.
-- Fix 8 did not remove the slow first commits (5.3 and 7.3 s in ten runs). In one trace, planning and
-  adopting the running jobs was still under way 2.5 s after the election.
-- Fix 4 does not cover a coordinator that freezes in the middle of a result.

@@ -63,3 +63,19 @@ from a full disk or a later format version.
 The restarted node cannot know that its disk is current, so it waits. A marker of clean shutdown does not
 help, since a backup of a stopped node has it too. Only an operator knows; `--force-rejoin` says so for one
 start, and the node still honors the reports that it can get.
+
+## Followers that never caught up
+
+Single corruptions passed. A series of 45 (`--kinds flip-log --interval 0.5`) stalled a follower in two of
+four runs; a soak and one ordinary start found two more cases.
+
+| Cause, in Ratis 3.3.1 | Evidence | Change |
+|---|---|---|
+| One malformed `.md5` file, even of an old snapshot, hides all snapshots | Log of the soak | Every digest is parsed at start |
+| A log that ends before the snapshot refuses appends with "gap between entries" | Log; truncating to the valid prefix produces such a log | Its segments are deleted |
+| A heartbeat without a previous entry commits index 0. A deposed first leader thus commits its stale entry | Reproduced by blocking that leader for 5 s | The leader limits the commit index of such a request |
+| A snapshot that arrives while the previous one loads is never loaded | Inferred from the source and from a follower whose log grew while it applied nothing | The second snapshot is refused until then |
+
+Two guesses did not explain the stalls, but are hazards and were fixed too. The leader kept the match index
+of an erased follower. And Ratis acknowledges, without appending it, a request that has the first index of
+a pending one, so appends are now serialized. A follower that lags without progress for 10 s loses its jobs.

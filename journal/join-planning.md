@@ -72,3 +72,9 @@ Best of two runs on an 8-core virtual machine, before and after, on commits that
 A planned broadcast never turns into a shuffle at run time. `HAVING` has a fixed selectivity, so
 TPC-H 18 shuffles all of `lineitem` for a few orders. Floating-point sums and averages are not
 aggregated below joins, because their states would have to pass through the join unrounded.
+
+## Statistics must not choose rows
+
+Ties are broken by the remaining columns in their physical order, and above a join that order followed the
+build side. Statistics come from footers, which depend on how an upstream job spilled, so two runs could
+have kept different rows under a `LIMIT`. Columns are now ordered by their ids below every sort.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -62,6 +63,21 @@ class QueryRewriteTest {
                         + " token) USING (token)")
                 .toString())
         .doesNotContain("broadcast");
+  }
+
+  @Test
+  void tiesDoNotDependOnTheJoinOrder() {
+    String join =
+        """
+        FROM (SELECT id, id AS x, 0 AS z FROM range(2) UNION ALL SELECT -1, 0, 0 FROM %s)
+        JOIN (SELECT id, -id AS y FROM range(2) UNION ALL SELECT -2, 0 FROM %s) USING (id)
+        """;
+    for (String query :
+        List.of(
+            "SELECT x, y " + join + "ORDER BY z", "SELECT x, y " + join + "ORDER BY z LIMIT 1")) {
+      assertThat(CLUSTER.queryRows(query.formatted("zones", "accounts")))
+          .isEqualTo(CLUSTER.queryRows(query.formatted("accounts", "zones")));
+    }
   }
 
   static Stream<String> readQueries() throws IOException {

@@ -10,6 +10,7 @@ import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.SortKey;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 
@@ -62,6 +63,14 @@ record Fragment(
 
   Fragment retainColumns(Set<ColumnReference> required) {
     return selectColumns(Lists.filter(columns, required::contains));
+  }
+
+  /**
+   * Ties are broken in column order, which must not depend on the join order that statistics chose.
+   */
+  Fragment orderColumnsById() {
+    return selectColumns(
+        columns.stream().sorted(Comparator.comparingInt(ColumnReference::index)).toList());
   }
 
   Fragment selectColumns(List<ColumnReference> selected) {

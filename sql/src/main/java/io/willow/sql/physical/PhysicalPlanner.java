@@ -72,6 +72,7 @@ public final class PhysicalPlanner {
                 limit, required, limit.keys().isEmpty() && output instanceof StageOutput.Result)
             : planner.planRelation(relation, required);
     if (!order.isEmpty()) {
+      fragment = fragment.orderColumnsById();
       boolean isSmall =
           fragment.distribution().isSingle()
               || planner.estimator().estimateBytes(relation, fragment.columns())

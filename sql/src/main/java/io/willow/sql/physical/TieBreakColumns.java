@@ -3,7 +3,6 @@ package io.willow.sql.physical;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -19,7 +18,7 @@ final class TieBreakColumns {
   private final Map<Set<ColumnReference>, Set<ColumnReference>> columnsByNode = new HashMap<>();
 
   private final Set<Set<ColumnReference>> plannedNodes = new HashSet<>();
-  private final Set<Set<ColumnReference>> copiedNodes = new HashSet<>();
+
   private boolean isInconsistent;
 
   /** Plans the input of a limit or window, with the columns that any known copy of it reads. */
@@ -35,15 +34,9 @@ final class TieBreakColumns {
                 node.input().columns(),
                 FragmentPlanner.addColumns(required, node.streamExpressions())::contains));
     if (!plannedNodes.add(id)) {
-      isInconsistent |= copiedNodes.add(id) || hasGrown;
+      isInconsistent |= hasGrown;
     }
-    Fragment input = planner.planRelation(node.input(), Set.copyOf(columns));
-    return copiedNodes.contains(id)
-        ? input.selectColumns(
-            input.columns().stream()
-                .sorted(Comparator.comparingInt(ColumnReference::index))
-                .toList())
-        : input;
+    return planner.planRelation(node.input(), Set.copyOf(columns)).orderColumnsById();
   }
 
   /** Ends a planning pass, and returns whether all copies had the same columns in it. */

@@ -1,4 +1,4 @@
-"""Fit the costs of `willow simulate` to one directory of `packing.py --reports`, and test them on others.
+"""Fit the costs of `willow simulate` to some directories of `packing.py --reports`, and test them on others.
 
 In each directory, the median run with the most worker memory is the simulator's input, and the others are predicted.
 """
@@ -83,12 +83,12 @@ def fit_costs(configurations: list[Configuration]) -> dict[str, float]:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options, such as bandwidths, go to `simulate`.")
-    parser.add_argument("--fit", type=Path, required=True, metavar="DIR")
+    parser.add_argument("--fit", type=Path, nargs="+", required=True, metavar="DIR")
     parser.add_argument("--test", type=Path, nargs="*", default=[], metavar="DIR")
     arguments, hardware_options = parser.parse_known_args()
-    costs = fit_costs(load_configurations(arguments.fit, hardware_options))
+    costs = fit_costs([item for path in arguments.fit for item in load_configurations(path, hardware_options)])
     print(json.dumps(costs))
-    for directory in [arguments.fit, *arguments.test]:
+    for directory in [*arguments.fit, *arguments.test]:
         configurations = load_configurations(directory, hardware_options)
         for configuration, seconds in zip(configurations, simulate_makespans(configurations, costs), strict=True):
             measured_seconds = configuration.measured_seconds

@@ -7,6 +7,7 @@ import io.willow.memory.MemoryPolicy;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 
 /**
@@ -54,8 +55,13 @@ final class Arbiter {
     }
   }
 
-  /** Requests {@code bytes}, and up to {@code preferredBytes} if memory is plentiful. */
-  GrantResult request(Account account, long bytes, long preferredBytes) {
+  /**
+   * Requests {@code bytes}, and up to {@code preferredBytes} if memory is plentiful.
+   *
+   * @param isReleasedSoon whether waiting for a deficit is predicted to cost less than spilling
+   */
+  GrantResult request(
+      Account account, long bytes, long preferredBytes, LongPredicate isReleasedSoon) {
     if (settings.policy() == MemoryPolicy.EQUAL_SHARE && account instanceof ScheduledTask) {
       return countRefusal();
     }
@@ -70,7 +76,9 @@ final class Arbiter {
       return GrantResult.GRANTED;
     }
     boolean covered =
-        pressurePolicy.relieveShortage(account, bytes, bytes - unclaimedBytes, getElasticBytes());
+        isReleasedSoon.test(bytes - unclaimedBytes)
+            || pressurePolicy.relieveShortage(
+                account, bytes, bytes - unclaimedBytes, getElasticBytes());
     refuseVictimsRequests();
     if (!covered) {
       return countRefusal();

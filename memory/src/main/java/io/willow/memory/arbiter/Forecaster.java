@@ -19,6 +19,9 @@ final class Forecaster {
   private static final int STEP_COUNT = 16;
   private static final double SAMPLE_WEIGHT = 1.0 / 16;
 
+  /** Leaves a margin for error before the waiting request is refused. */
+  private static final long MAX_RELEASE_DELAY_NANOS = ArbiterSettings.GRANT_TIMEOUT_NANOS * 2 / 3;
+
   /** Geometric moving averages of observed over predicted demand. */
   private double cpuBias = 1;
 
@@ -85,6 +88,24 @@ final class Forecaster {
       peakBytes = Math.max(peakBytes, bytes);
     }
     return peakBytes;
+  }
+
+  /**
+   * Returns the memory of the tasks that finish in less time than spilling costs {@code requester}.
+   */
+  long predictTimelyReleases(
+      ScheduledTask requester, Collection<ScheduledTask> tasks, long nowNanos) {
+    TaskDemand demand = requester.spec.demand();
+    double horizonNanos =
+        Math.min(MAX_RELEASE_DELAY_NANOS, demand.cpuNanos() * cpuBias * demand.spillSlowdown());
+    long bytes = 0;
+    for (ScheduledTask task : tasks) {
+      boolean isProgressing = !task.equals(requester) && !task.paused && !task.hasPendingRequest();
+      if (isProgressing && predictRemainingNanos(task, nowNanos) <= horizonNanos) {
+        bytes += task.minimumBytes + task.revocableBytes;
+      }
+    }
+    return bytes;
   }
 
   /** Runs {@code tasks} in list order on {@code cores} simulated cores. */

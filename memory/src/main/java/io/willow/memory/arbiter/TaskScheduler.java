@@ -140,7 +140,9 @@ public final class TaskScheduler {
    */
   public GrantResult request(Account account, long bytes, long preferredBytes) {
     long requestedBytes = account.revocableBytes + bytes;
-    GrantResult result = arbiter.request(account, bytes, preferredBytes);
+    GrantResult result =
+        arbiter.request(
+            account, bytes, preferredBytes, deficitBytes -> isReleasedSoon(account, deficitBytes));
     if (account instanceof ScheduledTask task) {
       task.peakRequestedBytes = Math.max(task.peakRequestedBytes, requestedBytes);
       task.wasShort |= result != GrantResult.GRANTED;
@@ -149,6 +151,13 @@ public final class TaskScheduler {
       assignCores();
     }
     return result;
+  }
+
+  private boolean isReleasedSoon(Account requester, long deficitBytes) {
+    return settings.policy() == MemoryPolicy.ELASTIC
+        && requester instanceof ScheduledTask task
+        && forecaster.predictTimelyReleases(task, tasks.getAdmittedTasks(), clock.getAsLong())
+            >= deficitBytes;
   }
 
   public void release(Account account, long bytes) {

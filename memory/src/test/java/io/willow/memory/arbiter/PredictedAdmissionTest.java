@@ -89,6 +89,18 @@ class PredictedAdmissionTest {
     assertThat(tolerant.getRevocationBytes()).isEqualTo(100);
   }
 
+  @Test
+  void requestWaitsForATaskThatIsAboutToFinishInsteadOfShrinkingIt() {
+    ScheduledTask finishing = submitTask(MemoryCurve.ZERO, 1);
+    scheduler.request(finishing, 950, 950);
+    nowNanos += TASK_NANOS * 9 / 10;
+    ScheduledTask requester = submitTask(MemoryCurve.ZERO, 1);
+    assertThat(scheduler.request(requester, 100, 100)).isEqualTo(GrantResult.PENDING);
+    assertThat(finishing.isVictim()).isFalse();
+    scheduler.finish(finishing);
+    assertThat(requester.revocableBytes()).isEqualTo(100);
+  }
+
   private ScheduledTask submitTask(MemoryCurve memory, double spillSlowdown) {
     ScheduledTask task =
         scheduler.createTask(

@@ -135,7 +135,7 @@ public final class NightSimulation {
     return new TaskDemand(
         demand.cpuNanos() + (long) (stage.countSegments() * costs.segmentNanos()),
         demand.memory(),
-        stage.isScan() ? costs.scanShortageSlowdown() : costs.stateSpillSlowdown(),
+        predictDemand(stage).spillSlowdown(),
         demand.outputBytes());
   }
 

@@ -42,8 +42,6 @@ public final class Worker implements AutoCloseable {
   /** Below this limit the kernel's self-tuned socket buffers could exceed the worker's slack. */
   private static final long SMALL_WORKER_BYTES = 2L << 30;
 
-  private static final int SMALL_SOCKET_BUFFER_BYTES = 128 << 10;
-
   // Estimates for an inbound connection that is sending. All of them get at most half of the heap.
   private static final int CONNECTION_HEAP_BYTES = 24 << 10;
   private static final int TLS_CONNECTION_HEAP_BYTES = 96 << 10;
@@ -70,9 +68,7 @@ public final class Worker implements AutoCloseable {
     int cores = memoryConfig.cores();
     MemoryManager memory = MemoryManager.create(memoryConfig);
     transport = Transport.create(config);
-    ConnectionPool connections =
-        new ConnectionPool(
-            transport, memoryBytes < SMALL_WORKER_BYTES ? SMALL_SOCKET_BUFFER_BYTES : 0);
+    ConnectionPool connections = new ConnectionPool(transport, memoryBytes < SMALL_WORKER_BYTES);
     environment =
         new TaskEnvironment(
             memory,

@@ -23,7 +23,7 @@ public final class DataNode implements AutoCloseable {
 
   public final MemoryManager memory;
   public final Transport transport = new Transport("test-token", null);
-  public final ConnectionPool connections = new ConnectionPool(transport, 128 << 10);
+  public final ConnectionPool connections = new ConnectionPool(transport, true);
   public final ShuffleStore shuffle;
   public final BlockStore blocks;
   public final WorkerAddress address;

@@ -91,6 +91,10 @@ public final class Connection implements AutoCloseable {
     return peerName;
   }
 
+  public boolean isWithinHost() {
+    return socket.socket().getLocalAddress().equals(socket.socket().getInetAddress());
+  }
+
   public void setTimeout(Duration timeout) {
     timeoutNanos = timeout.toNanos();
   }

@@ -30,26 +30,32 @@ public final class ConnectionPool {
 
   private static final long ABORT_DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * Self-tuned windows of a hundred fetches overflow a link's queue. See
+   * journal/thousand-workers.md.
+   */
+  private static final int SOCKET_BUFFER_BYTES = 128 << 10;
+
   private record IdleConnection(WorkerAddress worker, Connection connection, long sinceNanos) {}
 
   private final Transport transport;
-  private final int socketBufferBytes;
+  private final boolean limitsLocalBuffers;
   private final Set<Lease> leases = ConcurrentHashMap.newKeySet();
   private final Map<String, Long> lastAbortNanos = new ConcurrentHashMap<>();
 
   /** Most recently used first. Guarded by this. */
   private final ArrayDeque<IdleConnection> idleConnections = new ArrayDeque<>();
 
-  /** {@code socketBufferBytes} is 0 to let the kernel size the buffers. */
-  public ConnectionPool(Transport transport, int socketBufferBytes) {
+  /** {@code limitsLocalBuffers} also fixes the socket buffers of connections within the host. */
+  public ConnectionPool(Transport transport, boolean limitsLocalBuffers) {
     this.transport = transport;
-    this.socketBufferBytes = socketBufferBytes;
+    this.limitsLocalBuffers = limitsLocalBuffers;
   }
 
   /** Applies the worker's socket buffer budget to a data connection of either direction. */
   public void limitSocketBuffers(Connection connection) throws IOException {
-    if (socketBufferBytes > 0) {
-      connection.setSocketBufferBytes(socketBufferBytes);
+    if (limitsLocalBuffers || !connection.isWithinHost()) {
+      connection.setSocketBufferBytes(SOCKET_BUFFER_BYTES);
     }
   }
 

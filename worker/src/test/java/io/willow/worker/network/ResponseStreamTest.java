@@ -35,7 +35,7 @@ class ResponseStreamTest {
     try (Transport transport = new Transport("test-token", null);
         RpcServer server = transport.listen("127.0.0.1", 0, silentOnFirstConnection);
         Arena arena = Arena.ofShared()) {
-      ConnectionPool pool = new ConnectionPool(transport, 0);
+      ConnectionPool pool = new ConnectionPool(transport, false);
       WorkerAddress source = new WorkerAddress("source", "127.0.0.1", server.port());
       try (ConnectionPool.Lease lease = pool.newLease(source)) {
         lease.sendRequest(REQUEST).setTimeout(Duration.ofMillis(100));

@@ -44,7 +44,7 @@ public class ShuffleBenchmark extends RowBenchmark {
     sourceStore = new ShuffleStore("source", memory, 4, 1 << 24);
     otherStore = new ShuffleStore("other", memory, 4, 0);
     transport = new Transport("benchmark", null);
-    connections = new ConnectionPool(transport, 0);
+    connections = new ConnectionPool(transport, false);
     server =
         transport.listen(
             HOST,

@@ -82,3 +82,5 @@ another reaches twice as many. The log makes the logic part of the simulation; p
 The first version counted the workers that were not yet suspected. When all workers lost power, the
 coordinators suspected them at different times, and a job moved twice for nothing. It now counts those
 heard from in the last 2.5 s.
+Reports also expired at different times after a worker's return, which moved jobs once more. A report now
+counts against its sender for 4 s, and for comparison for 10 s.

@@ -12,7 +12,11 @@ import java.util.Map;
  */
 public final class WorkerReachability {
   private static final long REPORT_INTERVAL_MILLIS = 2_000;
-  private static final long EXPIRY_MILLIS = 3 * REPORT_INTERVAL_MILLIS;
+
+  /** A report counts against its sender only this long, far less than it counts for comparison. */
+  private static final long CURRENT_MILLIS = 2 * REPORT_INTERVAL_MILLIS;
+
+  private static final long EXPIRY_MILLIS = 5 * REPORT_INTERVAL_MILLIS;
 
   /** If the workers are down, every coordinator has reported by then, and no job moves. */
   private static final int MIN_REPORT_COUNT = 3;
@@ -83,6 +87,7 @@ public final class WorkerReachability {
     Shortfall shortfall = shortfalls.get(sessionId);
     return shortfall != null
         && shortfall.reportCount() >= MIN_REPORT_COUNT
+        && context.loop().getElapsedMillis() - shortfall.reportedAtMillis() <= CURRENT_MILLIS
         && 2 * shortfall.workerCount() <= bestCount;
   }
 

@@ -25,6 +25,7 @@ import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
+import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
@@ -221,11 +222,10 @@ final class RaftDirectory {
 
   private void verifyMembers(Path file) throws IOException {
     Set<String> memberIds =
-        LogEntryProto.parseFrom(Files.readAllBytes(file))
-            .getConfigurationEntry()
-            .getPeersList()
+        LogProtoUtils.toRaftConfiguration(LogEntryProto.parseFrom(Files.readAllBytes(file)))
+            .getCurrentPeers()
             .stream()
-            .map(peer -> peer.getId().toStringUtf8())
+            .map(peer -> peer.getId().toString())
             .collect(Collectors.toSet());
     if (!memberIds.equals(Set.copyOf(options.memberIds()))) {
       throw new IOException("it lists " + memberIds + ", expected " + options.memberIds());

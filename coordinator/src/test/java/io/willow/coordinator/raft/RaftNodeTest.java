@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -178,6 +179,21 @@ class RaftNodeTest {
     commitValue("last", 0);
 
     assertThat(members.get("a").state().values).hasSize(21);
+  }
+
+  @Test
+  void invalidRoleInTheStoredConfigurationIsDetected() throws Exception {
+    startAllMembers();
+    commitValue("first", 0);
+    stopMember("a");
+    Path file = findFiles("a", "raft-meta\\.conf").getFirst();
+    LogEntryProto.Builder entry = LogEntryProto.parseFrom(Files.readAllBytes(file)).toBuilder();
+    entry.getConfigurationEntryBuilder().getPeersBuilder(0).setStartupRoleValue(66);
+    Files.write(file, entry.build().toByteArray());
+    startMember("a", "a");
+    commitValue("second", 0);
+
+    assertThat(members.get("a").state().values).containsOnly("first", "second");
   }
 
   @Test

@@ -177,11 +177,12 @@ class ClusterSimulationTest {
   }
 
   @Test
-  void jobKeepsItsDriverWhileAllWorkersAreDown() {
+  void jobKeepsItsDriverWhenAllWorkersFailAndReturn() {
     SimulatedCluster cluster = startReplacement();
     waitForWriteStage(cluster);
     cluster.workers.forEach(worker -> worker.crash(60_000));
-    cluster.time.runFor(50_000);
+    cluster.workers.forEach(worker -> worker.slowdownFactor = 100_000);
+    cluster.time.runFor(90_000);
 
     assertThat(cluster.checker.state.jobs().getJob(2).execution().epoch()).isEqualTo(1);
   }

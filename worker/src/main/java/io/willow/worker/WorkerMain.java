@@ -15,7 +15,7 @@ public final class WorkerMain {
   private static final long DEFAULT_SLOTS_PER_CORE = 4;
 
   /** With less, a scan and its shuffle writer displace each other. See journal/small-pools.md. */
-  private static final long USEFUL_SHARE_BYTES = 12 << 20;
+  private static final long USEFUL_SHARE_BYTES = 10 << 20;
 
   private WorkerMain() {}
 

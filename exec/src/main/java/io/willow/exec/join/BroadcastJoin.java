@@ -35,18 +35,21 @@ final class BroadcastJoin implements TableLease, AutoCloseable {
         RowSpool spooledOnce = memory.createSpool(join.schema().getProbeLayout());
         RowSpool spooledTwice = memory.createSpool(join.schema().getProbeLayout())) {
       memory.table().setRevocable(_ -> broadcast.detachIfRevoked());
-      broadcast.joinOrSpool(build, probe, spooledOnce);
-      if (spooledOnce.getRowCount() > 0) {
-        broadcast.joinOrSpool(build, memory.drain(spooledOnce), spooledTwice);
+      broadcast.tryAttach(build);
+      broadcast.joinOrSpool(probe, spooledOnce);
+      RowSpool remaining = spooledOnce;
+      if (spooledOnce.getRowCount() > 0 && broadcast.tryAttach(build)) {
+        broadcast.joinOrSpool(memory.drain(spooledOnce), spooledTwice);
+        remaining = spooledTwice;
       }
-      if (spooledTwice.getRowCount() > 0) {
+      if (remaining.getRowCount() > 0) {
         broadcast.unpinTable();
-        HybridJoin.run(join, build, memory.drain(spooledTwice));
+        HybridJoin.run(join, build, memory.drain(remaining));
       }
     }
   }
 
-  private void joinOrSpool(Operator build, Operator probe, RowSpool spool) {
+  private boolean tryAttach(Operator build) {
     if (table == null) {
       table = shared.tryAttach(join, build);
     }
@@ -54,6 +57,10 @@ final class BroadcastJoin implements TableLease, AutoCloseable {
       shared.awaitLoad(join.task());
       table = shared.tryAttach(join, null);
     }
+    return table != null;
+  }
+
+  private void joinOrSpool(Operator probe, RowSpool spool) {
     join.offerRuntimeFilter(probe, () -> table);
     probe.produce(batch -> addProbeRows(batch, spool));
     spool.unpinAll();

@@ -78,7 +78,7 @@ final class AdmissionPolicy {
   private boolean hasPrecedence(ScheduledTask task) {
     return tasks.outranksRunningTask(task)
         && tasks.getAdmittedTasks().headSet(task).size()
-            < Math.min(settings.cores(), settings.targetConcurrency());
+            < Math.min(settings.cores(), arbiter.getTargetConcurrency());
   }
 
   private double sumHeapShares() {
@@ -92,7 +92,7 @@ final class AdmissionPolicy {
   /** A task starts if the work that it adds exceeds the work that the spilling it causes wastes. */
   private boolean isWorthStarting(ScheduledTask task, long minimumsBytes) {
     if (isBaseline()
-        || (tasks.getAdmittedTasks().size() < settings.targetConcurrency()
+        || (tasks.getAdmittedTasks().size() < arbiter.getTargetConcurrency()
             && (raisesThroughput(task) || tasks.isStalledOnInput(INPUT_STALL_NANOS)))
         || hasPrecedence(task)) {
       return true;
@@ -165,7 +165,7 @@ final class AdmissionPolicy {
 
   /** Returns whether {@code task}, the oldest paused task, is now among those that never pause. */
   boolean mustResume(ScheduledTask task) {
-    return tasks.getAdmittedTasks().headSet(task).size() < settings.targetConcurrency();
+    return tasks.getAdmittedTasks().headSet(task).size() < arbiter.getTargetConcurrency();
   }
 
   /**
@@ -177,7 +177,7 @@ final class AdmissionPolicy {
     if (!settings.damping().resumeNeedsUsefulGrant()) {
       return true;
     }
-    long usefulBytes = arbiter.getElasticBytes() / settings.targetConcurrency();
+    long usefulBytes = arbiter.getElasticBytes() / arbiter.getTargetConcurrency();
     return tasks.countSelfSufficientTasks() < settings.cores()
         && !arbiter.isUnderPressure()
         && (arbiter.getUnclaimedBytes() >= usefulBytes || tasks.countSelfSufficientTasks() == 0);

@@ -78,7 +78,7 @@ final class Arbiter {
     boolean covered =
         isReleasedSoon.test(bytes - unclaimedBytes)
             || pressurePolicy.relieveShortage(
-                account, bytes, bytes - unclaimedBytes, getElasticBytes());
+                account, bytes, bytes - unclaimedBytes, getElasticBytes(), getTargetConcurrency());
     refuseVictimsRequests();
     if (!covered) {
       return countRefusal();
@@ -213,6 +213,22 @@ final class Arbiter {
   /** Returns the part of the budget that is not minimums. */
   long getElasticBytes() {
     return Math.max(0, budgetBytes - minimumBytes);
+  }
+
+  /** Returns the part of the budget that shared accounts, which sort first, leave to tasks. */
+  long getTaskBudgetBytes() {
+    long bytes = budgetBytes;
+    for (Account account : accounts) {
+      if (account instanceof ScheduledTask) {
+        break;
+      }
+      bytes -= account.minimumBytes + account.revocableBytes;
+    }
+    return Math.max(0, bytes);
+  }
+
+  int getTargetConcurrency() {
+    return settings.getTargetConcurrency(getTaskBudgetBytes());
   }
 
   boolean isUnderPressure() {

@@ -63,7 +63,7 @@ public record ArbiterSettings(
    * use the cores while those wait for I/O, but no more than get a useful share. That many of the
    * oldest tasks are never paused.
    */
-  int targetConcurrency() {
-    return Math.clamp(capacityBytes / usefulShareBytes, 1, cores + (cores + 1) / 2);
+  int getTargetConcurrency(long taskBudgetBytes) {
+    return Math.clamp(taskBudgetBytes / usefulShareBytes, 1, cores + (cores + 1) / 2);
   }
 }

@@ -47,7 +47,8 @@ final class PressurePolicy {
    * @param elasticBytes the budget above all minimums
    * @return whether revocations in progress cover the deficit, so that the requester should wait
    */
-  boolean relieveShortage(Account requester, long bytes, long deficitBytes, long elasticBytes) {
+  boolean relieveShortage(
+      Account requester, long bytes, long deficitBytes, long elasticBytes, int targetConcurrency) {
     long nowNanos = clock.getAsLong();
     pressureEndNanos = nowNanos + ArbiterSettings.PRESSURE_WINDOW_NANOS;
     long weightedRequestBytes = (long) ((requester.revocableBytes + bytes) / requester.weight);
@@ -59,7 +60,7 @@ final class PressurePolicy {
     boolean sharedPressure = recordShortage(requester);
     Account firstPausable =
         settings.policy() == MemoryPolicy.ELASTIC && sharedPressure
-            ? findFirstPausableTask()
+            ? findFirstPausableTask(targetConcurrency)
             : null;
     if (firstPausable != null) {
       if (requester.compareTo(firstPausable) >= 0) {
@@ -67,7 +68,7 @@ final class PressurePolicy {
           requestPause(requester);
           return false;
         }
-      } else if (weightedRequestBytes <= elasticBytes / settings.targetConcurrency()) {
+      } else if (weightedRequestBytes <= elasticBytes / targetConcurrency) {
         pauseLargestTasks(firstPausable, deficitBytes);
       }
     }
@@ -117,10 +118,10 @@ final class PressurePolicy {
   }
 
   /** Returns the oldest task beyond the target concurrency. Shared accounts sort before tasks. */
-  private @Nullable Account findFirstPausableTask() {
+  private @Nullable Account findFirstPausableTask(int targetConcurrency) {
     int taskCount = 0;
     for (Account account : accounts) {
-      if (account instanceof ScheduledTask && ++taskCount > settings.targetConcurrency()) {
+      if (account instanceof ScheduledTask && ++taskCount > targetConcurrency) {
         return account;
       }
     }

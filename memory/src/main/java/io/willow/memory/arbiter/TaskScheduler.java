@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * tasks hold no memory while older ones run.
  */
 public final class TaskScheduler {
+  /** Shared memory is all or nothing: every task that loses a join table spills its whole input. */
+  private static final double SHARED_WEIGHT_PER_CORE = 4;
+
   private final ArbiterSettings settings;
   private final LongSupplier clock;
   private final Arbiter arbiter;
@@ -121,7 +124,10 @@ public final class TaskScheduler {
     // Shared accounts sort before every task, so they are never candidates for a pause.
     Account account =
         new Account(
-            Long.MIN_VALUE, Long.MIN_VALUE + nextSequence++, minimumBytes, settings.cores());
+            Long.MIN_VALUE,
+            Long.MIN_VALUE + nextSequence++,
+            minimumBytes,
+            SHARED_WEIGHT_PER_CORE * settings.cores());
     account.listener = listener;
     sharedMinimumBytes += minimumBytes;
     arbiter.openAccount(account);
@@ -461,7 +467,7 @@ public final class TaskScheduler {
       return task.minimumBytes;
     }
     int competitorCount =
-        Math.clamp(tasks.getAdmittedTasks().size(), 1, settings.targetConcurrency());
+        Math.clamp(tasks.getAdmittedTasks().size(), 1, arbiter.getTargetConcurrency());
     long reachableBytes =
         task.revocableBytes + arbiter.getUnclaimedBytes() / Math.min(competitorCount, 2);
     return task.minimumBytes
@@ -470,13 +476,9 @@ public final class TaskScheduler {
 
   /** Divides what shared accounts leave among the unpaused tasks, counting idle cores too. */
   public long getFairShareBytes() {
-    long availableBytes = arbiter.budgetBytes() - arbiter.grantedBytes();
-    for (ScheduledTask task : tasks.getAdmittedTasks()) {
-      availableBytes += task.minimumBytes + task.revocableBytes;
-    }
     int taskCount = tasks.getAdmittedTasks().size() - tasks.countTasks(PAUSED);
-    return Math.max(0, availableBytes)
-        / Math.max(Math.min(settings.cores(), settings.targetConcurrency()), taskCount);
+    return arbiter.getTaskBudgetBytes()
+        / Math.max(Math.min(settings.cores(), arbiter.getTargetConcurrency()), taskCount);
   }
 
   /** Returns the admitted tasks and then the queued ones, each oldest first. */

@@ -42,6 +42,15 @@ class VictimSchedulingTest {
   }
 
   @Test
+  void sharedAccountShrinksATaskOfItsOwnSize() {
+    ScheduledTask task = startWaitingTask(600);
+    Account shared = scheduler.openSharedAccount("table", 0, () -> {});
+
+    assertThat(scheduler.request(shared, 600, 600)).isEqualTo(GrantResult.PENDING);
+    assertThat(task.getRevocationBytes()).isEqualTo(200);
+  }
+
+  @Test
   void victimThatDefersKeepsTheCoreForALimitedTime() {
     ScheduledTask older = startWaitingTask(0);
     ScheduledTask victim = startWaitingTask(800);

@@ -59,6 +59,10 @@ public final class ExternalSorter implements AutoCloseable {
   private final @Nullable RankFilter rankFilter;
   private final List<SortedRun> runs = new ArrayList<>();
   private @Nullable RunMerger merger;
+
+  /** The reservation that the current merge needs once every run is at its largest page. */
+  private long mergeBytes;
+
   private boolean revocationDeferred;
   private boolean inputEnded;
   private boolean outputStarted;
@@ -140,7 +144,7 @@ public final class ExternalSorter implements AutoCloseable {
     RankFilter filter = restartRankFilter();
     outputStarted = true;
     while (transferBlock(cursor, maxRows, filter, sink)) {
-      task.safePoint();
+      passSafePoint();
       cursor = openOutputCursor();
     }
     freeRows();
@@ -216,11 +220,23 @@ public final class ExternalSorter implements AutoCloseable {
     } else if (merger == null) {
       spillBuffer();
     } else {
-      closeMerger();
-      // An interrupted merge adds a run. Merges at the minimum cannot be interrupted, and ever
-      // more of them follow each interruption, so the run count falls under any revocations.
-      pendingMinimumMergeCount = revokedMergeCount++;
+      interruptMerge();
     }
+  }
+
+  /** A safe point may take back the unpinned part of a merge's grant without a callback. */
+  private void passSafePoint() {
+    task.safePoint();
+    if (merger != null && reservation.reservedBytes() < mergeBytes) {
+      interruptMerge();
+    }
+  }
+
+  private void interruptMerge() {
+    closeMerger();
+    // An interrupted merge adds a run. Merges at the minimum cannot be interrupted, and ever
+    // more of them follow each interruption, so the run count falls under any revocations.
+    pendingMinimumMergeCount = revokedMergeCount++;
   }
 
   private void spillBuffer() {
@@ -261,6 +277,7 @@ public final class ExternalSorter implements AutoCloseable {
           && !(mayGrow && reservation.tryEnsureAvailable(bytes))) {
         break;
       }
+      mergeBytes = bytes;
     }
     return width;
   }
@@ -278,7 +295,7 @@ public final class ExternalSorter implements AutoCloseable {
     try {
       while ((cursor == buffer || cursor == merger)
           && transferBlock(cursor, Batch.MAX_ROWS, filter, spool::appendRows)) {
-        task.safePoint();
+        passSafePoint();
       }
     } finally {
       spool.transferTo(reservation);

@@ -17,10 +17,12 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Hashing;
 import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.sort.SortColumn;
+import io.willow.columnar.testing.TestBatches;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.testing.TaskHarness;
 import io.willow.plan.SortMinimums;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -152,6 +154,44 @@ class SortOperatorTest {
                     assertThat(sorter.getWrittenRunCount()).isZero();
                   }
                 });
+
+    assertSameRows(actual, sortRows(rows, FIRST_COLUMN));
+  }
+
+  /** A merge reserves each run's largest page, and pins less until it reaches the wide rows. */
+  @Test
+  void mergeSurvivesTheRevocationOfOnlyItsUnpinnedGrant() {
+    int maxRowBytes = 8 * PAGE_BYTES;
+    long minimumBytes = new SortMinimums(PAGE_BYTES, maxRowBytes).getSortBytes();
+    List<List<?>> rows =
+        generateRows(
+            8_000,
+            index ->
+                index % 200 == 0
+                    ? List.of(Integer.MAX_VALUE, "w".repeat(maxRowBytes - 100))
+                    : List.of(index * 7919 % 8_000, "narrow"));
+    TaskHarness harness = TaskHarness.withBudget(minimumBytes, 16 << 20).pageBytes(PAGE_BYTES);
+    List<List<?>> actual = new ArrayList<>();
+
+    harness.run(
+        task -> {
+          try (ExternalSorter sorter =
+              new ExternalSorter(
+                  new OperatorContext(task, maxRowBytes),
+                  new RowLayout(KEY_AND_TEXT),
+                  FIRST_COLUMN)) {
+            harness.getManager().setBudgetBytes(minimumBytes);
+            createSource(task, KEY_AND_TEXT, rows, 100).produce(sorter::add);
+            harness.getManager().setBudgetBytes(16 << 20);
+            sorter.emit(
+                batch -> {
+                  if (actual.isEmpty()) {
+                    harness.getManager().setBudgetBytes(task.getReservedBytes() - PAGE_BYTES);
+                  }
+                  actual.addAll(TestBatches.toRows(batch));
+                });
+          }
+        });
 
     assertSameRows(actual, sortRows(rows, FIRST_COLUMN));
   }

@@ -54,7 +54,8 @@ public final class PushMerger implements AutoCloseable {
             runs -> {
               store.addOutput(outputId, new TaskOutput(runs, command.partitionCount(), 0, null));
               driver.accept(new WorkerEvent.MergeEnded(outputId, null));
-            }));
+            },
+            failure -> driver.accept(new WorkerEvent.MergeEnded(outputId, failure.toString()))));
     driver.accept(new WorkerEvent.MergeStarted(outputId));
   }
 
@@ -80,7 +81,7 @@ public final class PushMerger implements AutoCloseable {
       List<Run> group =
           merge.addPush(request.sourceIndex(), receiveRun(connection, merge.getPartitionCount()));
       while (!group.isEmpty()) {
-        group = merge.addRun(combineRuns(group, merge.getPartitionCount()));
+        group = merge.addRun(combineRuns(group, merge));
       }
     } catch (RuntimeException e) {
       ChunkStream.writeFailure(connection, new RemoteFailure(e.toString(), List.of()));
@@ -121,9 +122,13 @@ public final class PushMerger implements AutoCloseable {
     }
   }
 
-  private Run combineRuns(List<Run> sources, int partitionCount) {
+  private Run combineRuns(List<Run> sources, PushedRuns merge) {
+    int partitionCount = merge.getPartitionCount();
     try (RunWriter writer = newRunWriter(partitionCount)) {
       return new RunMerge(pinner, writer, _ -> {}).mergeRuns(sources, partitionCount);
+    } catch (RuntimeException e) {
+      merge.fail(e);
+      throw e;
     } finally {
       sources.forEach(Run::free);
     }

@@ -44,8 +44,7 @@ public final class PushSender {
         });
   }
 
-  private void pushPartitions(WorkerCommand.PushOutputs command, MergeTarget target)
-      throws IOException {
+  void pushPartitions(WorkerCommand.PushOutputs command, MergeTarget target) throws IOException {
     TaskAttemptId firstOutputId = createFetch(command, target, 0).getAttemptId(0);
     if (store.getOutput(firstOutputId).usesDictionary()) {
       throw new IOException(

@@ -17,6 +17,7 @@ final class PushedRuns {
   private final WorkerCommand.StartMerge command;
   private final long shortRunBytes;
   private final Consumer<List<Run>> publisher;
+  private final Consumer<RuntimeException> failureListener;
   private final BitSet receivedSources = new BitSet();
   private final List<Run> shortRuns = new ArrayList<>();
   private final List<Run> longRuns = new ArrayList<>();
@@ -24,9 +25,14 @@ final class PushedRuns {
   private boolean isCancelled;
 
   /** {@code publisher} takes ownership of the runs. */
-  PushedRuns(WorkerCommand.StartMerge command, int pageBytes, Consumer<List<Run>> publisher) {
+  PushedRuns(
+      WorkerCommand.StartMerge command,
+      int pageBytes,
+      Consumer<List<Run>> publisher,
+      Consumer<RuntimeException> failureListener) {
     this.command = command;
     this.publisher = publisher;
+    this.failureListener = failureListener;
     shortRunBytes = Math.min(MAX_SHORT_RUN_BYTES, (long) command.partitionCount() * pageBytes / 4);
   }
 
@@ -70,6 +76,12 @@ final class PushedRuns {
     List<Run> taken = List.copyOf(runs);
     runs.clear();
     return taken;
+  }
+
+  /** Ends a merge that has lost received runs, which no repeated push would replace. */
+  void fail(RuntimeException cause) {
+    cancel();
+    failureListener.accept(cause);
   }
 
   /** Frees the unpublished runs, and those that are added later. */

@@ -372,6 +372,40 @@ class ShuffleTest {
     assertThat(merger.memory.getStatistics().pages().liveCount()).isEqualTo(idlePageCount);
   }
 
+  /** The sender repeats the failed push, and the merger acknowledges it as a duplicate. */
+  @Test
+  void mergerReportsRunsThatItCannotCombine() throws IOException {
+    startNodes(false);
+    DataNode merger = nodes.getFirst();
+    Random random = new Random(1);
+    var _ = nodes.get(1).shuffle.disableDictionary(1, 0);
+    writeRows(1, 2, generateRows(random, 10), random);
+    MergeTarget target = new MergeTarget(new TaskAttemptId(1, 0, 0, -1), merger.address, 0, 2);
+    BlockingQueue<WorkerEvent> events = new LinkedBlockingQueue<>();
+    merger
+        .shuffle
+        .pushMerger()
+        .startMerge(
+            new WorkerCommand.StartMerge(1, 1, target.outputId(), 2, RunMerge.FAN_IN), events::add);
+    PushSender sender = new PushSender(nodes.get(1).shuffle, nodes.get(1).connections);
+
+    for (int source = 0; source < RunMerge.FAN_IN; source++) {
+      if (source == RunMerge.FAN_IN - 1) {
+        overfillPool(merger).forEach(Page::free);
+        corruptSpillFile(merger);
+      }
+      sender.pushPartitions(
+          new WorkerCommand.PushOutputs(1, 1, source, new int[1], new long[1], List.of(target)),
+          target);
+    }
+
+    assertThat(events)
+        .last()
+        .isInstanceOfSatisfying(
+            WorkerEvent.MergeEnded.class,
+            ended -> assertThat(ended.error()).contains("PageLostException"));
+  }
+
   @Test
   void compressesRepetitiveTextWhileThePoolSpills() throws IOException {
     startNodes(false);
@@ -570,9 +604,13 @@ class ShuffleTest {
     actual.addAll(readPartitions(3, 40));
     assertThat(countRows(actual)).isEqualTo(countRows(expected));
 
-    Path spillFile = directory.resolve("worker-" + nodeIndex + "/spill/pages.spill");
-    Files.write(spillFile, new byte[8 << 20], StandardOpenOption.WRITE);
+    corruptSpillFile(node);
     assertThatThrownBy(() -> readPartitions(0, 1)).hasCauseInstanceOf(InputLostException.class);
+  }
+
+  private static void corruptSpillFile(DataNode node) throws IOException {
+    Files.write(
+        node.directory.resolve("spill/pages.spill"), new byte[8 << 20], StandardOpenOption.WRITE);
   }
 
   /** Evicts all of the pool's pages, and returns the pages that displaced them. */

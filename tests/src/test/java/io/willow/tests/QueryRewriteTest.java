@@ -80,6 +80,27 @@ class QueryRewriteTest {
     }
   }
 
+  @Test
+  void outerRangeJoinTellsNegativeZeroFromZero() {
+    assertThat(
+            CLUSTER.queryRows(
+                """
+                SELECT count(r.id)
+                FROM (SELECT id, CAST(IF(id % 2 = 0, '-0.0', '0.0') AS DOUBLE) AS zero FROM range(1000)) p
+                LEFT JOIN range(1000) r ON p.id BETWEEN r.id AND r.id + 0.5 AND CAST(zero AS STRING) = '-0.0'
+                """))
+        .containsExactly(List.of("500"));
+  }
+
+  @Test
+  void randomValuesOfDifferentViewsAreIndependent() {
+    CLUSTER.queryRows("CREATE VIEW random_a AS SELECT rand() AS value FROM zones");
+    CLUSTER.queryRows("CREATE VIEW random_b AS SELECT rand() AS value FROM zones");
+
+    assertThat(CLUSTER.queryRows("SELECT count(*) FROM random_a JOIN random_b USING (value)"))
+        .containsExactly(List.of("0"));
+  }
+
   static Stream<String> readQueries() throws IOException {
     return Stream.of(
         Files.readString(TestCluster.HOME.resolve("tests/src/test/resources/rewritten-queries.sql"))

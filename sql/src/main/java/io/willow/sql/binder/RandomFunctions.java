@@ -4,6 +4,7 @@ import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createLong;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.Hashing;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
@@ -68,13 +69,8 @@ final class RandomFunctions {
 
   private static Expression hashRows(
       ScalarFunction function, @Nullable Long givenSeed, SqlCall call, ExpressionBinder binder) {
-    Environment environment = binder.environment;
     Expression seed =
-        createLong(
-            givenSeed != null
-                ? givenSeed
-                : (environment.context().getStartTime().toEpochMilli() << 22)
-                    + environment.source().getFirstToken(call).offset());
+        createLong(givenSeed != null ? givenSeed : deriveSeed(call, binder.environment));
     // A row's position is fixed for one job, but a given seed must also survive a rewritten table.
     if (givenSeed == null && ScanMetadata.isAvailable(binder.getRelation())) {
       return createCall(
@@ -86,6 +82,15 @@ final class RandomFunctions {
     List<ColumnReference> columns = binder.getRelation().columns();
     return createCall(
         function, Lists.concat(List.of(seed, addRowNumber(columns, List.of(), binder)), columns));
+  }
+
+  /** Each call has its own seed. A stored view has its own text, so an offset is not unique. */
+  private static long deriveSeed(SqlCall call, Environment environment) {
+    List<String> views = environment.enclosingViews();
+    long viewHash = views.isEmpty() ? 0 : views.getLast().hashCode();
+    return ((environment.context().getStartTime().toEpochMilli() << 22)
+            + environment.source().getFirstToken(call).offset())
+        ^ Hashing.hashLong(viewHash);
   }
 
   private static ColumnReference addRowNumber(

@@ -11,6 +11,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -41,9 +43,19 @@ final class SelectBinder {
     applyFilter(select.getHaving());
     List<NamedColumn> outputs = new ArrayList<>();
     Map<ColumnReference, Map<String, ColumnReference>> namesByColumn = new HashMap<>();
+    // As in Spark, windows and random values apply to the generated rows, wherever they are listed.
+    Map<SqlNode, List<NamedColumn>> generatedColumns = new HashMap<>();
+    for (SqlNode item : listItems(select)) {
+      binder
+          .environment
+          .locateErrors(item, () -> bindGenerator(item))
+          .ifPresent(generated -> generatedColumns.put(item, generated.columns()));
+    }
     for (SqlNode item : listItems(select)) {
       for (NamedColumn output :
-          binder.environment.locateErrors(item, () -> bindItem(item, outputs.size()))) {
+          Objects.requireNonNullElseGet(
+              generatedColumns.get(item),
+              () -> binder.environment.locateErrors(item, () -> bindItem(item, outputs.size())))) {
         outputs.add(new NamedColumn("", output.name(), assignOutput(output, namesByColumn)));
       }
     }
@@ -91,22 +103,22 @@ final class SelectBinder {
           binder.scope.expandStar(identifier, select),
           column -> new NamedColumn("", column.name(), binder.applyGrouping(column.value())));
     }
-    List<SqlNode> parts = Operators.listRowFields(value);
-    if (parts.size() == 2
-        && Generators.isGenerator(parts.getFirst())
-        && Operators.isMarker(parts.getLast(), "$as")) {
-      return Generators.bindGenerator((SqlCall) parts.getFirst(), binder)
-          .applyAlias(
-              "", Lists.map(((SqlCall) parts.getLast()).getOperandList(), SqlNode::toString))
-          .columns();
-    }
-    if (Generators.isGenerator(value)) {
-      return Generators.bindGenerator((SqlCall) value, binder)
-          .applyAlias(
-              "", item.getKind() == SqlKind.AS ? List.of(deriveName(item, index)) : List.of())
-          .columns();
-    }
     return List.of(new NamedColumn("", deriveName(item, index), binder.bindExpression(value)));
+  }
+
+  /** Returns nothing if {@code item} is not a generator. */
+  private Optional<BoundQuery> bindGenerator(SqlNode item) {
+    SqlNode value = SqlUtil.stripAs(item);
+    List<SqlNode> parts = Operators.listRowFields(value);
+    List<String> names =
+        item.getKind() == SqlKind.AS ? List.of(deriveName(item, /* index= */ 0)) : List.of();
+    if (parts.size() == 2 && Operators.isMarker(parts.getLast(), "$as")) {
+      value = parts.getFirst();
+      names = Lists.map(((SqlCall) parts.getLast()).getOperandList(), SqlNode::toString);
+    }
+    return Generators.isGenerator(value)
+        ? Optional.of(Generators.bindGenerator((SqlCall) value, binder).applyAlias("", names))
+        : Optional.empty();
   }
 
   private static String deriveName(SqlNode item, int index) {

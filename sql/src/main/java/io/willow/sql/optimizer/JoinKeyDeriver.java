@@ -6,7 +6,9 @@ import static io.willow.sql.logical.Expressions.splitConjuncts;
 import static io.willow.sql.logical.Expressions.substitute;
 import static java.util.Objects.requireNonNullElse;
 
+import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinType;
 import io.willow.plan.ScalarFunction;
@@ -94,6 +96,9 @@ record JoinKeyDeriver(ColumnAllocator allocator, Estimator estimator) {
    * An inner join finds the matches of each distinct left value, and the left rows look them up.
    */
   private @Nullable Relation rewriteOtherJoin(Join join) {
+    if (join.streamExpressions().anyMatch(JoinKeyDeriver::mayObserveSignOfZero)) {
+      return null;
+    }
     Map<ColumnReference, Expression> assignments = new LinkedHashMap<>();
     Map<ColumnReference, ColumnReference> copies = new HashMap<>();
     for (ColumnReference column :
@@ -116,5 +121,29 @@ record JoinKeyDeriver(ColumnAllocator allocator, Estimator estimator) {
         ? null
         : new Join(
             join.type(), join.left(), matches, Equality.equateCopies(assignments), join.mark());
+  }
+
+  /** Grouping merges -0.0 with 0.0, which a cast to a string or {@code atan2} tells apart. */
+  private static boolean mayObserveSignOfZero(Expression expression) {
+    if (!(expression instanceof Call call)) {
+      return false;
+    }
+    boolean ignoresSign =
+        switch (call.function()) {
+          case ADD, SUBTRACT, MULTIPLY, DIVIDE, NEGATE, ABS, ROUND, FLOOR, CEIL -> true;
+          case CASE, IF, GREATEST, LEAST, COALESCE, IS_NULL, IS_NOT_NULL, GET_FIELD -> true;
+          case CAST -> call.type().isNumeric();
+          default -> Expressions.COMPARISONS.contains(call.function());
+        };
+    return call.arguments().stream()
+        .anyMatch(
+            argument ->
+                (!ignoresSign && hasFloatingPoint(argument.type()))
+                    || mayObserveSignOfZero(argument));
+  }
+
+  private static boolean hasFloatingPoint(DataType type) {
+    return type.isFloatingPoint()
+        || type.children().stream().anyMatch(child -> hasFloatingPoint(child.type()));
   }
 }

@@ -38,12 +38,12 @@ def main() -> int:
     parser.add_argument("--repeats", type=parse_positive_integer, default=3)
     parser.add_argument("--memory-cap-mib", type=parse_positive_integer, help="for all of an engine's processes")
     arguments = parser.parse_args()
-    all_match = True
+    all_passed = True
     for engine in arguments.engines * arguments.repeats:
         result = measure_engine(engine, arguments.workload, arguments.memory_cap_mib)
         print(json.dumps(result), flush=True)
-        all_match &= bool(result["outputs_match"])
-    return 0 if all_match else 1
+        all_passed &= bool(result["outputs_match"]) and not result.get("memory_violations")
+    return 0 if all_passed else 1
 
 
 if __name__ == "__main__":

@@ -41,7 +41,8 @@ more than six tasks hold memory, so there is seldom anyone to pause.
   With cores going by age while any task is paused, three times the pool finished on that disk. On 256 MB
   nothing changed: 13.9 to 14.9 s against 14.7 to 15.5 s.
 - The first patch for F3 made refused tasks poll. The run hung without a watchdog report, because polling
-  tasks run. No production code polls for memory, but the watchdog would not see such a livelock.
+  tasks run. No production code polls for memory, and the watchdog now also reports tasks that run without
+  using scratch or pinning a page.
 
 ## Decided by reasoning, not measured
 

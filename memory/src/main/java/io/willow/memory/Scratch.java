@@ -18,6 +18,7 @@ public final class Scratch {
   private final long capacityBytes;
   private long baseAddress;
   private long usedBytes;
+  private long allocationCount;
 
   /** Creates an arena over caller-owned memory, such as a pinned page. */
   public Scratch(long baseAddress, long capacityBytes) {
@@ -41,6 +42,7 @@ public final class Scratch {
       throw new ScratchExhaustedException(bytes, offset, capacityBytes);
     }
     usedBytes = (offset + bytes + ALIGNMENT - 1) & -ALIGNMENT;
+    allocationCount++;
     return baseAddress + offset;
   }
 
@@ -59,6 +61,10 @@ public final class Scratch {
 
   public long capacityBytes() {
     return capacityBytes;
+  }
+
+  public long allocationCount() {
+    return allocationCount;
   }
 
   public long availableBytes() {

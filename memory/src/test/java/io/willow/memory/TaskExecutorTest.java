@@ -224,6 +224,24 @@ class TaskExecutorTest extends ManagerTestBase {
   }
 
   @Test
+  void watchdogReportsATaskThatPollsForMemory() {
+    startManager(newConfig().watchdogTimeout(Duration.ofMillis(500)));
+    TaskBody<Long> poller =
+        task -> {
+          Reservation memory = task.newReservation("state", 0);
+          while (!memory.tryReserve(POOL_BYTES) && !input.isDone()) {
+            task.safePoint();
+          }
+          return memory.reservedBytes();
+        };
+    TaskHandle<Long> handle = manager.submit(TaskSpec.of("poller", 0), poller);
+
+    waitUntil(() -> manager.getStatistics().tasks().watchdogReportCount() > 0);
+    input.complete(0L);
+    assertThat(handle.result().join()).isZero();
+  }
+
+  @Test
   void watchdogReportsATaskWithoutSafePoints() {
     startManager(newConfig().watchdogTimeout(Duration.ofMillis(50)));
     AtomicBoolean stopped = new AtomicBoolean();

@@ -11,6 +11,7 @@ import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryManager;
+import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
 import io.willow.memory.TaskHandle;
 import io.willow.memory.TaskSpec;
@@ -89,6 +90,39 @@ class SharedJoinTableTest {
           TaskSpec.of("needs the table's memory", MINIMUM_BYTES), _ -> inputEnded.complete(true));
 
       assertSameRows(builder.result().join(), JOIN.computeExpectedRows());
+    }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void builderIsNotPausedWhileOtherTasksMayWaitForItsTable() {
+    CompletableFuture<Long> pauseCount = new CompletableFuture<>();
+    try (MemoryManager memory = createManager();
+        SharedJoinTable shared = new SharedJoinTable(memory);
+        Reservation holder = memory.newReservation("holder", 0);
+        Reservation rival = memory.newReservation("rival", 0)) {
+      // Only tasks beyond the target concurrency, which is 5 for three cores, can be paused.
+      for (int index = 0; index < 5; index++) {
+        memory.submit(TaskSpec.of("older", 0), task -> task.await(pauseCount));
+      }
+      afterBuildInput =
+          task -> {
+            assertThat(holder.tryReserve(POOL_BYTES / 2)).isTrue();
+            try (Reservation state = task.newReservation("state", 0)) {
+              // Refusals of two accounts are shared pressure, which requests the pause.
+              assertThat(rival.tryReserve(POOL_BYTES / 2) || state.tryReserve(POOL_BYTES / 2))
+                  .isFalse();
+            }
+            task.safePoint();
+            pauseCount.complete(memory.getStatistics().tasks().pauseCount());
+            holder.releaseUnused();
+          };
+      TaskHandle<List<List<?>>> builder =
+          memory.submit(
+              TaskSpec.of("builder", MINIMUM_BYTES), task -> runJoin(task, shared, () -> {}));
+
+      assertSameRows(builder.result().join(), JOIN.computeExpectedRows());
+      assertThat(pauseCount).isCompletedWithValue(0L);
     }
   }
 

@@ -49,6 +49,8 @@ abstract class AbstractReservation implements Reservation {
   /** Returns the minimum to its source. Called once, after the last grant was released. */
   abstract void releaseMinimum();
 
+  void onPagePinned() {}
+
   @Override
   public final long minimumBytes() {
     return minimumBytes;
@@ -267,6 +269,7 @@ abstract class AbstractReservation implements Reservation {
 
   private synchronized void recordPin(Page page) {
     pinCounts.merge(page, 1, Integer::sum);
+    onPagePinned();
   }
 
   private int dropAllPins(Page page, Retention retention) {

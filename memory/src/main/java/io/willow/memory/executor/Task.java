@@ -145,6 +145,14 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
     return servedSignalCount.get();
   }
 
+  /**
+   * Returns a counter that advances whenever the task processes data. The task publishes it when it
+   * suspends and when it serves a signal.
+   */
+  long getProgressCount() {
+    return scratch.allocationCount() + memory.pinCount();
+  }
+
   @Override
   public void safePoint() {
     if (signalled || requestDeferred) {

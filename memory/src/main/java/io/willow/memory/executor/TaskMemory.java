@@ -35,6 +35,7 @@ final class TaskMemory {
   private long assignedBytes;
 
   private boolean revoking;
+  private long pinCount;
 
   private volatile long peakBytes;
   private volatile MemoryCurve memoryCurve = MemoryCurve.ZERO;
@@ -216,6 +217,11 @@ final class TaskMemory {
     return spilledBytes.get();
   }
 
+  /** Returns how often the task has allocated or pinned a page. */
+  long pinCount() {
+    return pinCount;
+  }
+
   long shrinkCount() {
     return shrinkCount;
   }
@@ -239,6 +245,11 @@ final class TaskMemory {
     @Override
     void releaseGrant(long bytes) {
       release(bytes);
+    }
+
+    @Override
+    void onPagePinned() {
+      pinCount++;
     }
 
     @Override

@@ -12,8 +12,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
- * Reports, with what every task waits for, when no task has run between two checks, or one task has
- * held a core that long without a safe point. It only observes.
+ * Reports, with what every task waits for, when between two checks no task has run, no task has
+ * processed data, or one task has held a core without a safe point. It only observes.
  */
 final class Watchdog {
   private final SchedulerLock schedulerLock;
@@ -23,6 +23,8 @@ final class Watchdog {
 
   /** The safe point counts of the tasks that the previous check signalled. */
   private Map<Task<?>, Integer> previousCounts = Map.of();
+
+  private Map<Task<?>, Long> previousProgressCounts = Map.of();
 
   Watchdog(SchedulerLock schedulerLock) {
     this.schedulerLock = schedulerLock;
@@ -40,7 +42,11 @@ final class Watchdog {
   private Optional<String> findStall(TaskScheduler scheduler) {
     List<ScheduledTask> tasks = scheduler.listTasks();
     long busyCoreNanos = scheduler.getTaskStatistics(0).busyCoreNanos();
+    Map<Task<?>, Long> progressCounts = collectProgressCounts(tasks);
     String cause = null;
+    if (!progressCounts.isEmpty() && progressCounts.equals(previousProgressCounts)) {
+      cause = "no task has used scratch or pinned a page";
+    }
     if (busyCoreNanos == previousBusyCoreNanos
         && tasks.stream().anyMatch(task -> task.stateStartNanos() < previousCheckNanos)) {
       cause = "no task has run";
@@ -59,6 +65,7 @@ final class Watchdog {
     long nowNanos = schedulerLock.getNowNanos();
     long intervalMillis = (nowNanos - previousCheckNanos) / 1_000_000;
     previousCounts = counts;
+    previousProgressCounts = progressCounts;
     previousBusyCoreNanos = busyCoreNanos;
     previousCheckNanos = nowNanos;
     return Optional.ofNullable(cause)
@@ -71,6 +78,12 @@ final class Watchdog {
                         tasks.stream()
                             .map(ScheduledTask::toString)
                             .collect(Collectors.joining("\n  "))));
+  }
+
+  private static Map<Task<?>, Long> collectProgressCounts(List<ScheduledTask> tasks) {
+    return tasks.stream()
+        .<Task<?>>map(scheduled -> (Task<?>) scheduled.driver())
+        .collect(Collectors.toMap(task -> task, Task::getProgressCount));
   }
 
   long getReportCount() {

@@ -41,7 +41,7 @@ public final class PagePool implements AutoCloseable {
   private static final long PREFETCH_TIMEOUT_NANOS = 500_000_000;
 
   /** While writes are in progress, this fraction of their share is kept for {@link #expedite}. */
-  private static final int RESERVE_DIVISOR = 16;
+  static final int RESERVE_DIVISOR = 16;
 
   private final PoolLock lock = new PoolLock();
   private final BlockAllocator allocator;

@@ -1,28 +1,22 @@
 package io.willow.memory.spill;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.TreeSet;
+import io.willow.memory.spill.SortedPairs.Pair;
 import org.jspecify.annotations.Nullable;
 
 /** The free ranges of a file or an address space: coalescing and best-fit. Not thread-safe. */
 public final class FreeRanges {
-  /** A range. Ranges are ordered by size, and then by offset. */
-  public record Range(long offset, long bytes) implements Comparable<Range> {
+  public record Range(long offset, long bytes) {
     public long endOffset() {
       return offset + bytes;
     }
-
-    @Override
-    public int compareTo(Range other) {
-      return bytes != other.bytes
-          ? Long.compare(bytes, other.bytes)
-          : Long.compare(offset, other.offset);
-    }
   }
 
-  private final TreeMap<Long, Range> rangesByOffset = new TreeMap<>();
-  private final TreeSet<Range> rangesBySize = new TreeSet<>();
+  /** Pairs of a range's end offset and size. */
+  private final SortedPairs rangesByEnd = new SortedPairs();
+
+  /** Pairs of a range's size and offset. */
+  private final SortedPairs rangesBySize = new SortedPairs();
+
   private long totalBytes;
 
   public long totalBytes() {
@@ -41,8 +35,8 @@ public final class FreeRanges {
       startOffset = previous.offset;
       remove(previous);
     }
-    Range next = rangesByOffset.get(endOffset);
-    if (next != null) {
+    Range next = findFirstRangeEndingFrom(endOffset);
+    if (next != null && next.offset == endOffset) {
       endOffset = next.endOffset();
       remove(next);
     }
@@ -51,15 +45,16 @@ public final class FreeRanges {
 
   /** Returns whether {@link #take} can provide {@code bytes}. */
   public boolean canTake(long bytes) {
-    return !rangesBySize.isEmpty() && rangesBySize.last().bytes >= bytes;
+    return totalBytes > 0 && rangesBySize.getLast().first() >= bytes;
   }
 
   /** Removes the first {@code bytes} of the smallest range that fits, and returns their offset. */
   public long take(long bytes) {
-    Range range = rangesBySize.ceiling(new Range(0, bytes));
-    if (range == null) {
+    Pair smallest = rangesBySize.findCeiling(bytes, 0);
+    if (smallest == null) {
       throw new IllegalStateException("No free range has bytes=" + bytes);
     }
+    Range range = new Range(smallest.second(), smallest.first());
     remove(range);
     if (range.bytes > bytes) {
       insert(new Range(range.offset + bytes, range.bytes - bytes));
@@ -68,25 +63,31 @@ public final class FreeRanges {
   }
 
   public Range takeLargestRange() {
-    Range range = rangesBySize.last();
+    Pair largest = rangesBySize.getLast();
+    Range range = new Range(largest.second(), largest.first());
     remove(range);
     return range;
   }
 
   @Nullable Range findRangeEndingAt(long endOffset) {
-    Map.Entry<Long, Range> entry = rangesByOffset.lowerEntry(endOffset);
-    return entry != null && entry.getValue().endOffset() == endOffset ? entry.getValue() : null;
+    Range range = findFirstRangeEndingFrom(endOffset);
+    return range != null && range.endOffset() == endOffset ? range : null;
+  }
+
+  private @Nullable Range findFirstRangeEndingFrom(long minEndOffset) {
+    Pair pair = rangesByEnd.findCeiling(minEndOffset, 0);
+    return pair == null ? null : new Range(pair.first() - pair.second(), pair.second());
   }
 
   private void insert(Range range) {
-    rangesByOffset.put(range.offset, range);
-    rangesBySize.add(range);
+    rangesByEnd.add(range.endOffset(), range.bytes);
+    rangesBySize.add(range.bytes, range.offset);
     totalBytes += range.bytes;
   }
 
   private void remove(Range range) {
-    rangesByOffset.remove(range.offset);
-    rangesBySize.remove(range);
+    rangesByEnd.remove(range.endOffset(), range.bytes);
+    rangesBySize.remove(range.bytes, range.offset);
     totalBytes -= range.bytes;
   }
 }

@@ -76,3 +76,20 @@ changes above. Willow also shuffles between two processes and replicates its out
 What remains is flat: cache misses on slots and rows, and string hashing. In a cold run of the telemetry
 workload on 4 workers (215 to 220 CPU s), the compiler takes 23 to 26 s and samples in frames that C2
 has not compiled 55 s. Ten times lower C2 thresholds gave 239 s, and C2 alone 388 s.
+
+## Strings that bypass the table
+
+With `MIN(s)` and `MAX(s)`, a row that bypassed the partial table carried `s` twice: `crash_signatures` shuffled 2.1 GB
+for 1.05 GB of strings. The MAX intermediate is now NULL, and MAX merges the MIN column too. The accumulator also
+loads the stored strings in a pass of its own. Its share of the telemetry profile (8-core VM, scale 0.5) fell from 2.2 of
+84 CPU s to 1.0 of 74. The whole workload's CPU did not change measurably.
+
+Trying other limits again, in units of libzstd's CPU time (see aot-cache.md), nightly and telemetry:
+
+| Limits | Nightly | Telemetry |
+|---|---|---|
+| Unchanged | 5.11, 4.89 | 5.70, 5.94, 5.87 |
+| Freeze at 4 MB, flush at 6 MB | 5.08, 5.09 | 5.78, 6.04, 5.92 |
+| Skip lookups above a miss rate of 0.7, not 0.95 | 4.80, 4.65 | 5.90, 5.87, 5.56 |
+
+The last row is no gain: its unit grew, and worker CPU was 283 and 211 s against 286 and 206.

@@ -56,3 +56,10 @@ same plan, so it needs a new decision in the log; it was not built. Instead each
 broadcast has. `underestimated_join` at scale 0.15 broadcasts 15 million rows to two 256 MB workers. In
 alternating runs it took 37.6, 39.7 and 36.6 s before and 28.1, 27.5 and 25.7 s after, and spilled 13.3 and
 7.5 GB. The later build also has the first two changes of revocation-latency.md.
+
+## Many-to-many probes
+
+Below 1,024 unfinished chains, a round took several steps along each chain, and each step waited for the load before
+it. That now starts below 400. Build columns without a NULL also skip the pass over null bits, and short string views
+are built without a branch on their length. The three were measured only together: the `rule_breaches` jobs, warm, on an
+8-core VM at scale 0.5, took 6.2, 6.9 and 7.3 CPU s before, and 5.4 and 5.7 after.

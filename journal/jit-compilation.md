@@ -42,7 +42,7 @@ above, worker CPU is 6.21 to 6.28 and the makespan 43.6 to 45.8 s in four runs.
 | No uncommon traps (`PerMethodTrapLimit=0`, `PerBytecodeTrapLimit=0`) | 6.02, 6.16, 6.18 | 45.8, 46.8, 44.3 s | Less recompilation, but no better makespan |
 
 Compiling (0.6), C1 code (0.7) and the interpreter (0.2) are still a quarter of worker CPU in this
-configuration. An ahead-of-time cache with method profiles was not tried.
+configuration. [aot-cache.md](aot-cache.md) continues from here.
 
 On 256 MB workers with 96 slots, that workload still aborted two compilations in two workers:
 `IoThreadGroup.runSteps` and `Combiner.add`. Both run per batch or less often, and stay in C1.
@@ -75,3 +75,28 @@ whose other 16 were busy. That inflates the old figures: the first row took 20.8
 
 With 4 cores the lower thresholds won two of three pairs. They need a quiet machine and a check of the
 resident size with a full pool before they become the default.
+
+## Aborted compilations
+
+`CompileCommand=MemStat` on 256 MB workers, with lower C2 thresholds so that per-batch code compiles as in a long
+run, showed one cause: C2 inlines slow paths (a grant, a page allocation, a flush) with their whole call trees.
+`GroupCache.fillEntries`, `Combiner.add`, `DictionaryEncoder.findOrInsert` and `Buffer.ensureCapacity` passed the
+24 MB limit. The flags that bound a compilation's size exist only in debug builds of the JVM, so
+`WorkerCompilerOptions` lists the roots of those trees as `dontinline`. With a first list, and thresholds lower still,
+only `ExternalSorter.transferBlock` aborted and the next largest took 18 MB; its callees are now listed too.
+`CompilerMemoryTest` runs with a hundredth of the thresholds.
+
+## Garbage collection
+
+A pause idles every core of its worker. Nightly at scale 0.5, one worker with 8 cores, one run each:
+
+| Collector, young generation | Pauses | Total, ms | Longest, ms |
+|---|---|---|---|
+| Serial, 32 MB | 150 | 712 | 47 |
+| The same, tenuring threshold 1 | 152 | 715 | 51 |
+| Parallel, 32 MB | 162 | 561 | 37 |
+| Serial, 128 MB, tenuring threshold 1 | 40 | 326 | 63 |
+| Parallel, 128 MB, tenuring threshold 1 | 33 | 210 | 39 |
+
+Workers with 8 cores and 8 GB or more use the parallel collector and 8 MB per core. That is at most 1.6% of the makespan
+at 8 cores, which is less than the noise.

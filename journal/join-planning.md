@@ -67,6 +67,12 @@ Best of two runs on an 8-core virtual machine, before and after, on commits that
 | | TPC-H 21 | 1.94 s | 2.31 s | 1.78 s |
 | An exact average splits into a sum and a count, so it is aggregated below a rollup | TPC-DS 22 | 0.96 s | under 0.32 s | 0.24 s |
 
+## Larger broadcasts
+
+`crash_archive` shuffled 1.2 GB of wide rows to meet a build input of 40 MB. The limit is now 64 MB if the avoided shuffle
+is 16 times as large, and a wrong estimate may cost twice the probe input instead of once. The price is that a 256 MB
+worker cannot share such a table among its tasks. throughput.md has the gain.
+
 ## Open
 
 A planned broadcast never turns into a shuffle at run time. `HAVING` has a fixed selectivity, so

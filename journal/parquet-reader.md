@@ -53,3 +53,23 @@ The expected gain was 4% of CPU; it was about 1%, with no gain in makespan. The 
 - **Reads try `preadv2(RWF_NOWAIT)`** before they give up the core. Its gain was not measured by itself.
 - **INT96 wraps around like Spark's writer.** `int96_from_spark.parquet` of the Parquet project has the year 290000, according to its description. Willow reads that; DuckDB 1.5.1 reads 226414 BC.
 - **A bug that only real files showed:** Spark's `lz4` puts several blocks in one Hadoop frame when a page is large. The first decoder assumed one block per frame.
+
+## The page cache at its best
+
+One worker sees every split, so it bounds what placement by affinity could give. Commit 2170f68 applied to d61f774;
+8-core VM, scale 0.5, one worker with 8 cores and 16 GB, an 8 GB cache, alternating runs:
+
+| | Makespan, s | Worker CPU, s | libzstd, s | Kernel, s | Resident, GB |
+|---|---|---|---|---|---|
+| Nightly | 39.2, 31.4, 31.2 | 247, 210, 207 | 47, 43, 43 | 24, 15, 15 | 2.3 to 2.8 |
+| With the cache | 40.9, 39.6, 36.8 | 217, 209, 197 | 16, 16, 14 | 37, 37, 34 | 6.7 to 7.0 |
+| Telemetry | 9.8 | 61 | 12 | 5 | 1.9 |
+| With the cache | 12.8 | 68 | 7 | 13 | 3.2 |
+
+It removes two thirds of libzstd's time, but touching 4 GB for the first time costs this machine most of that. The
+makespans also include stalls on pool growth that were fixed later (see throughput.md), so the CPU column is the
+fair one: 0 to 12% less on nightly, 10% more on telemetry. A night's input is normally far larger than memory, so the
+cache stays out.
+
+Three builds of libzstd (aircompressor's, zstd-jni 1.6.0's and conda-forge's) decompress the events file within 4% of
+each other, at 1.1 ns per byte.

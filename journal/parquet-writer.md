@@ -30,3 +30,9 @@ That share is small because integers are always delta-encoded, which leaves zstd
 ## Cache misses in the dictionary
 
 The cluster profile put most of the writer's own time into dictionary lookups. A table with one level less and a prefetch pass **showed no gain in the microbenchmark** (`url` 176 to 204 ns, before 181 to 210) and was dropped. The microbenchmark's strings come straight from a decompressed page; in a real job they are scattered by a sort. A second attempt added a pass that touches the input strings first, and kept buffers between row groups. In alternating nightly runs, the writer's share of worker CPU without zstd fell from 7.7, 7.5 and 7.9% to 5.8, 6.0 and 6.1%. The three changes were measured only together.
+
+## One blocking call per row group
+
+A task gave up its core for every 256 KB that it wrote, and then queued for another while it held its sort buffer.
+With ample memory a row group now goes through a buffer of up to 8 MB. The guess was that these waits explained the
+idle cores of a 16-core worker. They did not (see throughput.md), and the gain was not measured by itself.

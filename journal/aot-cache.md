@@ -1,0 +1,57 @@
+# JIT warm-up: an ahead-of-time cache of profiles
+
+## Problem
+
+On 4 workers x 4 cores, the telemetry workload took 17.9 s and 237 CPU s cold, and 9.9 s and 136 CPU s the second
+time. In the cold profile, C1 code had 53 s, the compilers 24 s, the interpreter 11 s and first touches of memory 28 s.
+
+The compilation log showed each kernel spending 0.2 to 0.8 s in profiling code, on all cores of a worker at once.
+That code counts every call, inlined or not, and all kernels share the counters of the memory accessors.
+
+## Method
+
+8-core VMs, 2 workers x 4 cores, telemetry at scale 0.5, cold, alternating runs. The hosts' speed drifted by 50%
+within minutes, so the figure is the workers' user CPU divided by their time in libzstd, which is not compiled
+by the JIT. It repeats within about 0.3. C2 code and native code alone come to 4.0.
+
+## Options
+
+| Option | Cost | Kept |
+|---|---|---|
+| None | 6.99, 7.04 | |
+| Accessors inlined into the kernels' bytecode at build time, so that no counter is shared | 6.22, 6.67 | No |
+| **JDK 25's ahead-of-time cache, trained on generic queries** | 5.94, 5.84 | Yes |
+| The cache, and no uncommon traps | 5.76, 6.09 | No |
+| The same, and inlined bytecode | 5.84, 5.97 | No |
+| The cache, no uncommon traps, and C2 thresholds about a seventh as high | 6.47, 6.92 | No |
+
+The cache holds linked classes and method profiles, but no machine code and no data. A trained method goes from
+lightly instrumented C1 code straight to C2. Bytecode inlining attacks the same cost and adds nothing to it; that
+prototype was a throwaway script and was never committed. Coordinators get a cache too, which took their CPU from
+6.3 and 6.8 s to 5.0 and 5.7.
+
+Running queries, or initializing every class, when a worker starts would move the compilers' work out of the first
+job. That was not built, because it only moves the cost out of a benchmark's timed part.
+
+## What did not help on top of the cache
+
+| Change | Cost | Unchanged, in the same series |
+|---|---|---|
+| `SkipTier2IfPossible` | 6.82, 6.53 | 5.88, 6.04 |
+| A second C2 thread | 5.77, 5.99 | The same |
+| Less unrolling and inlining in C2: 2 s less compiling, 4 s more running | 5.79, 5.95 | The same |
+| `Tier0ProfileDelayFactor=1` | 5.28 to 6.01 | 5.39 to 5.92 |
+| That and `Tier2ProfileDelayFactor=2000` | 5.43 to 5.71 | The same |
+| Huge pages for the heap and code | 5.55 to 5.77 | The same |
+| `-C1ProfileInlinedCalls` | 4.99 to 6.06 | The same |
+| `ProfileMaturityPercentage=0` | 8.01 | 5.83 |
+
+**Wrong guess: training with lower thresholds covers more kernels.** It gave 9.4 to 9.6, with C2 code 2.5 times slower.
+C2 judges a profile by the thresholds of the process that uses it, ignores one that is too short, and then calls the
+accessors instead of inlining them. So training must use thresholds at least as high as any worker's. Forcing the
+accessors inline applies to C1 too, whose code then took 19 s of a nightly run instead of 15.
+
+## Cost
+
+Training takes about 30 s, once per build and JDK, and writes 90 MB. A worker maps 34 MB of it, so workers below
+1 GB run without. Willow writes no dictionary-encoded or PLAIN integers, so those decoders are not trained.

@@ -4,6 +4,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import threading
 import time
 from collections.abc import Callable, Iterator
@@ -23,6 +24,8 @@ TARGETS = ["worker", "worker", "leader", "coordinator"]
 DISK_FAULTS = ("erased-disk", "old-disk", "flip-stored", "flip-log", "drain")
 WORKER_FAULTS = ("flip-stored", "flip-spilled", "drain")
 RESTARTING_FAULTS = ("kill", "kill-many", "restart", "erased-disk", "old-disk", "flip-log", "drain")
+LARGE_QUERY = "SELECT id, repeat('x', 1000) FROM range(100000)"  # Far larger than the socket buffers.
+FROZEN_RESULT_TIMEOUT_SECONDS = 60
 FLIPPED_BLOCK_COUNT = 20
 REPAIR_CONFIRMATION_COUNT = 10
 
@@ -95,6 +98,7 @@ class FaultInjector:
                 self.actions[kind] = partial(self.partition_node, deployment.network)
         self.default_kinds = list(self.actions)
         self.actions["drain"] = self.drain_worker
+        self.actions["freeze-result"] = self.freeze_during_result
 
     def inject_faults(
         self, fault_count: int, interval_seconds: float, kinds: list[str] | None, min_seconds: float = 0
@@ -108,7 +112,7 @@ class FaultInjector:
                 self.generator.shuffle(remaining_kinds)
             time.sleep(interval_seconds)
             kind = remaining_kinds.pop()
-            if kind in DISK_FAULTS:
+            if kind in (*DISK_FAULTS, "freeze-result"):
                 self.wait_for_repair()
             if self.history.list_events("error") and not min_seconds:
                 break
@@ -126,6 +130,8 @@ class FaultInjector:
         if role == "leader":
             leader_id = self.client.find_leader_id()
             node = next((candidate for candidate in candidates if candidate.id == leader_id), node)
+        if kind == "freeze-result":
+            node = self.deployment.list_coordinators()[0]  # The command line tries this one first.
         seconds = self.generator.choice(DURATIONS) * interval_seconds
         return Fault(kind, node, seconds, random.Random(self.generator.random()))
 
@@ -163,6 +169,18 @@ class FaultInjector:
     def freeze_node(self, fault: Fault) -> None:
         with freeze_process(fault.node):
             time.sleep(fault.seconds)
+
+    def freeze_during_result(self, fault: Fault) -> None:
+        """The coordinator stays frozen until its client has exited, which must be with an error."""
+        cluster = self.deployment.cluster
+        command = [str(cluster.launcher), "sql", f"--cluster={cluster.directory}", "--format=csv", LARGE_QUERY]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
+            assert process.stdout is not None
+            process.stdout.read(1)
+            with freeze_process(fault.node):
+                _, error = process.communicate(timeout=FROZEN_RESULT_TIMEOUT_SECONDS)
+        if process.returncode == 0 or b"stopped responding" not in error:
+            raise RuntimeError(f"the client of a frozen coordinator exited {process.returncode}: {error!r}")
 
     def erase_disk(self, fault: Fault) -> None:
         fault.node.kill_process()

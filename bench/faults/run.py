@@ -13,6 +13,7 @@ from pathlib import Path
 
 from faults.cancellation import check_cancellations, run_canceller
 from faults.deployment import LAUNCHER, Deployment
+from faults.downloads import Downloader, check_downloads
 from faults.history import History, wait_until
 from faults.injector import TARGETS, FaultInjector
 from faults.ledger import WRITER_COUNT, Ledger, check_ledger
@@ -22,6 +23,7 @@ from faults.ports import PortChecker
 from faults.resource_trend import check_growth
 from faults.resources import check_resources, count_checksum_failures, sample_resources, wait_for_exact_storage
 from faults.rest_client import RestClient
+from faults.scripts import check_scripts, run_scripts
 from faults.small_queries import run_small_queries
 from willow_cluster import ClusterClient, ClusterSettings
 
@@ -44,7 +46,9 @@ def parse_arguments() -> argparse.Namespace:
         help="inject faults for this long, never restart half the nodes, and fail if their resource use grows",
     )
     parser.add_argument("--interval", type=float, default=10, help="seconds between faults")
-    parser.add_argument("--kinds", nargs="+", help="the kinds of fault to draw; by default all except drain")
+    parser.add_argument(
+        "--kinds", nargs="+", help="the kinds of fault to draw; by default all except drain and freeze-result"
+    )
     parser.add_argument("--targets", nargs="+", choices=sorted(set(TARGETS)), default=TARGETS)
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--worker-memory-mib", type=int, default=256)
@@ -72,10 +76,12 @@ def run_clients(
     nightly.record_outputs(undisturbed_round)
     ledger = Ledger(client, history, stop_event)
     ledger.create_table()
+    downloader = Downloader(cluster, client, arguments.out / "exports" if arguments.cluster is None else None)
 
     actions: list[Callable[[], None]] = [ledger.run_reader] * READER_COUNT
     actions += [partial(nightly.run_rounds, stop_event)] * arguments.concurrent_rounds
     actions.append(partial(run_canceller, client, stop_event, random.Random(arguments.seed)))
+    actions += [partial(run_scripts, client, stop_event), partial(downloader.run_downloads, stop_event)]
     if arguments.soak_minutes:
         actions += [partial(run_small_queries, client, stop_event)] * SOAK_QUERY_CLIENT_COUNT
     for writer in range(WRITER_COUNT):
@@ -118,13 +124,18 @@ def run_on_local_cluster(arguments: argparse.Namespace, settings: ClusterSetting
         history.record_event("checksum-failures", counts=count_checksum_failures(deployment))
 
 
+def wait_for_external_faults(history: History, stop_file: Path) -> None:
+    history.record_event("fault", kind="external", node="any")
+    wait_until(stop_file.exists, "the stop file", float("inf"))
+
+
 def summarize_history(history: History) -> dict[str, object]:
     reports = [event["report"] for event in history.list_events("report")]
     return {
         "faults": Counter(fault["kind"] for fault in history.list_events("fault")),
         **{
             f"{name}_count": len(history.list_events(name))
-            for name in ("write", "read", "output", "cancellation", "port")
+            for name in ("write", "read", "output", "cancellation", "script", "result", "export", "port")
         },
         "round_seconds": [round(report["seconds"]) for report in reports],
         **{name: sum(report[name] for report in reports) for name in ("spilled_bytes", "task_retry_count")},
@@ -145,7 +156,7 @@ def main() -> None:
     else:
         cluster = ClusterClient(LAUNCHER, arguments.cluster)
         client = RestClient(arguments.cluster, history)
-        wait_for_stop = partial(wait_until, (arguments.out / "stop").exists, "the stop file", float("inf"))
+        wait_for_stop = partial(wait_for_external_faults, history, arguments.out / "stop")
         history.run_recording_errors(partial(run_clients, arguments, cluster, client, wait_for_stop))
     violations = [event["message"] for event in history.list_events("error")]
     if arguments.soak_minutes and not violations:
@@ -155,6 +166,8 @@ def main() -> None:
         *check_rounds(history),
         *check_ledger(history),
         *check_cancellations(history),
+        *check_scripts(history),
+        *check_downloads(history),
     ]
     print(json.dumps({"seed": arguments.seed, "violation_count": len(violations), **summarize_history(history)}))
     if violations:

@@ -1,0 +1,91 @@
+"""Query results and exports through the command line: each is complete, or fails and says so."""
+
+import shutil
+import threading
+import time
+import zlib
+from collections import deque
+from collections.abc import Iterator
+from itertools import count
+from pathlib import Path
+
+from faults.history import Event, History
+from faults.rest_client import RestClient
+from willow_cluster import ClusterClient
+
+SAMPLE_QUERY = "SELECT event_id, md5(CAST(event_id AS STRING)) AS hash FROM events WHERE event_id % 20 = 0"
+COMMAND_TIMEOUT_SECONDS = 300
+# A frozen coordinator may resume an export that another has completed, so directories are checked again later.
+RETAINED_EXPORT_COUNT = 15
+
+
+class Downloader:
+    """The first result and the first export are undisturbed."""
+
+    def __init__(self, cluster: ClusterClient, client: RestClient, export_directory: Path | None) -> None:
+        self.cluster = cluster
+        self.history = client.history
+        self.export_directory = export_directory
+        self.export_indexes = count()
+        self.completed_exports: deque[Path] = deque()
+        client.execute_sql(f"CREATE TABLE sample AS {SAMPLE_QUERY}")
+        self.download_once()
+
+    def run_downloads(self, stop_event: threading.Event) -> None:
+        while not stop_event.wait(1):
+            self.download_once()
+            self.recheck_exports(RETAINED_EXPORT_COUNT)
+        self.recheck_exports(0)
+
+    def download_once(self) -> None:
+        output, outcome = self.run_command("sql", "--format", "csv", f"{SAMPLE_QUERY} ORDER BY hash")
+        self.history.record_event("result", **outcome, content=[len(output), zlib.crc32(output.encode())])
+        if self.export_directory is not None:
+            directory = self.export_directory / f"sample-{next(self.export_indexes)}"
+            _, outcome = self.run_command("table", "export", "sample", directory)
+            self.history.record_event("export", **outcome, directory=directory.name, content=digest_files(directory))
+            if outcome["exit_code"] == 0:
+                self.completed_exports.append(directory)
+
+    def run_command(self, *arguments: object) -> tuple[str, Event]:
+        start_time = time.time()
+        result = self.cluster.run_command(*arguments, check=False, timeout_seconds=COMMAND_TIMEOUT_SECONDS)
+        return result.stdout, {"start_time": start_time, "exit_code": result.returncode, "error": result.stderr[-400:]}
+
+    def recheck_exports(self, retained_count: int) -> None:
+        while len(self.completed_exports) > retained_count:
+            directory = self.completed_exports.popleft()
+            self.history.record_event("export", exit_code=0, directory=directory.name, content=digest_files(directory))
+            shutil.rmtree(directory)
+
+
+def digest_files(directory: Path) -> dict[str, int]:
+    return {path.name: zlib.crc32(path.read_bytes()) for path in directory.glob("[!._]*")}
+
+
+def list_coordinator_faults(history: History, operation: Event) -> list[str]:
+    """Return the kinds of the faults that affected a coordinator during `operation`."""
+    kinds = []
+    for fault in history.list_events("fault"):
+        has_ended = any(
+            end["node"] == fault["node"] and fault["time"] < end["time"] < operation["start_time"]
+            for end in history.list_events("fault-end")
+        )
+        is_relevant = fault["kind"] == "kill-many" or not fault["node"].startswith("worker")
+        if is_relevant and fault["time"] < operation["time"] and not has_ended:
+            kinds.append(fault["kind"])
+    return kinds
+
+
+def check_downloads(history: History) -> Iterator[str]:
+    for event_type in ("result", "export"):
+        events = history.list_events(event_type)
+        for event in events:
+            is_complete = event["content"] == events[0]["content"]
+            if event["exit_code"] == 0:
+                if not is_complete:
+                    yield f"P2: expected the content {events[0]['content']}: {event}"
+            elif not list_coordinator_faults(history, event):
+                yield f"P4: the command failed although no coordinator did: {event}"
+            elif "part-00000.parquet" in event["content"] and not is_complete:
+                yield f"P2: a partial export has its first file: {event}"

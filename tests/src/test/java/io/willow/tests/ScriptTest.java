@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.JobState;
+import io.willow.api.QueryRequest;
 import io.willow.api.RunReport;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** Files of several statements, as they are given to {@code spark-sql -f}. */
@@ -43,6 +46,34 @@ class ScriptTest {
       assertThat(queryText("SELECT total, day FROM mart.latest")).isEqualTo("[[4, 2026-03-01]]");
     }
     assertThat(queryText("USE mart; SELECT count(dt) FROM staging;")).isEqualTo("[[0]]");
+  }
+
+  @Test
+  void aRepeatedRequestSucceedsAlthoughItDroppedTheInputOfItsQuery() throws IOException {
+    QueryRequest request =
+        new QueryRequest(
+            "repeated-script",
+            """
+            CREATE TABLE checked AS SELECT 1 AS n;
+            SELECT assert_true(n = 1) FROM checked;
+            CREATE TABLE published AS SELECT * FROM checked;
+            DROP TABLE checked;
+            INSERT INTO published VALUES (2)
+            """,
+            Map.of());
+    // The ids of a script's statements must not collide with ordinary numbered ids.
+    cluster
+        .getClient()
+        .executeQuery(
+            new QueryRequest("repeated-script-0", "DROP TABLE IF EXISTS checked", Map.of()))
+        .close();
+
+    cluster.getClient().executeQuery(request).close();
+    cluster.getClient().executeQuery(request).close();
+
+    assertThat(queryText("SELECT n FROM published ORDER BY n")).isEqualTo("[[1], [2]]");
+    assertThatThrownBy(() -> queryText("SELECT * FROM checked; DROP TABLE published"))
+        .hasMessageContaining("checked");
   }
 
   @Test

@@ -99,6 +99,10 @@ final class JobSubmitter {
     }
   }
 
+  boolean isSubmitted(String runId) {
+    return access.call(control -> control.getState().jobs().findRun(runId) != null);
+  }
+
   /** Starts a job that this coordinator drives and whose result it streams; returns its id. */
   long submitQuery(JobSpec job, Map<String, String> parameters) {
     // A query has no effect, so each delivery attempt is a run of its own.

@@ -1,5 +1,6 @@
 package io.willow.coordinator.service;
 
+import io.willow.api.ApiException;
 import io.willow.api.ColumnInfo;
 import io.willow.api.Json;
 import io.willow.api.QueryRequest;
@@ -23,6 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Runs single statements and exports, and streams their results from the workers. */
 final class QueryRunner {
@@ -39,28 +41,49 @@ final class QueryRunner {
 
   /** Runs the statements of a script in order, and returns the result of the last one. */
   QueryResult executeQuery(QueryRequest request) {
-    List<Script.Job> jobs = Script.splitJobs(request.sql());
-    for (int index = 0; index < jobs.size() - 1; index++) {
-      try (QueryResult result =
-          executeStatement(
-              new QueryRequest(
-                  request.id() + "-" + index, jobs.get(index).sql(), request.parameters()))) {
+    List<QueryRequest> statements = splitStatements(request);
+    for (int index = 0; index < statements.size() - 1; index++) {
+      QueryRequest statement = statements.get(index);
+      StatementSummary summary = summarizeStatement(statement);
+      try (QueryResult result = executeStatement(statement, summary)) {
         result.rows().transferTo(OutputStream.nullOutputStream());
       } catch (IOException e) {
         throw new UncheckedIOException(e);
+      } catch (ApiException e) {
+        // A repeated request runs its queries again, on tables that its later statements may have
+        // changed or dropped. A submitted later statement proves that the query once succeeded.
+        if (summary.target() != null
+            || statements.stream()
+                .skip(index + 1L)
+                .noneMatch(later -> submitter.isSubmitted(later.id()))) {
+          throw e;
+        }
       }
     }
-    return executeStatement(
-        new QueryRequest(request.id(), jobs.getLast().sql(), request.parameters()));
+    return executeStatement(statements.getLast(), summarizeStatement(statements.getLast()));
   }
 
-  private QueryResult executeStatement(QueryRequest request) {
-    StatementSummary summary;
+  private static List<QueryRequest> splitStatements(QueryRequest request) {
+    List<Script.Job> jobs = Script.splitJobs(request.sql());
+    return IntStream.range(0, jobs.size())
+        .mapToObj(
+            index ->
+                new QueryRequest(
+                    index == jobs.size() - 1 ? request.id() : request.id() + "#" + index,
+                    jobs.get(index).sql(),
+                    request.parameters()))
+        .toList();
+  }
+
+  private static StatementSummary summarizeStatement(QueryRequest request) {
     try {
-      summary = SqlPlanner.summarizeStatement(request.sql(), request.parameters());
+      return SqlPlanner.summarizeStatement(request.sql(), request.parameters());
     } catch (WillowException e) {
       throw JobSubmitter.toException(e);
     }
+  }
+
+  private QueryResult executeStatement(QueryRequest request, StatementSummary summary) {
     JobSpec job =
         new JobSpec(
             Objects.requireNonNullElse(summary.target(), "query"),

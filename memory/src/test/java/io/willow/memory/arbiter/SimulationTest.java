@@ -44,7 +44,8 @@ class SimulationTest {
                 choices.nextInt(1, 97),
                 choices.nextInt(cores + 1, 2 * cores + 2),
                 choices.nextInt(1, 50) * STEP_NANOS,
-                Damping.DEFAULT));
+                Damping.DEFAULT,
+                choices.nextBoolean() ? 1 : CAPACITY_BYTES / choices.nextInt(1, 12)));
     Random random = simulation.random;
     for (int index = random.nextInt(30); index >= 0; index--) {
       submitRandomTask(simulation);

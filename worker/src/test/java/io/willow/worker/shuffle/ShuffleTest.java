@@ -221,7 +221,7 @@ class ShuffleTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "7, false", "4096, false", "1, true", "13, true"})
+  @CsvSource({"1, false", "7, false", "4096, false", "1, true", "13, true", "2500, true"})
   void routesEachKeyToOnePartition(int partitionCount, boolean stress) throws IOException {
     startNodes(stress);
     long idlePageCount = nodes.getFirst().memory.getStatistics().pages().liveCount();

@@ -46,7 +46,8 @@ empty disk, is unsafe twice over:
 - Ratis preallocates segments, so a write that a power loss tears is a checksum error, not a short file.
   One power loss could make all three coordinators discard their logs. An invalid entry that is followed
   only by zeros is therefore truncated instead. A flipped bit in the last entry looks the same; that is an
-  old disk, which the guard covers.
+  old disk, which the guard covers. So did a flipped bit in the length of any earlier entry, until the check
+  also searched for valid entries behind it.
 - The guard accepted any reports once all peers had answered, even if two of three disks were empty. The
   third may lack acknowledged commits, whose files garbage collection would then delete. A node now keeps
   a marker file from the loss of its log until it has caught up, and marked nodes do not count. An empty

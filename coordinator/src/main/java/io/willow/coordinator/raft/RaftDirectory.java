@@ -19,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Matcher;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -30,8 +29,6 @@ import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.SizeInBytes;
 import org.slf4j.Logger;
@@ -168,11 +165,15 @@ final class RaftDirectory {
               CorruptionPolicy.EXCEPTION,
               null,
               entry -> {
-                validBytes.addAndGet(getFrameBytes(entry.getSerializedSize()));
+                validBytes.addAndGet(SegmentFrames.getFrameBytes(entry.getSerializedSize()));
                 lastValidIndex = Math.max(lastValidIndex, entry.getIndex());
               });
       if (!isOpen && entryCount != Long.parseLong(indexes[2]) - Long.parseLong(indexes[1]) + 1) {
         throw new IOException("the segment ends after " + entryCount + " entries");
+      }
+      // Ratis silently stops at an entry whose length exceeds the file.
+      if (isOpen && SegmentFrames.hasValidEntryAfter(segment.getPath(), validBytes.get())) {
+        throw new IOException("an entry has an invalid length");
       }
     } catch (FileSystemException | CorruptedFileException e) {
       throw e; // Not even the header is readable.
@@ -181,7 +182,7 @@ final class RaftDirectory {
         throw e;
       }
       Path file = segment.getPath();
-      if (!(e instanceof ChecksumException && isLastEntry(file, validBytes.get()))) {
+      if (!(e instanceof ChecksumException && SegmentFrames.isTornEntry(file, validBytes.get()))) {
         // The valid prefix stays, in case every other log is damaged too.
         markLost(file + " is corrupt at offset " + validBytes);
         Files.copy(file, newQuarantinePath());
@@ -191,23 +192,6 @@ final class RaftDirectory {
         channel.truncate(validBytes.get()).force(true);
       }
     }
-  }
-
-  /**
-   * Returns whether only preallocated zeros follow the entry at {@code offset}. One power loss can
-   * tear an unacknowledged write on every coordinator, so that must not count as a lost log.
-   */
-  private static boolean isLastEntry(Path file, int offset) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    int entryBytes =
-        CodedInputStream.newInstance(bytes, offset, bytes.length - offset).readRawVarint32();
-    return IntStream.range(offset + getFrameBytes(entryBytes), bytes.length)
-        .allMatch(index -> bytes[index] == 0);
-  }
-
-  /** An entry is stored as its length, its bytes and a checksum. */
-  private static int getFrameBytes(int entryBytes) {
-    return CodedOutputStream.computeUInt32SizeNoTag(entryBytes) + entryBytes + Integer.BYTES;
   }
 
   private static void verifyVote(Path file) throws IOException {

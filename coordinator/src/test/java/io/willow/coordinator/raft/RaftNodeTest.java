@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,13 +16,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs real Ratis servers on real disks, connected by direct calls. */
 @Timeout(300)
@@ -212,6 +218,26 @@ class RaftNodeTest {
     assertThat(members.values()).allMatch(member -> member.state().values.contains("first"));
   }
 
+  /** The entry then extends into the preallocated space or past the end, as a torn one does. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1 << 20})
+  void corruptLengthOfAnEarlierEntryIsNotATornWrite(int preallocatedBytes) throws Exception {
+    startAllMembers();
+    for (int index = 0; index < 3; index++) {
+      commitValue("value-" + index, 0);
+    }
+    stopMember("a");
+    Path segment = findFiles("a", "log_inprogress_.*").getFirst();
+    byte[] bytes = Files.readAllBytes(segment);
+    bytes[SegmentedRaftLogFormat.getHeaderLength()] |= (byte) 0x80;
+    Files.write(segment, Arrays.copyOf(bytes, bytes.length + preallocatedBytes));
+    startMember("a", "a");
+
+    assertThat(directory).isDirectoryContaining("glob:**/a-corrupt-*");
+    commitValue("last", 0);
+    assertThat(members.get("a").state().values).hasSize(4);
+  }
+
   @Test
   void damagedMajorityWaitsAndKeepsItsValidEntriesWhenForced() throws Exception {
     startAllMembers();
@@ -256,7 +282,7 @@ class RaftNodeTest {
           if (request.kind() == RaftRequest.Kind.INSTALL_SNAPSHOT) {
             lastSnapshotRequest = request;
           }
-          return peer.node().handleRequest(request);
+          return callInterruptibly(peer.node(), request);
         };
     StringSet state = new StringSet();
     RaftNode node =
@@ -271,6 +297,20 @@ class RaftNodeTest {
             state);
     node.start();
     members.put(id, new Member(node, state));
+  }
+
+  /** A member that closes never completes its pending append, which must not block the caller. */
+  private static byte[] callInterruptibly(RaftNode node, RaftRequest request) throws IOException {
+    FutureTask<byte[]> call = new FutureTask<>(() -> node.handleRequest(request));
+    Thread.startVirtualThread(call);
+    try {
+      return call.get();
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
   }
 
   private void stopMember(String id) throws IOException {

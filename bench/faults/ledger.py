@@ -17,6 +17,7 @@ from itertools import accumulate
 from faults.history import Event, History
 from faults.rest_client import RefusedError, RestClient
 
+JOB_HISTORY_LENGTH = 25_000  # No report may expire before this many jobs have finished.
 WRITER_COUNT = 3
 REPLACE_INTERVAL = 4
 BATCH_SOURCE = "FROM events WHERE event_id % 500 = 0"
@@ -60,11 +61,13 @@ class Ledger:
         """A run that has left the job history, even during this call, must be refused as already finished."""
         try:
             self.submit_version(writer, version)
-        except RefusedError:
-            if not self.is_refused_as_expired(writer, version):
+        except RefusedError as error:
+            if "its report has expired" not in str(error) or not self.is_refused_as_expired(writer, version):
                 raise
 
     def is_refused_as_expired(self, writer: int, version: int) -> bool:
+        if max(int(job["id"]) for job in self.client.send_request("jobs")) <= JOB_HISTORY_LENGTH:
+            return False
         try:
             self.submit_version(writer, version)
         except RefusedError as error:

@@ -52,11 +52,12 @@ class NightSimulationTest {
   }
 
   @Test
-  void smallPoolGetsSmallerTasksAndSpills() {
+  void smallPoolGetsSmallerTasksSpillsAndFinishesEveryTask() {
     long largePoolTaskCount = simulateNight(JOB).taskCount();
     poolBytes = 64 * MEGABYTE;
     NightSimulation.Result result = simulateNight(JOB);
-    assertThat(result.taskCount()).isGreaterThan(4 * largePoolTaskCount);
+    assertThat(largePoolTaskCount).isEqualTo(601);
+    assertThat(result.taskCount()).isEqualTo(3_912);
     assertThat(result.spilledBytes()).isGreaterThan(3_800 * MEGABYTE);
   }
 

@@ -50,7 +50,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -349,23 +349,22 @@ class ShuffleTest {
             new WorkerCommand.StartMerge(1, 1, target.outputId(), 3, sourceCount), events::add);
     assertThat(events.take()).isInstanceOf(WorkerEvent.MergeStarted.class);
     PushSender sender = new PushSender(nodes.get(1).shuffle, nodes.get(1).connections);
-    IntConsumer pushMap =
+    IntFunction<WorkerCommand.PushOutputs> commands =
         map ->
-            sender.startPushes(
-                new WorkerCommand.PushOutputs(
-                    1, 1, map, new int[] {map}, new long[1], List.of(target)),
-                events::add);
+            new WorkerCommand.PushOutputs(1, 1, map, new int[] {map}, new long[1], List.of(target));
 
-    IntStream.range(1, sourceCount).forEach(pushMap);
-    pushMap.accept(1);
-    pushMap.accept(sourceCount);
+    for (int map = 1; map < sourceCount; map++) {
+      sender.pushPartitions(commands.apply(map), target);
+    }
+    sender.pushPartitions(commands.apply(1), target);
+    sender.startPushes(commands.apply(sourceCount), events::add);
     assertThat(((WorkerEvent.MergeEnded) events.take()).error()).contains("does not exist");
     TaskInput.Merged input = new TaskInput.Merged(target, 3, 5);
     Supplier<List<List<Object>>> mergedReader =
         () -> readInput(input.toShuffle(), input.getLocations(), () -> {});
     assertThatThrownBy(mergedReader::get).hasCauseInstanceOf(InputLostException.class);
 
-    pushMap.accept(0);
+    sender.startPushes(commands.apply(0), events::add);
     assertThat(events.take()).isEqualTo(new WorkerEvent.MergeEnded(target.outputId(), null));
     assertThat(countRows(mergedReader.get())).isEqualTo(countRows(readPartitions(3, 5)));
     merger.shuffle.pushMerger().removeMerges(target.outputId()::equals);

@@ -25,5 +25,5 @@ Renaming a finished directory would be atomic, but S3 cannot do it, and a local 
 or the only allowed path. Each file is staged instead, and all are published at the end. That leaves a
 window of one rename, or one request, per file. A small S3 object now takes three requests, not one.
 
-Checked by hand on 6 million rows: an export completes when its coordinator is killed, and that of a view
+Checked in single runs on 6 million rows: an export completes when its coordinator is killed, and that of a view
 when all workers are.

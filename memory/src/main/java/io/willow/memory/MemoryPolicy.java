@@ -3,11 +3,18 @@ package io.willow.memory;
 import java.util.Arrays;
 import java.util.Locale;
 
-/** How the arbiter divides the pool among tasks. */
+/**
+ * How the arbiter divides the pool among tasks. Baselines serve only benchmarks; see
+ * journal/packing.md.
+ */
 public enum MemoryPolicy {
   /** Under pressure the youngest tasks pause, so that older tasks finish in memory. The default. */
   ELASTIC,
-  /** Under pressure every task shrinks toward an equal share, and none pauses. */
+  /**
+   * Under pressure every task shrinks toward an equal share, so no task stops making progress. Off
+   * by default because it spills more and took 1.2 to 3.4 times as long; choose it when no task may
+   * be paused. See journal/pressure-policy.md.
+   */
   SHRINK_ALL,
   /** Baseline: admission reserves each task's predicted peak for its whole run. */
   PEAK,

@@ -267,7 +267,8 @@ final class S3FileStore implements FileStore {
       // This request reports some failures in the body of a 200 response.
       XmlElement result = send(location, completion::responseAsXml);
       if (result.name().equals("Error")) {
-        throw new IOException("Cannot complete the upload of " + location + ": " + result);
+        throw new IOException(
+            "Cannot complete the upload of " + location + ": " + result.content("Code"));
       }
       isPublished = true;
     }

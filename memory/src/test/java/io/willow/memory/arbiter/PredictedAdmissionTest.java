@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Steps the scheduler by hand, on four cores with 1,000 bytes. */
+/** Calls the scheduler directly, on four cores with 1,000 bytes. */
 class PredictedAdmissionTest {
   private static final long TASK_NANOS = 100_000_000;
   private static final int SLOT_COUNT = 16;

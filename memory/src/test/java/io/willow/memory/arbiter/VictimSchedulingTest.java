@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** Steps the scheduler by hand, on one core with three scratch regions. */
+/** Calls the scheduler directly, on one core with three scratch regions. */
 class VictimSchedulingTest {
   private static final long CAPACITY_BYTES = 1000;
   private static final long QUANTUM_NANOS = 1_000_000_000;

@@ -14,9 +14,6 @@ final class BitPacker {
   private static final int MINIBLOCK_SIZE = 64;
   private static final int MINIBLOCK_COUNT = DELTA_BLOCK_SIZE / MINIBLOCK_SIZE;
 
-  /** The temporary memory of {@link #encodeDeltas}. */
-  static final int DELTA_WORKSPACE_BYTES = DELTA_BLOCK_SIZE * Long.BYTES;
-
   private BitPacker() {}
 
   static int getBitWidth(long maxValue) {

@@ -111,8 +111,8 @@ public record MemoryConfig(
     private Duration watchdogTimeout = DEFAULT_WATCHDOG_TIMEOUT;
     private long spillBudgetBytes = Long.MAX_VALUE;
 
-    /** By default, handles and indexes of about 64 bytes per page take at most 40% of the heap. */
-    private long maxPageCount = Runtime.getRuntime().maxMemory() / 160;
+    /** By default, handles and indexes of about 64 bytes per page take at most 46% of the heap. */
+    private long maxPageCount = Runtime.getRuntime().maxMemory() / 140;
 
     private long spillBytesPerSecond;
     private @Nullable SpillCodec spillCodec;

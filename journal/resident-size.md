@@ -1,0 +1,87 @@
+# The resident size of workers and coordinators
+
+Figures are from 8-core virtual machines and 256 MB workers unless stated.
+
+## Problem
+
+The pool had a fixed size, the limit minus a measured allowance for the JVM. A 20-minute soak ended with workers
+at 252 MB and coordinators at 809 MB, both rising. The allowance was too small at the JVM's worst moment and
+wasted 20 to 40 MB at all others.
+
+Native memory tracking and class histograms showed what grew:
+
+| Process | Observation | Cause |
+|---|---|---|
+| Worker | 5 to 9 MB live in a 36 MB heap | The old generation fills with garbage before its first collection |
+| Worker | Code 23 to 29 MB, class metadata 28 to 35 MB, mapped JDK files 22 MB | Warm-up; nearly flat after ten minutes |
+| Worker | Bursts of about 20 MB | The compiler's arenas |
+| Coordinator | 18 MB live in a heap of up to 485 MB | G1 expands, and shrinks only after a marking cycle |
+| Coordinator | Live heap +1.4 MB a minute | Footers of deleted files, in a cache of 256 MB; the job history, up to 25,000 jobs |
+
+## A pool that follows the JVM
+
+A thread reads `/proc/self/statm` and gives the pool what the JVM and a slack of 24 MB leave.
+
+- Committed but untouched pool memory hides as much overhead. `mincore` is exact, but we estimated 1% of a core.
+  Pools below 512 MB populate each range when they commit it.
+- The heap starts at 21 MB. When it has expanded, the thread requests a full collection, which takes about 100 ms.
+- Dropping the JVM's own file pages with `madvise` was not built; the hot ones would return at once.
+
+Nightly workload, scale 0.3, a new seed, 2 workers x 4 cores, one build, alternating runs. The former sizes were
+set with `worker.pool.bytes`.
+
+| Pool | Makespan, s | Spilled, GiB | Peak resident size, MB |
+|---|---|---|---|
+| 98 MB, as before | 44.3, 47.3, 46.1 | 7.6 to 8.8 | 217 to 232 |
+| Up to 128 MB | 38.2, 38.2, 39.4 | 4.3 to 4.7 | 232 to 234 |
+| TLS: 62 MB, as before | 53.6, 52.5, 60.3 | 11.1 to 11.4 | 206 to 207 |
+| TLS: up to 116 MB | 46.1, 43.1, 37.2 | 4.9 to 6.0 | 233 |
+
+**Wrong guess: a floor at the guaranteed size.** Minimums must always fit, so the first version never shrank below
+104 MB (92 with TLS). That left it only 8 MB to give with TLS, and the soak peaked at 248 MB. The hot-key workload
+once reached 263 MB, which broke P1. A trace of that build showed the pool at its floor while page handles took the
+overhead to 139 MB: 243 MB, to which one compilation adds up to 24. The floor is needed only while a task pins that
+much. Without it the same workload stayed at 230 MB when the overhead was 147 MB, and peaked at 238 MB.
+
+This is feedback with slack, not a proof. The JVM can still break the limit by allocating more than 24 MB before the
+pool has shrunk, or by exceeding 152 MB while a task pins the whole guarantee.
+
+## What could exhaust the heap
+
+An exhausted heap ends the worker. We tried 21 inputs that were meant to, on 4 cores with 96 slots.
+
+| Input | Before | Change |
+|---|---|---|
+| 9 MB of key-value metadata in a footer | Worker exited: Thrift loads what it skips | Binary values keep a 16 KB prefix |
+| IN list of 100,000 strings | Worker exited | Counted at 200 bytes each; refused at admission |
+| `format_string` that repeats an argument 5,000 times | Worker exited | Writes off heap |
+| 999 regular expressions | 34 MB live; not finished after 40 s | Counted at 32 KB each; refused |
+| Scan, 2,000 calls and write of 1,000 columns | 3.5 MB live per task | Counted at 2 KB per leaf; tasks queue |
+| CSV records of a million characters | 22 MB live | Text scans count 2.5 MB |
+| `[0-7].{30}[a-f]{12}` | 5 MB of DFA states per task | Large repetition counts take a 4 MB lease |
+
+The budgets can all be exhausted together, so the largest heap rose from 36 to 48 MB. That costs nothing until it is
+used. Not budgeted: decoded plans of queued tasks, and DFA states of patterns that spell out their repetitions.
+
+## Page handles
+
+One worker shuffled 14 GB with 19 MB of live heap. With 22 GB it reached the limit on the page count at 23 MB,
+stayed at 235 MB resident, and its tasks were retried as for a full disk. The hot-key workload needs up to 298,000
+pages, so the limit rose from 288,000 to 353,000. Removing it needs page handles off the heap, which is not built.
+
+That workload's live heap once reached 33 MB of an old generation of 39. No histogram caught that moment. The likely
+cause is the spill file's free ranges, at 104 bytes each in two TreeMaps. In chunks of primitives they cost about 35,
+and a histogram every second then saw at most 24 MB.
+
+## Coordinators
+
+A concurrent collection every 30 s keeps the heap near the live size: 230 MB resident after ten minutes, against 460.
+Footers of stored files expire after five idle minutes. The job history is bounded, but took 55 minutes to fill, so the
+soak adds small queries that fill it in its first quarter.
+
+## Soaks that failed
+
+| Run | End |
+|---|---|
+| 1 | After 16 minutes a client repeated the id of a run that had left the history. The harness did not expect the documented refusal |
+| 2 | After 6 minutes a flipped bit made a snapshot's checksum file malformed. The coordinator started without its snapshot and kept its jobs without running them. Fixed in the product |

@@ -6,6 +6,7 @@ import io.willow.coordinator.membership.WorkerSession;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.MergeTarget;
 import io.willow.rpc.control.TaskAssignment;
+import io.willow.rpc.control.TaskInput;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import java.nio.ByteBuffer;
@@ -114,6 +115,9 @@ final class WorkerLinks {
               encodeLayoutId(stage)));
     }
     for (StageExecution producer : stage.producers) {
+      if (!pullsFrom(assignment, producer)) {
+        continue;
+      }
       Integer sentVersion =
           link.locationVersions.put(producer.plan.id(), producer.getOutputVersion());
       if (sentVersion == null || sentVersion != producer.getOutputVersion()) {
@@ -123,6 +127,15 @@ final class WorkerLinks {
       }
     }
     worker.send(new WorkerCommand.StartTasks(jobId, epoch, List.of(assignment)));
+  }
+
+  /** A task that reads a merged output needs no map locations, which may list 1,000 workers. */
+  private static boolean pullsFrom(TaskAssignment assignment, StageExecution producer) {
+    return assignment.inputs().values().stream()
+        .anyMatch(
+            input ->
+                input instanceof TaskInput.Shuffle shuffle
+                    && shuffle.stageId() == producer.plan.id());
   }
 
   void startMerge(WorkerSession worker, MergeTarget target, int sourceCount) {

@@ -50,7 +50,7 @@ def check_tables(cluster: ClusterClient, workload_directory: Path, shard: slice)
     with (
         tempfile.TemporaryDirectory(prefix="check-", dir=workload_directory) as directory,
         open_database(workload_directory, Path(directory) / "spill", "8GB", None) as connection,
-        ThreadPoolExecutor(os.cpu_count()) as executor,
+        ThreadPoolExecutor(3 * len(os.sched_getaffinity(0))) as executor,  # Exports wait for the network.
     ):
         references = load_references(connection, workload_directory, all_jobs)
 

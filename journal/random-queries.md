@@ -51,3 +51,10 @@ A model that wrote neither change reviewed them (model-reviewed). Neither was as
   and the pragma does not leak: `EXPLAIN` on the next connection is optimized again. But nothing bounded
   the number of rechecks, and 5% of the queries could fail in DuckDB and go uncompared. Both together
   are now limited to 0.1%, and a query on which DuckDB's optimizer fails is compared without it.
+
+## A regression that took 50,000 queries to find
+
+The planner compares `CAST(date AS TIMESTAMP)` with a literal as dates if the literal's cast folds, which
+used to mean that it was exact. Folding was then extended to truncate timestamps, for partition pruning,
+and `d >= TIMESTAMP '2026-03-02 12:00:00'` kept that day (seed 1,108,020). The bound must now convert back
+to itself. No release had the bug.

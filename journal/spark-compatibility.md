@@ -9,12 +9,19 @@ mode. They are model-written, not taken from users, and lean toward suspected ga
 | | Queries | Same rows | Other rows | Refused | Spark fails |
 |---|---|---|---|---|---|
 | Release 0.1.0 | 247 | 123 | 14 | 105 | 5 |
-| After the changes, with 81 more queries | 328 | 296 | 8 | 18 | 6 |
+| After the changes, with 83 more queries | 330 | 298 | 8 | 18 | 6 |
 
-The 296 are `spark-jobs.txt`; 11 of them have another column type or name. Of the 8, four follow from
+The 298 are `spark-jobs.txt`; 11 of them have another column type or name. Of the 8, four follow from
 the quoting defaults below. The others, and the refusals, are in docs/sql.md. A further 2,749 generated
 calls of scalar functions with edge values gave 40 differences, such as the last bit of `cos`; they are
 documented or involve invalid input.
+
+Spark's own result files (`sql-tests/results` in its test jar) were run once as an independent check:
+2,294 queries gave the recorded rows, 1,076 were refused and 188 differed. The refusals are mostly interval
+results, the TIME type, XML and rare functions. Up to five differences per file were read. Most came from
+that suite's time zone and settings, from choices that SQL leaves open, or from the comparison of texts.
+Two bugs were fixed (`any_value` over a frame, and an outer column as a subquery's select item), and
+the rest is documented or as rare as a column named `all`.
 
 ## Wrong results
 

@@ -100,3 +100,6 @@ SELECT tier, avg(duration) AS a, count(DISTINCT c.account_id) AS b, sum(click_id
 -- plan: DIVIDE
 SELECT avg(duration) AS a, count(DISTINCT tier) AS b, sum(click_id) AS c
   FROM clicks c JOIN accounts a ON c.account_id = a.account_id WHERE duration + tier < 0;
+-- A bound with a time of day has no equal date.
+SELECT count(*) FILTER (WHERE d >= TIMESTAMP '2026-03-02 12:00:00') AS a, count(*) FILTER (WHERE d = TIMESTAMP '2026-03-02 12:00:00') AS b
+  FROM (SELECT DATE '2026-03-01' + region AS d FROM zones);

@@ -87,8 +87,12 @@ final class SelectBinder {
     ColumnReference column = binder.assignColumn(output.value());
     Map<String, ColumnReference> names =
         namesByColumn.computeIfAbsent(column, _ -> new TreeMap<>(String.CASE_INSENSITIVE_ORDER));
+    // A column of an outer query needs a copy that aggregates and outer joins can treat as their
+    // own.
+    boolean isOuter =
+        binder.environment.outer() != null && !binder.getRelation().columns().contains(column);
     return names.computeIfAbsent(
-        output.name(), _ -> names.isEmpty() ? column : binder.copyColumn(column));
+        output.name(), _ -> names.isEmpty() && !isOuter ? column : binder.copyColumn(column));
   }
 
   /** Returns the select list without the EXCEPT clauses of its stars. */

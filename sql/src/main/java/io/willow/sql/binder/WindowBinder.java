@@ -151,7 +151,8 @@ final class WindowBinder {
   }
 
   private static Function findFunction(String name) {
-    String fullName = name.replaceFirst("^(first|last)$", "$1_value");
+    String fullName =
+        name.equals("any_value") ? "first_value" : name.replaceFirst("^(first|last)$", "$1_value");
     return Arrays.stream(Function.values())
         .filter(candidate -> candidate.name().equalsIgnoreCase(fullName))
         .findFirst()

@@ -187,7 +187,10 @@ public final class ConstantFolder {
             .skip(1)
             .map(bound -> Expressions.createCast(bound, type))
             .toList();
-    return bounds.stream().allMatch(Literal.class::isInstance)
+    boolean isExact =
+        Lists.map(bounds, bound -> Expressions.createCast(bound, cast.type()))
+            .equals(comparison.arguments().subList(1, comparison.arguments().size()));
+    return isExact && bounds.stream().allMatch(Literal.class::isInstance)
         ? new Call(comparison.function(), Lists.concat(List.of(operand), bounds), DataType.BOOLEAN)
         : comparison;
   }

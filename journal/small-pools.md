@@ -50,3 +50,33 @@ Limiting admission alone changed nothing. Presumably starved tasks report small 
 predicted to fit; tasks of older jobs also passed that limit. Lowering the target concurrency itself works,
 because the tasks beyond it also pause under pressure. One idle core in four is far cheaper than thrashing.
 The useful share is a constant that suits scans of about ten columns. Wider scans still spool in a small pool.
+
+The share is now 10 MB of what shared accounts leave, which again gives three tasks. Admission by marginal
+benefit ([packing.md](packing.md)) came in between, and the run now takes 77 to 78 s with 35% idle cores instead
+of 24%. Bypassing that rule below one task per core gave 75.4 s and 28%, so I left it.
+
+## Broadcast tables of half the pool
+
+When the planner began to broadcast up to 64 MB, a 160 MB pool spilled 10 GB instead of 7.5 GB in most runs. A
+38 MB broadcast becomes a table of about twice that. With a weight of one task per core it could not shrink its
+neighbors, was refused, and every task spooled its whole unfiltered input up to three times.
+
+| | 160 MB pool: spilled | 256 MB workers |
+|---|---|---|
+| Before | 8.7 to 11.4 GB | 12.9 GB (118 MB pool) |
+| The target concurrency follows what the table leaves; no second spool without a table | 7.6 GB | 9.0 GB, 46.8 s |
+| That, and four times the weight | 7.6, 7.5 GB | 8.0 GB, 44.6 and 42.3 s |
+
+A table above a third of the pool is still joined by every task alone, without a runtime filter: 2.2 GB for one
+stage at scale 2. A Bloom filter over the spilled build partitions is the next thing to try.
+
+## No measurable gain
+
+160 MB pool, three alternating runs, as worker CPU divided by the CPU in zstd.
+
+| Change | Without | With | |
+|---|---|---|---|
+| Freed 64 KB pages are reused without a tree search | 6.24, 5.97, 5.87 | 6.03, 6.01, 5.94 | Kept: large pools did it already |
+| 128 KB pages | 6.03, 6.01, 5.94 | 6.14, 5.68, 5.99 | Rejected: doubles the minimums |
+| Reducers a quarter smaller | 6.13, 6.25, 5.78 | 6.39, 6.37, 5.95 | Rejected |
+| A third of the share for the aggregation | 6.13, 6.25, 5.78 | 6.04, 6.10, 6.10 | Rejected |

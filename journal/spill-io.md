@@ -76,3 +76,24 @@ Fragmentation leaves a small pool with 50 of 118 MB in huge pages, and loops tha
 slow as in the ample run. I blamed the TLB. An experimental allocator that never returned memory kept every huge
 page, and took 44.8 and 44.1 s against 47.8 and 43.6 s, with the same CPU time relative to zstd's. So I built no
 compaction. The misses come from the row buffer, which grows with the partition count.
+
+## Four times the data, and another wrong guess
+
+Scale 2 on the same two 256 MB workers takes 182 s, about four times as long, and spills 39 GB. A first run read
+89 GB. I blamed indexes that had left the heap and now cost a 64 KB page each, and moved them to 4 KB pages: 88 GB.
+With the input files in the page cache beforehand, the unchanged code read 48 GB. So the rest was input, which
+a capped worker cannot cache, and I dropped the change. That run needs 15 GB of disk with its outputs. An earlier
+one with 13 GB free had not finished after 400 s.
+
+## What remains
+
+At scale 1 with pools of a tenth of the peak, workers use 517 CPU seconds against 415.
+
+| Additional CPU | Seconds |
+|---|---|
+| Spill I/O, copies and checksums for 16 GB | 19 |
+| Thread wakeups and task switches | 19 |
+| Shuffle writer and reader: three times the partitions | 16 |
+| Pool bookkeeping | 8 |
+| Smaller output files | 8 |
+| Compilation, sockets, sorts that spill, and slower kernels in general | 32 |

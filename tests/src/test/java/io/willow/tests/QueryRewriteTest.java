@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares the queries of rewritten-queries.sql with DuckDB, on tables that are large enough for
@@ -82,14 +83,33 @@ class QueryRewriteTest {
 
   @Test
   void outerRangeJoinTellsNegativeZeroFromZero() {
+    CLUSTER.queryRows(
+        "CREATE TABLE zeros AS SELECT id, CAST(IF(id % 2 = 0, '-0.0', '0.0') AS DOUBLE) AS zero"
+            + " FROM range(1000)");
     assertThat(
             CLUSTER.queryRows(
                 """
-                SELECT count(r.id)
-                FROM (SELECT id, CAST(IF(id % 2 = 0, '-0.0', '0.0') AS DOUBLE) AS zero FROM range(1000)) p
-                LEFT JOIN range(1000) r ON p.id BETWEEN r.id AND r.id + 0.5 AND CAST(zero AS STRING) = '-0.0'
+                SELECT count(r.id) FROM zeros p LEFT JOIN zeros r
+                ON p.id BETWEEN r.id AND r.id + 0.5 AND CAST(p.zero AS STRING) = '-0.0'
                 """))
         .containsExactly(List.of("500"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "JOIN c ON a.account_id = click_id OR (email < '01' AND CAST(substr(email, 1, 2) AS INT) ="
+            + " duration)",
+        "LEFT JOIN c ON email < '01' AND CAST(substr(email, 1, 2) AS INT) BETWEEN duration - 5 AND"
+            + " duration"
+      })
+  void derivedJoinKeyIsEvaluatedAfterItsGuard(String join) throws SQLException {
+    String query =
+        "WITH c AS (SELECT * FROM clicks WHERE click_id < 1000) SELECT count(click_id) AS n FROM"
+            + " accounts a "
+            + join;
+    assertThat(CLUSTER.queryRows(query))
+        .isEqualTo(oracle.queryRows(query.replace("CAST", "TRY_CAST")));
   }
 
   @Test

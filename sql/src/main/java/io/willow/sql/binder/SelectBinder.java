@@ -8,11 +8,10 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.SortKey;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -43,21 +42,11 @@ final class SelectBinder {
     applyFilter(select.getHaving());
     List<NamedColumn> outputs = new ArrayList<>();
     Map<ColumnReference, Map<String, ColumnReference>> namesByColumn = new HashMap<>();
-    // As in Spark, windows and random values apply to the generated rows, wherever they are listed.
-    Map<SqlNode, List<NamedColumn>> generatedColumns = new HashMap<>();
-    for (SqlNode item : listItems(select)) {
-      binder
-          .environment
-          .locateErrors(item, () -> bindGenerator(item))
-          .ifPresent(generated -> generatedColumns.put(item, generated.columns()));
-    }
-    for (SqlNode item : listItems(select)) {
-      for (NamedColumn output :
-          Objects.requireNonNullElseGet(
-              generatedColumns.get(item),
-              () -> binder.environment.locateErrors(item, () -> bindItem(item, outputs.size())))) {
-        outputs.add(new NamedColumn("", output.name(), assignOutput(output, namesByColumn)));
-      }
+    for (NamedColumn item : bindItems()) {
+      String name = item.name().isEmpty() ? "_c" + outputs.size() : item.name();
+      outputs.add(
+          new NamedColumn(
+              "", name, assignOutput(new NamedColumn("", name, item.value()), namesByColumn)));
     }
     applyFilter(select.getQualify());
     binder.enterOrderBy();
@@ -100,43 +89,61 @@ final class SelectBinder {
     return Lists.filter(select.getSelectList(), item -> !Operators.isMarker(item, "$except"));
   }
 
-  private List<NamedColumn> bindItem(SqlNode item, int index) {
+  /**
+   * As in Spark, windows and random values apply to a generator's output wherever they are listed,
+   * but to its input if the query aggregates.
+   */
+  private List<NamedColumn> bindItems() {
+    List<SqlNode> items = listItems(select);
+    List<SqlNode> bindingOrder = new ArrayList<>(items);
+    bindingOrder.sort(Comparator.comparing(item -> isGenerator(item) == (binder.grouping != null)));
+    Map<SqlNode, List<NamedColumn>> columns = new HashMap<>();
+    for (SqlNode item : bindingOrder) {
+      columns.put(item, binder.environment.locateErrors(item, () -> bindItem(item)));
+    }
+    return items.stream().map(columns::get).flatMap(List::stream).toList();
+  }
+
+  private List<NamedColumn> bindItem(SqlNode item) {
     SqlNode value = SqlUtil.stripAs(item);
     if (value instanceof SqlIdentifier identifier && identifier.isStar()) {
       return Lists.map(
           binder.scope.expandStar(identifier, select),
           column -> new NamedColumn("", column.name(), binder.applyGrouping(column.value())));
     }
-    return List.of(new NamedColumn("", deriveName(item, index), binder.bindExpression(value)));
-  }
-
-  /** Returns nothing if {@code item} is not a generator. */
-  private Optional<BoundQuery> bindGenerator(SqlNode item) {
-    SqlNode value = SqlUtil.stripAs(item);
-    List<SqlNode> parts = Operators.listRowFields(value);
-    List<String> names =
-        item.getKind() == SqlKind.AS ? List.of(deriveName(item, /* index= */ 0)) : List.of();
-    if (parts.size() == 2 && Operators.isMarker(parts.getLast(), "$as")) {
+    if (!isGenerator(item)) {
+      return List.of(new NamedColumn("", deriveName(item), binder.bindExpression(value)));
+    }
+    List<String> names = item.getKind() == SqlKind.AS ? List.of(deriveName(item)) : List.of();
+    if (!Generators.isGenerator(value)) {
+      List<SqlNode> parts = Operators.listRowFields(value);
       value = parts.getFirst();
       names = Lists.map(((SqlCall) parts.getLast()).getOperandList(), SqlNode::toString);
     }
-    return Generators.isGenerator(value)
-        ? Optional.of(Generators.bindGenerator((SqlCall) value, binder).applyAlias("", names))
-        : Optional.empty();
+    return Generators.bindGenerator((SqlCall) value, binder).applyAlias("", names).columns();
   }
 
-  private static String deriveName(SqlNode item, int index) {
+  /** A generator with a list of aliases is parsed as a row of the call and a marker. */
+  private static boolean isGenerator(SqlNode item) {
+    SqlNode value = SqlUtil.stripAs(item);
+    List<SqlNode> parts = Operators.listRowFields(value);
+    boolean hasAliasList = parts.size() == 2 && Operators.isMarker(parts.getLast(), "$as");
+    return Generators.isGenerator(hasAliasList ? parts.getFirst() : value);
+  }
+
+  /** Returns an empty string for an item without a name. */
+  private static String deriveName(SqlNode item) {
     return switch (item) {
       case SqlIdentifier identifier -> identifier.names.getLast();
       case SqlCall call when call.getKind() == SqlKind.AS || call.getKind() == SqlKind.DOT ->
-          deriveName(call.operand(1), index);
+          deriveName(call.operand(1));
       case SqlCall call
           when call.operandCount() > 0
               && (FunctionCalls.getName(call)
                       .matches("(try_)?cast|date|timestamp|string|(big)?int|double")
                   || Operators.isMarker(call.getOperandList().getLast(), "$cast")) ->
-          deriveName(call.operand(0), index);
-      default -> "_c" + index;
+          deriveName(call.operand(0));
+      default -> "";
     };
   }
 

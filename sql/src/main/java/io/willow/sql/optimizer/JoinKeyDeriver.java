@@ -81,11 +81,8 @@ record JoinKeyDeriver(ColumnAllocator allocator, Estimator estimator) {
     List<Relation> branches = new ArrayList<>();
     for (Expression alternative : alternatives) {
       branches.add(
-          new Join(
-              JoinType.INNER,
-              join.left(),
-              join.right(),
-              Lists.concat(splitConjuncts(alternative), residuals)));
+          createFilteredJoin(
+              join.left(), join.right(), Lists.concat(splitConjuncts(alternative), residuals)));
       residuals.add(
           createCall(ScalarFunction.NOT, createCall(ScalarFunction.IS_TRUE, alternative)));
     }
@@ -112,8 +109,7 @@ record JoinKeyDeriver(ColumnAllocator allocator, Estimator estimator) {
             Project.create(join.left(), List.of(), assignments), List.copyOf(assignments.keySet()));
     Relation matches =
         rewriteInnerJoin(
-            new Join(
-                JoinType.INNER,
+            createFilteredJoin(
                 values,
                 join.right(),
                 Lists.map(join.conjuncts(), conjunct -> substitute(conjunct, copies))));
@@ -121,6 +117,20 @@ record JoinKeyDeriver(ColumnAllocator allocator, Estimator estimator) {
         ? null
         : new Join(
             join.type(), join.left(), matches, Equality.equateCopies(assignments), join.mark());
+  }
+
+  /** A conjunct of one input precedes the keys, because it may guard a key against an error. */
+  private static Join createFilteredJoin(
+      Relation left, Relation right, List<Expression> conjuncts) {
+    List<Expression> remaining = new ArrayList<>(conjuncts);
+    List<Relation> inputs = new ArrayList<>();
+    for (Relation input : List.of(left, right)) {
+      List<Expression> filters =
+          Lists.filter(remaining, conjunct -> Expressions.readsOnly(conjunct, input.columns()));
+      remaining.removeAll(filters);
+      inputs.add(Relation.Filter.create(input, filters));
+    }
+    return new Join(JoinType.INNER, inputs.getFirst(), inputs.getLast(), remaining);
   }
 
   /** Grouping merges -0.0 with 0.0, which a cast to a string or {@code atan2} tells apart. */

@@ -11,6 +11,7 @@ import io.willow.cli.launcher.ByteSizes;
 import io.willow.cli.launcher.HostLauncher;
 import io.willow.client.ClusterAddress;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,8 +41,11 @@ final class ClusterStatusCommand implements Callable<Integer> {
       System.err.println("error: " + error.getMessage());
       exitCode = 1;
     }
-    ClusterStatus status =
-        ClusterAddress.isUrl(cluster.getLocation()) ? reported : mergeLocalNodes(reported);
+    // A client's copy of the directory has no settings, and their defaults would add two workers.
+    boolean hasLocalNodes =
+        !ClusterAddress.isUrl(cluster.getLocation())
+            && Files.exists(cluster.getDirectory().getSettingsFile());
+    ClusterStatus status = hasLocalNodes ? mergeLocalNodes(reported) : reported;
     JsonObject json = Json.GSON.toJsonTree(status).getAsJsonObject();
     for (JsonElement element : json.getAsJsonArray("nodes")) {
       JsonObject node = element.getAsJsonObject();

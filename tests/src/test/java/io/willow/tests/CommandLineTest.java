@@ -21,6 +21,17 @@ class CommandLineTest {
   private final TestCluster cluster = TestCluster.getShared();
 
   @Test
+  void statusAddsNoLocalWorkersToAClientsDirectory(@TempDir Path directory) throws Exception {
+    for (String name : List.of("token", "coordinators", "coordinator-urls")) {
+      Files.copy(cluster.getDirectory().resolve(name), directory.resolve(name));
+    }
+
+    assertThat(cluster.runCommand("cluster", "status", "--cluster=" + directory))
+        .contains("worker-1")
+        .doesNotContain("down");
+  }
+
+  @Test
   void failedJobsCommitNothingAndSkipOnlyTheirDependents(@TempDir Path directory) throws Exception {
     try (DuckDbOracle oracle = new DuckDbOracle(cluster)) {
       oracle.createTable("cli_numbers", "SELECT range AS n FROM range(100000)");

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class HostLauncher {
   private static final Duration READY_TIMEOUT = Duration.ofMinutes(5);
 
+  private static final int MIN_STARVING_WORKERS = 32;
+
   private final ClusterDirectory directory;
   private final HostSettings settings;
   private final List<CoordinatorAddress> coordinators;
@@ -223,7 +225,8 @@ public final class HostLauncher {
         CoordinatorJvmOptions.getFlags(
             settings.coordinatorHeapBytes(),
             settings.aotCacheMode().listFlags(NodeProgram.COORDINATOR));
-    getProcess(address.id()).start(NodeProgram.COORDINATOR, flags, configuration, 0);
+    getProcess(address.id())
+        .start(NodeProgram.COORDINATOR, flags, configuration, 0, /* hasLowPriority= */ false);
   }
 
   private void startWorker(String id, int port) throws IOException, InterruptedException {
@@ -248,7 +251,15 @@ public final class HostLauncher {
         ClusterDirectory.isMemoryBacked(directory.getDataDirectory(id))
             ? 0
             : settings.workerMemoryBytes();
-    getProcess(id).start(NodeProgram.WORKER, flags, configuration, cgroupLimitBytes);
+    getProcess(id)
+        .start(NodeProgram.WORKER, flags, configuration, cgroupLimitBytes, mayStarveCoordinator());
+  }
+
+  /** With an equal share among hundreds of workers, a coordinator keeps missing Raft's timeouts. */
+  private boolean mayStarveCoordinator() {
+    return settings.workerCount()
+            >= Math.max(MIN_STARVING_WORKERS, 2 * Runtime.getRuntime().availableProcessors())
+        && coordinators.stream().anyMatch(address -> address.host().equals(settings.host()));
   }
 
   private Properties createConfiguration(String id, int rpcPort) throws IOException {

@@ -34,6 +34,21 @@ public record NodeProcess(Path directory) {
           "-XX:AsyncLogBufferSize=100k",
           "-Xlog:gc:file=heap.log:utctime:filecount=1,filesize=1m",
           "-Duser.timezone=UTC");
+
+  /**
+   * With autogroups, Linux divides CPU time by session first. It lets unprivileged users change one
+   * session's priority per 100 ms, hence the retries.
+   */
+  private static final String LOW_PRIORITY_SCRIPT =
+      """
+      for attempt in $(seq 120); do
+        [ -w /proc/self/autogroup ] || break
+        echo 15 2>/dev/null >/proc/self/autogroup && break
+        sleep 0.5
+      done
+      exec nice -n 15 "$@"
+      """;
+
   private static final String LOGGING_CONFIGURATION =
       """
       handlers=java.util.logging.FileHandler
@@ -56,7 +71,11 @@ public record NodeProcess(Path directory) {
 
   /** Starts {@code program}. A positive {@code memoryLimitBytes} asks for a cgroup. */
   public void start(
-      NodeProgram program, List<String> jvmFlags, Properties configuration, long memoryLimitBytes)
+      NodeProgram program,
+      List<String> jvmFlags,
+      Properties configuration,
+      long memoryLimitBytes,
+      boolean hasLowPriority)
       throws IOException, InterruptedException {
     awaitStop();
     Files.createDirectories(getTemporaryDirectory());
@@ -74,6 +93,9 @@ public record NodeProcess(Path directory) {
       command.addAll(
           List.of(
               "sh", "-c", "echo $$ > \"$0/cgroup.procs\" && exec \"$@\"", cgroup.get().toString()));
+    }
+    if (hasLowPriority) {
+      command.addAll(List.of("sh", "-c", LOW_PRIORITY_SCRIPT, "sh"));
     }
     command.add(findJdkTool("java"));
     command.addAll(COMMON_FLAGS);

@@ -90,7 +90,7 @@ class QueryRewriteTest {
             CLUSTER.queryRows(
                 """
                 SELECT count(r.id) FROM zeros p LEFT JOIN zeros r
-                ON p.id BETWEEN r.id AND r.id + 0.5 AND CAST(p.zero AS STRING) = '-0.0'
+                ON p.id BETWEEN r.id AND r.id AND CAST(p.zero AS STRING) = '-0.0'
                 """))
         .containsExactly(List.of("500"));
   }

@@ -1,23 +1,20 @@
 package io.willow.exec.hash;
 
+import io.willow.exec.ForwardingTaskContext;
 import io.willow.memory.Reservation;
-import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 
 /** A task that revokes all its reservations at the safe points that a test chooses by number. */
-public final class RevokingTask implements TaskContext {
-  private final TaskContext task;
+public final class RevokingTask extends ForwardingTaskContext {
   private final IntPredicate revokesAt;
   private final List<Reservation> reservations = new ArrayList<>();
   private int safePointCount;
 
   public RevokingTask(TaskContext task, IntPredicate revokesAt) {
-    this.task = task;
+    super(task);
     this.revokesAt = revokesAt;
   }
 
@@ -41,62 +38,12 @@ public final class RevokingTask implements TaskContext {
     if (revokesAt.test(safePointCount++)) {
       requestRevocation();
     }
-    task.safePoint();
+    super.safePoint();
   }
 
   @Override
   public Reservation newReservation(String name, long minimumBytes) {
-    reservations.add(task.newReservation(name, minimumBytes));
+    reservations.add(super.newReservation(name, minimumBytes));
     return reservations.getLast();
-  }
-
-  @Override
-  public void runWithoutPausing(Runnable action) {
-    task.runWithoutPausing(action);
-  }
-
-  @Override
-  public int pageBytes() {
-    return task.pageBytes();
-  }
-
-  @Override
-  public Scratch scratch() {
-    return task.scratch();
-  }
-
-  @Override
-  public long unassignedMinimumBytes() {
-    return task.unassignedMinimumBytes();
-  }
-
-  @Override
-  public long getFairShareBytes() {
-    return task.getFairShareBytes();
-  }
-
-  @Override
-  public long getReservedBytes() {
-    return task.getReservedBytes();
-  }
-
-  @Override
-  public long estimateGrantableBytes() {
-    return task.estimateGrantableBytes();
-  }
-
-  @Override
-  public <T> T await(CompletableFuture<T> future) {
-    return task.await(future);
-  }
-
-  @Override
-  public <T> T awaitUninterruptibly(CompletableFuture<T> future) {
-    return task.awaitUninterruptibly(future);
-  }
-
-  @Override
-  public <T> T callBlocking(BlockingCall<T> call) throws IOException {
-    return task.callBlocking(call);
   }
 }

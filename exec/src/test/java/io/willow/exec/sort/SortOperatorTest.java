@@ -18,8 +18,10 @@ import io.willow.columnar.Hashing;
 import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.columnar.testing.TestBatches;
+import io.willow.exec.BatchSink;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.MinimumTooSmallException;
+import io.willow.memory.TaskContext;
 import io.willow.memory.testing.TaskHarness;
 import io.willow.plan.SortMinimums;
 import java.util.ArrayList;
@@ -76,22 +78,13 @@ class SortOperatorTest {
     List<List<?>> rows = generateRows(30_000, _ -> List.of(random.nextInt(), text));
     TaskHarness harness = TaskHarness.withBudget(MINIMUM_BYTES, MINIMUM_BYTES);
 
-    List<List<?>> actual =
-        runOperator(
-            harness,
-            KEY_AND_TEXT,
-            rows,
-            (context, input) ->
-                sink -> {
-                  try (ExternalSorter sorter =
-                      new ExternalSorter(context, new RowLayout(KEY_AND_TEXT), FIRST_COLUMN)) {
-                    input.produce(sorter::add);
-                    assertThat(sorter.getWrittenRunCount()).isGreaterThan(1400);
-                    sorter.emit(sink);
-                  }
-                });
-
-    assertSameRows(actual, sortRows(rows, FIRST_COLUMN));
+    assertSortsAfterInput(
+        harness,
+        rows,
+        (task, sorter, sink) -> {
+          assertThat(sorter.getWrittenRunCount()).isGreaterThan(1400);
+          sorter.emit(sink);
+        });
     // With these pages the merge width is 4, so 1,500 runs write a row log4(1500) = 5.3 times.
     assertThat(harness.getStatistics().spill().spilledBytes())
         .isBetween(1L, 6L * rows.size() * 1024);
@@ -104,28 +97,19 @@ class SortOperatorTest {
         generateRows(20_000, index -> List.of(random.nextInt(), "row number " + index));
     TaskHarness harness = TaskHarness.withBudget(MINIMUM_BYTES, 16 << 20);
 
-    List<List<?>> actual =
-        runOperator(
-            harness,
-            KEY_AND_TEXT,
-            rows,
-            (context, input) ->
-                sink -> {
-                  try (ExternalSorter sorter =
-                      new ExternalSorter(context, new RowLayout(KEY_AND_TEXT), FIRST_COLUMN)) {
-                    input.produce(sorter::add);
-                    assertThat(sorter.getWrittenRunCount()).isZero();
-                    sorter.emit(
-                        batch -> {
-                          harness.getManager().setBudgetBytes(MINIMUM_BYTES);
-                          context.task().safePoint();
-                          sink.push(batch);
-                        });
-                    assertThat(sorter.getWrittenRunCount()).isEqualTo(1);
-                  }
-                });
-
-    assertSameRows(actual, sortRows(rows, FIRST_COLUMN));
+    assertSortsAfterInput(
+        harness,
+        rows,
+        (task, sorter, sink) -> {
+          assertThat(sorter.getWrittenRunCount()).isZero();
+          sorter.emit(
+              batch -> {
+                harness.getManager().setBudgetBytes(MINIMUM_BYTES);
+                task.safePoint();
+                sink.push(batch);
+              });
+          assertThat(sorter.getWrittenRunCount()).isEqualTo(1);
+        });
   }
 
   @Test
@@ -135,27 +119,18 @@ class SortOperatorTest {
         generateRows(20_000, index -> List.of(random.nextInt(), "row number " + index));
     TaskHarness harness = TaskHarness.withBudget(MINIMUM_BYTES, 16 << 20);
 
-    List<List<?>> actual =
-        runOperator(
-            harness,
-            KEY_AND_TEXT,
-            rows,
-            (context, input) ->
-                sink -> {
-                  try (ExternalSorter sorter =
-                      new ExternalSorter(context, new RowLayout(KEY_AND_TEXT), FIRST_COLUMN)) {
-                    input.produce(sorter::add);
-                    harness.getManager().setBudgetBytes(MINIMUM_BYTES);
-                    context.task().safePoint();
-                    assertThat(harness.getManager().getStatistics().pages().pinnedBytes())
-                        .isLessThanOrEqualTo(MINIMUM_BYTES);
-                    harness.getManager().setBudgetBytes(16 << 20);
-                    sorter.emit(sink);
-                    assertThat(sorter.getWrittenRunCount()).isZero();
-                  }
-                });
-
-    assertSameRows(actual, sortRows(rows, FIRST_COLUMN));
+    assertSortsAfterInput(
+        harness,
+        rows,
+        (task, sorter, sink) -> {
+          harness.getManager().setBudgetBytes(MINIMUM_BYTES);
+          task.safePoint();
+          assertThat(harness.getManager().getStatistics().pages().pinnedBytes())
+              .isLessThanOrEqualTo(MINIMUM_BYTES);
+          harness.getManager().setBudgetBytes(16 << 20);
+          sorter.emit(sink);
+          assertThat(sorter.getWrittenRunCount()).isZero();
+        });
   }
 
   /** A merge reserves each run's largest page, and pins less until it reaches the wide rows. */
@@ -237,6 +212,28 @@ class SortOperatorTest {
         .isInstanceOfSatisfying(
             MinimumTooSmallException.class,
             e -> assertThat(e.requiredRowBytes()).isGreaterThan(100_000));
+  }
+
+  private interface OutputPhase {
+    void emitRows(TaskContext task, ExternalSorter sorter, BatchSink sink);
+  }
+
+  private static void assertSortsAfterInput(
+      TaskHarness harness, List<List<?>> rows, OutputPhase outputPhase) {
+    List<List<?>> actual =
+        runOperator(
+            harness,
+            KEY_AND_TEXT,
+            rows,
+            (context, input) ->
+                sink -> {
+                  try (ExternalSorter sorter =
+                      new ExternalSorter(context, new RowLayout(KEY_AND_TEXT), FIRST_COLUMN)) {
+                    input.produce(sorter::add);
+                    outputPhase.emitRows(context.task(), sorter, sink);
+                  }
+                });
+    assertSameRows(actual, sortRows(rows, FIRST_COLUMN));
   }
 
   private static void assertSortsAtMinimum(

@@ -1,11 +1,15 @@
 # Design review
 
-A model that wrote none of the code reviewed it (model-reviewed). It read the Parquet, S3, Raft,
+Two reviews, each by a model that wrote none of the code (model-reviewed).
+
+## First review: release 0.1.0
+
+It read the Parquet, S3, Raft,
 catalog and job-ordering code against the sources below, and used the product on three workers of
 256 MB with files from pyarrow. The operators, the arbiter and the scheduler were exercised but not
 read. Each finding was reproduced unless it says otherwise.
 
-## Sources
+### Sources
 
 | Subject | Opened |
 |---|---|
@@ -14,7 +18,7 @@ read. Each finding was reproduced unless it says otherwise.
 | S3 | The request and signing source of aws-lightweight-client-java 0.1.24, and the note on S3 paths in the Signature Version 4 test suite. Errors came from a local mock, not from AWS |
 | Calcite | Operator precedences in `SqlStdOperatorTable`, and about 70 queries compared with a running Spark |
 
-## Fixed
+### Fixed
 
 | Kind | Finding | Change |
 |---|---|---|
@@ -35,7 +39,7 @@ read. Each finding was reproduced unless it says otherwise.
 | Refusal | `file:` URIs, `COMMENT`, and NULL or boolean values in `PARTITION` | Accepted |
 | Message | Ratis splits its directory at commas, so start-up failed obscurely | Refused with the cause |
 
-## A table of 1,000 columns
+### A table of 1,000 columns
 
 Importing 30,000 rows (one row group, 199 MB) is one task. The scan spools ranges of rows, and each
 range decodes every dictionary again. These are single runs on a loaded machine, not alternated.
@@ -50,7 +54,7 @@ The first guess, that decoding once must win, was wrong: a thousand readers fetc
 in 8 KB pages. The two parts of the chosen variant were measured only together. Repeated Snappy
 decompression is still a fifth of the CPU time.
 
-## Assumptions that hold
+### Assumptions that hold
 
 - Parquet: pruning is right for NaN, both zeros, FLOAT against DOUBLE, and unsigned string order.
   Version 1 pages may split a row, since Willow writes no page index. Spark computes the same checksum
@@ -63,7 +67,7 @@ decompression is still a fifth of the CPU time.
   in docs/sql.md.
 - Twelve concurrent sorts, joins and DISTINCTs over 8 MB values and 1,000 columns all committed.
 
-## Open
+### Open at that release
 
 - These start and then fail on a 256 MB worker, with the shortfall in the message: `max(v)` with
   `min_by(v, id)` in one query over 8 MB values (each works alone), and an LZ4 page of 100 MB. A wide
@@ -77,7 +81,74 @@ decompression is still a fifth of the CPU time.
   NAME`, `WITH ... INSERT`, `CREATE TABLE ... LIKE`, column lists of views, `GROUP BY a GROUPING SETS`,
   an expression in `LIMIT`, and `ORDER BY` directly after a parenthesized query that has one.
 
-## Structure
+### Structure
 
 No source file exceeds 600 lines. Apart from the benchmarks' headers, the repeated passages that were
 examined were constructors, accessors and test set-up; two test catalogs were merged.
+
+## Second review: the changes since 0.1.0
+
+It read the page pool, the arbiter and its task scheduler, sort, hash join and hash aggregation, the new
+window evaluators, the shuffle, TLS, the job driver and admission, the query rewrites, scripts, results and
+exports, and Raft recovery. It did not read task placement, the simulator or most scalar functions. About 100
+queries were compared with DuckDB and 55 with a running Spark. Each fixed defect was reproduced and has a test.
+
+### Fixed
+
+| Kind | Finding | Change |
+|---|---|---|
+| Data loss | A flipped bit in the length of a Raft entry looked like a torn write, and Ratis dropped every later entry. The rejoin guard protects a group, but a single coordinator would start with an old catalog | A valid entry behind the damage marks the log as lost |
+| Hang | A merger that failed while combining runs lost them. The sender's retry was acknowledged as a duplicate, so nobody reported the failure | The merger reports it |
+| Failed task | A sort's merge reserves each run's largest page. A revocation took that slack without a callback, and the next wide row ended the attempt | The merge stops when its grant shrinks |
+| Wrong result | Windows, `rand()` and `uuid()` listed before `explode` saw its input rows | Generators bind first. A first fix did so in aggregating queries too, where Spark applies them last |
+| Wrong result | `rand()` at the same text offset in two views gave equal values, so a 50% sample of a 50% sample kept 50% | The seed includes the view's name |
+| Wrong result | The rewrite of an outer range join groups the left values, which merged -0.0 with 0.0 | Not applied if the condition can tell them apart |
+| Failed job | `ON a OR (guard AND CAST(s AS INT) = b)` computed the derived key before the guard | Conjuncts of one input become filters |
+| Blind spot | The watchdog did not see tasks that poll | It reports when no task uses scratch or pins a page. One polling task beside working ones is still unseen |
+| Blind spot | Benchmarks passed with a worker above its memory limit | `run_willow.py` and `compare.py` fail |
+
+The page reserve for victims and the rule that a broadcast builder is not paused now have tests. Each fails
+when its mechanism is removed.
+
+### Assumptions
+
+| Subject | Source opened | Result |
+|---|---|---|
+| Raft | Ratis 3.3.1: `SegmentedRaftLogReader`, `LogSegment`, `ServerImplUtils`, `FollowerInfoImpl`, `StateMachineUpdater` | The frame layout and the workarounds (commit index without a previous entry, appends with an equal first index, lowering a match index) agree with the source. A corrupt entry does not always throw: see above |
+| Parquet | `parquet.thrift`, commit c71c5ef | `min_value` and `max_value` are used only with `column_orders`, which the writer sets; `min` and `max` only for types with a signed order |
+| S3 | The API reference of `AbortIncompleteMultipartUpload` | The staged uploads of a dead coordinator stay until a lifecycle rule removes them. The docs say so |
+| Calcite | 1.42.0: `SqlParserUtil` | It folds a sign into a numeric literal, as `CalciteInput` assumes. Twelve queries on precedence agreed with Spark |
+
+Partial page reads skip the page checksum, but only for shuffle blocks, whose length and content have checks of
+their own; results and dictionaries are read as whole pages.
+
+### Changed tests
+
+Every change to an existing test since 0.1.0, and the whole history of `bench/faults`, was compared with its
+predecessor.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ledger.py` | Accepted "report has expired" at any time, and then ignored the first error too | Weaker. It is now accepted only after 25,000 jobs, and no other error is |
+| Push merging | No longer waited for the repeated push before checking that nothing was published | Weaker; restored |
+| `NightSimulationTest` | An exact task count became a lower bound | Weaker; restored |
+| Flipped shuffle bits | Less compressible data, because the compressed shuffle no longer spilled | As strict: same assertions |
+| `InvariantChecker` | Allows a failed job | As strict: only in the new test that expects one |
+| `ProcessLimitTest` | Lower pool floor | Follows the design change |
+| Random queries, wide aggregate states, `CompilerMemoryTest` | Fewer oracle errors allowed, a lower bound on spilling, more code compiled | Stricter |
+
+`RaftNodeTest` could hang while closing, because its direct calls were not interruptible as sockets are.
+
+### Open
+
+- `CACHE TABLE t AS` is evaluated again by each statement, so its `uuid()` values differ between them.
+- `try_divide` fails on a decimal overflow, where Spark returns NULL. `array_sort` with a comparator that
+  calls NULL equal to everything puts NULL first.
+- From the source only: a correlated subquery that is evaluated per distinct outer value merges -0.0 with 0.0.
+- A flipped bit in the very last Raft entry still equals a torn write. That matters only with one coordinator.
+
+### Structure
+
+Of ten identical passages, two were logic and are now shared (`ForwardingTaskContext`, the sort tests'
+set-up). `ShuffleTest` was split. `PagePool` has about 670 lines and stays whole: it is one state machine
+under one lock.

@@ -9,217 +9,35 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
 import io.willow.columnar.testing.TestBatches;
-import io.willow.exec.BatchSink;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
-import io.willow.memory.TaskContext;
-import io.willow.memory.TaskSpec;
-import io.willow.plan.ShuffleMinimums;
-import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
-import io.willow.rpc.control.MapLocations;
-import io.willow.rpc.control.MergeTarget;
 import io.willow.rpc.control.TaskFailure;
-import io.willow.rpc.control.TaskInput;
-import io.willow.rpc.control.WorkerCommand;
-import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.transport.Connection;
 import io.willow.worker.DataNode;
 import java.io.IOException;
-import java.math.BigDecimal;
-import java.math.BigInteger;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes rows on two nodes, reads them locally and over sockets, and compares the multisets. */
-class ShuffleTest {
-  private static final List<DataType> TYPES =
-      List.of(
-          DataType.BIGINT,
-          DataType.VARCHAR,
-          DataType.INTEGER,
-          DataType.BOOLEAN,
-          DataType.DOUBLE,
-          DataType.FLOAT,
-          DataType.decimal(38, 2),
-          DataType.VARCHAR,
-          DataType.BIGINT);
-
-  @TempDir Path directory;
-  private final List<DataNode> nodes = new ArrayList<>();
-  private final List<Integer> mapNodeIndexes = new ArrayList<>();
-  private final List<WorkerAddress> senders = new ArrayList<>();
-  private List<DataType> types = TYPES;
-  private long maxRowBytes = OperatorContext.DEFAULT_MAX_ROW_BYTES;
-
-  private void startNodes(boolean stress) throws IOException {
-    nodes.add(new DataNode(directory, "worker-0", stress));
-    nodes.add(new DataNode(directory, "worker-1", stress));
-    nodes.forEach(node -> senders.add(node.address));
-  }
-
-  @AfterEach
-  void stopNodes() throws IOException {
-    for (DataNode node : nodes) {
-      node.close();
-    }
-  }
-
-  private static List<List<Object>> generateRows(Random random, int count) {
-    List<List<Object>> rows = new ArrayList<>();
-    for (int index = 0; index < count; index++) {
-      List<Object> row =
-          Arrays.asList(
-              (long) random.nextInt(500),
-              "v".repeat(random.nextInt(random.nextInt(20) == 0 ? 600 : 30)),
-              random.nextInt() >> random.nextInt(32),
-              random.nextBoolean(),
-              random.nextGaussian(),
-              random.nextFloat(),
-              new BigDecimal(new BigInteger(100, random).negate(), 2),
-              "browser-name-".repeat(1 + random.nextInt(4)),
-              random.nextLong());
-      row.replaceAll(value -> random.nextInt(10) == 0 ? null : value);
-      rows.add(row);
-    }
-    return rows;
-  }
-
-  private void runTask(DataNode node, long minimumBytes, Consumer<OperatorContext> body) {
-    TaskSpec spec =
-        new TaskSpec("test", 0, minimumBytes, maxRowBytes > 1 << 20 ? 3 * maxRowBytes : 0, 0);
-    node.memory
-        .submit(
-            spec,
-            task -> {
-              body.accept(new OperatorContext(task, maxRowBytes));
-              return true;
-            })
-        .result()
-        .join();
-  }
-
-  private void writeMap(
-      int nodeIndex, int partitionCount, BiConsumer<TaskContext, BatchSink> producer) {
-    DataNode node = nodes.get(nodeIndex);
-    runTask(
-        node,
-        ShuffleMinimums.getWriterBytes(types.size(), node.memory.pageBytes(), maxRowBytes),
-        context -> {
-          Partitioner partitioner =
-              new HashPartitioner(new int[] {0}, partitionCount, context.scratch());
-          try (ShuffleWriter writer =
-              new ShuffleWriter(
-                  context,
-                  types,
-                  getMapId(mapNodeIndexes.size()),
-                  partitioner,
-                  partitionCount,
-                  node.shuffle)) {
-            producer.accept(context.task(), writer);
-            node.shuffle.addOutput(getMapId(mapNodeIndexes.size()), writer.finish());
-          }
-        });
-    mapNodeIndexes.add(nodeIndex);
-  }
-
-  private void writeRows(
-      int nodeIndex, int partitionCount, List<List<Object>> rows, Random random) {
-    writeMap(
-        nodeIndex,
-        partitionCount,
-        (task, sink) -> {
-          for (int start = 0; start < rows.size(); ) {
-            int end =
-                Math.min(rows.size(), start + 1 + random.nextInt(Math.ceilDiv(1500, types.size())));
-            sink.push(
-                TestBatches.fromRows(types, rows.subList(start, end), task.scratch(), random));
-            task.scratch().release(0);
-            task.safePoint();
-            start = end;
-          }
-        });
-  }
-
-  private static TaskAttemptId getMapId(int taskIndex) {
-    return new TaskAttemptId(1, 0, taskIndex, 0);
-  }
-
-  private List<List<Object>> readRows(
-      int firstPartition, int endPartition, int firstMap, int endMap, Runnable afterBatch) {
-    MapLocations locations =
-        new MapLocations(
-            senders,
-            mapNodeIndexes.stream().mapToInt(Integer::intValue).toArray(),
-            new long[mapNodeIndexes.size()]);
-    TaskInput.Shuffle input =
-        new TaskInput.Shuffle(0, firstPartition, endPartition, firstMap, endMap, false);
-    return readInput(input, locations, afterBatch);
-  }
-
-  private List<List<Object>> readInput(
-      TaskInput.Shuffle input, MapLocations locations, Runnable afterBatch) {
-    DataNode node = nodes.getFirst();
-    List<List<Object>> rows = new ArrayList<>();
-    runTask(
-        node,
-        ShuffleMinimums.getReaderBytes(types, node.memory.pageBytes(), maxRowBytes),
-        context ->
-            new ShuffleReader(
-                    context,
-                    types,
-                    new TaskAttemptId(1, 1, input.firstPartition(), 0),
-                    input,
-                    locations,
-                    node.shuffle,
-                    node.connections)
-                .produce(
-                    batch -> {
-                      rows.addAll(TestBatches.toRows(batch));
-                      afterBatch.run();
-                    }));
-    return rows;
-  }
-
-  private List<List<Object>> readPartitions(int firstPartition, int endPartition) {
-    return readRows(firstPartition, endPartition, 0, mapNodeIndexes.size(), () -> {});
-  }
-
-  private static Map<List<Object>, Long> countRows(List<List<Object>> rows) {
-    return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
-  }
-
+class ShuffleTest extends ShuffleTestBase {
   @ParameterizedTest
   @CsvSource({"1, false", "7, false", "4096, false", "1, true", "13, true", "2500, true"})
   void routesEachKeyToOnePartition(int partitionCount, boolean stress) throws IOException {
@@ -326,83 +144,6 @@ class ShuffleTest {
     assertThat(source.memory.getStatistics().pages().liveCount()).isGreaterThan(unmergedPageCount);
     IntStream.range(0, mapCount).forEach(map -> source.shuffle.removeOutput(getMapId(map)));
     assertThat(source.memory.getStatistics().pages().liveCount()).isEqualTo(idlePageCount);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void mergerPublishesOnlyAfterExactlyOnePushOfEachSource(boolean stress) throws Exception {
-    startNodes(stress);
-    DataNode merger = nodes.getFirst();
-    long idlePageCount = merger.memory.getStatistics().pages().liveCount();
-    Random random = new Random(1);
-    int sourceCount = 70;
-    var _ = nodes.get(1).shuffle.disableDictionary(1, 0);
-    for (int map = 0; map < sourceCount; map++) {
-      writeRows(1, 6, generateRows(random, map == 5 ? 3_000 : random.nextInt(20)), random);
-    }
-    MergeTarget target = new MergeTarget(new TaskAttemptId(1, 0, 0, -1), merger.address, 2, 5);
-    BlockingQueue<WorkerEvent> events = new LinkedBlockingQueue<>();
-    merger
-        .shuffle
-        .pushMerger()
-        .startMerge(
-            new WorkerCommand.StartMerge(1, 1, target.outputId(), 3, sourceCount), events::add);
-    assertThat(events.take()).isInstanceOf(WorkerEvent.MergeStarted.class);
-    PushSender sender = new PushSender(nodes.get(1).shuffle, nodes.get(1).connections);
-    IntFunction<WorkerCommand.PushOutputs> commands =
-        map ->
-            new WorkerCommand.PushOutputs(1, 1, map, new int[] {map}, new long[1], List.of(target));
-
-    for (int map = 1; map < sourceCount; map++) {
-      sender.pushPartitions(commands.apply(map), target);
-    }
-    sender.pushPartitions(commands.apply(1), target);
-    sender.startPushes(commands.apply(sourceCount), events::add);
-    assertThat(((WorkerEvent.MergeEnded) events.take()).error()).contains("does not exist");
-    TaskInput.Merged input = new TaskInput.Merged(target, 3, 5);
-    Supplier<List<List<Object>>> mergedReader =
-        () -> readInput(input.toShuffle(), input.getLocations(), () -> {});
-    assertThatThrownBy(mergedReader::get).hasCauseInstanceOf(InputLostException.class);
-
-    sender.startPushes(commands.apply(0), events::add);
-    assertThat(events.take()).isEqualTo(new WorkerEvent.MergeEnded(target.outputId(), null));
-    assertThat(countRows(mergedReader.get())).isEqualTo(countRows(readPartitions(3, 5)));
-    merger.shuffle.pushMerger().removeMerges(target.outputId()::equals);
-    assertThat(merger.memory.getStatistics().pages().liveCount()).isEqualTo(idlePageCount);
-  }
-
-  /** The sender repeats the failed push, and the merger acknowledges it as a duplicate. */
-  @Test
-  void mergerReportsRunsThatItCannotCombine() throws IOException {
-    startNodes(false);
-    DataNode merger = nodes.getFirst();
-    Random random = new Random(1);
-    var _ = nodes.get(1).shuffle.disableDictionary(1, 0);
-    writeRows(1, 2, generateRows(random, 10), random);
-    MergeTarget target = new MergeTarget(new TaskAttemptId(1, 0, 0, -1), merger.address, 0, 2);
-    BlockingQueue<WorkerEvent> events = new LinkedBlockingQueue<>();
-    merger
-        .shuffle
-        .pushMerger()
-        .startMerge(
-            new WorkerCommand.StartMerge(1, 1, target.outputId(), 2, RunMerge.FAN_IN), events::add);
-    PushSender sender = new PushSender(nodes.get(1).shuffle, nodes.get(1).connections);
-
-    for (int source = 0; source < RunMerge.FAN_IN; source++) {
-      if (source == RunMerge.FAN_IN - 1) {
-        overfillPool(merger).forEach(Page::free);
-        corruptSpillFile(merger);
-      }
-      sender.pushPartitions(
-          new WorkerCommand.PushOutputs(1, 1, source, new int[1], new long[1], List.of(target)),
-          target);
-    }
-
-    assertThat(events)
-        .last()
-        .isInstanceOfSatisfying(
-            WorkerEvent.MergeEnded.class,
-            ended -> assertThat(ended.error()).contains("PageLostException"));
   }
 
   @Test
@@ -605,25 +346,6 @@ class ShuffleTest {
 
     corruptSpillFile(node);
     assertThatThrownBy(() -> readPartitions(0, 1)).hasCauseInstanceOf(InputLostException.class);
-  }
-
-  private static void corruptSpillFile(DataNode node) throws IOException {
-    Files.write(
-        node.directory.resolve("spill/pages.spill"), new byte[8 << 20], StandardOpenOption.WRITE);
-  }
-
-  /** Evicts all of the pool's pages, and returns the pages that displaced them. */
-  private static List<Page> overfillPool(DataNode node) {
-    int pageBytes = node.memory.pageBytes();
-    long pageCount = node.memory.getStatistics().grants().poolBytes() * 5 / 4 / pageBytes;
-    List<Page> pages = new ArrayList<>();
-    try (Reservation reservation = node.memory.newReservation("test", pageBytes)) {
-      while (pages.size() < pageCount) {
-        pages.add(reservation.allocate(pageBytes));
-        reservation.unpin(pages.getLast());
-      }
-    }
-    return pages;
   }
 
   private static void flipBit(DataNode node, Run run, int bit) {

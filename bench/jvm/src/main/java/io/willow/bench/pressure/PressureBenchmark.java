@@ -110,7 +110,8 @@ public final class PressureBenchmark implements Callable<Integer> {
         new NodeProgram("willow-bench", PressureProcess.class.getName()),
         flags,
         configuration,
-        memoryMebibytes << 20);
+        memoryMebibytes << 20,
+        /* hasLowPriority= */ false);
     if (!process.isMemoryLimitEnforced()) {
       System.err.println(
           "warning: cannot create a cgroup, so the kernel does not enforce the limit");

@@ -1,45 +1,44 @@
 """Fit the costs of `willow simulate` to some directories of `packing.py --reports`, and test them on others.
 
-In each directory, the median run with the most worker memory is the simulator's input, and the others are predicted.
+Each run is predicted from the run of the same night and directory that had the most worker memory.
 """
 
 import argparse
 import json
 import math
 import os
-import statistics
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
 INITIAL_COSTS = {
-    "segment_nanos": 50_000.0,
+    "segment_nanos": 100_000.0,
     "output_spill_nanos_per_byte": 2.0,
-    "state_spill_slowdown": 0.8,
-    "scan_shortage_slowdown": 0.8,
+    "state_spill_slowdown": 1.5,
+    "scan_shortage_slowdown": 1.5,
+    "table_spill_fraction": 0.3,
     "disk_wait_factor": 1.0,
-    "small_worker_slowdown": 0.1,
+    "small_worker_slowdown": 0.2,
 }
-STEP_FACTORS = (2.0, 2.0, 1.4, 1.2)
+STEP_FACTORS = (2.0, 1.5, 1.2)
 
 
 @dataclass(frozen=True)
 class Configuration:
     input_report: Path
     options: tuple[str, ...]
-    measured_seconds: float  # The median over the runs.
+    measured_seconds: float
 
 
 def load_configurations(directory: Path, hardware_options: list[str]) -> list[Configuration]:
     reports = {path: json.loads(path.read_text()) for path in sorted(directory.glob("*.json"))}
-    max_memory_mib = max(report["settings"]["worker_memory_mib"] for report in reports.values())
-    ample_paths = [path for path in reports if reports[path]["settings"]["worker_memory_mib"] == max_memory_mib]
-    input_report = sorted(ample_paths, key=lambda path: reports[path]["seconds"])[len(ample_paths) // 2]
-    seconds: dict[tuple[str, ...], list[float]] = {}
+    configurations = []
     for path, report in reports.items():
+        night_paths = sorted(directory.glob(f"*-{path.name.partition('-')[2]}"))
+        input_report = max(night_paths, key=lambda other: reports[other]["settings"]["worker_memory_mib"])
         settings = report["settings"]
-        if path not in ample_paths and not settings["extra_options"]:
+        if path != input_report and "--set" not in settings["extra_options"]:
             options = (
                 f"--memory-policy={settings['memory_policy']}",
                 f"--workers={settings['worker_count']}",
@@ -48,8 +47,8 @@ def load_configurations(directory: Path, hardware_options: list[str]) -> list[Co
                 f"--task-slots={settings['task_slot_count'] or 0}",
                 *hardware_options,
             )
-            seconds.setdefault(options, []).append(report["seconds"])
-    return [Configuration(input_report, options, statistics.median(values)) for options, values in seconds.items()]
+            configurations.append(Configuration(input_report, options, report["seconds"]))
+    return configurations
 
 
 def simulate_makespans(configurations: list[Configuration], costs: dict[str, float]) -> list[float]:

@@ -3,7 +3,9 @@
 ## Problem
 
 The first user reserves each task's worst case and has 40% idle cores. The targets were 2x the active tasks
-and 1.5x the throughput of `peak`, 1.2x that of `equal-share`, and 10% from profiles alone. All four were missed.
+and 1.5x the throughput of `peak`, 1.2x that of `equal-share`, and 10% from profiles alone. The first version, which
+this entry describes, missed all four. [Admission](predicted-admission.md), [job order](job-order.md) and
+[the simulator](simulator.md) continue from here.
 
 ## Method
 

@@ -92,7 +92,10 @@ final class SimulationInput {
         usage.maxTaskInputBytes(),
         meanDemand,
         usage.minimumTaskBytes(),
-        writesTable ? stage.outputBytes() : 0);
+        writesTable ? stage.outputBytes() : 0,
+        source == StageModel.Source.SCAN
+            ? producers.stream().mapToLong(StageStatus::outputBytes).sum()
+            : 0);
   }
 
   /** Derives what a report of release 0.1.0 does not contain. */

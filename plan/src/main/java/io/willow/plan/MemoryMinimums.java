@@ -9,6 +9,9 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes, long maxValueBytes
   /** The row size that a task is admitted for unless its input is known to have wider rows. */
   public static final long DEFAULT_MAX_ROW_BYTES = 16 << 10;
 
+  /** With less, a scan and its shuffle writer displace each other. See journal/small-pools.md. */
+  public static final long USEFUL_SHARE_BYTES = 10 << 20;
+
   public MemoryMinimums(int pageBytes, long maxRowBytes) {
     this(pageBytes, maxRowBytes, maxRowBytes);
   }

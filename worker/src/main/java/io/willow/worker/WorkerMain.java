@@ -3,6 +3,7 @@ package io.willow.worker;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryPolicy;
 import io.willow.memory.ProcessLimit;
+import io.willow.plan.MemoryMinimums;
 import io.willow.rpc.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -13,9 +14,6 @@ import java.util.Locale;
 public final class WorkerMain {
   /** Enough tasks to keep the cores busy while some wait for the disk or the network. */
   private static final long DEFAULT_SLOTS_PER_CORE = 4;
-
-  /** With less, a scan and its shuffle writer displace each other. See journal/small-pools.md. */
-  private static final long USEFUL_SHARE_BYTES = 10 << 20;
 
   private WorkerMain() {}
 
@@ -38,7 +36,7 @@ public final class WorkerMain {
                 config.getLong("worker.memory.slack-bytes", 0),
                 Math.min(poolBytes, config.getLong("worker.pool.guaranteed-bytes", poolBytes))))
         .cores(cores)
-        .usefulShareBytes(USEFUL_SHARE_BYTES)
+        .usefulShareBytes(MemoryMinimums.USEFUL_SHARE_BYTES)
         .taskSlots(
             Math.toIntExact(config.getLong("worker.task-slots", DEFAULT_SLOTS_PER_CORE * cores)))
         .policy(

@@ -15,7 +15,10 @@ final class AdmissionPolicy {
 
   private static final long OVERFLOW_LIFETIME_NANOS = 20_000_000;
 
-  /** A shortage spreads, and a task that lacks a little spills much. See journal/packing.md. */
+  /**
+   * A shortage spreads, and a task that lacks a little spills much. See
+   * journal/predicted-admission.md.
+   */
   private static final double SHORT_TASKS_PER_MISSING_PEAK = 12;
 
   /** What a task gains that can run only while others wait for I/O, in cores. */

@@ -7,21 +7,28 @@ package io.willow.scheduler.simulation;
  * @param outputSpillNanosPerByte of writing shuffle output to disk and reading it back
  * @param stateSpillSlowdown of a reducer that spills all its state, as a fraction of its time
  * @param scanShortageSlowdown of a scan that gets only its minimum, as a fraction of its time
+ * @param tableSpillFraction the part of its input that a scan spills if its broadcast table does
+ *     not fit
  * @param diskWaitFactor the time that a task waits for the disk, relative to the transfer time
- * @param smallWorkerSlowdown of the small heap, pages and buffers that go with a pool of 128 MB
+ * @param smallWorkerSlowdown of 8 cores that share the small heap and the late compilation of a
+ *     worker below 2 GB
  */
 public record CostModel(
     double segmentNanos,
     double outputSpillNanosPerByte,
     double stateSpillSlowdown,
     double scanShortageSlowdown,
+    double tableSpillFraction,
     double diskWaitFactor,
     double smallWorkerSlowdown) {
-  public static final CostModel DEFAULT = new CostModel(100_000, 2, 0.8, 1, 1, 0.1);
+  public static final CostModel DEFAULT = new CostModel(200_000, 3, 1.5, 1, 0.4, 1.5, 0.1);
 
-  private static final double SMALL_POOL_BYTES = 128 << 20;
+  private static final long MAX_SMALL_POOL_BYTES = 1_500L << 20;
 
-  double getCpuFactor(long poolBytes) {
-    return 1 + smallWorkerSlowdown * Math.min(1, Math.sqrt(SMALL_POOL_BYTES / poolBytes));
+  /** Contention grows with the number of pairs of cores. More than 8 were not measured. */
+  double getCpuFactor(long poolBytes, int cores) {
+    return poolBytes > MAX_SMALL_POOL_BYTES
+        ? 1
+        : 1 + smallWorkerSlowdown * Math.pow(Math.min(1, cores / 8.0), 2);
   }
 }

@@ -131,7 +131,9 @@ public final class NightSimulation {
         stage
             .model
             .computeDemand(stage.getNextSlice())
-            .scaleBy(costs.getCpuFactor(cluster.poolBytes()) * drawVariation(), drawVariation());
+            .scaleBy(
+                costs.getCpuFactor(cluster.poolBytes(), cluster.cores()) * drawVariation(),
+                drawVariation());
     return new TaskDemand(
         demand.cpuNanos() + (long) (stage.countSegments() * costs.segmentNanos()),
         demand.memory(),
@@ -173,7 +175,7 @@ public final class NightSimulation {
             demand,
             observation -> {
               placement.removeTask(worker.slots, predicted);
-              stage.profile = stage.profile.addTask(observation);
+              stage.recordFinishedTask(observation);
               if (stage.isComplete()) {
                 advanceJob(job);
               }

@@ -7,8 +7,10 @@ import io.willow.scheduler.TaskObservation;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 
@@ -28,6 +30,7 @@ final class SimulatedStage {
   long spilledOutputBytes;
   long meanInputBytes;
   private final Set<WorkerModel> workers = new LinkedHashSet<>();
+  private final Map<WorkerModel, SharedTableModel> sharedTables = new LinkedHashMap<>();
   private final Queue<TaskSlice> pendingSlices = new ArrayDeque<>();
 
   /** 0 until the stage's tasks are decided. */
@@ -114,6 +117,21 @@ final class SimulatedStage {
         isScan() ? slice.inputBytes() / DECODED_SIZE_FACTOR : 0,
         readBytes + 2 * tableBytes,
         (fetchedBytes + tableBytes) / workerCount * (workerCount - 1));
+  }
+
+  boolean tryLoadSharedTable(WorkerModel worker) {
+    return model.broadcastBytes() == 0
+        || sharedTables
+            .computeIfAbsent(worker, _ -> new SharedTableModel(worker, model.broadcastBytes()))
+            .tryLoad();
+  }
+
+  void recordFinishedTask(TaskObservation observation) {
+    profile = profile.addTask(observation);
+    if (isComplete()) {
+      sharedTables.values().forEach(SharedTableModel::close);
+      sharedTables.clear();
+    }
   }
 
   void releaseOutput() {

@@ -14,6 +14,7 @@ import java.util.List;
  *
  * @param inputIndexes the earlier stages of the job that it reads
  * @param meanDemand the real demand of a task with {@code meanInputBytes}
+ * @param broadcastBytes the size of the join tables that a scan's tasks share, at any scale
  * @param tableBytes the size of the table files that the stage wrote
  */
 public record StageModel(
@@ -24,7 +25,8 @@ public record StageModel(
     long maxInputBytes,
     TaskDemand meanDemand,
     long minimumBytes,
-    long tableBytes) {
+    long tableBytes,
+    long broadcastBytes) {
   private static final long SPLIT_BYTES = 8L << 20;
   private static final int MAX_SPLIT_COUNT = 100_000;
 

@@ -158,6 +158,10 @@ final class TaskModel implements TaskDriver {
     long evictedBytes = worker.storeOutput(stage, demand.outputBytes() / PHASE_COUNT);
     double slowdown =
         newFraction * (stage.isScan() ? costs.scanShortageSlowdown() : costs.stateSpillSlowdown());
+    if (!stage.tryLoadSharedTable(worker)) {
+      stateBytes += (long) (costs.tableSpillFraction() * slice.inputBytes() / PHASE_COUNT);
+      slowdown += costs.tableSpillFraction() * costs.stateSpillSlowdown() / PHASE_COUNT;
+    }
     long busyNanos =
         (long)
             (demand.cpuNanos() * (1.0 / PHASE_COUNT + slowdown)

@@ -3,6 +3,7 @@ package io.willow.scheduler.simulation;
 import io.willow.memory.arbiter.ArbiterSettings;
 import io.willow.memory.arbiter.ScheduledTask;
 import io.willow.memory.arbiter.TaskScheduler;
+import io.willow.plan.MemoryMinimums;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.WorkerReport;
 import io.willow.scheduler.WorkerSlots;
@@ -53,7 +54,8 @@ final class WorkerModel {
                 cluster.taskSlots(),
                 2 * cluster.cores() + 1,
                 QUANTUM_NANOS,
-                ArbiterSettings.Damping.DEFAULT),
+                ArbiterSettings.Damping.DEFAULT,
+                MemoryMinimums.USEFUL_SHARE_BYTES),
             events::getNanos);
     placement.setAccepting(slots, true);
   }

@@ -23,6 +23,7 @@ class NightSimulationTest {
           128 * MEGABYTE,
           new TaskDemand(SECOND, MemoryCurve.ofConstant(MEGABYTE), 1, 20 * MEGABYTE),
           MEGABYTE,
+          0,
           0);
 
   /** 400 CPU seconds; one task needs 400 MB and the others about 50 MB. */
@@ -35,6 +36,7 @@ class NightSimulationTest {
           512 * MEGABYTE,
           new TaskDemand(SECOND, 50 * MEGABYTE),
           MEGABYTE,
+          0,
           0);
 
   private static final JobModel JOB = new JobModel(List.of(), List.of(SCAN, SKEWED_REDUCE), 1);
@@ -90,7 +92,7 @@ class NightSimulationTest {
             networkBytesPerSecond,
             policy,
             ClusterModel.Prediction.PROFILES,
-            new CostModel(0, 0, 1, 1, 0, 0)),
+            new CostModel(0, 0, 1, 1, 1, 0, 0)),
         List.of(jobs),
         new SplittableRandom(1));
   }

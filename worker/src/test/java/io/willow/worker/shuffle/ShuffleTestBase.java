@@ -1,6 +1,5 @@
 package io.willow.worker.shuffle;
 
-
 import io.willow.columnar.DataType;
 import io.willow.columnar.testing.TestBatches;
 import io.willow.exec.BatchSink;

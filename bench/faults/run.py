@@ -53,6 +53,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--worker-memory-mib", type=int, default=256)
     parser.add_argument("--worker-cores", type=int, default=2)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a node property")
     parser.add_argument("--concurrent-rounds", type=int, default=2, help="copies of the workload that run at once")
     parser.add_argument("--check-storage", action="store_true", help="wait for garbage collection and count the files")
     mode = parser.add_mutually_exclusive_group()
@@ -148,8 +149,9 @@ def main() -> None:
     arguments.out = arguments.out.resolve()
     (arguments.out / "exports").mkdir(parents=True)
     history = History(arguments.out / "history.jsonl")
+    options = (*SCRUB_OPTIONS, *(f"--set={assignment}" for assignment in arguments.set))
     settings = ClusterSettings(
-        arguments.workers, arguments.worker_memory_mib, arguments.worker_cores, extra_options=SCRUB_OPTIONS
+        arguments.workers, arguments.worker_memory_mib, arguments.worker_cores, extra_options=options
     )
     if arguments.cluster is None:
         history.run_recording_errors(partial(run_on_local_cluster, arguments, settings, history))

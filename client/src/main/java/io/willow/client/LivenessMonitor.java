@@ -103,7 +103,13 @@ final class LivenessMonitor {
     /** Returns false at the end of the stream. */
     private boolean fillChunk() throws IOException {
       if (!chunk.hasRemaining()) {
-        chunk = ByteBuffer.wrap(awaitResult(nextChunk, MAX_FAILURES_DURING_RESPONSE));
+        try {
+          chunk = ByteBuffer.wrap(awaitResult(nextChunk, MAX_FAILURES_DURING_RESPONSE));
+        } catch (InterruptedIOException e) {
+          throw e;
+        } catch (IOException e) {
+          throw new IOException("the coordinator's response is incomplete: " + e.getMessage(), e);
+        }
         if (chunk.hasRemaining()) {
           nextChunk = startCall(() -> source.readNBytes(READ_AHEAD_BYTES));
         }

@@ -61,6 +61,14 @@ class LivenessMonitorTest {
   }
 
   @Test
+  void readReportsAClosedConnectionAsAnIncompleteResponse() throws IOException {
+    try (InputStream response = openResponse(() -> {})) {
+      server.stop(0);
+      assertThatThrownBy(response::readAllBytes).hasMessageContaining("response is incomplete");
+    }
+  }
+
+  @Test
   void readWaitsWhileProbesSucceed() throws IOException {
     AtomicInteger probeCount = new AtomicInteger();
     try (InputStream response =

@@ -66,4 +66,4 @@ span pages, and the copy was not among the 28 most expensive shuffle methods.
 
 Merging at the end of each map task would mix attempts before the driver has chosen among them, so blocks
 would need attempt tags and readers a filter. Merging on the first fetch, keyed by exactly the requested
-runs, needs neither. Push-based merging was not built, so it was not measured.
+runs, needs neither. [Push-based merging](push-merging.md) has its own entry.

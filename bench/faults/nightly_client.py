@@ -20,6 +20,8 @@ from willow_cluster import ClusterClient
 from workload import IDENTIFIER, Job, list_jobs
 
 RUN_TIMEOUT_SECONDS = 420
+# The cluster hashes larger tables itself, or it would be idle while the client reads them.
+MAX_STREAMED_ROW_COUNT = 250_000
 
 
 def digest_lines(response: IO[bytes]) -> list[int]:
@@ -74,7 +76,7 @@ class NightlyClient:
 
     def compute_table_digest(self, job: Job, table: str) -> list[int]:
         if not self.shares_file_system:
-            return list(self.client.execute_sql(f"SELECT * FROM {table}", reader=digest_lines))
+            return self.compute_remote_digest(table)
         directory = self.client.retry_while_unavailable(lambda: self.export_table(table))
         with duckdb.connect(config={"threads": 2}) as connection:
             digest = list(astuple(compute_digest(connection, directory)))
@@ -86,6 +88,12 @@ class NightlyClient:
         # An abandoned attempt may still be writing its own subdirectory.
         shutil.rmtree(directory.parent, ignore_errors=True)
         return digest
+
+    def compute_remote_digest(self, table: str) -> list[int]:
+        if self.client.send_request(f"tables/{table}")["row_count"] <= MAX_STREAMED_ROW_COUNT:
+            return list(self.client.execute_sql(f"SELECT * FROM {table}", reader=digest_lines))
+        [digest] = self.client.execute_sql(f"SELECT count(*), sum(crc32(to_json(struct(*)))) FROM {table}")
+        return list(digest)
 
     def export_table(self, table: str) -> Path:
         (self.directory / table).mkdir(exist_ok=True)

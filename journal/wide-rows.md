@@ -49,7 +49,7 @@ That overshoots the pool, so a binary search divides the memory between the mini
 
 Of 111 queries, 88 match DuckDB on two 256 MB workers, with or without TLS. The other 23 fail with an error that
 names a limit: 19 have three or more values in a row or group, one has two window aggregates, one collects two
-values, and two use 8 MB as a URL or a pattern. The remaining three of the 114 have 999 regular expressions,
+values, and two use 8 MB as a URL or a pattern. Running such window calls one at a time later made that query work too. The remaining three of the 114 have 999 regular expressions,
 windows or distinct counts, and are refused at admission.
 
 Close to the limit the outcome depends on load. A projection with ten live values fits alone, where the scan's

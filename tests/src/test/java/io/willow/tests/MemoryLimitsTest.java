@@ -66,6 +66,8 @@ class MemoryLimitsTest {
         "SELECT a.i FROM large_values a JOIN large_values b ON a.s = b.s",
         "SELECT i % 3 AS k, max(s) AS m, min_by(s, i) AS b FROM large_values GROUP BY 1",
         "SELECT s, upper(s) AS u FROM large_values WHERE i < 3 ORDER BY u, s LIMIT 2",
+        "SELECT max(s) OVER w AS a, min(s) OVER w AS b FROM large_values WHERE i < 2 WINDOW w AS"
+            + " (ORDER BY i ROWS 2 PRECEDING)",
         "SELECT s, u FROM (SELECT *, rank() OVER (PARTITION BY i % 2 ORDER BY u) AS r FROM (SELECT"
             + " *, upper(s) AS u FROM large_values WHERE i < 5)) WHERE r <= 2"
       })

@@ -50,7 +50,7 @@ public final class SequentialExecution implements AutoCloseable {
 
   /** Passes the stage's rows to {@code writer}, which is called again if its memory is short. */
   public <T> T runStage(Stage stage, BiFunction<OperatorContext, Operator, T> writer) {
-    BatchSpool rows = materializeNode(TopNRewriter.replaceTopN(stage.root()));
+    BatchSpool rows = materializeNode(NodeSplitter.splitNodes(stage.root()));
     return runStep(
         "output",
         rows.maxRowBytes(),

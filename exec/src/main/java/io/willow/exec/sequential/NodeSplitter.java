@@ -1,6 +1,7 @@
 package io.willow.exec.sequential;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.plan.Expression;
 import io.willow.plan.PlanNode;
@@ -9,17 +10,36 @@ import io.willow.plan.WindowCall;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Divides each top-N, which holds one row more than a sort, into a sort and a selection. */
-final class TopNRewriter {
-  private TopNRewriter() {}
+/**
+ * Divides nodes into steps that each need less memory. A top-N holds one row more than a sort, and
+ * a window holds several values for each call.
+ */
+final class NodeSplitter {
+  private NodeSplitter() {}
 
-  static PlanNode replaceTopN(PlanNode node) {
-    return switch (node.mapInputs(TopNRewriter::replaceTopN)) {
+  static PlanNode splitNodes(PlanNode node) {
+    return switch (node.mapInputs(NodeSplitter::splitNodes)) {
       case PlanNode.TopN top ->
           new PlanNode.Limit(new PlanNode.Sort(top.input(), top.keys()), top.limit(), top.offset());
       case PlanNode.PartitionTopN top -> top.partial() ? top.input() : filterByRank(top);
+      case PlanNode.Window window -> splitCalls(window);
       case PlanNode other -> other;
     };
+  }
+
+  /** Gives each step at most one call with variable-width results. Column indexes do not change. */
+  private static PlanNode splitCalls(PlanNode.Window window) {
+    List<WindowCall> calls = window.calls();
+    PlanNode node = window.input();
+    for (int start = 0, end = 1; end <= calls.size(); end++) {
+      if (end == calls.size() || calls.get(end - 1).type().physicalType() == PhysicalType.VIEW) {
+        node =
+            new PlanNode.Window(
+                node, window.partitionKeys(), window.orderKeys(), calls.subList(start, end));
+        start = end;
+      }
+    }
+    return node;
   }
 
   private static PlanNode filterByRank(PlanNode.PartitionTopN top) {

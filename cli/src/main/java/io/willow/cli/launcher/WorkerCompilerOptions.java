@@ -14,9 +14,16 @@ record WorkerCompilerOptions(long limitBytes, int cores) {
    */
   private static final List<String> NEVER_INLINED_METHODS =
       List.of(
+          "io.willow.*::push",
+          "io.willow.exec.expression.*::evaluate",
+          "io.willow.exec.expression.*::select",
+          "io.willow.format.parquet.read.BatchAssembler::*",
+          "io.willow.format.parquet.read.LeafReader::*",
+          "io.willow.format.parquet.read.PageReader::*",
           "io.willow.memory.executor.AbstractReservation::*",
           "io.willow.memory.executor.SchedulerLock::call",
           "io.willow.memory.pool.PoolLock::call",
+          "io.willow.memory.pool.PagePool::*",
           "io.willow.memory.spill.DiskReader::*",
           "io.willow.memory.spill.DiskWriter::*",
           "io.willow.exec.aggregate.Combiner::*",

@@ -1,6 +1,6 @@
 # A thousand workers
 
-## Setup
+## The first runs
 
 1,001 workers x 256 MB, with TLS and cgroup limits, on 13 VMs of 8 cores, and 3 coordinators on VMs of
 their own. Each worker therefore had a tenth of a core. The workload was `bench/generate.py nightly
@@ -47,7 +47,7 @@ Two more changes came from reading the code with these numbers in mind, without 
 a second from each coordinator. And inbound connections are bounded by the heap, because all tasks of a
 large stage may fetch one broadcast input at once.
 
-## Weak scaling
+## Weak scaling at first
 
 One worker x 8 cores x 8 GB per VM, TLS, one coordinator on the first VM, and 30 nightly jobs at scale 0.2
 per host. Outputs were not checked.
@@ -61,8 +61,60 @@ The efficiency of the warm medians is 76%, against a target of 80% at 16 hosts. 
 shuffle crosses the network instead of 50%, and repair writes a third copy of every table. System time rose
 from about 17% to about 22% of the cores. The network and disk limits were not measured.
 
+## Second attempt
+
+1,005 workers x 1 core on 15 VMs, the same 6,000 jobs at scale 0.05, cold JVMs, after [TLS](tls.md),
+[job affinity](job-affinity.md) and other work on the engine: 218 s, and 7.4% of the attempts were retries or
+speculative. Outputs were not checked.
+
+Coordinators still suspected workers over 160 times, most of them in the first two seconds of load. Both
+adaptive rules need a late heartbeat first. A host's run queue, here 340 threads for 8 processors, shows overload
+at once, so workers now report it and everyone on that host gets the longest timeout. Such hosts also get no
+speculative attempts, because an idle worker there has no idle core. A fetch that times out is repeated twice.
+
+These were measured only together, with four times the data and four cores per worker, so about 500 runnable
+threads per host. The two coordinators whose logs I kept suspected a worker 7 times during the run, and 0.75% of the
+attempts were retries. What remains are hot spots: one worker with 2% of a core is the source for hundreds of
+readers, and each needs a handshake.
+
+## Making half of the workers pause
+
+The scale test should exercise pauses, but the engine has learned to avoid them. Release 0.1.0 paused tasks on 63 of
+80 workers at scale 0.1. Admission now predicts memory, and the second attempt above had no pause at all. With six
+jobs per worker, one run each:
+
+| Scale | Cores | Variation | Workers that paused |
+|---|---|---|---|
+| 0.05 to 0.1 | 1 to 4 | None; a hot key with 50% of the rows; pools of 28 to 56 MB | 0 to 2 of 20 |
+| 0.05 to 0.1 | 1 to 4 | Predictions at 1% of their value | 0 to 4 of 20 |
+| 0.05 | 1 to 4 | A random memory budget every 5 s (commit 21d4e1f) | 0 to 1 of 20 |
+| 0.05 | 4 | One night in 14 at scale 1 (commit a7b9675); stopped with 2 jobs left | 43 of 134 |
+| 0.2 | 2 | None | 5 of 20 |
+| 0.2 | 4 | None | 13 of 20 |
+| 0.2 | 4 | None | 451 of 1,005 |
+
+Smaller pools and budgets were wrong guesses: they make tasks shrink. A pause needs more admitted tasks than the
+target concurrency, two of which are short at once. I chose the last configuration from the sample of 20, with too
+little margin. Larger data did not fit the VMs' 22 GB of free disk.
+
+## A saturated link
+
+Two hosts, each capped at 49 MB/s, shuffle 470 MB each way, which takes at least 9.6 s.
+
+| Socket buffers | Whole job, first run cold |
+|---|---|
+| Sized by the kernel | 16.6, 27.9, 19.1, 13.5 s; 105 retries in the third |
+| 128 KB | 15.0, 12.5, 11.4 s |
+
+With either, the link is full for nine seconds. Self-tuned windows then left it idle for up to 15 s, which I take
+to be retransmission timeouts after the queue overflowed. Buffers between hosts are now fixed on every worker.
+
 ## An idle worker
 
-0.69% of a core at first, 5 to 25 s after its start; now 0.44% and 0.38% in the second minute. Part of
+0.69% of a core at first, 5 to 25 s after its start; then 0.44% and 0.38% in the second minute. Part of
 the difference is the C1 compiler finishing. The transport's timeout check cost 0.1% on a virtual thread and
 0.01% on a platform thread.
+
+Sampling the resident size later raised it to 2.2% on a worker near its limit. Sampling once a second while idle
+gave 0.55 to 0.70% on a fresh worker. A heartbeat every 4 s after 30 idle seconds, with keepalives every 5 s
+instead of 3, gave 0.26 to 0.32% on the first kind.

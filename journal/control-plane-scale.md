@@ -34,10 +34,33 @@ has far worse spikes when four JVMs share 8 cores. The small flags remain the de
 - That the spikes came from concurrent planning. Planning one job at a time under backlog (commit
   3c0aa31) gave 15 to 2,814 ms and was removed.
 - That more cores would remove them. On 16 cores of a busy machine the intervals are 2.4 to 432 ms in two runs,
-  and 2.7 to 13 ms in a shorter one. Their cause is not established.
+  and 2.7 to 13 ms in a shorter one. The next section has the cause.
+
+## The cause of the spikes
+
+ZGC spreads its allocations over the whole heap, and on a fresh VM the first touch of a page is slow. Three or five
+coordinators touch 12 or 20 GB. Ranges are the p99 of 10 s intervals after the first 20 s.
+
+| Setup | Coordinators | Refill p99, ms |
+|---|---|---|
+| 16 cores whose memory had been used before | 3 | 2.6 to 6.6 |
+| Fresh 8-core VM | 3 | 7 to 1,448 |
+| The same, heaps touched at start, stubs on ZGC too | 3 | 6 to 21 |
+| The same, but only 2 GB touched and a soft limit of 1.5 GB | 5 | 22 to 323 |
+| Also platform poller threads and 2 carriers | 5 | 32 to 286, and 12% less CPU |
+| Whole heap touched, platform poller threads, 2 carriers | 5 | 28 to 162; the VM is short of CPU |
+| Each coordinator and the stubs on a VM of their own, TLS | 5 | 8 to 11, with a median of 3 |
+
+Touching the whole heap and the poller threads were kept. Replacing the send queue's monitor by a lock gave 2 to 17 ms
+with three coordinators on the VM, together with the poller threads.
+
+In all these runs the stubs did not yet answer merge commands, so only map stages ran. I noticed when the start rate
+fell to zero after 145 s. The figures in docs/control-plane.md are from complete jobs. With those, a single coordinator
+stalls for up to 1.6 s when the first jobs reach their second stage. Disabling its periodic collection did not help
+(p99 515 ms instead of 163).
 
 ## Sharding
 
-One event loop handles the whole design load, and 1, 3 and 5 coordinators commit about 2,000 small
+One event loop sustains the whole design rate, and 1, 3 and 5 coordinators commit about 2,000 small
 jobs a second alike, with all of them competing for the same 8 cores. The leader therefore keeps the
 first 64 jobs, which orders their tasks exactly and warms up only one planner.

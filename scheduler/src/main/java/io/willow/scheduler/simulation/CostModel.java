@@ -21,7 +21,7 @@ public record CostModel(
     double tableSpillFraction,
     double diskWaitFactor,
     double smallWorkerSlowdown) {
-  public static final CostModel DEFAULT = new CostModel(200_000, 3, 1.5, 1, 0.4, 1.5, 0.1);
+  public static final CostModel DEFAULT = new CostModel(100_000, 4, 3, 0.75, 0.6, 1, 0.2);
 
   private static final long MAX_SMALL_POOL_BYTES = 1_500L << 20;
 

@@ -19,6 +19,11 @@ docs/fault-testing.md.
 | Flipped bits are detected and repaired | Every flip in a stored file must disappear; digests cover spilled and shuffled pages |
 | Repair and garbage collection finish | The disks end with as many files as the catalog has, each with 2 or 3 copies |
 | A drained worker holds nothing needed | Its disk and another are erased together |
+| A script's statements run once and in order, and a failure skips the rest | Each INSERT depends on all earlier ones; every third script divides by zero. As a run and as one request |
+| A result survives a worker's death, and is never short | `willow sql` prints the same bytes or exits non-zero. It may fail only while a coordinator has a fault |
+| An export is complete if it has `part-00000` | The same rule for `table export`, with each file's checksum. Read again 15 exports later, after any frozen coordinator has resumed |
+| A frozen coordinator does not hang a client | `freeze-result`: the client must report it within 60 s |
+| A corrupt Raft log heals | `flip-log`: every node must come up again without an operator |
 | Every port needs the token and bounds its input | All listening ports of each process are probed |
 
 Not checked on real processes: bits flipped on the network or in memory, full disks, clock skew, five
@@ -53,6 +58,26 @@ every run passes; `check.py` covers that.
 
 Quarantined blocks were also never deleted when repair chose another worker; they now expire. A flipped
 bit in a Raft log stops that coordinator at its next start, and an operator must delete its data.
+
+## Second audit
+
+Spilling of shuffle output, TLS, pool sizing, Raft recovery, results and export were rewritten, so a model
+that had written none of them repeated the check and added the clients for scripts, results and exports.
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| 9 | By reading, then in the first run with six coordinator faults: a script failed halfway with "table does not exist" | A repeated request skipped its finished writes but ran its queries again, after a later statement had dropped their input | A query's error is ignored if a later statement of the request was already submitted |
+| 10 | By reading: statement 1 of request `night` had the id `night-1` | It collided with users' numbered ids | `night#1` |
+| 11 | `cluster status` on a client's host listed two workers that did not exist | The default settings stood in for a missing file | No settings, no local nodes |
+| 12 | A killed coordinator gave only "error: Premature EOF" | The JDK's message | The error says that the response is incomplete |
+
+The first run on separate machines proved little about load: the harness read every row to digest it,
+so it could afford only one-day jobs, which took 1 s per night and never spilled. The cluster now hashes
+tables above 250,000 rows itself, and the whole night runs.
+
+The ledger's writes pause for up to 40 s after a power loss, which looked like slow recovery. The logs
+showed a leader 4 s after the restart. The pause matches the harness's own response timeout, on
+connections that nobody closed.
 
 ## Measuring the cost of a fault
 

@@ -88,8 +88,4 @@ costs at least 7%.
 Undisturbed makespans on one machine ranged from 49.8 to 61.1 s, so a single pair means little. An earlier
 set had +14% for a kill and +22% for a freeze; the undisturbed run after it was itself 20% slower.
 
-## Open
-
-- G1 slowed the coordinators' growth (643 MiB after 20 minutes, not 2,098) but did not end it. The job
-  history had not reached its limit of 25,000.
-- Workers without TLS reached 252 of 256 MiB after 15 minutes, with a mean that was still rising.
+Findings 6 and 7 were fixed only in part; resident-size.md continues them.

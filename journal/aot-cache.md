@@ -33,6 +33,9 @@ prototype was a throwaway script and was never committed. Coordinators get a cac
 Running queries, or initializing every class, when a worker starts would move the compilers' work out of the first
 job. That was not built, because it only moves the cost out of a benchmark's timed part.
 
+At scale 1 (`3b76992`, outputs checked), the makespan is 19.1, 20.1 and 18.5 s without the cache, and 17.0, 17.9 and
+16.1 s with it.
+
 ## What did not help on top of the cache
 
 | Change | Cost | Unchanged, in the same series |

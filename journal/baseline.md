@@ -25,3 +25,16 @@ Commit `51d172b`, run alternately with it, takes 33.9 s (32.5 to 35.3) in about 
 
 Two things stood out. At 8 GB the cores were only 78% busy. At 512 MB the workers spilled 69 GB for 3.1 GB
 of compressed input, while the largest resident size was 485 MB.
+
+## Against `3b76992`
+
+Alternating runs on 8-core virtual machines whose hosts are shared: 2 workers x 4 cores x 8 GB, scale 1, seed 41,
+outputs checked.
+
+| Workload | `d051b31`, s | `3b76992`, s | Ratio of the medians |
+|---|---|---|---|
+| Nightly | 88.5, 87.3, 92.3 | 52.8, 46.1, 69.4 | 1.7 |
+| Telemetry | 44.5, 42.0, 41.1 | 17.7, 16.3, 16.3 | 2.6 |
+
+The idle 16-core machine gives less: about 1.2 and 1.6, from the baseline's 38.3 s and 16.5 s and the runs in
+[throughput.md](throughput.md). Those are separate series with different seeds.

@@ -24,16 +24,17 @@ final class HeartbeatMonitor {
         Math.max(
             Math.min(gapMillis, MAX_TIMEOUT_MILLIS / GAP_MULTIPLIER),
             longestGapMillis * Math.exp(-gapMillis / GAP_DECAY_MILLIS));
-    lastMessageMillis = nowMillis;
+    restartTimeout(nowMillis);
   }
 
-  /** Excludes an announced delay of the next message from the silence. */
-  void expectDelay(long delayMillis) {
-    lastMessageMillis += delayMillis;
+  /** Excludes the announced delay of the next heartbeat from the silence. */
+  void expectDelay(long nowMillis, long delayMillis) {
+    lastMessageMillis = nowMillis + delayMillis;
   }
 
+  /** Keeps the rest of an announced delay, because other messages do not advance the heartbeat. */
   void restartTimeout(long nowMillis) {
-    lastMessageMillis = nowMillis;
+    lastMessageMillis = Math.max(lastMessageMillis, nowMillis);
   }
 
   long getSilenceMillis(long nowMillis) {

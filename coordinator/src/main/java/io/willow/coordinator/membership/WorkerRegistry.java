@@ -190,7 +190,7 @@ public final class WorkerRegistry {
     setAvailable(worker, true);
     if (event instanceof WorkerEvent.Heartbeat heartbeat) {
       worker.heartbeat = heartbeat;
-      worker.monitor.expectDelay(heartbeat.idleDelayMillis());
+      worker.monitor.expectDelay(loop.getElapsedMillis(), heartbeat.idleDelayMillis());
       adjustHeartbeatInterval(worker);
       if (heartbeat.isHostOverloaded()) {
         overloadReportMillisByHost.put(worker.getInfo().address().host(), loop.getElapsedMillis());

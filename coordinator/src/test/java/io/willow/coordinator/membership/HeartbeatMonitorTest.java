@@ -29,10 +29,19 @@ class HeartbeatMonitorTest {
   @Test
   void announcedDelayPostponesOneTimeoutAndIsNotLateness() {
     HeartbeatMonitor monitor = new HeartbeatMonitor(0);
-    monitor.expectDelay(3_000);
+    monitor.expectDelay(0, 3_000);
     assertThat(monitor.isOverdue(4_000)).isFalse();
     monitor.recordMessage(4_000);
     assertThat(monitor.wasRecentlyLate()).isFalse();
     assertThat(monitor.isOverdue(7_000)).isTrue();
+  }
+
+  @Test
+  void otherMessageKeepsTheAnnouncedDelay() {
+    HeartbeatMonitor monitor = new HeartbeatMonitor(0);
+    monitor.expectDelay(0, 3_000);
+    monitor.recordMessage(100);
+    assertThat(monitor.isOverdue(4_000)).isFalse();
+    assertThat(monitor.isOverdue(6_000)).isTrue();
   }
 }

@@ -57,7 +57,9 @@ with three coordinators on the VM, together with the poller threads.
 In all these runs the stubs did not yet answer merge commands, so only map stages ran. I noticed when the start rate
 fell to zero after 145 s. The figures in docs/control-plane.md are from complete jobs. With those, a single coordinator
 stalls for up to 1.6 s when the first jobs reach their second stage. Disabling its periodic collection did not help
-(p99 515 ms instead of 163).
+(p99 515 ms instead of 163). Nor was it enough to send no map locations to the readers of a merge: 53 and 260 ms on
+two 8-core VMs. The event loop is the busiest thread in a profile. Whether the burst of push commands or recompilation
+causes the stall is not established.
 
 ## Sharding
 

@@ -92,6 +92,8 @@ jobs per worker, one run each:
 | 0.2 | 2 | None | 5 of 20 |
 | 0.2 | 4 | None | 13 of 20 |
 | 0.2 | 4 | None | 451 of 1,005 |
+| 0.2 | 4 | The run with faults, which destroys 67 workers | 489 of 938 |
+| 0.2 | 4 | That cluster after 1,800 further jobs | 514 of 938 |
 
 Smaller pools and budgets were wrong guesses: they make tasks shrink. A pause needs more admitted tasks than the
 target concurrency, two of which are short at once. I chose the last configuration from the sample of 20, with too
@@ -118,3 +120,6 @@ the difference is the C1 compiler finishing. The transport's timeout check cost 
 Sampling the resident size later raised it to 2.2% on a worker near its limit. Sampling once a second while idle
 gave 0.55 to 0.70% on a fresh worker. A heartbeat every 4 s after 30 idle seconds, with keepalives every 5 s
 instead of 3, gave 0.26 to 0.32% on the first kind.
+
+That change had a bug: any other message from the worker cancelled its announced delay. It probably caused 61
+suspicions on the idle cluster of 1,005 workers. The fix has a unit test and was not run at that scale.

@@ -71,6 +71,16 @@ that had written none of them repeated the check and added the clients for scrip
 | 11 | `cluster status` on a client's host listed two workers that did not exist | The default settings stood in for a missing file | No settings, no local nodes |
 | 12 | A killed coordinator gave only "error: Premature EOF" | The JDK's message | The error says that the response is incomplete |
 
+| Commit | Runs, all without a violation |
+|---|---|
+| c3ba8d8 | Seeds 2001 to 2020 and 2210, without the new clients |
+| 45dd3d6 | 2101 to 2112; separate machines under light load, with three destroyed hosts and a replaced coordinator |
+| ac79633 | 2201 to 2203; 2211 (24 faults of coordinators and their disks); 2213 (1 GB workers) |
+| f6a6df8 | 2001 to 2020 and separate machines: the figures in docs/fault-testing.md |
+
+Exports were not checked on separate machines, which had no shared file system. No fault hit the short
+time in which an export renames its files.
+
 The first run on separate machines proved little about load: the harness read every row to digest it,
 so it could afford only one-day jobs, which took 1 s per night and never spilled. The cluster now hashes
 tables above 250,000 rows itself, and the whole night runs.

@@ -40,7 +40,8 @@ public final class EventColumns {
     DataType keyType = withStrings ? DataType.VARCHAR : DataType.BIGINT;
     this.types = List.of(keyType, DataType.TIMESTAMP, DataType.BIGINT, keyType);
     this.rowCount = rowCount;
-    long bytes = (withStrings ? 256L : 32L) * rowCount + 4096;
+    // Includes the second copy of the string keys that sortKeys writes.
+    long bytes = (withStrings ? 320L : 32L) * rowCount + 4096;
     this.memory = new Scratch(arena.allocate(bytes, Scratch.ALIGNMENT).address(), bytes);
     this.columns =
         types.stream().map(type -> Vector.allocate(type, rowCount, memory)).toArray(Vector[]::new);

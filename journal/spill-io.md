@@ -97,3 +97,6 @@ At scale 1 with pools of a tenth of the peak, workers use 517 CPU seconds agains
 | Pool bookkeeping | 8 |
 | Smaller output files | 8 |
 | Compilation, sockets, sorts that spill, and slower kernels in general | 32 |
+
+The target at a tenth was 1.3 times the ample makespan. The result at scale 1 is on that line: three pairs gave
+1.33, 1.17 and 1.32. It is bound by this CPU time, with the cores 90 to 93% busy, and no longer by the disk.

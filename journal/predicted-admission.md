@@ -83,3 +83,15 @@ task that ran in a second. That would approach the target of 2x and gain nothing
 
 The baselines' reservations can leave no room for a shared broadcast table. One join then spills about 2 GB under
 `peak`, a quarter of its total.
+
+## Result
+
+[Performance](../docs/performance.md#packing) has the final runs, at 256 MB. There `equal-share` took 15.7, 15.6
+and 16.6 s with 5, 6 and 7 slots, and 15.2 s with 6 slots and partitions at 140%. `peak` took 44.1 s, and 42.0 s at
+160%. That difference is within the noise, so both settings of `peak` are reported.
+
+By then the gain from predictions had shrunk to about 4%. [Fair shares and a minimum useful share](small-pools.md)
+had arrived meanwhile, and they prevent most of the same overcommitment without any profile.
+
+No slot count is measurably best for `elastic`, since admission decides the concurrency: 30.1, 28.2 and 30.3 s
+with the default of 32, and 27.2, 31.1 and 21.4 s with 12. The machine sped up by a third just before that last run.

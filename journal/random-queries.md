@@ -58,3 +58,6 @@ The planner compares `CAST(date AS TIMESTAMP)` with a literal as dates if the li
 used to mean that it was exact. Folding was then extended to truncate timestamps, for partition pruning,
 and `d >= TIMESTAMP '2026-03-02 12:00:00'` kept that day (seed 1,108,020). The bound must now convert back
 to itself. No release had the bug.
+
+On commit 8121106, seeds 2,000,000 to 2,099,999 all match: 63,960 return rows, none fails in DuckDB, and 13
+are compared with DuckDB's optimizer off.

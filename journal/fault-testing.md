@@ -77,6 +77,8 @@ that had written none of them repeated the check and added the clients for scrip
 | 45dd3d6 | 2101 to 2112; separate machines under light load, with three destroyed hosts and a replaced coordinator |
 | ac79633 | 2201 to 2203; 2211 (24 faults of coordinators and their disks); 2213 (1 GB workers) |
 | f6a6df8 | 2001 to 2020 and separate machines: the figures in docs/fault-testing.md |
+| 0612c02 | 2001 to 2020, two at a time on each machine; 2210 |
+| 8d56e5f | 2301 to 2305, each with a kill, a freeze and the three partitions, after a late change to heartbeats |
 
 Exports were not checked on separate machines, which had no shared file system. No fault hit the short
 time in which an export renames its files.

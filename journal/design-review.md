@@ -139,12 +139,12 @@ predecessor.
 
 `RaftNodeTest` could hang while closing, because its direct calls were not interruptible as sockets are.
 
+Four more differences from Spark were closed afterwards. `try_divide` returns NULL on a decimal overflow. The other
+three gave other values silently and now fail with a remedy: `CACHE TABLE` with unseeded random values, a NULL key in
+a comparator of `array_sort`, and a correlated subquery that can distinguish an outer -0.0 from 0.0.
+
 ### Open
 
-- `CACHE TABLE t AS` is evaluated again by each statement, so its `uuid()` values differ between them.
-- `try_divide` fails on a decimal overflow, where Spark returns NULL. `array_sort` with a comparator that
-  calls NULL equal to everything puts NULL first.
-- From the source only: a correlated subquery that is evaluated per distinct outer value merges -0.0 with 0.0.
 - A flipped bit in the very last Raft entry still equals a torn write. That matters only with one coordinator.
 
 ### Structure

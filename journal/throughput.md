@@ -49,7 +49,8 @@ separate cores, which may have slowed them and so raised both speedups.
 | DuckDB | 597, 604, 607 | 46.7, 41.8, 41.9 | 14.4 |
 
 The 16 cores are about 93% busy, but use 409 to 451 CPU s. Shared caches and memory channels are the likely cause;
-no hardware counters confirmed it.
+no hardware counters confirmed it. One later run of each size (`3b76992`, seed 3101) had its outputs checked: 385 s on one
+core of the busy machine, and 27.6 s on 16.
 
 A large window partition or a hot aggregation key still runs on one core. Neither workload ends with such a task,
 because other jobs fill the cores, so splitting them was not built.

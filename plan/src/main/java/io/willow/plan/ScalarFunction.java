@@ -65,6 +65,8 @@ public enum ScalarFunction {
   MULTIPLY(""),
   /** Truncates if the type of the call is an integer type. */
   DIVIDE(""),
+  /** Divides decimals. The result is NULL if it overflows. */
+  TRY_DIVIDE(""),
   MODULO(""),
   NEGATE("negative", "N -> N"),
   /** Takes a number and an optional digit count; rounds half away from zero. */

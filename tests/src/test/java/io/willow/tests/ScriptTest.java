@@ -9,6 +9,7 @@ import io.willow.api.RunReport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -46,6 +47,23 @@ class ScriptTest {
       assertThat(queryText("SELECT total, day FROM mart.latest")).isEqualTo("[[4, 2026-03-01]]");
     }
     assertThat(queryText("USE mart; SELECT count(dt) FROM staging;")).isEqualTo("[[0]]");
+  }
+
+  @Test
+  void cachingRandomValuesIsRefusedUnlessTheyHaveASeed() {
+    for (String script :
+        List.of(
+            "CACHE TABLE c AS SELECT uuid() AS u",
+            "CACHE TABLE c AS SELECT * FROM (SELECT 1) TABLESAMPLE (50 PERCENT)",
+            "CREATE TEMP VIEW v AS SELECT rand() AS r; CREATE TEMP VIEW c AS TABLE v; CACHE"
+                + " TABLE c")) {
+      assertThatThrownBy(() -> queryText(script + "; SELECT * FROM c"))
+          .hasMessageContaining("Use CREATE TABLE AS");
+    }
+    assertThat(
+            queryText(
+                "CACHE TABLE c AS SELECT rand(1) AS r DISTRIBUTE BY rand(); SELECT r < 1 FROM c"))
+        .isEqualTo("[[true]]");
   }
 
   @Test

@@ -71,7 +71,7 @@ final class Normalizer {
           DataType actual = operands.get(index).type();
           return switch (function) {
             case CASE -> index % 2 == 0 && index < operands.size() - 1 ? BOOLEAN : type;
-            case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, TRY_DIVIDE, MODULO ->
                 type.isDecimal() && (actual.isDecimal() || actual.isInteger()) ? actual : type;
             case MAKE_ARRAY, MAKE_STRUCT, MAKE_MAP -> NestedEncoding.getElementType(type, index);
             case TRANSFORM, REDUCE, ARRAYS_ZIP, FROM_JSON -> actual;

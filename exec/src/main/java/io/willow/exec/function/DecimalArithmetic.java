@@ -6,6 +6,7 @@ import io.willow.columnar.Decimals;
 import io.willow.columnar.Int128;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Selection;
+import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.memory.NativeMemory;
@@ -21,6 +22,7 @@ import java.math.RoundingMode;
  */
 final class DecimalArithmetic implements Kernel {
   private final ScalarFunction operator;
+  private final boolean nullOnOverflow;
   private final int leftScale;
   private final int rightScale;
   private final DataType resultType;
@@ -31,7 +33,8 @@ final class DecimalArithmetic implements Kernel {
   private final Int128 right = new Int128();
 
   private DecimalArithmetic(BoundCall call) {
-    operator = call.function();
+    nullOnOverflow = call.function() == ScalarFunction.TRY_DIVIDE;
+    operator = nullOnOverflow ? ScalarFunction.DIVIDE : call.function();
     leftScale = call.argumentType(0).scale();
     rightScale = call.argumentType(1).scale();
     resultType = call.resultType();
@@ -82,7 +85,12 @@ final class DecimalArithmetic implements Kernel {
       loadOperands(arguments, row);
       if (!tryCompute() || !Decimals.tryStore(resultType, target, left)) {
         loadOperands(arguments, row);
-        computeUnbounded(row, target);
+        if (!Decimals.tryWrite(resultType, target, computeUnbounded(row))) {
+          if (!nullOnOverflow) {
+            throw RowException.overflow(row, resultType);
+          }
+          Validity.setNull(result.validity(), row);
+        }
       }
     }
   }
@@ -187,23 +195,19 @@ final class DecimalArithmetic implements Kernel {
     return true;
   }
 
-  private void computeUnbounded(int row, long target) {
+  private BigDecimal computeUnbounded(int row) {
     if (right.isZero()
         && (operator == ScalarFunction.DIVIDE || operator == ScalarFunction.MODULO)) {
       throw RowException.divisionByZero(row);
     }
     BigDecimal leftValue = new BigDecimal(left.toBigInteger(), leftScale);
     BigDecimal rightValue = new BigDecimal(right.toBigInteger(), rightScale);
-    BigDecimal value =
-        switch (operator) {
-          case ADD -> leftValue.add(rightValue);
-          case SUBTRACT -> leftValue.subtract(rightValue);
-          case MULTIPLY -> leftValue.multiply(rightValue);
-          case DIVIDE -> leftValue.divide(rightValue, resultType.scale(), RoundingMode.HALF_UP);
-          default -> leftValue.remainder(rightValue);
-        };
-    if (!Decimals.tryWrite(resultType, target, value)) {
-      throw RowException.overflow(row, resultType);
-    }
+    return switch (operator) {
+      case ADD -> leftValue.add(rightValue);
+      case SUBTRACT -> leftValue.subtract(rightValue);
+      case MULTIPLY -> leftValue.multiply(rightValue);
+      case DIVIDE -> leftValue.divide(rightValue, resultType.scale(), RoundingMode.HALF_UP);
+      default -> leftValue.remainder(rightValue);
+    };
   }
 }

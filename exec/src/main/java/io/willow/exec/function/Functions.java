@@ -38,7 +38,7 @@ public final class Functions {
   private static @Nullable Kernel createOperator(BoundCall call) {
     return switch (call.function()) {
       case CAST, TRY_CAST -> Casts.create(call);
-      case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, TRY_DIVIDE, MODULO ->
           call.resultType().isDecimal()
               ? DecimalArithmetic.create(call)
               : new PrimitiveArithmetic(call.function());

@@ -45,6 +45,11 @@ final class Arithmetic {
       ScalarFunction function, Expression left, Expression right) {
     Expression operation = createOperation(function, left, right);
     DataType type = operation.type();
+    if (function == ScalarFunction.DIVIDE) {
+      return type.isDecimal() && operation instanceof Call division
+          ? new Call(ScalarFunction.TRY_DIVIDE, division.arguments(), type)
+          : operation;
+    }
     if (type.isInteger()) {
       List<Expression> operands = List.of(createCast(left, type), createCast(right, type));
       return new Call(

@@ -32,7 +32,14 @@ record ComparatorSort(Expression leftKey, Expression rightKey) {
           && sort.evaluateSign(body, 1).orElse(0) == -signIfLess
           && sort.evaluateSign(body, 0).isPresent()
           && streamSubexpressions(key).noneMatch(right::equals)) {
-        return sortByKey(array, depth, key, /* ascending= */ signIfLess < 0);
+        return createCall(
+            ScalarFunction.IF,
+            createCall(
+                ScalarFunction.GREATER_THAN,
+                createCall(ScalarFunction.SIZE, array),
+                Expressions.createInteger(1)),
+            sortByKey(array, depth, rejectNull(key), /* ascending= */ signIfLess < 0),
+            array);
       }
     }
     throw Errors.createUnsupported(
@@ -116,5 +123,18 @@ record ComparatorSort(Expression leftKey, Expression rightKey) {
           case GREATER_THAN_OR_EQUAL -> order >= 0 ? 1 : 0;
           default -> null;
         });
+  }
+
+  /** With a NULL key the comparator is not a total order, so no sort by key can match it. */
+  private static Expression rejectNull(Expression key) {
+    Expression error =
+        Expressions.createFailingCondition(
+            "The comparator of array_sort defines no order for a NULL key; use coalesce on the"
+                + " key");
+    return createCall(
+        ScalarFunction.IF,
+        createCall(ScalarFunction.IS_NULL, key),
+        new Call(ScalarFunction.CASE, List.of(error, key), key.type()),
+        key);
   }
 }

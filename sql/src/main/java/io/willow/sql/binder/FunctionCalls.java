@@ -52,6 +52,11 @@ final class FunctionCalls {
           Arithmetic.createRounding(
               ScalarFunction.valueOf(name.toUpperCase(Locale.ROOT)), arguments);
       case "ceiling" -> Arithmetic.createRounding(ScalarFunction.CEIL, arguments);
+      case "_divide_or_null" -> {
+        Errors.checkArgumentCount(name, arguments, 2, 2);
+        yield Arithmetic.createNullOnOverflow(
+            ScalarFunction.DIVIDE, arguments.getFirst(), arguments.getLast());
+      }
       case "try_add", "try_subtract", "try_multiply" -> {
         Errors.checkArgumentCount(name, arguments, 2, 2);
         ScalarFunction function =

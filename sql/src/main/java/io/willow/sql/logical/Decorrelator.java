@@ -4,6 +4,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinType;
 import io.willow.plan.ScalarFunction;
@@ -135,8 +136,47 @@ public final class Decorrelator {
 
   private Result joinDomain(Relation subquery) {
     List<ColumnReference> keys = List.copyOf(findOuterColumns(subquery));
-    Relation domain = Aggregate.createDistinct(skipSubqueryJoins(outer, keys), keys);
+    List<Expression> checks =
+        keys.stream()
+            .filter(key -> key.type().isFloatingPoint() && observesSignOfZero(subquery))
+            .map(Decorrelator::rejectNegativeZero)
+            .toList();
+    Relation domain =
+        Aggregate.createDistinct(Filter.create(skipSubqueryJoins(outer, keys), checks), keys);
     return renameDomain(pushDomain(subquery, domain), domain);
+  }
+
+  private static boolean observesSignOfZero(Relation relation) {
+    return relation.streamExpressions().anyMatch(Decorrelator::observesSignOfZero)
+        || relation.inputs().stream().anyMatch(Decorrelator::observesSignOfZero);
+  }
+
+  private static boolean observesSignOfZero(Expression expression) {
+    if (!(expression instanceof Call call)) {
+      return false;
+    }
+    boolean usesSign =
+        call.type().equals(DataType.VARCHAR)
+            || call.function() == ScalarFunction.ATAN2
+            || call.function() == ScalarFunction.POWER;
+    return call.arguments().stream()
+        .anyMatch(
+            argument ->
+                (usesSign && argument.type().isFloatingPoint()) || observesSignOfZero(argument));
+  }
+
+  /** The domain merges -0.0 with 0.0, so a row with -0.0 would get the result for 0.0. */
+  private static Expression rejectNegativeZero(ColumnReference key) {
+    return Expressions.createCall(
+        ScalarFunction.IF,
+        Expressions.createCall(
+            ScalarFunction.EQUAL,
+            Expressions.createCast(key, DataType.VARCHAR),
+            Expressions.createString("-0.0")),
+        Expressions.createFailingCondition(
+            "This correlated subquery cannot distinguish the outer value -0.0 from 0.0; use a"
+                + " join"),
+        Expressions.TRUE);
   }
 
   /** Without this, each subquery would copy the ones before it, and the plan would double. */

@@ -220,4 +220,10 @@ public final class Expressions {
             call.type())
         : expression;
   }
+
+  /** Returns a condition whose evaluation fails the query with {@code message}. */
+  public static Expression createFailingCondition(String message) {
+    return createCall(
+        ScalarFunction.IS_NULL, createCall(ScalarFunction.RAISE_ERROR, createString(message)));
+  }
 }

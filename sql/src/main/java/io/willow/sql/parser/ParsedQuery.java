@@ -21,6 +21,7 @@ import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlPivot;
+import org.apache.calcite.sql.SqlSampleSpec.SqlTableSampleSpec;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUnpivot;
 import org.apache.calcite.sql.SqlWith;
@@ -33,6 +34,8 @@ public final class ParsedQuery {
 
   private static final Pattern GENERATOR =
       Pattern.compile("(?i)range|stack|json_tuple|(inline|(pos)?explode)(_outer)?");
+
+  private static final Pattern RANDOM_FUNCTION = Pattern.compile("(?i)rand|random|uuid");
 
   private final SqlNode root;
   private final TokenStream source;
@@ -96,6 +99,12 @@ public final class ParsedQuery {
 
   /** Returns the tables and stored views that the query reads, also through temporary views. */
   public List<String> listTableNames() {
+    Set<String> names = listTransitiveInputs();
+    names.removeAll(scope.temporaryViews().keySet());
+    return List.copyOf(names);
+  }
+
+  private Set<String> listTransitiveInputs() {
     Set<String> names = new LinkedHashSet<>();
     Deque<String> pending = new ArrayDeque<>(listDirectInputs());
     while (!pending.isEmpty()) {
@@ -104,8 +113,27 @@ public final class ParsedQuery {
         pending.addAll(view.listDirectInputs());
       }
     }
-    names.removeAll(scope.temporaryViews().keySet());
-    return List.copyOf(names);
+    return names;
+  }
+
+  /** Returns whether the query, or a temporary view that it reads, has unseeded random values. */
+  boolean isNondeterministic() {
+    return hasRandomCall(root)
+        || listTransitiveInputs().stream()
+            .map(scope.temporaryViews()::get)
+            .anyMatch(view -> view != null && hasRandomCall(view.root));
+  }
+
+  private static boolean hasRandomCall(@Nullable SqlNode node) {
+    return switch (node) {
+      case SqlNodeList list -> list.stream().anyMatch(ParsedQuery::hasRandomCall);
+      case SqlLiteral literal ->
+          literal.getValue() instanceof SqlTableSampleSpec sample && !sample.isRepeatable();
+      case SqlCall call when call.getOperandList().isEmpty() ->
+          RANDOM_FUNCTION.matcher(call.getOperator().getName()).matches();
+      case SqlCall call -> call.getOperandList().stream().anyMatch(ParsedQuery::hasRandomCall);
+      case null, default -> false;
+    };
   }
 
   boolean readsTemporaryView() {

@@ -111,6 +111,7 @@ record SessionParser(TokenStream tokens, Session session) {
   private void readCache() {
     tokens.acceptKeywords("LAZY");
     tokens.expectKeyword("TABLE");
+    Token nameToken = tokens.peekToken(0);
     String name = TableScope.joinName(tokens.readQualifiedName());
     if (tokens.acceptKeywords("OPTIONS")) {
       tokens.skipParentheses();
@@ -121,6 +122,14 @@ record SessionParser(TokenStream tokens, Session session) {
           name,
           new DialectTranslator(tokens, session.getParameters(), session.getTableScope())
               .parseQuery());
+    }
+    if (session.getTableScope().temporaryViews().get(name) instanceof ParsedQuery query
+        && query.isNondeterministic()) {
+      throw tokens.createError(
+          ErrorCode.UNSUPPORTED,
+          nameToken,
+          "CACHE TABLE with uuid(), or rand() or TABLESAMPLE without a seed, is not supported: each"
+              + " statement would get different values. Use CREATE TABLE AS");
     }
   }
 

@@ -29,6 +29,7 @@ import org.apache.ratis.server.raftlog.segmented.LogSegment;
 import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.MD5FileUtil;
 import org.apache.ratis.util.SizeInBytes;
 import org.slf4j.Logger;
@@ -43,15 +44,17 @@ final class RaftDirectory {
   private final RaftNode.Options options;
   private final Path directory;
   private final Path lossMarker;
+  private final String quarantinePrefix;
   private long lastValidIndex = -1;
 
   RaftDirectory(RaftNode.Options options) {
     this.options = options;
     directory = options.directory();
     lossMarker = Path.of(directory + "-lost");
+    quarantinePrefix = directory + "-corrupt-";
   }
 
-  /** Leaves the directory either valid or absent. A corrupt one is renamed and never deleted. */
+  /** Leaves the directory either valid or absent. A corrupt one is quarantined. */
   void prepareFiles() throws IOException {
     if (!Files.exists(directory)) {
       if (options.startMode() != RaftNode.StartMode.BOOTSTRAP) {
@@ -98,7 +101,19 @@ final class RaftDirectory {
     return Files.exists(lossMarker);
   }
 
+  /** The recovered log supersedes the quarantined ones. The latest of them stays for diagnosis. */
   void markRecovered() throws IOException {
+    try (Stream<Path> siblings = Files.list(requireNonNull(directory.getParent()))) {
+      List<Path> superseded =
+          siblings
+              .filter(path -> path.toString().startsWith(quarantinePrefix))
+              .sorted(Comparator.reverseOrder())
+              .skip(1)
+              .toList();
+      for (Path path : superseded) {
+        FileUtils.deleteFully(path);
+      }
+    }
     Files.deleteIfExists(lossMarker);
     syncParent();
   }
@@ -124,7 +139,7 @@ final class RaftDirectory {
   }
 
   private Path newQuarantinePath() {
-    return Path.of(directory + "-corrupt-" + Instant.now());
+    return Path.of(quarantinePrefix + Instant.now());
   }
 
   /** Returns -1 for a file that is not a snapshot. */

@@ -150,7 +150,10 @@ class RaftNodeTest {
 
       assertThat(members.get("a").state().values).isEqualTo(members.get("b").state().values);
     }
-    assertThat(findFiles("", "a-corrupt-.*")).hasSize(3);
+    while (Files.exists(directory.resolve("a-lost"))) {
+      Thread.sleep(5);
+    }
+    assertThat(findFiles("", "a-corrupt-.*")).as("quarantined logs after recovery").hasSize(1);
   }
 
   @Test

@@ -621,7 +621,8 @@ public final class PagePool implements AutoCloseable {
             + cleanFrames.totalBytes()
             + dirtyFrames.totalBytes()
             + recentFrames.totalBytes()
-            + prefetchedFrames.totalBytes();
+            + prefetchedFrames.totalBytes()
+            + writingBytes;
     return new MemoryStatistics.Pages(
         livePageCount, pinnedBytes, unpinnedBytes, allocator.getPeakResidentBytes());
   }

@@ -3,14 +3,12 @@ package io.willow.worker.shuffle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.willow.memory.Page;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.MergeTarget;
 import io.willow.rpc.control.TaskInput;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.worker.DataNode;
-import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -67,7 +65,7 @@ class PushMergerTest extends ShuffleTestBase {
 
   /** The sender repeats the failed push, and the merger acknowledges it as a duplicate. */
   @Test
-  void mergerReportsRunsThatItCannotCombine() throws IOException {
+  void mergerReportsRunsThatItCannotCombine() throws Exception {
     startNodes(false);
     DataNode merger = nodes.getFirst();
     Random random = new Random(1);
@@ -84,7 +82,7 @@ class PushMergerTest extends ShuffleTestBase {
 
     for (int source = 0; source < RunMerge.FAN_IN; source++) {
       if (source == RunMerge.FAN_IN - 1) {
-        overfillPool(merger).forEach(Page::free);
+        evictAllPages(merger);
         corruptSpillFile(merger);
       }
       sender.pushPartitions(

@@ -326,7 +326,7 @@ class ShuffleTest extends ShuffleTestBase {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void readsSpilledSegmentsAndDetectsTheirCorruption(int nodeIndex) throws IOException {
+  void readsSpilledSegmentsAndDetectsTheirCorruption(int nodeIndex) throws Exception {
     startNodes(false);
     Random random = new Random(1);
     List<List<Object>> expected = generateRows(random, 20_000);
@@ -334,7 +334,7 @@ class ShuffleTest extends ShuffleTestBase {
       writeRows(nodeIndex, 40, expected.subList(start, start + 4000), random);
     }
     DataNode node = nodes.get(nodeIndex);
-    overfillPool(node).forEach(Page::free);
+    evictAllPages(node);
 
     List<List<Object>> actual = readPartitions(0, 1);
     assertThat(node.memory.getStatistics().spill().readBytes())

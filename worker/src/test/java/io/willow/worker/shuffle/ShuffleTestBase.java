@@ -15,11 +15,10 @@ import io.willow.rpc.control.MapLocations;
 import io.willow.rpc.control.TaskInput;
 import io.willow.worker.DataNode;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -188,11 +187,23 @@ abstract class ShuffleTestBase {
   }
 
   static void corruptSpillFile(DataNode node) throws IOException {
-    Files.write(
-        node.directory.resolve("spill/pages.spill"), new byte[8 << 20], StandardOpenOption.WRITE);
+    try (var file =
+        new RandomAccessFile(node.directory.resolve("spill/pages.spill").toFile(), "rw")) {
+      long sizeBytes = file.length();
+      file.setLength(0);
+      file.setLength(sizeBytes);
+    }
   }
 
-  /** Evicts all of the pool's pages, and returns the pages that displaced them. */
+  /** A page stays resident during its write, so one pass can overtake a slow writer. */
+  static void evictAllPages(DataNode node) throws InterruptedException {
+    do {
+      overfillPool(node).forEach(Page::free);
+      Thread.sleep(100);
+    } while (node.memory.getStatistics().pages().unpinnedBytes() > 0);
+  }
+
+  /** Returns unpinned pages that together exceed the pool. */
   static List<Page> overfillPool(DataNode node) {
     int pageBytes = node.memory.pageBytes();
     long pageCount = node.memory.getStatistics().grants().poolBytes() * 5 / 4 / pageBytes;

@@ -10,6 +10,7 @@ import tempfile
 from contextlib import ExitStack
 from copy import copy
 from pathlib import Path
+from statistics import fmean
 from typing import Any
 
 from compare import check_outputs
@@ -67,6 +68,9 @@ def measure_night(cluster: WillowCluster, workload: Path) -> dict[str, Any]:
         task_count=sum(job["started_task_count"] for job in report["jobs"]),
         task_cpu_seconds=round(task_seconds, 1),
         busy_core_fraction=round(task_seconds / report["seconds"] / core_count, 2),
+        busy_fraction_while_queued=round(
+            fmean(worker["busy_fraction_while_queued"] for worker in report["workers"]), 3
+        ),
         prediction_error=compute_prediction_error(report),
     )
     return {**report, "settings": vars(cluster.settings), "summary": summary}

@@ -317,6 +317,7 @@ components:
         pool_bytes: { type: integer, format: int64 }
         peak_granted_bytes: { type: integer, format: int64 }
         mean_active_tasks: { type: number }
+        busy_fraction_while_queued: { type: number }
     RunRequest:
       type: object
       required: [id, jobs]

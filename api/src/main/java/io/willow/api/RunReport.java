@@ -21,7 +21,17 @@ public record RunReport(
     long pauseCount,
     long taskRetryCount,
     long speculativeTaskCount) {
-  /** {@code meanActiveTasks} is the mean number of tasks that processed rows in each second. */
+  /**
+   * One worker's part in the run.
+   *
+   * @param meanActiveTasks the mean number of tasks that processed rows in each second
+   * @param busyFractionWhileQueued the fraction of its cores that ran tasks while tasks were
+   *     waiting for any worker, or 0 if none waited
+   */
   public record WorkerUsage(
-      String id, long poolBytes, long peakGrantedBytes, double meanActiveTasks) {}
+      String id,
+      long poolBytes,
+      long peakGrantedBytes,
+      double meanActiveTasks,
+      double busyFractionWhileQueued) {}
 }

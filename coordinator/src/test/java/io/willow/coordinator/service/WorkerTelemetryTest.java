@@ -1,0 +1,81 @@
+package io.willow.coordinator.service;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.api.RunReport;
+import io.willow.coordinator.StubMessages;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.memory.Forecast;
+import io.willow.memory.MemoryStatistics;
+import io.willow.rpc.control.WorkerEvent;
+import org.junit.jupiter.api.Test;
+
+class WorkerTelemetryTest {
+  private final ManualClock clock = new ManualClock();
+  private final WorkerTelemetry telemetry = new WorkerTelemetry(clock);
+
+  @Test
+  void idleCoresCountWhileAnyWorkerHasQueuedTasks() {
+    sendHeartbeats(0, 0, 0);
+    sendHeartbeats(5, 0, 0);
+    sendHeartbeats(5, 200, 50);
+    sendHeartbeats(0, 400, 100);
+    sendHeartbeats(0, 410, 100);
+
+    assertThat(telemetry.getUsage("run").workers())
+        .extracting(RunReport.WorkerUsage::busyFractionWhileQueued)
+        .containsExactly(1.0, 0.25);
+  }
+
+  @Test
+  void queuedTasksOfALostWorkerAreNoBacklog() {
+    sendHeartbeats(5, 0, 0);
+    sendHeartbeats(5, 200, 200);
+    clock.nowMillis += 60_000;
+    sendHeartbeat("second", 0, 200);
+
+    assertThat(telemetry.getUsage("run").workers().getLast().busyFractionWhileQueued()).isOne();
+  }
+
+  /** Advances by 100 ms. Only the first of the two workers, of 2 cores each, queues tasks. */
+  private void sendHeartbeats(int queuedCount, long firstBusyMillis, long secondBusyMillis) {
+    clock.nowMillis += 100;
+    sendHeartbeat("first", queuedCount, firstBusyMillis);
+    sendHeartbeat("second", 0, secondBusyMillis);
+  }
+
+  private void sendHeartbeat(String workerId, int queuedCount, long busyMillis) {
+    MemoryStatistics idle = StubMessages.createHeartbeat(0, 0, false).memory();
+    var tasks =
+        new MemoryStatistics.Tasks(queuedCount, 0, 0, 0, 0, busyMillis * 1_000_000, 0, 0, 0);
+    var memory =
+        new MemoryStatistics(idle.grants(), tasks, idle.pages(), idle.spill(), idle.latencies());
+    telemetry.onHeartbeat(
+        StubMessages.createWorkerInfo(workerId, "host", 1, 2, 8),
+        new WorkerEvent.Heartbeat(memory, 0, 0, Forecast.IDLE, false, 0));
+  }
+
+  private static final class ManualClock implements EventLoop {
+    long nowMillis;
+
+    @Override
+    public long getElapsedMillis() {
+      return nowMillis;
+    }
+
+    @Override
+    public long getWallClockMillis() {
+      return nowMillis;
+    }
+
+    @Override
+    public void schedule(long delayMillis, Runnable action) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void execute(Runnable action) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}

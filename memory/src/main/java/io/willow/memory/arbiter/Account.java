@@ -7,8 +7,8 @@ package io.willow.memory.arbiter;
 public class Account implements Comparable<Account> {
   private static final long NO_LIMIT = Long.MAX_VALUE;
 
-  private final long age;
-  private final long sequence;
+  final long age;
+  final long sequence;
 
   /** Called, under the lock, when a revocation is requested or a pending request is decided. */
   Runnable listener = () -> {};

@@ -69,7 +69,7 @@ final class AdmissionPolicy {
     if ((admittedCount >= settings.taskSlots() && !hasPrecedence(task))
         || minimumsBytes > limitBytes
         || !isWorthStarting(task, minimumsBytes)
-        || (admittedCount > 0 && sumHeapShares() + task.spec.heapShare() > 1)
+        || (admittedCount > 0 && tasks.getAdmittedHeapShare() + task.spec.heapShare() > 1)
         || !arbiter.claimForAdmission(task.minimumBytes, limitBytes)) {
       return false;
     }
@@ -80,16 +80,8 @@ final class AdmissionPolicy {
   /** One task of raised priority per core starts without waiting for a long task to end. */
   private boolean hasPrecedence(ScheduledTask task) {
     return tasks.outranksRunningTask(task)
-        && tasks.getAdmittedTasks().headSet(task).size()
+        && tasks.getAdmittedTasks().countOlderTasks(task)
             < Math.min(settings.cores(), arbiter.getTargetConcurrency());
-  }
-
-  private double sumHeapShares() {
-    double total = 0;
-    for (ScheduledTask task : tasks.getAdmittedTasks()) {
-      total += task.spec.heapShare();
-    }
-    return total;
   }
 
   /** A task starts if the work that it adds exceeds the work that the spilling it causes wastes. */
@@ -125,6 +117,9 @@ final class AdmissionPolicy {
       return true;
     }
     long overflowBytes = Math.min(predictOverflowBytes(task), forecaster.predictPeakBytes(task));
+    if (overflowBytes <= 0) {
+      return true;
+    }
     ScheduledTask victim = task;
     for (ScheduledTask admitted : tasks.getAdmittedTasks()) {
       if (forecaster.predictPeakBytes(admitted) > forecaster.predictPeakBytes(victim)) {
@@ -146,6 +141,12 @@ final class AdmissionPolicy {
    * Returns by how much the memory curves of {@code task} and the admitted tasks exceed the budget.
    */
   private long predictOverflowBytes(ScheduledTask task) {
+    // If all peaks fit at once, the curves need no overlay, whose cost grows with the task count.
+    long peakBytes = tasks.getAdmittedPeakBytes() + task.spec.predictedPeakBytes();
+    if (task.minimumBytes + forecaster.predictMaxGrowthBytes(peakBytes)
+        <= arbiter.getUnclaimedBytes()) {
+      return 0;
+    }
     // An idle core makes every scheduler call ask again, so the answer is kept while it is current.
     long nowNanos = clock.getAsLong();
     if (task.overflowVersion != tasks.getAdmissionVersion()
@@ -168,7 +169,7 @@ final class AdmissionPolicy {
 
   /** Returns whether {@code task}, the oldest paused task, is now among those that never pause. */
   boolean mustResume(ScheduledTask task) {
-    return tasks.getAdmittedTasks().headSet(task).size() < arbiter.getTargetConcurrency();
+    return tasks.getAdmittedTasks().countOlderTasks(task) < arbiter.getTargetConcurrency();
   }
 
   /**

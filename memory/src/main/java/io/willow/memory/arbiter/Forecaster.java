@@ -75,6 +75,11 @@ final class Forecaster {
         (long) (task.spec.predictedPeakBytes() * memoryBias));
   }
 
+  /** Bounds the growth of tasks whose predicted peaks sum to {@code peakBytes}. */
+  long predictMaxGrowthBytes(long peakBytes) {
+    return (long) (peakBytes * memoryBias);
+  }
+
   /** Returns the most that {@code task} and {@code neighbors} need together if it starts now. */
   long predictCombinedPeak(ScheduledTask task, Collection<ScheduledTask> neighbors, long nowNanos) {
     long taskNanos = predictRemainingNanos(task, nowNanos);
@@ -113,7 +118,8 @@ final class Forecaster {
     if (tasks.isEmpty()) {
       return Forecast.IDLE;
     }
-    PriorityQueue<Long> coreFreeNanos = new PriorityQueue<>(Collections.nCopies(cores, 0L));
+    PriorityQueue<Long> coreFreeNanos =
+        new PriorityQueue<>(Collections.nCopies(Math.min(cores, tasks.size()), 0L));
     long[] startNanos = new long[tasks.size()];
     long cpuNanos = 0;
     double outputBytes = 0;

@@ -87,7 +87,7 @@ public final class TaskScheduler {
   public void submit(ScheduledTask task) {
     task.listener = () -> handleAccountChange(task);
     task.quantumEndCpuNanos = settings.quantumNanos();
-    tasks.getTasks(QUEUED).add(task);
+    tasks.getTasks(QUEUED).addTask(task);
     assignCores();
   }
 
@@ -100,8 +100,8 @@ public final class TaskScheduler {
     tasks.transition(task, FINISHED);
     forecaster.observeFinishedTask(task, clock.getAsLong());
     arbiter.closeAccount(task);
-    if (tasks.countTasks(PAUSED) > 0 && admission.mustResume(tasks.getTasks(PAUSED).first())) {
-      resume(tasks.getTasks(PAUSED).first());
+    if (tasks.countTasks(PAUSED) > 0 && admission.mustResume(tasks.getTasks(PAUSED).getFirst())) {
+      resume(tasks.getTasks(PAUSED).getFirst());
     }
     assignCores();
   }
@@ -242,7 +242,7 @@ public final class TaskScheduler {
   public void tick() {
     arbiter.enforceTimeouts();
     if (tasks.countTasks(PAUSED) > 0 && admission.canResumeAnotherTask()) {
-      resume(tasks.getTasks(PAUSED).first());
+      resume(tasks.getTasks(PAUSED).getFirst());
     }
     assignCores();
     boolean contended = tasks.countTasks(RUNNABLE) + tasks.countTasks(QUEUED) > 0;
@@ -315,7 +315,8 @@ public final class TaskScheduler {
       }
       dispatch(next);
     }
-    if (tasks.countTasks(QUEUED) > 0 && tasks.outranksRunningTask(tasks.getTasks(QUEUED).first())) {
+    if (tasks.countTasks(QUEUED) > 0
+        && tasks.outranksRunningTask(tasks.getTasks(QUEUED).getFirst())) {
       admitOldestTask();
     }
     preemptForUrgentTasks();
@@ -325,7 +326,7 @@ public final class TaskScheduler {
     if (tasks.countTasks(QUEUED) == 0) {
       return null;
     }
-    ScheduledTask task = tasks.getTasks(QUEUED).first();
+    ScheduledTask task = tasks.getTasks(QUEUED).getFirst();
     if (!canGetScratchRegion(task) || !admission.tryAdmit(task)) {
       return null;
     }
@@ -425,7 +426,10 @@ public final class TaskScheduler {
       }
     }
     boolean hasUrgentTask = hasUrgentTask();
-    for (ScheduledTask task : tasks.getTasks(RUNNING).descendingSet()) {
+    if (waitingCount == 0 && !hasUrgentTask) {
+      return;
+    }
+    for (ScheduledTask task : tasks.getTasks(RUNNING).reversed()) {
       if (!isRevoking(task) && waitingCount-- > 0) {
         requestYield(task);
       } else if (hasUrgentTask && !task.yieldRequested) {

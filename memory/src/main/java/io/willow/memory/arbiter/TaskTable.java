@@ -3,8 +3,6 @@ package io.willow.memory.arbiter;
 import io.willow.memory.MemoryStatistics;
 import io.willow.memory.TaskState;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -15,11 +13,16 @@ final class TaskTable {
   /** Ages that differ by less are of one priority class, within which tasks do not preempt. */
   private static final long PREEMPTION_AGE_GAP = 300_000;
 
-  private final LongSupplier clock;
-  private final List<TreeSet<ScheduledTask>> tasksByState =
-      Stream.generate(TreeSet<ScheduledTask>::new).limit(TaskState.values().length).toList();
-  private final NavigableSet<ScheduledTask> admittedTasks = new TreeSet<>();
+  /** Heap shares are summed as multiples of this, so that no rounding error accumulates. */
+  private static final double HEAP_UNIT = 0x1p-40;
 
+  private final LongSupplier clock;
+  private final List<TaskSet> tasksByState =
+      Stream.generate(TaskSet::new).limit(TaskState.values().length).toList();
+  private final TaskSet admittedTasks = new TaskSet();
+
+  private long admittedPeakBytes;
+  private long admittedHeapUnits;
   private long admissionVersion;
   private long pauseCount;
   private long busyCoreNanos;
@@ -31,7 +34,7 @@ final class TaskTable {
     this.clock = clock;
   }
 
-  NavigableSet<ScheduledTask> getTasks(TaskState state) {
+  TaskSet getTasks(TaskState state) {
     return tasksByState.get(state.ordinal());
   }
 
@@ -39,8 +42,17 @@ final class TaskTable {
     return getTasks(state).size();
   }
 
-  NavigableSet<ScheduledTask> getAdmittedTasks() {
+  TaskSet getAdmittedTasks() {
     return admittedTasks;
+  }
+
+  /** Returns the sum of the predicted peaks of the admitted tasks. */
+  long getAdmittedPeakBytes() {
+    return admittedPeakBytes;
+  }
+
+  double getAdmittedHeapShare() {
+    return admittedHeapUnits * HEAP_UNIT;
   }
 
   /** Returns a number that changes whenever the set of admitted tasks does. */
@@ -57,16 +69,17 @@ final class TaskTable {
 
   /** Returns whether no admitted task can progress, and the oldest waiter has waited long. */
   boolean isStalledOnInput(long stallNanos) {
-    NavigableSet<ScheduledTask> waitingTasks = getTasks(TaskState.WAITING_FOR_INPUT);
+    TaskSet waitingTasks = getTasks(TaskState.WAITING_FOR_INPUT);
     return countSelfSufficientTasks() == 0
         && !waitingTasks.isEmpty()
-        && clock.getAsLong() - waitingTasks.first().stateStartNanos() >= stallNanos;
+        && clock.getAsLong() - waitingTasks.getFirst().stateStartNanos() >= stallNanos;
   }
 
   /** Returns whether {@code task} is so much older than a running task that it takes its core. */
   boolean outranksRunningTask(ScheduledTask task) {
-    NavigableSet<ScheduledTask> running = getTasks(TaskState.RUNNING);
-    return !running.isEmpty() && running.last().spec.age() - task.spec.age() > PREEMPTION_AGE_GAP;
+    TaskSet running = getTasks(TaskState.RUNNING);
+    return !running.isEmpty()
+        && running.getLast().spec.age() - task.spec.age() > PREEMPTION_AGE_GAP;
   }
 
   void transition(ScheduledTask task, TaskState newState) {
@@ -75,14 +88,19 @@ final class TaskTable {
       busyCoreNanos += nowNanos - task.stateStartNanos();
       recordActivity(task, nowNanos);
     }
-    getTasks(task.state()).remove(task);
+    getTasks(task.state()).removeTask(task);
     if (newState == TaskState.FINISHED) {
-      admittedTasks.remove(task);
+      if (admittedTasks.removeTask(task)) {
+        admittedPeakBytes -= task.spec.predictedPeakBytes();
+        admittedHeapUnits -= (long) (task.spec.heapShare() / HEAP_UNIT);
+      }
       admissionVersion++;
     } else {
-      getTasks(newState).add(task);
+      getTasks(newState).addTask(task);
       if (task.state() == TaskState.QUEUED) {
-        admittedTasks.add(task);
+        admittedTasks.addTask(task);
+        admittedPeakBytes += task.spec.predictedPeakBytes();
+        admittedHeapUnits += (long) (task.spec.heapShare() / HEAP_UNIT);
         admissionVersion++;
       }
     }

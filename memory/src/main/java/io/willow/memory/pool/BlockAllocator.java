@@ -27,6 +27,9 @@ final class BlockAllocator implements AutoCloseable {
 
   private static final int ADDRESS_SPACE_FACTOR = 64;
 
+  /** Cumulative counters, whose difference is the resident size. */
+  record CommitTotals(long committedBytes, long decommittedBytes) {}
+
   private final int pageBytes;
   private final boolean populatesRanges;
   private final AddressSpace addressSpace;
@@ -43,6 +46,7 @@ final class BlockAllocator implements AutoCloseable {
   private long capacityBytes;
   private long allocatedBytes;
   private long residentBytes;
+  private long decommittedBytes;
   private long peakResidentBytes;
 
   /** {@code populatesRanges} makes {@link #getResidentBytes} exact instead of an upper bound. */
@@ -67,6 +71,10 @@ final class BlockAllocator implements AutoCloseable {
 
   long getResidentBytes() {
     return residentBytes;
+  }
+
+  CommitTotals getCommitTotals() {
+    return new CommitTotals(residentBytes + decommittedBytes, decommittedBytes);
   }
 
   long getFreeBytes() {
@@ -160,6 +168,7 @@ final class BlockAllocator implements AutoCloseable {
       addressSpace.decommit(range.endOffset() - decommitBytes, decommitBytes);
       uncommittedRanges.add(range.endOffset() - decommitBytes, decommitBytes);
       residentBytes -= decommitBytes;
+      decommittedBytes += decommitBytes;
       remainingBytes -= decommitBytes;
     }
   }

@@ -39,6 +39,11 @@ final class Frame {
     return page.sizeBytes();
   }
 
+  void moveTo(FrameQueue target) {
+    leaveQueue();
+    target.addLast(this);
+  }
+
   void leaveQueue() {
     if (queue != null) {
       queue.remove(this);

@@ -29,7 +29,7 @@ class PageReserveTest {
                 .spillBytesPerSecond(512 << 10)
                 .build(),
             SpillBuffers.forPool(POOL_BYTES),
-            (long) PagePool.RESERVE_DIVISOR * RESERVE_PAGE_COUNT * PAGE_BYTES,
+            (long) FrameTable.RESERVE_DIVISOR * RESERVE_PAGE_COUNT * PAGE_BYTES,
             this::awaitAsVictim);
 
     while (waitCount < RESERVE_PAGE_COUNT) {

@@ -1,0 +1,395 @@
+package io.willow.memory.pool;
+
+import io.willow.memory.GatherPage;
+import io.willow.memory.MemoryConfig;
+import io.willow.memory.MemoryStatistics;
+import io.willow.memory.Page;
+import io.willow.memory.PageLostException;
+import io.willow.memory.SpillDiskFullException;
+import io.willow.memory.pool.EvictionQueues.LastUse;
+import io.willow.memory.pool.PagePool.Retention;
+import io.willow.memory.spill.SpillBuffers;
+import io.willow.memory.spill.SpillStore;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The life cycle of frames: a pin or a prefetch creates one, which receives memory and then its
+ * content, and an eviction or a free releases it. Write-back starts once less than {@code
+ * writeBackBytes} is obtainable without a write. Guarded by the pool's lock.
+ */
+final class FrameTable {
+  /**
+   * While writes are in progress, this fraction of their share is kept for {@link #expediteLoad}.
+   */
+  static final int RESERVE_DIVISOR = 16;
+
+  private final PoolLock lock;
+  private final BlockAllocator allocator;
+  private final EvictionQueues queues;
+  private final WriteBack writeBack;
+  private final SpillStore<Frame> spillStore;
+  private final long maxPoolBytes;
+  private final long writeBackBytes;
+  private final boolean stress;
+
+  /** Pinned frames without memory. Served in order, so small pages cannot starve a large one. */
+  private final FrameQueue waitingFrames = new FrameQueue();
+
+  private long targetBytes;
+  private long permanentBytes;
+  private long livePageCount;
+  private long pinnedBytes;
+  private long readingBytes;
+  private boolean closed;
+
+  FrameTable(
+      MemoryConfig config,
+      SpillBuffers spillBuffers,
+      long writeBackBytes,
+      PoolLock lock,
+      BlockAllocator allocator) {
+    this.lock = lock;
+    this.allocator = allocator;
+    this.writeBackBytes = writeBackBytes;
+    maxPoolBytes = config.poolBytes();
+    targetBytes = maxPoolBytes;
+    stress = config.stress();
+    queues = new EvictionQueues(maxPoolBytes / 8);
+    writeBack = new WriteBack(lock, this, queues.getDirtyFrames());
+    spillStore =
+        new SpillStore<>(
+            config.spill(),
+            spillBuffers,
+            this::allocatePermanentBlock,
+            writeBack,
+            lock::deferWakeup);
+  }
+
+  SpillStore<Frame> getSpillStore() {
+    return spillStore;
+  }
+
+  long getLivePageCount() {
+    return livePageCount;
+  }
+
+  MemoryStatistics.Pages getStatistics() {
+    return new MemoryStatistics.Pages(
+        livePageCount,
+        pinnedBytes,
+        queues.getTotalBytes() + writeBack.getWritingBytes(),
+        allocator.getPeakResidentBytes());
+  }
+
+  long allocatePermanentBlock(long bytes) {
+    permanentBytes += bytes;
+    return allocator.allocate(bytes);
+  }
+
+  void setTargetBytes(long targetBytes) {
+    this.targetBytes = targetBytes;
+    serveWaitingFrames();
+  }
+
+  /** Counts a new page and pins it like {@link #addPin}. */
+  @Nullable CompletableFuture<?> addPage(PoolPage page) {
+    livePageCount++;
+    return addPin(page);
+  }
+
+  /** Returns the future to wait for, or null if the page is usable now. */
+  @Nullable CompletableFuture<?> addPin(PoolPage page) {
+    if (closed) {
+      throw new IllegalStateException("The page pool is closed");
+    }
+    Frame frame = page.frame;
+    if (frame != null) {
+      if (frame.pinCount++ == 0) {
+        pinnedBytes += frame.sizeBytes();
+        frame.leaveQueue();
+        startWriteBack();
+      }
+      return frame.loaded;
+    }
+    frame = new Frame(page);
+    page.frame = frame;
+    frame.pinCount = 1;
+    pinnedBytes += frame.sizeBytes();
+    CompletableFuture<@Nullable Void> loaded = new CompletableFuture<>();
+    frame.loaded = loaded;
+    waitingFrames.addLast(frame);
+    serveWaitingFrames();
+    return page.isResident() ? null : loaded;
+  }
+
+  void dropPin(PoolPage page, Retention retention) {
+    Frame frame = Objects.requireNonNull(page.frame);
+    page.discardable |= retention == Retention.DISCARDABLE;
+    if (retention == Retention.FREE) {
+      markFreed(page);
+    }
+    if (--frame.pinCount > 0) {
+      return;
+    }
+    pinnedBytes -= frame.sizeBytes();
+    if (stress && !page.freed && !frame.writeInProgress) {
+      StressChecks.verifyReadOnlyContent(frame);
+      StressChecks.relocateBlock(frame, allocator);
+    }
+    enqueueIfIdle(frame, LastUse.PIN);
+    serveWaitingFrames();
+  }
+
+  void startPrefetches(List<Page> pages) {
+    long nowNanos = System.nanoTime();
+    queues.expirePrefetches(nowNanos);
+    for (Page page : pages) {
+      startPrefetch((PoolPage) page, nowNanos);
+    }
+  }
+
+  private void startPrefetch(PoolPage page, long nowNanos) {
+    if (closed
+        || !page.isOnDisk()
+        || page.freed
+        || !queues.canPrefetch(readingBytes + page.sizeBytes())) {
+      return;
+    }
+    Frame frame = page.frame;
+    if (frame == null) {
+      startPrefetchRead(page, nowNanos);
+    } else {
+      queues.protectFrame(frame, nowNanos);
+      startWriteBack();
+    }
+  }
+
+  private void startPrefetchRead(PoolPage page, long nowNanos) {
+    if (!waitingFrames.isEmpty() || !tryEvict(page.sizeBytes())) {
+      return;
+    }
+    Frame frame = new Frame(page);
+    page.frame = frame;
+    frame.prefetchNanos = nowNanos;
+    frame.loaded = new CompletableFuture<>();
+    assignBlock(frame);
+    startWriteBack();
+  }
+
+  void freePage(PoolPage page) {
+    markFreed(page);
+    Frame frame = page.frame;
+    if (frame == null) {
+      dropDiskCopy(page);
+    } else if (frame.pinCount == 0) {
+      frame.leaveQueue();
+      enqueueIfIdle(frame, LastUse.PIN);
+    }
+    serveWaitingFrames();
+  }
+
+  void markModified(PoolPage page) {
+    Frame frame = Objects.requireNonNull(page.frame);
+    frame.modified = true;
+    frame.readOnlyChecksum = null;
+    dropDiskCopy(page);
+  }
+
+  private void markFreed(PoolPage page) {
+    if (!page.freed) {
+      page.freed = true;
+      livePageCount -= page instanceof GatherPage ? 0 : 1;
+    }
+  }
+
+  void dropDiskCopy(PoolPage page) {
+    if (page.hasDiskCopy()) {
+      spillStore.free(page.getDiskCopy());
+      page.clearDiskCopy();
+      writeBack.clearFailure();
+    }
+  }
+
+  /** Queues or releases a frame, unless a pin or an I/O operation still uses it. */
+  void enqueueIfIdle(Frame frame, LastUse lastUse) {
+    if (frame.pinCount > 0 || frame.writeInProgress || frame.loaded != null) {
+      return;
+    }
+    if (frame.page.freed) {
+      releaseFrame(frame);
+    } else {
+      queues.addFrame(frame, lastUse);
+    }
+  }
+
+  private void releaseFrame(Frame frame) {
+    PoolPage page = frame.page;
+    frame.leaveQueue();
+    page.frame = null;
+    if (frame.address != 0) {
+      if (stress && !closed) {
+        StressChecks.poisonBlock(frame);
+      }
+      allocator.free(frame.address, frame.sizeBytes());
+    }
+    if (page.discardable) {
+      markFreed(page);
+    }
+    if (page.freed) {
+      dropDiskCopy(page);
+    }
+  }
+
+  private long getObtainableBytes() {
+    return allocator.getFreeBytes() + queues.getEvictableBytes();
+  }
+
+  /** Evicts until {@code bytes} are free, if that is possible without a write. */
+  private boolean tryEvict(long bytes) {
+    if (getObtainableBytes() < bytes) {
+      return false;
+    }
+    while (allocator.getFreeBytes() < bytes
+        || (allocator.lacksSmallRange(bytes) && getObtainableBytes() > allocator.getFreeBytes())) {
+      releaseFrame(queues.getFirstEvictableFrame());
+    }
+    return true;
+  }
+
+  /** Dirty pages above the target put the pool below its watermark, and go after their write. */
+  private void shrinkToTarget() {
+    allocator.setCapacityBytes(Math.clamp(permanentBytes + pinnedBytes, targetBytes, maxPoolBytes));
+    if (allocator.getResidentBytes() > targetBytes && !closed) {
+      tryEvict(Math.min(0, getObtainableBytes()));
+      allocator.decommitExcessRanges();
+    }
+  }
+
+  /** Each iteration serves, evicts or fails one frame. The loop exits early only if I/O is due. */
+  void serveWaitingFrames() {
+    shrinkToTarget();
+    while (!waitingFrames.isEmpty()) {
+      Frame frame = waitingFrames.getFirst();
+      queues.ageRecentFrames(getShortfallBytes());
+      boolean isWriting = writeBack.getWritingBytes() > 0;
+      boolean needsReserve =
+          getObtainableBytes() < frame.sizeBytes() + writeBackBytes / RESERVE_DIVISOR;
+      if (!(needsReserve && isWriting) && tryEvict(frame.sizeBytes())) {
+        frame.leaveQueue();
+        assignBlock(frame);
+      } else if (isWriting || writeBack.canWrite()) {
+        writeBack.recordCallerWait();
+        break;
+      } else if (queues.hasProtectedFrames()) {
+        releaseFrame(queues.getFirstProtectedFrame());
+      } else if (readingBytes > 0) {
+        break;
+      } else {
+        failLoad(frame, describeShortage(frame));
+        writeBack.clearFailure();
+      }
+    }
+    startWriteBack();
+  }
+
+  private RuntimeException describeShortage(Frame frame) {
+    Throwable writeFailure = writeBack.getFailure();
+    if (writeFailure == null) {
+      return new IllegalStateException("pinnedBytes=" + pinnedBytes + " exceeds the pool");
+    }
+    return new SpillDiskFullException(
+        "Cannot evict pages for an allocation of %d bytes: %s"
+            .formatted(frame.sizeBytes(), writeFailure.getMessage()));
+  }
+
+  private void assignBlock(Frame frame) {
+    PoolPage page = frame.page;
+    frame.address = allocator.allocate(frame.sizeBytes());
+    if (stress) {
+      StressChecks.poisonBlock(frame);
+    }
+    if (page.isOnDisk()) {
+      readingBytes += frame.sizeBytes();
+      spillStore.read(
+          page.createRead(frame.address, failure -> lock.run(() -> finishRead(frame, failure))),
+          /* urgent= */ frame.pinCount > 0);
+    } else {
+      completeLoad(frame);
+    }
+  }
+
+  private void finishRead(Frame frame, @Nullable Throwable failure) {
+    readingBytes -= frame.sizeBytes();
+    if (frame.page.isDiskSpaceReleased()) {
+      failLoad(frame, new IllegalStateException("A source of the gather page was freed"));
+    } else if (failure == null) {
+      completeLoad(frame);
+      enqueueIfIdle(frame, LastUse.READ);
+    } else {
+      failLoad(frame, new PageLostException(failure));
+    }
+    serveWaitingFrames();
+  }
+
+  private void completeLoad(Frame frame) {
+    CompletableFuture<@Nullable Void> loaded = Objects.requireNonNull(frame.loaded);
+    frame.loaded = null;
+    lock.deferWakeup(() -> loaded.complete(null));
+  }
+
+  /** Drops the frame with all its pins; each pinning caller receives {@code failure}. */
+  private void failLoad(Frame frame, RuntimeException failure) {
+    if (frame.pinCount > 0) {
+      pinnedBytes -= frame.sizeBytes();
+    }
+    releaseFrame(frame);
+    CompletableFuture<?> loaded = Objects.requireNonNull(frame.loaded);
+    lock.deferWakeup(() -> loaded.completeExceptionally(failure));
+  }
+
+  @SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
+  void expediteLoad(CompletableFuture<?> load) {
+    Frame frame = waitingFrames.isEmpty() ? null : waitingFrames.getFirst();
+    while (frame != null && !load.equals(frame.loaded)) {
+      frame = frame.next;
+    }
+    if (frame != null && tryEvict(frame.sizeBytes())) {
+      frame.leaveQueue();
+      assignBlock(frame);
+      serveWaitingFrames();
+    }
+  }
+
+  /** Returns the distance below the write-back watermark, which is negative above it. */
+  private long getShortfallBytes() {
+    long watermarkBytes =
+        writeBackBytes + allocator.getRetainedBytes() + waitingFrames.totalBytes();
+    return watermarkBytes - getObtainableBytes() - writeBack.getWritingBytes();
+  }
+
+  /** Unless a caller waits, dirty pages accumulate until they fill a batch. */
+  boolean isWriteDue() {
+    return !closed
+        && writeBack.canWrite()
+        && getShortfallBytes() > 0
+        && (!waitingFrames.isEmpty() || queues.getDirtyFrames().totalBytes() >= writeBackBytes / 4);
+  }
+
+  void startWriteBack() {
+    queues.ageRecentFrames(getShortfallBytes());
+    if (isWriteDue()) {
+      spillStore.requestWrites();
+    }
+  }
+
+  /** Fails the waiting pins and all later ones. */
+  void rejectPins() {
+    closed = true;
+    while (!waitingFrames.isEmpty()) {
+      failLoad(waitingFrames.getFirst(), new IllegalStateException("The page pool is closed"));
+    }
+  }
+}

@@ -1,6 +1,7 @@
 package io.willow.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the finished tasks of a stage read, held and wrote.
@@ -10,6 +11,10 @@ import java.util.List;
  * @param minimumTaskBytes a task's minimum reservation on a worker with less than 1 GB of pool
  * @param meanMemoryBytes the mean need of a task in each quarter of its CPU time
  * @param shortTaskCount how many of them were refused memory or had to give some back
+ * @param maxPartitionBytes the decoded size of the largest partition of their shuffle output. Its
+ *     excess over {@code medianPartitionBytes} is the size of the hottest key
+ * @param exchangeKinds for each input stage, {@code BROADCAST} or how a hot partition of it can be
+ *     divided among tasks; null in reports of earlier releases
  */
 public record StageUsage(
     long inputBytes,
@@ -18,4 +23,9 @@ public record StageUsage(
     long encodedOutputBytes,
     long minimumTaskBytes,
     List<Long> meanMemoryBytes,
-    int shortTaskCount) {}
+    int shortTaskCount,
+    long medianPartitionBytes,
+    long maxPartitionBytes,
+    @Nullable List<String> exchangeKinds) {
+  public static final String BROADCAST = "BROADCAST";
+}

@@ -114,6 +114,9 @@ final class SimulationInput {
         stage.outputBytes() / 2,
         ASSUMED_MINIMUM_BYTES,
         Collections.nCopies(MemoryCurve.PHASE_COUNT, stage.meanPeakTaskBytes()),
-        0);
+        0,
+        0,
+        0,
+        null);
   }
 }

@@ -37,6 +37,18 @@ public final class AdaptiveSlicing {
 
   private AdaptiveSlicing() {}
 
+  /** Returns the tasks of a stage that scans {@code splitBytes} and reads {@code inputs}. */
+  public static List<TaskSlice> sliceStage(
+      long[] splitBytes, List<Input> inputs, StageSizing sizing) {
+    List<TaskSlice> slices = new ArrayList<>(sizing.groupSplits(splitBytes));
+    slices.addAll(sliceInputs(inputs, sizing));
+    if (slices.isEmpty()) {
+      // Constant rows and global aggregates produce output without any input.
+      slices.add(new TaskSlice.Splits(0, 0, 0));
+    }
+    return slices;
+  }
+
   public static List<TaskSlice> sliceInputs(List<Input> inputs, StageSizing stageSizing) {
     long[] totals =
         new long[inputs.stream().mapToInt(input -> input.partitionBytes.length).max().orElse(0)];

@@ -210,7 +210,7 @@ final class StageExecution {
         statistics.predictionErrorBytes / Math.max(1, statistics.profile.taskCount()),
         statistics.spilledBytes,
         statistics.pauseCount,
-        statistics.getUsage(plan.minimumBytes().applyAsLong(SMALL_PAGE_BYTES)),
+        statistics.getUsage(plan.minimumBytes().applyAsLong(SMALL_PAGE_BYTES), plan.exchanges()),
         waitReasons);
   }
 }

@@ -92,14 +92,11 @@ final class StageGraph {
 
   /** Decides the tasks of a stage whose inputs are complete. */
   StageShape chooseShape(StageExecution stage, StageSizing jobSizing) {
-    StageSizing sizing = jobSizing.withBroadcastBytes(findLargestBroadcastBytes(stage));
     List<TaskSlice> slices =
-        new ArrayList<>(sizing.groupSplits(stage.plan.getSplitBytes().toArray()));
-    slices.addAll(AdaptiveSlicing.sliceInputs(listPartitionedInputs(stage), sizing));
-    if (slices.isEmpty()) {
-      // Constant rows and global aggregates produce output without any input.
-      slices.add(new TaskSlice.Splits(0, 0, 0));
-    }
+        AdaptiveSlicing.sliceStage(
+            stage.plan.getSplitBytes().toArray(),
+            listPartitionedInputs(stage),
+            jobSizing.withBroadcastBytes(findLargestBroadcastBytes(stage)));
     return new StageShape(isPartitioned(stage) ? choosePartitionCount(jobSizing) : 1, slices);
   }
 

@@ -8,6 +8,7 @@ import io.willow.scheduler.StageProfile;
 import io.willow.scheduler.TaskObservation;
 import io.willow.scheduler.TaskSlice;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.LongStream;
 
 /** Totals over the first successful attempt of each task of a stage. */
@@ -71,7 +72,9 @@ final class StageStatistics {
     spilledBytes += task.spilledBytes();
   }
 
-  StageUsage getUsage(long minimumBytes) {
+  StageUsage getUsage(long minimumBytes, List<PreparedStage.Exchange> exchanges) {
+    long[] sortedBytes = Arrays.copyOf(partitionBytes, Math.max(1, partitionBytes.length));
+    Arrays.sort(sortedBytes);
     MemoryCurve memory = profile.totalMemory();
     return new StageUsage(
         inputBytes,
@@ -82,7 +85,14 @@ final class StageStatistics {
         LongStream.range(0, MemoryCurve.PHASE_COUNT)
             .mapToObj(phase -> memory.getBytes(phase) / Math.max(1, profile.taskCount()))
             .toList(),
-        profile.sensitivity().shortGrant().taskCount());
+        profile.sensitivity().shortGrant().taskCount(),
+        sortedBytes[(sortedBytes.length - 1) / 2],
+        sortedBytes[sortedBytes.length - 1],
+        exchanges.stream()
+            .map(
+                exchange ->
+                    exchange.isBroadcast() ? StageUsage.BROADCAST : exchange.divisibility().name())
+            .toList());
   }
 
   /** Predicts the time on a core or waiting for I/O, which excludes queueing and pauses. */

@@ -22,7 +22,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
-import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.raftlog.segmented.LogSegment;
@@ -176,7 +175,7 @@ final class RaftDirectory {
           LogSegment.readSegmentFile(
               segment.getPath().toFile(),
               segment.getStartEnd(),
-              SizeInBytes.valueOf(2L * RaftNode.MAX_ENTRY_BYTES),
+              SizeInBytes.valueOf(SegmentFrames.MAX_SERIALIZED_ENTRY_BYTES),
               CorruptionPolicy.EXCEPTION,
               null,
               entry -> {
@@ -186,26 +185,33 @@ final class RaftDirectory {
       if (!isOpen && entryCount != Long.parseLong(indexes[2]) - Long.parseLong(indexes[1]) + 1) {
         throw new IOException("the segment ends after " + entryCount + " entries");
       }
-      // Ratis silently stops at an entry whose length exceeds the file.
-      if (isOpen && SegmentFrames.hasValidEntryAfter(segment.getPath(), validBytes.get())) {
-        throw new IOException("an entry has an invalid length");
-      }
     } catch (FileSystemException | CorruptedFileException e) {
       throw e; // Not even the header is readable.
     } catch (IOException e) {
       if (!isOpen) {
         throw e;
       }
-      Path file = segment.getPath();
-      if (!(e instanceof ChecksumException && SegmentFrames.isTornEntry(file, validBytes.get()))) {
-        // The valid prefix stays, in case every other log is damaged too.
-        markLost(file + " is corrupt at offset " + validBytes);
-        Files.copy(file, newQuarantinePath());
-      }
-      LOG.warn("Truncating {} at offset {}", file, validBytes, e);
-      try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
-        channel.truncate(validBytes.get()).force(true);
-      }
+      LOG.debug("Cannot read all of {}", segment.getPath(), e);
+    }
+    // Also without an exception: Ratis silently stops at an entry whose length exceeds the file.
+    if (isOpen) {
+      truncateInvalidTail(segment.getPath(), validBytes.get());
+    }
+  }
+
+  private void truncateInvalidTail(Path file, int validBytes) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    if (SegmentFrames.isZero(bytes, validBytes, bytes.length)) {
+      return;
+    }
+    if (!SegmentFrames.isTornEntry(bytes, validBytes)) {
+      // The valid prefix stays, in case every other log is damaged too.
+      markLost(file + " is corrupt at offset " + validBytes);
+      Files.copy(file, newQuarantinePath());
+    }
+    LOG.warn("Truncating {} at offset {}", file, validBytes);
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.truncate(validBytes).force(true);
     }
   }
 

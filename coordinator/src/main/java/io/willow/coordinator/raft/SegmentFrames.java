@@ -2,8 +2,7 @@ package io.willow.coordinator.raft;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -16,8 +15,13 @@ import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
  * <pre>frame = length (varint) | entry | CRC32C of both (4)</pre>
  */
 final class SegmentFrames {
+  static final int MAX_SERIALIZED_ENTRY_BYTES = 2 * RaftNode.MAX_ENTRY_BYTES;
+
   /** The first byte of every entry. */
   private static final int TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
+
+  private static final int MAX_LENGTH_BYTES = 4;
+  private static final int SECTOR_BYTES = 512;
 
   private SegmentFrames() {}
 
@@ -25,23 +29,65 @@ final class SegmentFrames {
     return CodedOutputStream.computeUInt32SizeNoTag(entryBytes) + entryBytes + Integer.BYTES;
   }
 
+  static boolean isZero(byte[] bytes, int start, int end) {
+    return IntStream.range(start, end).allMatch(index -> bytes[index] == 0);
+  }
+
   /**
-   * Returns whether only preallocated zeros follow the invalid entry at {@code offset}. One power
-   * loss can tear an unacknowledged write on every coordinator, so that must not count as a lost
-   * log.
+   * Returns whether the invalid frame at {@code offset} is the last one and was written only in
+   * part. One power loss can tear an unacknowledged write on every coordinator, so that must not
+   * count as a lost log. Segments are preallocated with zeros, so a torn frame has zeros for a
+   * suffix or for a whole sector, which a flipped bit does not cause.
    */
-  static boolean isTornEntry(Path file, int offset) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    int endOffset = offset + getFrameBytes(openFrame(bytes, offset).readRawVarint32());
-    return IntStream.range(endOffset, bytes.length).allMatch(index -> bytes[index] == 0)
-        && !hasValidEntryAfter(file, offset);
+  static boolean isTornEntry(byte[] segment, int offset) throws IOException {
+    if (hasValidEntryAfter(segment, offset) || hasFlippedLengthBit(segment, offset)) {
+      return false;
+    }
+    // The copies have zeros beyond the end of the file.
+    byte[] length =
+        Arrays.copyOf(
+            Arrays.copyOfRange(segment, offset, offset + MAX_LENGTH_BYTES), MAX_LENGTH_BYTES + 1);
+    int entryBytes = openFrame(length, 0).readRawVarint32();
+    int endOffset = offset + getFrameBytes(entryBytes);
+    return entryBytes <= MAX_SERIALIZED_ENTRY_BYTES
+        && isZero(segment, endOffset, segment.length)
+        && (hasUnwrittenSuffix(Arrays.copyOfRange(segment, offset, endOffset))
+            || hasUnwrittenSector(segment, offset, Math.min(endOffset, segment.length)));
+  }
+
+  /** A checksum can end in zeros by chance, so its bytes before them must be the correct ones. */
+  private static boolean hasUnwrittenSuffix(byte[] frame) {
+    int checksumOffset = frame.length - Integer.BYTES;
+    int difference =
+        ByteBuffer.wrap(frame).getInt(checksumOffset) ^ computeChecksum(frame, 0, checksumOffset);
+    int correctBytes = Integer.numberOfLeadingZeros(difference) / Byte.SIZE;
+    return correctBytes < Integer.BYTES
+        && isZero(frame, checksumOffset + correctBytes, frame.length);
+  }
+
+  private static boolean hasUnwrittenSector(byte[] segment, int start, int end) {
+    return IntStream.range(Math.ceilDiv(start, SECTOR_BYTES), end / SECTOR_BYTES)
+        .anyMatch(sector -> isZero(segment, sector * SECTOR_BYTES, (sector + 1) * SECTOR_BYTES));
+  }
+
+  /** A larger length extends a complete frame into the preallocated zeros. */
+  private static boolean hasFlippedLengthBit(byte[] segment, int offset) {
+    byte[] bytes = Arrays.copyOfRange(segment, offset, segment.length);
+    for (int bit = 0; bit < Math.min(bytes.length, MAX_LENGTH_BYTES) * Byte.SIZE; bit++) {
+      int index = bit / Byte.SIZE;
+      bytes[index] ^= (byte) (1 << (bit % Byte.SIZE));
+      if (isValidFrame(bytes, 0)) {
+        return true;
+      }
+      bytes[index] = segment[offset + index];
+    }
+    return false;
   }
 
   /** Tries every later offset, because the length at {@code offset} may be the corrupt part. */
-  static boolean hasValidEntryAfter(Path file, int offset) throws IOException {
-    byte[] bytes = Files.readAllBytes(file);
-    return IntStream.range(offset + 1, bytes.length)
-        .anyMatch(start -> bytes[start] != 0 && isValidFrame(bytes, start));
+  private static boolean hasValidEntryAfter(byte[] segment, int offset) {
+    return IntStream.range(offset + 1, segment.length)
+        .anyMatch(start -> segment[start] != 0 && isValidFrame(segment, start));
   }
 
   private static boolean isValidFrame(byte[] bytes, int start) {
@@ -52,13 +98,17 @@ final class SegmentFrames {
         return false;
       }
       frame.skipRawBytes(entryBytes - 1);
-      CRC32C checksum = new CRC32C();
-      checksum.update(bytes, start, frame.getTotalBytesRead());
-      return (int) checksum.getValue()
-          == ByteBuffer.wrap(frame.readRawBytes(Integer.BYTES)).getInt();
+      int expected = computeChecksum(bytes, start, frame.getTotalBytesRead());
+      return expected == ByteBuffer.wrap(frame.readRawBytes(Integer.BYTES)).getInt();
     } catch (IOException invalidLength) {
       return false;
     }
+  }
+
+  private static int computeChecksum(byte[] bytes, int start, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, start, length);
+    return (int) checksum.getValue();
   }
 
   private static CodedInputStream openFrame(byte[] bytes, int start) {

@@ -1,0 +1,97 @@
+package io.willow.coordinator.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogOutputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A single coordinator must drop a torn last entry, but never an acknowledged one. */
+class RaftDirectoryTest {
+  @TempDir Path directory;
+  private Path segment;
+  private int lastEntryOffset;
+
+  @BeforeEach
+  void writeFirstEntry() throws IOException {
+    segment = directory.resolve("log_inprogress_0");
+    lastEntryOffset = appendEntry(0, 10).length;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 0", "20, 4096", "130, 0", "130, 4096"})
+  void everyFlippedBitOfTheLastEntryIsReported(int payloadBytes, int preallocatedBytes)
+      throws IOException {
+    byte[] valid = appendEntry(1, payloadBytes);
+    for (int bit = lastEntryOffset * Byte.SIZE; bit < valid.length * Byte.SIZE; bit++) {
+      byte[] bytes = Arrays.copyOf(valid, valid.length + preallocatedBytes);
+      bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+
+      assertThatIOException()
+          .as("bit %d", bit)
+          .isThrownBy(() -> prepareSegment(bytes))
+          .withMessageContaining("is corrupt");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4096})
+  void prefixOfTheLastEntryIsTruncated(int preallocatedBytes) throws IOException {
+    byte[] valid = appendEntry(1, 130);
+    int frameBytes = valid.length - lastEntryOffset;
+    for (int writtenBytes :
+        new int[] {1, 2, 3, 70, frameBytes - 4, frameBytes - 3, frameBytes - 1}) {
+      byte[] prefix = Arrays.copyOf(valid, lastEntryOffset + writtenBytes);
+      prepareSegment(Arrays.copyOf(prefix, prefix.length + preallocatedBytes));
+
+      assertThat(segment).as("%d bytes written", writtenBytes).hasSize(lastEntryOffset);
+    }
+  }
+
+  @Test
+  void lastEntryWithAnUnwrittenSectorIsTruncated() throws IOException {
+    byte[] bytes = appendEntry(1, 2000);
+    Arrays.fill(bytes, 512, 1024, (byte) 0);
+    prepareSegment(bytes);
+
+    assertThat(segment).hasSize(lastEntryOffset);
+  }
+
+  /** Returns the content of the segment. */
+  private byte[] appendEntry(int index, int payloadBytes) throws IOException {
+    try (var output =
+        new SegmentedRaftLogOutputStream(
+            segment.toFile(), index > 0, 4096, 4096, ByteBuffer.allocateDirect(4096))) {
+      ByteString payload = ByteString.copyFromUtf8("x".repeat(payloadBytes));
+      output.write(
+          LogEntryProto.newBuilder()
+              .setTerm(1)
+              .setIndex(index)
+              .setStateMachineLogEntry(StateMachineLogEntryProto.newBuilder().setLogData(payload))
+              .build());
+    }
+    return Files.readAllBytes(segment);
+  }
+
+  private void prepareSegment(byte[] bytes) throws IOException {
+    Files.delete(segment); // Overwriting a file makes ext4 flush it.
+    Files.write(segment, bytes);
+    new RaftDirectory(
+            new RaftNode.Options("a", List.of("a"), directory, 8, RaftNode.StartMode.REJOIN))
+        .prepareFiles();
+  }
+}

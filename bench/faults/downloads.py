@@ -87,5 +87,13 @@ def check_downloads(history: History) -> Iterator[str]:
                     yield f"P2: expected the content {events[0]['content']}: {event}"
             elif not list_coordinator_faults(history, event):
                 yield f"P4: the command failed although no coordinator did: {event}"
-            elif "part-00000.parquet" in event["content"] and not is_complete:
-                yield f"P2: a partial export has its first file: {event}"
+            elif event_type == "export" and event["content"] and not is_complete:
+                yield from check_partial_export(event, events[0]["content"])
+
+
+def check_partial_export(event: Event, expected: dict[str, int]) -> Iterator[str]:
+    parts = {name: digest for name, digest in event["content"].items() if not name.startswith("part-incomplete-")}
+    if parts == event["content"]:
+        yield f"P2: a partial export has no marker: {event}"
+    if "part-00000.parquet" in parts and parts != expected:
+        yield f"P2: a partial export has its first file: {event}"

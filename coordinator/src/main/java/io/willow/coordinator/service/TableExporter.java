@@ -2,15 +2,14 @@ package io.willow.coordinator.service;
 
 import io.willow.api.ApiException;
 import io.willow.api.ExportRequest;
-import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.driver.QueryOutput;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.format.io.ExportDirectory;
 import io.willow.format.io.ExternalStorage;
-import io.willow.format.io.StagedFile;
 import io.willow.format.parquet.write.ParquetWriter;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.rpc.data.DataClient;
@@ -20,25 +19,19 @@ import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryNotEmptyException;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * Copies a snapshot of a table from the workers to a directory outside the cluster. No file is
- * visible before all have been written, so a failed export can be repeated on any coordinator.
+ * Copies a snapshot of a table from the workers to an {@link ExportDirectory}. A failed export can
+ * be repeated on any coordinator.
  */
 final class TableExporter {
-  private static final Logger LOG = LoggerFactory.getLogger(TableExporter.class);
-
   private static final int CHUNK_BYTES = 4 << 20;
   private static final int CONCURRENT_FILES = 4;
 
@@ -65,16 +58,18 @@ final class TableExporter {
 
   void exportTable(ExportRequest request) {
     String name = request.name().toLowerCase(Locale.ROOT);
-    try {
-      checkEmpty(request.directory());
-      storage.deleteStagedFiles(request.directory());
+    try (ExportDirectory directory = new ExportDirectory(storage, request.directory())) {
       JobSpec job = new JobSpec("export " + name, new JobSpec.Export(name), null, List.of(name), 0);
       try (QuerySession session = new QuerySession(access, submitter.submitQuery(job, Map.of()))) {
-        writeWithRetries(session, request.directory().replaceAll("/+$", ""));
+        stageWithRetries(session, directory);
+        directory.publishFiles();
         session.markDelivered();
       }
     } catch (WillowException e) {
       throw JobSubmitter.toException(e);
+    } catch (DirectoryNotEmptyException e) {
+      throw new ApiException(
+          ApiException.Kind.CONFLICT, "The export directory " + e.getFile() + " is not empty", e);
     } catch (IOException | UncheckedIOException e) {
       throw new ApiException(
           ApiException.Kind.INTERNAL,
@@ -83,11 +78,12 @@ final class TableExporter {
     }
   }
 
-  private void writeWithRetries(QuerySession session, String directory) throws IOException {
+  private void stageWithRetries(QuerySession session, ExportDirectory directory)
+      throws IOException {
     QueryOutput output = session.awaitOutput();
     for (int attempt = 1; ; attempt++) {
       try {
-        writeFiles(directory, listExportFiles(session, output));
+        stageFiles(directory, listExportFiles(session, output));
         return;
       } catch (UncheckedIOException e) {
         // If the job was cancelled, this throws the cause of the failure: the snapshot is gone.
@@ -95,56 +91,28 @@ final class TableExporter {
         if (current.equals(output) || attempt == QuerySession.MAX_READ_ATTEMPTS) {
           throw e;
         }
+        directory.discardStagedFiles();
         output = current;
       }
     }
   }
 
-  private void writeFiles(String directory, List<ExportFile> files) throws IOException {
-    String pattern =
-        "/part-%0" + Math.max(5, Integer.toString(files.size()).length()) + "d.parquet";
-    NavigableMap<Integer, StagedFile> staged = new ConcurrentSkipListMap<>();
-    try {
-      IntStream.range(0, files.size())
-          .boxed()
-          .gather(
-              Gatherers.mapConcurrent(
-                  CONCURRENT_FILES,
-                  index -> {
-                    staged.put(
-                        index, stageFile(directory + pattern.formatted(index), files.get(index)));
+  private static void stageFiles(ExportDirectory directory, List<ExportFile> files) {
+    IntStream.range(0, files.size())
+        .boxed()
+        .gather(
+            Gatherers.mapConcurrent(
+                CONCURRENT_FILES,
+                index -> {
+                  ExportFile file = files.get(index);
+                  try (InputStream content = new ProducerStream(file.producer())) {
+                    directory.stageFile(index, files.size(), content, file.sizeBytes());
                     return index;
-                  }))
-          .forEach(_ -> {});
-      // While this process was paused, its client may have completed the export through another.
-      checkEmpty(directory);
-      // The first file appears last, which marks the export as complete.
-      for (StagedFile file : staged.descendingMap().values()) {
-        file.publish();
-      }
-      storage.syncDirectory(directory);
-      staged.clear();
-    } finally {
-      discardFiles(staged.values());
-    }
-  }
-
-  private static void discardFiles(Collection<StagedFile> files) {
-    try {
-      for (StagedFile file : files) {
-        file.discard();
-      }
-    } catch (IOException | WillowException e) {
-      LOG.warn("Cannot delete the files of a failed export", e);
-    }
-  }
-
-  private StagedFile stageFile(String location, ExportFile file) {
-    try (InputStream content = new ProducerStream(file.producer())) {
-      return storage.stageFile(location, content, file.sizeBytes());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e.getMessage(), e);
-    }
+                  } catch (IOException e) {
+                    throw new UncheckedIOException(e.getMessage(), e);
+                  }
+                }))
+        .forEach(_ -> {});
   }
 
   private record ExportFile(long sizeBytes, ProducerStream.Producer producer) {}
@@ -209,20 +177,6 @@ final class TableExporter {
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new InterruptedIOException("The export was aborted");
-      }
-    }
-  }
-
-  private void checkEmpty(String directory) throws IOException {
-    storage.checkAllowed(directory);
-    try {
-      if (!storage.listFiles(directory).isEmpty()) {
-        throw new ApiException(
-            ApiException.Kind.CONFLICT, "The export directory " + directory + " is not empty");
-      }
-    } catch (WillowException e) {
-      if (e.code() != ErrorCode.FILE_NOT_FOUND) {
-        throw e;
       }
     }
   }

@@ -92,6 +92,11 @@ public final class ExternalStorage implements FileStore {
   }
 
   @Override
+  public void deleteFile(String location) throws IOException {
+    getStore(location).deleteFile(location);
+  }
+
+  @Override
   public void syncDirectory(String directory) throws IOException {
     getStore(directory).syncDirectory(directory);
   }

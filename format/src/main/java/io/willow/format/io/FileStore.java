@@ -29,8 +29,11 @@ public interface FileStore extends FileOpener {
    */
   StagedFile stageFile(String location, InputStream content, long length) throws IOException;
 
-  /** Deletes the staged files that a failed process has left in {@code directory}. */
-  default void deleteStagedFiles(String directory) throws IOException {}
+  /** Deletes the files that any process has staged in {@code directory}. */
+  void deleteStagedFiles(String directory) throws IOException;
+
+  /** Deletes the file at {@code location} if it exists. */
+  void deleteFile(String location) throws IOException;
 
   /** Makes the publication of the files in {@code directory} durable. */
   default void syncDirectory(String directory) throws IOException {}

@@ -119,18 +119,10 @@ final class LocalFileStore implements FileStore {
     }
   }
 
-  private static final class TemporaryFile implements StagedFile {
-    private final Path finalPath;
-    private Path path;
-
-    TemporaryFile(Path path, Path finalPath) {
-      this.path = path;
-      this.finalPath = finalPath;
-    }
-
+  private record TemporaryFile(Path path, Path finalPath) implements StagedFile {
     @Override
     public void publish() throws IOException {
-      path = Files.move(path, finalPath, StandardCopyOption.ATOMIC_MOVE);
+      Files.move(path, finalPath, StandardCopyOption.ATOMIC_MOVE);
     }
 
     @Override
@@ -149,6 +141,12 @@ final class LocalFileStore implements FileStore {
         }
       }
     }
+  }
+
+  @Override
+  public void deleteFile(String location) throws IOException {
+    checkAllowed(location);
+    Files.deleteIfExists(Path.of(location));
   }
 
   @Override

@@ -1,28 +1,22 @@
 package io.willow.format.io;
 
-import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
-import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
-import static java.net.HttpURLConnection.HTTP_MOVED_PERM;
+import static io.willow.format.io.S3Client.SCHEME;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_PARTIAL;
 import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.github.davidmoten.aws.lw.client.Client;
-import com.github.davidmoten.aws.lw.client.Credentials;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
-import com.github.davidmoten.aws.lw.client.MaxAttemptsExceededException;
 import com.github.davidmoten.aws.lw.client.Request;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;
-import com.github.davidmoten.aws.lw.client.ServiceException;
 import com.github.davidmoten.aws.lw.client.xml.XmlElement;
-import com.github.davidmoten.aws.lw.client.xml.builder.Xml;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.DataFile;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.util.ArrayList;
@@ -30,58 +24,23 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Properties;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.function.UnaryOperator;
 import org.apache.commons.io.IOUtils;
 
-/**
- * An S3-compatible object store, addressed in path style. The endpoint and the credentials come
- * from the node's configuration only, never from the environment or an instance metadata service.
- */
+/** An S3-compatible object store. */
 final class S3FileStore implements FileStore {
-  static final String SCHEME = "s3://";
-
-  private static final int MAX_ATTEMPTS = 6;
-  private static final int TIMEOUT_SECONDS = 20;
-  private static final int PART_BYTES = 8 << 20;
   private static final int READ_BYTES = 1 << 20;
+  private static final int MAX_ERROR_BYTES = 4096;
+  private static final int MAX_PAGE_KEYS = 1000;
 
-  private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
-
-  private final Client client;
+  private final S3Client client;
   private final List<String> allowedLocations;
 
   S3FileStore(Properties configuration, List<String> allowedLocations) {
     this.allowedLocations = allowedLocations.stream().map(this::normalizeLocation).toList();
-    String endpoint = getSetting(configuration, "s3.endpoint");
-    String accessKey = getSetting(configuration, "s3.access-key");
-    String secretKey = getSetting(configuration, "s3.secret-key");
-    String sessionToken = configuration.getProperty("s3.session-token");
-    client =
-        Client.s3()
-            .region(configuration.getProperty("s3.region", "us-east-1"))
-            .credentials(
-                sessionToken == null
-                    ? Credentials.of(accessKey, secretKey)
-                    : Credentials.of(accessKey, secretKey, sessionToken))
-            .baseUrlFactory((_, _) -> endpoint)
-            .connectTimeout(TIMEOUT_SECONDS, SECONDS)
-            .readTimeout(TIMEOUT_SECONDS, SECONDS)
-            .retryMaxAttempts(MAX_ATTEMPTS)
-            .retryJitter(0.25)
-            .retryStatusCodes(408, 429, 500, 502, 503, 504)
-            .build();
-  }
-
-  private static String getSetting(Properties configuration, String key) {
-    String value = configuration.getProperty(key);
-    if (value == null) {
-      throw new WillowException(
-          ErrorCode.INVALID_ARGUMENT,
-          "S3 is not configured; start the cluster with --set " + key + "=VALUE");
-    }
-    return value;
+    client = new S3Client(configuration);
   }
 
   @Override
@@ -101,58 +60,92 @@ final class S3FileStore implements FileStore {
     }
   }
 
-  private Request newRequest(String location) {
-    return client.path(normalizeLocation(location).substring(SCHEME.length()).split("/", -1));
-  }
-
   @Override
   public List<DataFile> listFiles(String location) throws IOException {
     checkAllowed(location);
-    String[] parts = normalizeLocation(location).substring(SCHEME.length()).split("/", 2);
-    String bucket = SCHEME + parts[0];
-    String key = parts.length == 1 ? "" : parts[1];
-    String prefix = key.isEmpty() ? "" : key + "/";
+    String root = normalizeLocation(location);
     List<DataFile> files = new ArrayList<>();
-    Request request = newListRequest(bucket, prefix);
-    while (files.size() <= MAX_FILE_COUNT) {
-      XmlElement page = send(location, request::responseAsXml);
-      for (XmlElement object : page.childrenWithName("Contents")) {
-        String path = object.content("Key").substring(prefix.length());
-        Arrays.stream(path.split("/"))
-            .forEach(name -> FileStore.rejectTransactionLog(name, location));
-        boolean isDirectory = path.isEmpty() || path.endsWith("/") || path.endsWith("_$folder$");
-        if (!isDirectory && Arrays.stream(path.split("/")).noneMatch(FileStore::isHidden)) {
-          files.add(toDataFile(bucket, object));
-        }
-      }
-      if (!page.content("IsTruncated").equals("true")) {
-        break;
-      }
-      request =
-          newListRequest(bucket, prefix)
-              .query("continuation-token", page.content("NextContinuationToken"));
+    visitObjects(
+        root + "/",
+        MAX_PAGE_KEYS,
+        object -> {
+          String path = object.location().substring(root.length() + 1);
+          List<String> names = List.of(path.split("/"));
+          names.forEach(name -> FileStore.rejectTransactionLog(name, location));
+          boolean isDirectory = path.isEmpty() || path.endsWith("/") || path.endsWith("_$folder$");
+          if (!isDirectory && names.stream().noneMatch(FileStore::isHidden)) {
+            files.add(object);
+          }
+          return files.size() <= MAX_FILE_COUNT;
+        });
+    if (files.isEmpty()) {
+      // A key sorts before all other keys that start with it.
+      visitObjects(
+          root,
+          1,
+          object -> {
+            if (object.location().equals(root)) {
+              files.add(object);
+            }
+            return false;
+          });
     }
     files.sort(Comparator.comparing(DataFile::location));
-    return files.isEmpty() ? findObject(bucket, key) : files;
+    return files;
   }
 
-  private List<DataFile> findObject(String bucket, String key) throws IOException {
-    Request request = newListRequest(bucket, key).query("max-keys", "1");
-    return send(bucket, request::responseAsXml).childrenWithName("Contents").stream()
-        .filter(object -> object.content("Key").equals(key))
-        .map(object -> toDataFile(bucket, object))
-        .toList();
+  /**
+   * Visits the objects whose location starts with {@code prefix}, until the visitor returns false.
+   */
+  private void visitObjects(String prefix, int pageKeyCount, Predicate<DataFile> visitor)
+      throws IOException {
+    Supplier<Request> newRequest =
+        () ->
+            newListRequest(prefix)
+                .query("list-type", "2")
+                .query("max-keys", Integer.toString(pageKeyCount));
+    Request request = newRequest.get();
+    while (true) {
+      XmlElement page = client.requestXml(prefix, request);
+      UnaryOperator<String> keyDecoder = getKeyDecoder(page);
+      for (XmlElement object : page.childrenWithName("Contents")) {
+        String location = getBucketLocation(prefix) + "/" + keyDecoder.apply(object.content("Key"));
+        long length = Long.parseLong(object.content("Size"));
+        if (!visitor.test(new DataFile(location, length, object.content("ETag")))) {
+          return;
+        }
+      }
+      // Any page may have fewer keys than requested, or none.
+      if (!isTruncated(page)) {
+        return;
+      }
+      request = newRequest.get().query("continuation-token", page.content("NextContinuationToken"));
+    }
   }
 
-  private Request newListRequest(String bucket, String prefix) {
-    return newRequest(bucket).query("list-type", "2").query("prefix", prefix);
+  /** Asks for URL-encoded keys, because XML cannot hold every character and its parser trims. */
+  private Request newListRequest(String prefix) {
+    String bucket = getBucketLocation(prefix);
+    return client
+        .newRequest(bucket)
+        .query("prefix", prefix.substring(bucket.length()).replaceFirst("^/", ""))
+        .query("encoding-type", "url");
   }
 
-  private static DataFile toDataFile(String bucket, XmlElement object) {
-    return new DataFile(
-        bucket + "/" + object.content("Key"),
-        Long.parseLong(object.content("Size")),
-        object.content("ETag"));
+  /** Not every server evaluates {@code encoding-type}; one that does says so in each page. */
+  private static UnaryOperator<String> getKeyDecoder(XmlElement page) {
+    boolean isEncoded =
+        page.childrenWithName("EncodingType").stream()
+            .anyMatch(type -> type.content().equals("url"));
+    return key -> isEncoded ? URLDecoder.decode(key, UTF_8) : key;
+  }
+
+  private static String getBucketLocation(String location) {
+    return SCHEME + location.substring(SCHEME.length()).split("/", 2)[0];
+  }
+
+  private static boolean isTruncated(XmlElement page) {
+    return page.content("IsTruncated").equals("true");
   }
 
   @Override
@@ -161,7 +154,10 @@ final class S3FileStore implements FileStore {
     return new InputFile() {
       @Override
       public void read(long position, ByteBuffer target) throws IOException {
-        readRange(file, position, target);
+        long end = position + target.remaining();
+        if (target.hasRemaining()) {
+          client.callWithRetries(file.location(), () -> readRemaining(file, end, target));
+        }
       }
 
       @Override
@@ -174,49 +170,49 @@ final class S3FileStore implements FileStore {
     };
   }
 
-  /** The client retries a request; a body that breaks off is resumed here. */
-  private void readRange(DataFile file, long position, ByteBuffer target) throws IOException {
-    long end = position + target.remaining();
-    for (int attempt = 1; target.hasRemaining(); attempt++) {
-      long start = end - target.remaining();
-      Request request =
-          newRequest(file.location())
-              .header("Range", "bytes=" + start + "-" + (end - 1))
-              .header("If-Match", file.version());
-      try (ResponseInputStream response = send(file.location(), request::responseInputStream)) {
-        int status = response.statusCode();
-        // Not every server evaluates If-Match.
-        boolean hasOtherVersion =
-            response
-                .header("ETag")
-                .filter(tag -> !tag.contains(file.version().replace("\"", "")))
-                .isPresent();
-        if (status == HTTP_PRECON_FAILED || status == HTTP_NOT_FOUND || hasOtherVersion) {
-          throw new WillowException(
-              ErrorCode.FILE_CHANGED,
-              file.location() + " changed or was deleted while the job was running");
-        }
-        if (status != HTTP_PARTIAL && !(status == HTTP_OK && start == 0)) {
-          throw newStatusError(file.location(), new ServiceException(status, "ranged GET failed"));
-        }
-        try {
-          IOUtils.readFully(Channels.newChannel(response), target);
-        } catch (IOException e) {
-          if (attempt == MAX_ATTEMPTS) {
-            throw e;
-          }
-        }
+  /**
+   * Fills {@code target} with the bytes before {@code end}, so a retry resumes a truncated body.
+   */
+  private ByteBuffer readRemaining(DataFile file, long end, ByteBuffer target) throws IOException {
+    long start = end - target.remaining();
+    Request request =
+        client
+            .newRequest(file.location())
+            .header("Range", "bytes=" + start + "-" + (end - 1))
+            .header("If-Match", file.version());
+    try (ResponseInputStream response = request.responseInputStream()) {
+      int status = response.statusCode();
+      // Not every server evaluates If-Match.
+      boolean hasOtherVersion =
+          response
+              .header("ETag")
+              .filter(tag -> !unquoteTag(tag).equals(unquoteTag(file.version())))
+              .isPresent();
+      if (status == HTTP_PRECON_FAILED || status == HTTP_NOT_FOUND || hasOtherVersion) {
+        throw new WillowException(
+            ErrorCode.FILE_CHANGED,
+            file.location() + " changed or was deleted while the job was running");
       }
+      if (status != HTTP_PARTIAL && !(status == HTTP_OK && start == 0)) {
+        throw S3Client.newStatusError(
+            file.location(), status, response.readNBytes(MAX_ERROR_BYTES));
+      }
+      IOUtils.readFully(Channels.newChannel(response), target);
+      return target;
     }
   }
 
-  /** A multipart upload is invisible until it is completed. */
+  private static String unquoteTag(String entityTag) {
+    return entityTag.replaceAll("^W/|\"", "");
+  }
+
   @Override
   public StagedFile stageFile(String location, InputStream content, long length)
       throws IOException {
     checkAllowed(location);
-    Request start = newRequest(location).query("uploads").method(HttpMethod.POST);
-    Upload upload = new Upload(location, send(location, start::responseAsXml).content("UploadId"));
+    Request start = client.newRequest(location).query("uploads").method(HttpMethod.POST);
+    S3Upload upload =
+        new S3Upload(client, location, client.requestXml(location, start).content("UploadId"));
     try {
       upload.uploadParts(content, length);
       return upload;
@@ -226,99 +222,34 @@ final class S3FileStore implements FileStore {
     }
   }
 
-  /** The library's multipart stream buffers without bound and commits whatever it was given. */
-  private final class Upload implements StagedFile {
-    private final String location;
-    private final String uploadId;
-    private final Xml parts = Xml.create("CompleteMultipartUpload");
-    private boolean isPublished;
-
-    Upload(String location, String uploadId) {
-      this.location = location;
-      this.uploadId = uploadId;
-    }
-
-    private Request newUploadRequest(HttpMethod method) {
-      return newRequest(location).query("uploadId", uploadId).method(method);
-    }
-
-    void uploadParts(InputStream content, long length) throws IOException {
-      for (long offset = 0; offset == 0 || offset < length; offset += PART_BYTES) {
-        String partNumber = Long.toString(offset / PART_BYTES + 1);
-        byte[] body = IOUtils.readFully(content, (int) Math.min(PART_BYTES, length - offset));
-        Request upload =
-            newUploadRequest(HttpMethod.PUT).query("partNumber", partNumber).requestBody(body);
-        String tag =
-            send(location, () -> upload.responseExpectStatusCode(HTTP_OK))
-                .firstHeader("ETag")
-                .orElseThrow();
-        Xml part = parts.element("Part");
-        part.element("PartNumber").content(partNumber);
-        part.element("ETag").content(tag);
+  @Override
+  public void deleteStagedFiles(String directory) throws IOException {
+    checkAllowed(directory);
+    String prefix = normalizeLocation(directory) + "/";
+    Request request = newListRequest(prefix);
+    while (true) {
+      // The library signs a parameter without a value correctly only if it is the last.
+      XmlElement page = client.requestXml(prefix, request.query("uploads"));
+      UnaryOperator<String> keyDecoder = getKeyDecoder(page);
+      for (XmlElement upload : page.childrenWithName("Upload")) {
+        String location = getBucketLocation(prefix) + "/" + keyDecoder.apply(upload.content("Key"));
+        if (location.startsWith(prefix) && location.indexOf('/', prefix.length()) < 0) {
+          new S3Upload(client, location, upload.content("UploadId")).discard();
+        }
       }
-    }
-
-    @Override
-    public void publish() throws IOException {
-      Request completion =
-          newUploadRequest(HttpMethod.POST)
-              .header("Content-Type", "application/xml")
-              .requestBody(parts.toString());
-      // This request reports some failures in the body of a 200 response.
-      XmlElement result = send(location, completion::responseAsXml);
-      if (result.name().equals("Error")) {
-        throw new IOException(
-            "Cannot complete the upload of " + location + ": " + result.content("Code"));
+      if (!isTruncated(page)) {
+        return;
       }
-      isPublished = true;
-    }
-
-    @Override
-    public void discard() throws IOException {
-      Request deletion =
-          isPublished
-              ? newRequest(location).method(HttpMethod.DELETE)
-              : newUploadRequest(HttpMethod.DELETE);
-      send(location, deletion::response);
+      request =
+          newListRequest(prefix)
+              .query("key-marker", keyDecoder.apply(page.content("NextKeyMarker")))
+              .query("upload-id-marker", page.content("NextUploadIdMarker"));
     }
   }
 
-  private static <T> T send(String location, Supplier<T> request) throws IOException {
-    try {
-      return request.get();
-    } catch (ServiceException e) {
-      throw newStatusError(location, e);
-    } catch (MaxAttemptsExceededException e) {
-      throw new IOException(
-          "Cannot reach the S3 endpoint for " + location + ": " + e.getCause(), e);
-    }
-  }
-
-  /** Throws an error that a retry cannot fix, and returns any other. */
-  private static IOException newStatusError(String location, ServiceException cause) {
-    // The body can repeat the request's session token, so only its error code is reported.
-    Matcher code = ERROR_CODE.matcher(cause.message());
-    String status =
-        " (status " + cause.statusCode() + (code.find() ? " " + code.group(1) : "") + ")";
-    return switch (cause.statusCode()) {
-      case HTTP_FORBIDDEN ->
-          throw new WillowException(
-              ErrorCode.PERMISSION_DENIED,
-              "S3 denied access to "
-                  + location
-                  + status
-                  + "; check s3.access-key and s3.secret-key");
-      case HTTP_NOT_FOUND ->
-          throw new WillowException(
-              ErrorCode.FILE_NOT_FOUND, "The bucket of " + location + " does not exist");
-      case HTTP_MOVED_PERM, HTTP_BAD_REQUEST ->
-          throw new WillowException(
-              ErrorCode.INVALID_ARGUMENT,
-              "S3 refused the request for "
-                  + location
-                  + status
-                  + "; check s3.endpoint, s3.region and s3.session-token");
-      default -> new IOException("S3 request for " + location + " failed" + status);
-    };
+  @Override
+  public void deleteFile(String location) throws IOException {
+    checkAllowed(location);
+    client.sendRequest(location, client.newRequest(location).method(HttpMethod.DELETE));
   }
 }

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.willow.plan.DataFile;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -28,6 +29,7 @@ class S3FileStoreTest {
 
   private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
   private final List<HttpExchange> requests = new CopyOnWriteArrayList<>();
+  private volatile String entityTag = FILE.version();
   private HttpServer server;
   private ExternalStorage storage;
 
@@ -53,6 +55,7 @@ class S3FileStoreTest {
   private void sendReply(HttpExchange exchange) throws IOException {
     requests.add(exchange);
     Reply reply = replies.remove();
+    exchange.getResponseHeaders().set("ETag", entityTag);
     exchange.sendResponseHeaders(reply.status, reply.body.length() + (long) reply.missingBytes);
     exchange.getResponseBody().write(reply.body.getBytes(UTF_8));
     exchange.getResponseBody().flush();
@@ -101,12 +104,89 @@ class S3FileStoreTest {
   }
 
   @Test
+  void comparesWholeTagsIfTheServerIgnoresIfMatch() {
+    entityTag = "\"v10\"";
+    replies.add(new Reply(206, "abcdef", 0));
+
+    assertThatThrownBy(() -> storage.open(FILE).read(0, ByteBuffer.allocate(6)))
+        .hasMessageContaining("changed");
+  }
+
+  @Test
+  void reportsAnArchivedObject() {
+    replies.add(newError(403, "InvalidObjectState"));
+
+    assertThatThrownBy(() -> storage.open(FILE).read(0, ByteBuffer.allocate(6)))
+        .hasMessageContaining("restore the archived object");
+  }
+
+  @Test
+  void retriesAListingWithInvalidXml() throws IOException {
+    replies.addAll(
+        List.of(new Reply(200, "<ListBucketResult><Is", 0), newListing("logs/a", false)));
+
+    assertThat(storage.listFiles("s3://bucket/logs")).containsExactly(FILE);
+  }
+
+  @Test
+  void decodesKeysOnlyIfTheServerEncodedThem() throws IOException {
+    Reply plain = newListing("logs/a%2B+", false);
+    String encoded = plain.body.replace("<Contents>", "<EncodingType>url</EncodingType><Contents>");
+    replies.addAll(List.of(plain, new Reply(200, encoded, 0)));
+
+    assertThat(storage.listFiles("s3://bucket/logs").getFirst().location()).endsWith("/a%2B+");
+    assertThat(storage.listFiles("s3://bucket/logs").getFirst().location()).endsWith("/a+ ");
+    assertThat(requests.getLast().getRequestURI()).hasParameter("encoding-type", "url");
+  }
+
+  @Test
+  void findsASingleObjectAfterAnEmptyPage() throws IOException {
+    for (boolean isTruncated : new boolean[] {false, true}) {
+      replies.add(
+          new Reply(200, newListing("", isTruncated).body.replaceAll("<Contents>.*", ""), 0));
+    }
+    replies.add(newListing("logs/a", true));
+
+    assertThat(storage.listFiles(FILE.location())).containsExactly(FILE);
+  }
+
+  @Test
+  void retriesTransientErrorsThatOnlyTheBodyReports() throws IOException {
+    replies.addAll(
+        List.of(
+            new Reply(200, "<Result><UploadId>1</UploadId></Result>", 0),
+            newError(400, "RequestTimeout"),
+            new Reply(200, " ", 0),
+            newError(200, "InternalError"),
+            new Reply(200, "  <CompleteMultipartUploadResult/>", 0)));
+
+    storage.stageFile(FILE.location(), InputStream.nullInputStream(), 0).publish();
+
+    assertThat(replies).isEmpty();
+  }
+
+  @Test
+  void exportToAnEmptyPrefixNeedsNoPermissionToListUploads() throws IOException {
+    Reply hiddenFile = newListing("logs/_SUCCESS", false);
+    replies.addAll(
+        List.of(hiddenFile, hiddenFile, newError(403, "AccessDenied"), hiddenFile, hiddenFile));
+
+    new ExportDirectory(storage, "s3://bucket/logs").close();
+
+    assertThat(replies).isEmpty();
+  }
+
+  @Test
   void sendsNoRequestOutsideTheAllowedPrefix() {
     for (String location :
         List.of("s3://bucket/logs2", "s3://bucket/logs/../x", "s3://other/logs")) {
       assertThatThrownBy(() -> storage.listFiles(location)).hasMessageContaining("--allow-path");
     }
     assertThat(requests).isEmpty();
+  }
+
+  private static Reply newError(int status, String code) {
+    return new Reply(status, "<Error><Code>" + code + "</Code></Error>", 0);
   }
 
   private static Reply newListing(String key, boolean isTruncated) {

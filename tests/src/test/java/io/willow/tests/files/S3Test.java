@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.willow.format.io.ExportDirectory;
 import io.willow.format.io.ExternalStorage;
 import io.willow.format.io.StagedFile;
 import io.willow.plan.DataFile;
@@ -12,6 +13,7 @@ import io.willow.tests.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
@@ -76,14 +78,33 @@ class S3Test {
   }
 
   @Test
-  void stagedObjectIsVisibleOnlyBetweenPublishAndDiscard() throws IOException {
+  void stagedObjectIsVisibleOnlyBetweenPublicationAndDeletion() throws IOException {
     StagedFile file =
         storage.stageFile(ROOT + "/staged/a", new ByteArrayInputStream(new byte[9]), 9);
     assertThat(storage.listFiles(ROOT + "/staged")).isEmpty();
     file.publish();
     assertThat(storage.listFiles(ROOT + "/staged")).hasSize(1);
-    file.discard();
+    storage.deleteFile(ROOT + "/staged/a");
     assertThat(storage.listFiles(ROOT + "/staged")).isEmpty();
+  }
+
+  @Test
+  void exportReplacesAndFencesAnInterruptedOne() throws IOException {
+    String firstFile = ROOT + "/interrupted/part-00000.parquet";
+    writeObject("/interrupted/part-00001.parquet", "old");
+    writeObject("/interrupted/part-incomplete-1.parquet", "marker");
+    StagedFile oldUpload = storage.stageFile(firstFile, new ByteArrayInputStream(new byte[1]), 1);
+
+    try (ExportDirectory export = new ExportDirectory(storage, ROOT + "/interrupted")) {
+      export.stageFile(0, 1, new ByteArrayInputStream(new byte[9]), 9);
+      export.publishFiles();
+    }
+
+    assertThatThrownBy(oldUpload::publish).isInstanceOf(NoSuchFileException.class);
+    assertThat(storage.listFiles(ROOT + "/interrupted"))
+        .singleElement()
+        .extracting(DataFile::location, DataFile::length)
+        .containsExactly(firstFile, 9L);
   }
 
   @Test

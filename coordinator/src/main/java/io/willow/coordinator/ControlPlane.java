@@ -63,7 +63,7 @@ public final class ControlPlane {
 
     default void onRunFinished(Run run) {}
 
-    default void onTaskList(WorkerEvent.TaskList tasks) {}
+    default void onTaskList(WorkerSession worker, WorkerEvent.TaskList tasks) {}
 
     default void onHeartbeat(WorkerSession worker, WorkerEvent.Heartbeat heartbeat) {}
   }
@@ -244,7 +244,7 @@ public final class ControlPlane {
         drivers.onJobEvent(corrupt.blockId().jobId(), worker, event);
         runIfLeader(role -> role.inventory().onBlockCorrupt(worker, corrupt.blockId()));
       }
-      case WorkerEvent.TaskList tasks -> environment.observer().onTaskList(tasks);
+      case WorkerEvent.TaskList tasks -> environment.observer().onTaskList(worker, tasks);
       case WorkerEvent.Register _ -> context.workers().closeSession(worker);
     }
   }

@@ -32,6 +32,7 @@ import io.willow.rpc.NodeConfig;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.data.DataClient;
+import io.willow.rpc.transport.BatchingSender;
 import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.MessageChannel;
 import io.willow.rpc.transport.TlsContexts;
@@ -73,6 +74,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final ExternalStorage storage;
   private final FileCatalog files;
   private final SqlJobPreparer preparer;
+  private final BatchingSender commandSender = new BatchingSender();
   private final Deque<AutoCloseable> servers = new ArrayDeque<>();
   private volatile boolean isServing;
 
@@ -189,7 +191,9 @@ public final class CoordinatorNode implements AutoCloseable {
 
   private void serveWorker(Connection connection) {
     var channel = new MessageChannel<>(connection, WorkerEvent.class, WorkerCommand.class);
-    WorkerConnection worker = new WorkerConnection(controlPlane, channel::send, channel::close);
+    WorkerConnection worker =
+        new WorkerConnection(
+            controlPlane, command -> commandSender.send(channel, command), channel::close);
     Semaphore backlog = new Semaphore(MAX_QUEUED_EVENTS_PER_WORKER);
     try {
       channel.receiveUntilClosed(
@@ -238,6 +242,7 @@ public final class CoordinatorNode implements AutoCloseable {
     }
     raft.close();
     transport.close();
+    commandSender.close();
     preparer.close();
     loop.close();
   }
@@ -289,8 +294,8 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     @Override
-    public void onTaskList(WorkerEvent.TaskList tasks) {
-      inspector.onTaskList(tasks);
+    public void onTaskList(WorkerSession worker, WorkerEvent.TaskList tasks) {
+      inspector.onTaskList(worker.getId(), tasks, loop.getElapsedMillis());
     }
 
     @Override

@@ -3,33 +3,24 @@ package io.willow.coordinator.service;
 import io.willow.api.StageStatus;
 import io.willow.coordinator.driver.JobProgress;
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.memory.TaskState;
+import io.willow.coordinator.runtime.ControlContext;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
-/** Asks the workers, on demand, why the tasks of a job are not on a core. */
+/**
+ * Asks the workers, on demand, why the tasks of a job are not on a core. An overloaded worker
+ * replies late, so its reply serves the next request instead of delaying this one.
+ */
 public final class TaskInspector {
-  private static final long TIMEOUT_MILLIS = 500;
-
-  private static final class Inspection {
-    final long jobId;
-    final Map<Integer, Map<String, Integer>> reasonsByStage = new HashMap<>();
-    int pendingWorkerCount;
-
-    Inspection(long jobId) {
-      this.jobId = jobId;
-    }
-  }
+  private static final long TIMEOUT_MILLIS = 100;
 
   private final ControlAccess access;
 
   // Confined to the event loop.
-  private final Map<Long, Inspection> inspections = new HashMap<>();
+  private final RecentTaskLists taskLists = new RecentTaskLists();
   private long lastRequestId;
 
   public TaskInspector(ControlAccess access) {
@@ -37,68 +28,40 @@ public final class TaskInspector {
   }
 
   List<StageStatus> addWaitReasons(JobProgress progress) {
-    List<StageStatus> stages = progress.stages();
-    if (progress.busyWorkerIds().isEmpty()) {
-      return stages;
+    List<String> workerIds = progress.busyWorkerIds();
+    if (workerIds.isEmpty()) {
+      return progress.stages();
     }
-    Inspection inspection = new Inspection(progress.jobId());
-    long requestId =
-        access.call(
-            control -> {
-              inspections.put(++lastRequestId, inspection);
-              for (String workerId : progress.busyWorkerIds()) {
-                WorkerSession worker = control.getContext().workers().findAvailable(workerId);
-                if (worker != null) {
-                  worker.send(new WorkerCommand.ListTasks(lastRequestId));
-                  inspection.pendingWorkerCount++;
-                }
-              }
-              return lastRequestId;
-            });
-    try {
-      access.waitUntil(_ -> inspection.pendingWorkerCount == 0, TIMEOUT_MILLIS);
-    } finally {
-      access.call(_ -> inspections.remove(requestId, inspection));
-    }
-    return stages.stream()
+    long requestId = access.call(control -> requestTaskLists(control.getContext(), workerIds));
+    access.waitUntil(_ -> taskLists.hasReplies(workerIds, requestId), TIMEOUT_MILLIS);
+    Map<Integer, Map<String, Integer>> reasonsByStage =
+        access.call(_ -> taskLists.countWaitReasons(workerIds, progress.jobId()));
+    return progress.stages().stream()
         .map(
             stage -> {
               Map<String, Integer> reasons = new TreeMap<>(stage.waitReasons());
-              reasons.putAll(inspection.reasonsByStage.getOrDefault(stage.id(), Map.of()));
+              reasons.putAll(reasonsByStage.getOrDefault(stage.id(), Map.of()));
               return stage.withWaitReasons(reasons);
             })
         .toList();
   }
 
-  public void onTaskList(WorkerEvent.TaskList list) {
-    Inspection inspection = inspections.get(list.requestId());
-    if (inspection == null) {
-      return;
+  private long requestTaskLists(ControlContext context, List<String> workerIds) {
+    taskLists.removeExpiredReplies(context.loop().getElapsedMillis());
+    WorkerCommand request = new WorkerCommand.ListTasks(++lastRequestId);
+    for (String workerId : workerIds) {
+      WorkerSession worker = context.workers().findAvailable(workerId);
+      if (worker != null) {
+        worker.send(request);
+      }
     }
-    list.tasks()
-        .forEach(
-            (attempt, task) -> {
-              String reason = describeWait(task.state());
-              if (attempt.jobId() == inspection.jobId && reason != null) {
-                inspection
-                    .reasonsByStage
-                    .computeIfAbsent(attempt.stageId(), _ -> new HashMap<>())
-                    .merge(reason, 1, Integer::sum);
-              }
-            });
-    inspection.pendingWorkerCount--;
-    access.onProgress();
+    // Otherwise the timeout would be noticed only at the next tick.
+    context.loop().schedule(TIMEOUT_MILLIS + TIMEOUT_MILLIS / 10, access::onProgress);
+    return lastRequestId;
   }
 
-  private static @Nullable String describeWait(TaskState state) {
-    return switch (state) {
-      case QUEUED -> "admission on their worker";
-      case RUNNABLE -> "no free core";
-      case WAITING_FOR_DISK -> "spill disk";
-      case WAITING_FOR_INPUT -> "file or network I/O";
-      case WAITING_FOR_GRANT -> "memory grant";
-      case PAUSED -> "paused to free memory for older tasks";
-      case RUNNING, FINISHED -> null;
-    };
+  public void onTaskList(String workerId, WorkerEvent.TaskList list, long nowMillis) {
+    taskLists.addReply(workerId, list, nowMillis);
+    access.onProgress();
   }
 }

@@ -66,6 +66,12 @@ public final class MessageChannel<I, O> implements AutoCloseable {
    * @throws IllegalArgumentException if the encoded message exceeds the frame limit
    */
   public void send(O message) {
+    enqueue(message);
+    flush();
+  }
+
+  /** Queues a message without waking the writer. */
+  void enqueue(O message) {
     byte[] bytes = outgoingCodec.encode(message);
     if (bytes.length > MAX_MESSAGE_BYTES) {
       throw new IllegalArgumentException(
@@ -79,6 +85,17 @@ public final class MessageChannel<I, O> implements AutoCloseable {
       } else if (isOpen()) {
         queue.add(bytes);
         queuedBytes += bytes.length;
+      }
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /** Wakes the writer if a message is queued. */
+  void flush() {
+    lock.lock();
+    try {
+      if (!queue.isEmpty()) {
         queueChanged.signalAll();
       }
     } finally {

@@ -59,6 +59,23 @@ class TransportTest {
   }
 
   @Test
+  void batchingSenderKeepsEachChannelsOrder() throws Exception {
+    try (Transport transport = new Transport(TOKEN, null);
+        BatchingSender sender = new BatchingSender();
+        RpcServer server =
+            transport.listen(
+                HOST,
+                0,
+                connection -> {
+                  var channel = new MessageChannel<>(connection, Message.class, Message.class);
+                  channel.receiveUntilClosed(message -> sender.send(channel, message));
+                })) {
+      assertEchoes(transport, server.port());
+      assertEchoes(transport, server.port());
+    }
+  }
+
+  @Test
   void refusesWrongTokenAndKeepsServing() throws Exception {
     try (Transport transport = new Transport(TOKEN, null);
         Transport otherCluster = new Transport("other-token", null);

@@ -17,10 +17,10 @@ public enum AggregateFunction {
   COUNT_IF,
   SUM("try_sum"),
   AVG("mean", "try_avg"),
-  MIN,
+  MIN("any_value", "arbitrary"),
   MAX,
   /** The least value that is not NULL, because rows have no order. */
-  ANY_VALUE("first", "first_value", "arbitrary"),
+  FIRST("first_value"),
   /** The greatest value that is not NULL. */
   LAST("last_value"),
   BOOL_AND("every"),
@@ -131,7 +131,7 @@ public enum AggregateFunction {
       case AVG -> widen(argumentTypes.getFirst(), 4, 4);
       case MIN,
           MAX,
-          ANY_VALUE,
+          FIRST,
           LAST,
           BOOL_AND,
           BOOL_OR,
@@ -168,7 +168,7 @@ public enum AggregateFunction {
                   Stream.of(DataType.BIGINT), SUM.getIntermediateTypes(argumentTypes).stream())
               .toList();
       case SINGLE_VALUE -> List.of(DataType.BIGINT, argumentTypes.getFirst());
-      case MIN, MAX, ANY_VALUE, LAST, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> argumentTypes;
+      case MIN, MAX, FIRST, LAST, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR, BIT_XOR -> argumentTypes;
       default -> List.of(DataType.BINARY);
     };
   }

@@ -111,7 +111,7 @@ public enum ScalarFunction {
   RINT("rint", "DOUBLE -> DOUBLE"),
   PI("pi", " -> DOUBLE"),
   IS_NAN("isnan", "DOUBLE -> BOOLEAN"),
-  NANVL("nanvl", "DOUBLE, DOUBLE -> DOUBLE"),
+  NANVL("nanvl", "DOUBLE, DOUBLE -> DOUBLE", "FLOAT, FLOAT -> FLOAT"),
   WIDTH_BUCKET("width_bucket", "DOUBLE, DOUBLE, DOUBLE, BIGINT -> BIGINT"),
   BITWISE_AND("bitand", "I, I -> I"),
   BITWISE_OR("bitor", "I, I -> I"),

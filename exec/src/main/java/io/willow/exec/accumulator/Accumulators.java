@@ -21,7 +21,7 @@ public final class Accumulators {
       case COUNT_IF -> CountAccumulator.createConditional(scratch);
       case SUM -> createSum(call, scratch);
       case AVG -> CountedAccumulator.createAverage(createSum(call, scratch), call.type(), scratch);
-      case MIN, ANY_VALUE, BOOL_AND -> createExtremum(types.getFirst(), false, heap, scratch);
+      case MIN, FIRST, BOOL_AND -> createExtremum(types.getFirst(), false, heap, scratch);
       case MAX, LAST, BOOL_OR -> createExtremum(types.getFirst(), true, heap, scratch);
       case SINGLE_VALUE ->
           CountedAccumulator.createSingleValue(

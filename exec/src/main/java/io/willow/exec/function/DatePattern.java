@@ -1,6 +1,7 @@
 package io.willow.exec.function;
 
 import io.willow.columnar.Values;
+import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -16,7 +17,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A Spark datetime pattern, which is a {@link DateTimeFormatter} pattern with two exceptions. */
+/** A Spark datetime pattern, which is a {@link DateTimeFormatter} pattern with a few exceptions. */
 final class DatePattern {
   private static final ZoneId UTC = ZoneId.of("UTC");
 
@@ -41,6 +42,8 @@ final class DatePattern {
         case 'S' ->
             builder.appendFraction(
                 ChronoField.NANO_OF_SECOND, forParsing ? 1 : token.length(), token.length(), false);
+        // The JDK changed the meaning of F in version 19.
+        case 'F' -> builder.appendValue(ChronoField.ALIGNED_DAY_OF_WEEK_IN_MONTH);
         case 'Y', 'W', 'w', 'u', 'e', 'c', 'A', 'n', 'N', 'p' ->
             throw new IllegalArgumentException("Unsupported pattern letter " + token.charAt(0));
         default -> builder.appendPattern(token);
@@ -84,7 +87,13 @@ final class DatePattern {
   private static LocalDate getDate(TemporalAccessor fields) {
     int year = getField(fields, ChronoField.YEAR, 1970);
     if (fields.isSupported(ChronoField.DAY_OF_YEAR)) {
-      return LocalDate.ofYearDay(year, fields.get(ChronoField.DAY_OF_YEAR));
+      LocalDate date = LocalDate.ofYearDay(year, fields.get(ChronoField.DAY_OF_YEAR));
+      if (getField(fields, ChronoField.MONTH_OF_YEAR, date.getMonthValue()) != date.getMonthValue()
+          || getField(fields, ChronoField.DAY_OF_MONTH, date.getDayOfMonth())
+              != date.getDayOfMonth()) {
+        throw new DateTimeException("The day of the year contradicts the month or the day");
+      }
+      return date;
     }
     return LocalDate.of(
         year,

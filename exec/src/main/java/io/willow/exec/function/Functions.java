@@ -50,10 +50,11 @@ public final class Functions {
       case IS_DISTINCT_FROM -> RowFunction.nullAware(row -> row.setBoolean(isDistinct(row)));
       case JSON_ROW -> RowFunction.nullAware(JsonWriter::writeRow);
       case RAISE_ERROR ->
-          (RowFunction)
+          RowFunction.nullAware(
               row -> {
-                throw new IllegalArgumentException(row.getString(0));
-              };
+                throw new IllegalArgumentException(
+                    row.isNull(0) ? "raise_error(NULL)" : row.getString(0));
+              });
       default -> null;
     };
   }

@@ -117,7 +117,7 @@ class HashAggregateOperatorTest {
           switch (function) {
             case COUNT_IF, BOOL_AND, BOOL_OR -> new int[] {4};
             case BIT_AND, BIT_OR, BIT_XOR -> new int[] {5};
-            case MAX, ANY_VALUE, COLLECT_SET, STRING_AGG -> new int[] {3};
+            case MAX, FIRST, COLLECT_SET, STRING_AGG -> new int[] {3};
             case MIN_BY, MAX_BY -> new int[] {3, 4};
             case COVAR_POP, COVAR_SAMP, CORR, PERCENTILE, PERCENTILE_APPROX -> new int[] {1, 2};
             default -> new int[] {1};

@@ -86,7 +86,7 @@ final class AggregateCallBinder {
     if (groups != null
         && keys.isEmpty()
         && name.matches("collect_list|array_agg|string_agg|listagg")) {
-      return evaluateMeasure(createMeasure(values, groups.order));
+      return bindValues(values, groups.order);
     }
     if (name.matches("percentile_(cont|disc)") && keys.size() == 1) {
       return bindOrderedPercentile(keys.getFirst(), values);
@@ -135,7 +135,7 @@ final class AggregateCallBinder {
       List<Expression> results =
           Lists.map(
               fractions.arguments(),
-              fraction -> bindValues(replaceItem(values, 1, requireValue(fraction)), keys));
+              fraction -> bindValues(Lists.replace(values, 1, requireValue(fraction)), keys));
       return createCall(
           ScalarFunction.NVL2,
           results.getFirst(),
@@ -146,17 +146,14 @@ final class AggregateCallBinder {
         && !values.isEmpty()
         && Interval.find(values.getFirst()) instanceof Interval interval) {
       return interval
-          .withAmount(bindValues(replaceItem(values, 0, interval.getAmount()), keys))
+          .withAmount(bindValues(Lists.replace(values, 0, interval.getAmount()), keys))
           .toExpression();
     }
+    if (name.matches("string_agg|listagg") && BinaryStrings.areAllBinary(values)) {
+      return BinaryStrings.toBinary(
+          bindValues(Lists.map(values, BinaryStrings::toCharacters), keys));
+    }
     return evaluateMeasure(createMeasure(values, keys));
-  }
-
-  private static List<Expression> replaceItem(
-      List<Expression> values, int index, Expression value) {
-    List<Expression> replaced = new ArrayList<>(values);
-    replaced.set(index, value);
-    return replaced;
   }
 
   private Expression evaluateMeasure(Measure measure) {
@@ -206,6 +203,9 @@ final class AggregateCallBinder {
   private Measure createMeasure(List<Expression> operands, List<SortKey> keys) {
     AggregateFunction function =
         syntax.findFunction().orElseThrow(() -> Errors.createUnsupported("This use of " + name));
+    if (syntax.call().operandCount() == 0) {
+      throw Errors.createInvalid(name + " needs an argument");
+    }
     if (!keys.isEmpty()
         && function != AggregateFunction.STRING_AGG
         && function != AggregateFunction.COLLECT_LIST) {
@@ -236,6 +236,14 @@ final class AggregateCallBinder {
                 && quantifier.getValue() == SqlSelectKeyword.DISTINCT
                 && function != AggregateFunction.MIN
                 && function != AggregateFunction.MAX);
+    if (distinct
+        && !operands.stream()
+            .map(binder::assignColumn)
+            .toList()
+            .containsAll(Lists.map(keys, SortKey::column))) {
+      throw Errors.createInvalid(
+          "With DISTINCT, the ORDER BY of " + name + " must be its argument");
+    }
     return new Measure(
         function,
         arguments,

@@ -73,6 +73,13 @@ record AggregateSyntax(
   }
 
   Optional<AggregateFunction> findFunction() {
-    return Optional.ofNullable(FUNCTIONS.get(getName()));
+    return Optional.ofNullable(FUNCTIONS.get(getName()))
+        .map(
+            function ->
+                switch (function) {
+                  case FIRST -> ignoreNulls ? AggregateFunction.MIN : function;
+                  case LAST -> ignoreNulls ? AggregateFunction.MAX : function;
+                  default -> function;
+                });
   }
 }

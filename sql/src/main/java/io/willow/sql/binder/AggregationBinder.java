@@ -1,6 +1,7 @@
 package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createInteger;
+import static io.willow.sql.logical.Expressions.requireValue;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -54,19 +55,20 @@ record AggregationBinder(ExpressionBinder binder, List<SortKey> inputOrder) {
     if (calls.isEmpty() && select.getGroup() == null && select.getHaving() == null) {
       return;
     }
+    bindSessionWindow(select);
     List<List<Expression>> sets = List.of(List.of());
     Map<Expression, ColumnReference> keys = new LinkedHashMap<>();
     for (SqlNode item : listGroupItems(select)) {
       if (Operators.isMarker(item, "$sets")) {
         // In GROUP BY a, b GROUPING SETS (...), the list only orders the bits of grouping_id.
-        sets.getFirst().forEach(key -> keys.put(key, binder.assignColumn(key)));
+        sets.getFirst().forEach(key -> keys.put(key, assignKey(key)));
         sets = List.of(List.of());
       } else {
         sets =
             multiplySets(sets, binder.environment.locateErrors(item, () -> bindSets(item, select)));
       }
     }
-    sets.forEach(set -> set.forEach(key -> keys.put(key, binder.assignColumn(key))));
+    sets.forEach(set -> set.forEach(key -> keys.put(key, assignKey(key))));
     Map<Measure, ColumnReference> measureColumns = new LinkedHashMap<>();
     Map<SqlNode, Expression> results = new HashMap<>();
     boolean isPlain = sets.size() == 1 && sets.getFirst().containsAll(keys.keySet());
@@ -90,7 +92,9 @@ record AggregationBinder(ExpressionBinder binder, List<SortKey> inputOrder) {
     Aggregate aggregate =
         new Aggregate(binder.getRelation(), keys.values().stream().distinct().toList(), measures);
     if (isPlain) {
-      binder.setAggregation(aggregate, new Grouping(keys, results, sets, createInteger(0)));
+      binder.setAggregation(
+          RowAlignment.alignMeasures(aggregate, binder.environment.allocator(), aligned -> aligned),
+          new Grouping(keys, results, sets, createInteger(0)));
       return;
     }
     Map<Expression, ColumnReference> outputKeys = new LinkedHashMap<>();
@@ -98,19 +102,46 @@ record AggregationBinder(ExpressionBinder binder, List<SortKey> inputOrder) {
         (key, column) ->
             outputKeys.put(key, binder.environment.allocator().createColumn(column.type())));
     ColumnReference setIndex = binder.environment.allocator().createColumn(DataType.INTEGER);
+    List<List<ColumnReference>> setColumns =
+        Lists.map(sets, set -> Lists.map(set, key -> requireNonNull(keys.get(key))));
     binder.setAggregation(
-        new AggregateRewriter(binder.environment.allocator())
-            .expandGroupingSets(
-                aggregate,
-                Lists.map(sets, set -> Lists.map(set, key -> requireNonNull(keys.get(key)))),
-                Lists.concat(outputKeys.values(), List.of(setIndex))),
+        RowAlignment.alignMeasures(
+            aggregate,
+            binder.environment.allocator(),
+            aligned ->
+                new AggregateRewriter(binder.environment.allocator())
+                    .expandGroupingSets(
+                        aligned, setColumns, Lists.concat(outputKeys.values(), List.of(setIndex)))),
         new Grouping(outputKeys, results, sets, setIndex));
   }
 
+  /** The sessions are those of each combination of the other keys. */
+  private void bindSessionWindow(SqlSelect select) {
+    List<SqlNode> items = listGroupItems(select);
+    for (SqlNode item : items) {
+      if (item instanceof SqlCall call && FunctionCalls.getName(call).equals("session_window")) {
+        binder.timeWindows.addSessions(
+            binder.bindArguments(call.getOperandList()),
+            items.stream()
+                .filter(other -> !other.equals(item))
+                .flatMap(other -> bindSets(other, select).stream())
+                .flatMap(List::stream)
+                .map(this::assignKey)
+                .distinct()
+                .toList());
+      }
+    }
+  }
+
+  /** Maps with the same entries form one group. */
+  private ColumnReference assignKey(Expression key) {
+    return binder.assignColumn(NestedValues.sortMapEntries(requireValue(key)));
+  }
+
   /** Rewrites GROUP BY ALL, WITH ROLLUP and WITH CUBE as standard items. */
-  private static List<SqlNode> listGroupItems(SqlSelect select) {
+  private List<SqlNode> listGroupItems(SqlSelect select) {
     SqlNodeList items = requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY);
-    if (items.size() == 1 && Operators.isMarker(items.getFirst(), "$all")) {
+    if (items.size() == 1 && binder.scope.isAllKeyword(items.getFirst())) {
       return SelectBinder.listItems(select).stream()
           .filter(item -> findAggregateCalls(item).findAny().isEmpty())
           .map(SqlUtil::stripAs)
@@ -127,6 +158,9 @@ record AggregationBinder(ExpressionBinder binder, List<SortKey> inputOrder) {
   }
 
   private List<List<Expression>> bindSets(SqlNode item, SqlSelect select) {
+    if (item instanceof SqlIdentifier name && name.isStar()) {
+      return List.of(Lists.map(binder.scope.expandStar(name, select), NamedColumn::value));
+    }
     if (!item.isA(Set.of(SqlKind.GROUPING_SETS, SqlKind.ROLLUP, SqlKind.CUBE))) {
       List<SqlNode> keys = item instanceof SqlNodeList list ? list : Operators.listRowFields(item);
       return List.of(

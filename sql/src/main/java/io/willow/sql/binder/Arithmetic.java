@@ -1,10 +1,12 @@
 package io.willow.sql.binder;
 
+import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createInteger;
 import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
@@ -45,11 +47,7 @@ final class Arithmetic {
       ScalarFunction function, Expression left, Expression right) {
     Expression operation = createOperation(function, left, right);
     DataType type = operation.type();
-    if (function == ScalarFunction.DIVIDE) {
-      return type.isDecimal() && operation instanceof Call division
-          ? new Call(ScalarFunction.TRY_DIVIDE, division.arguments(), type)
-          : operation;
-    }
+
     if (type.isInteger()) {
       List<Expression> operands = List.of(createCast(left, type), createCast(right, type));
       return new Call(
@@ -62,6 +60,27 @@ final class Arithmetic {
       throw Errors.createUnsupported("TRY_" + function + " with a result of type " + type);
     }
     return operation;
+  }
+
+  /** {@code function} is DIVIDE or MODULO. An overflow also gives NULL. */
+  static Expression createNullOnZeroDivisor(
+      ScalarFunction function, Expression left, Expression right) {
+    Expression divisor =
+        right.type().isNumeric()
+            ? right
+            : createCast(
+                right,
+                Interval.find(left) == null
+                    ? Expressions.findCommonType(List.of(left, right))
+                    : DataType.DOUBLE);
+    Expression operation =
+        createOperation(
+            function, left, createCall(ScalarFunction.NULLIF, divisor, createInteger(0)));
+    return operation instanceof Call division
+            && division.function() == ScalarFunction.DIVIDE
+            && division.type().isDecimal()
+        ? new Call(ScalarFunction.TRY_DIVIDE, division.arguments(), division.type())
+        : operation;
   }
 
   static Expression createIntegerDivision(Expression left, Expression right) {
@@ -114,13 +133,21 @@ final class Arithmetic {
     return returnsInteger ? createCast(rounded, DataType.BIGINT) : rounded;
   }
 
+  /**
+   * Beside a decimal, an integer that is written as a literal has only the digits of its value. Any
+   * other integer, also a folded one, has those of its type.
+   */
+  static Expression narrowLiteral(Expression operand, Expression other) {
+    return other.type().isDecimal()
+            && operand.type().isInteger()
+            && operand.type().kind() != TypeKind.TINYINT
+            && operand instanceof Literal(Number number, _)
+        ? createCast(
+            operand, DataType.decimal(BigDecimal.valueOf(number.longValue()).precision(), 0))
+        : operand;
+  }
+
   private static Expression castToDecimal(Expression operand) {
-    if (operand instanceof Literal literal
-        && literal.type().isInteger()
-        && literal.value() instanceof Number number) {
-      return createCast(
-          operand, DataType.decimal(BigDecimal.valueOf(number.longValue()).precision(), 0));
-    }
     return createCast(operand, TypeCoercion.toDecimalType(requireValue(operand).type()));
   }
 

@@ -4,14 +4,13 @@ import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createLong;
 import static io.willow.sql.logical.Expressions.createString;
-import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
 import io.willow.plan.IntervalUnit;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Expressions;
-import io.willow.sql.parser.IntervalLiteral;
+import io.willow.sql.logical.Lists;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -101,6 +100,18 @@ final class DateArithmetic {
   }
 
   static Expression createSequence(List<Expression> arguments) {
+    if (arguments.size() == 2 && Expressions.findCommonType(arguments).equals(DataType.TIMESTAMP)) {
+      Expression direction =
+          createCall(
+              ScalarFunction.IF,
+              createCall(ScalarFunction.GREATER_THAN, arguments),
+              createLong(-1),
+              createLong(1));
+      return createSequence(
+          Lists.concat(
+              arguments,
+              List.of(Interval.createFromAmount(direction, IntervalUnit.DAY).toExpression())));
+    }
     if (arguments.size() != 3 || !(Interval.find(arguments.getLast()) instanceof Interval step)) {
       return createCall(ScalarFunction.SEQUENCE, arguments);
     }
@@ -111,39 +122,8 @@ final class DateArithmetic {
             arguments.get(1),
             step.months(),
             step.microseconds());
-    return arguments.getFirst().type().equals(DataType.DATE)
+    return Expressions.findCommonType(arguments.subList(0, 2)).equals(DataType.DATE)
         ? createCast(timestamps, DataType.array(DataType.DATE))
         : timestamps;
-  }
-
-  /** Binds {@code window(time, duration)}, the tumbling window that contains a timestamp. */
-  static Expression createTimeWindow(List<Expression> arguments) {
-    if (arguments.size() != 2) {
-      throw Errors.createUnsupported("A time window with a slide or an offset");
-    }
-    Interval duration;
-    try {
-      duration =
-          requireNonNull(
-              Interval.find(
-                  IntervalLiteral.parseInterval(
-                      FunctionCalls.requireConstantString(arguments.getLast()))));
-    } catch (IllegalArgumentException | ArithmeticException invalid) {
-      throw Errors.createInvalid("Invalid duration: " + invalid.getMessage());
-    }
-    if (!duration.months().equals(Interval.ZERO)
-        || FunctionCalls.requireConstantLong(duration.microseconds()) <= 0) {
-      throw Errors.createInvalid("The duration of a window must be positive and have no months");
-    }
-    Expression time = createCall(ScalarFunction.UNIX_MICROS, arguments.getFirst());
-    Expression start =
-        createCall(
-            ScalarFunction.TIMESTAMP_MICROS,
-            Arithmetic.createOperation(
-                ScalarFunction.SUBTRACT,
-                time,
-                createCall(ScalarFunction.PMOD, time, duration.microseconds())));
-    return NestedValues.createStruct(
-        List.of("start", "end"), List.of(start, addInterval(start, duration)));
   }
 }

@@ -1,14 +1,11 @@
 package io.willow.sql.binder;
 
-import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createInteger;
-import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.readsOnly;
 import static io.willow.sql.logical.Expressions.requireValue;
 import static io.willow.sql.logical.Expressions.splitConjuncts;
 import static io.willow.sql.logical.Expressions.substitute;
-import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
@@ -18,22 +15,18 @@ import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.MetadataColumns;
-import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.parser.ParsedQuery;
-import io.willow.sql.parser.Token;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -42,7 +35,6 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlUnresolvedFunction;
@@ -57,6 +49,8 @@ final class ExpressionBinder {
   private static final int MAX_EXPRESSION_DEPTH = 200;
 
   final Scope scope;
+  final NameResolver names = new NameResolver(this);
+  final TimeWindows timeWindows = new TimeWindows(this);
 
   /** Replaced while the body of a macro is bound. */
   Environment environment;
@@ -64,7 +58,6 @@ final class ExpressionBinder {
   /** Set once the relation is aggregated. */
   @Nullable Grouping grouping;
 
-  private final Map<String, SqlNode> aliases = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private final Map<Expression, ColumnReference> assignedColumns = new HashMap<>();
   private final Map<ColumnReference, Expression> pendingAssignments = new LinkedHashMap<>();
   private final Map<SqlCall, Expression> boundValues = new HashMap<>();
@@ -72,7 +65,7 @@ final class ExpressionBinder {
   private @Nullable WindowBinder windowBinder;
   private @Nullable Function<SqlCall, Expression> aggregateBinder;
   private Relation relation;
-  private boolean prefersAliases;
+
   private int depth;
 
   ExpressionBinder(BoundQuery input, Environment environment) {
@@ -113,29 +106,12 @@ final class ExpressionBinder {
   /** Makes the aliases and windows of {@code select} available. */
   void enterSelectList(SqlSelect select) {
     windowBinder = new WindowBinder(this, select.getWindowList());
-    for (SqlNode item : select.getSelectList()) {
-      if (item instanceof SqlCall call && call.getKind() == SqlKind.AS) {
-        aliases.putIfAbsent(call.<SqlIdentifier>operand(1).getSimple(), call.operand(0));
-      }
-    }
-    for (SqlNode key : requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY)) {
-      // Spark names a time window after its function, and drops the rows that have no time.
-      if (key instanceof SqlCall call
-          && FunctionCalls.getName(call).equals("window")
-          && call.operandCount() > 0) {
-        aliases.putIfAbsent("window", key);
-        addFilter(createCall(ScalarFunction.IS_NOT_NULL, bindExpression(call.operand(0))));
-      }
-    }
+    names.enterSelectList(select);
   }
 
   /** Gives the value of a subquery that an input of the relation computes. */
   void setBoundValue(SqlCall subquery, Expression value) {
     boundValues.put(subquery, value);
-  }
-
-  void enterOrderBy() {
-    prefersAliases = true;
   }
 
   /** Returns a column of the relation that holds the value of {@code expression}. */
@@ -174,15 +150,25 @@ final class ExpressionBinder {
     if (grouping == null) {
       return expression;
     }
-    Expression grouped = substitute(expression, grouping.keys());
-    Set<ColumnReference> columns = findColumns(grouped);
-    for (NamedColumn column : scope.columns()) {
-      if (columns.contains(column.value()) && !grouping.keys().containsValue(column.value())) {
-        throw Errors.createInvalid(
-            "Column " + column.name() + " must be in GROUP BY or inside an aggregate function");
-      }
+    findUngroupedColumn(expression)
+        .ifPresent(
+            column -> {
+              throw Errors.createInvalid(
+                  "Column "
+                      + column.name()
+                      + " must be in GROUP BY or inside an aggregate function");
+            });
+    return substitute(expression, grouping.keys());
+  }
+
+  /** Returns a column that {@code expression} reads, but that the aggregation has removed. */
+  Optional<NamedColumn> findUngroupedColumn(Expression expression) {
+    if (grouping == null) {
+      return Optional.empty();
     }
-    return grouped;
+    Set<ColumnReference> columns = findColumns(substitute(expression, grouping.keys()));
+    grouping.keys().values().forEach(columns::remove);
+    return scope.columns().stream().filter(column -> columns.contains(column.value())).findFirst();
   }
 
   static void checkDepth(int depth) {
@@ -201,7 +187,8 @@ final class ExpressionBinder {
             node,
             () ->
                 switch (node) {
-                  case SqlIdentifier name -> bindIdentifier(name);
+                  case SqlIdentifier name ->
+                      lambdas.findParameter(name.names).orElseGet(() -> names.bindIdentifier(name));
                   case SqlNumericLiteral number -> createInteger(number.intValue(true));
                   case SqlLiteral literal ->
                       literal.getValue() == null
@@ -242,12 +229,18 @@ final class ExpressionBinder {
       }
       return result;
     }
+    if (!lambdas.hasParameters() && names.findHiddenGroupingKey(call) instanceof Expression key) {
+      return key;
+    }
     if (!(call.getOperator() instanceof SqlUnresolvedFunction)) {
       return new Operators(this).bindOperator(call);
     }
     String name = FunctionCalls.getName(call);
     if (call.getFunctionQuantifier() != null) {
       throw Errors.createInvalid(name + " is not an aggregate function");
+    }
+    if (new Operators(this).bindArithmeticFunction(call) instanceof Expression result) {
+      return result;
     }
     if (HigherOrderFunctions.hasLambda(call)) {
       return lambdas.bindCall(call);
@@ -265,9 +258,12 @@ final class ExpressionBinder {
     if (FunctionMacros.findMacro(name, arguments.size()) instanceof FunctionMacros.Macro macro) {
       return expandMacro(macro, arguments);
     }
+    if (TimeWindows.isTimeWindow(call)) {
+      return timeWindows.bindCall(name, arguments);
+    }
     return grouping != null && (name.equals("grouping") || name.equals("grouping_id"))
         ? grouping.createGroupingId(arguments)
-        : FunctionCalls.createFunctionCall(name, arguments, environment.context().getStartTime());
+        : FunctionCalls.createFunctionCall(name, arguments, environment);
   }
 
   /**
@@ -320,71 +316,5 @@ final class ExpressionBinder {
     Expression result = action.get();
     aggregateBinder = previous;
     return result;
-  }
-
-  private Expression bindIdentifier(SqlIdentifier identifier) {
-    Optional<Expression> parameter = lambdas.findParameter(identifier.names);
-    if (parameter.isPresent()) {
-      return parameter.get();
-    }
-    if (Operators.isMarker(identifier, "$lambda")) {
-      throw Errors.createInvalid("A lambda is allowed only as an argument of a function");
-    }
-    String name = String.join(".", identifier.names);
-    Optional<Expression> column = scope.findColumn(identifier.names);
-    boolean isUngrouped =
-        column.isPresent()
-            && grouping != null
-            && !readsOnly(column.get(), findColumns(grouping.keys().keySet().stream()));
-    Token token = environment.source().getFirstToken(identifier);
-    boolean mayBeString = identifier.isSimple() && token.kind() == Token.Kind.DOUBLE_QUOTED;
-    // In IF(type = "click", 1, 0) AS click, the alias is not defined yet.
-    boolean seesAlias =
-        aliases.get(name) instanceof SqlNode definition
-            && (!mayBeString
-                || definition.getParserPosition().getEndLineNum()
-                    < identifier.getParserPosition().getLineNum());
-    SqlNode aliased =
-        seesAlias && (column.isEmpty() || isUngrouped || prefersAliases)
-            ? aliases.remove(name)
-            : null;
-    if (aliased != null) {
-      // Inside an aliased expression, names mean what they mean in the select list.
-      boolean previousPreference = prefersAliases;
-      prefersAliases = false;
-      Expression value = bindOperand(aliased);
-      prefersAliases = previousPreference;
-      aliases.put(name, aliased);
-      return value;
-    }
-    for (ExpressionBinder outer = environment.outer();
-        column.isEmpty() && outer != null;
-        outer = outer.environment.outer()) {
-      column = outer.scope.findColumn(identifier.names).map(outer::applyGrouping);
-    }
-    if (column.isPresent()) {
-      return column.get();
-    }
-    if (!identifier.isSimple()
-        && !identifier.isStar()
-        && aliases.containsKey(identifier.names.getFirst())) {
-      return NestedValues.createFieldAccess(
-          bindOperand(identifier.skipLast(1)), identifier.names.getLast());
-    }
-    if (name.matches("(?i)current_date|current_timestamp")) {
-      return FunctionCalls.createFunctionCall(
-          name.toLowerCase(Locale.ROOT), List.of(), environment.context().getStartTime());
-    }
-    if (grouping != null && name.equalsIgnoreCase("grouping__id")) {
-      return grouping.createGroupingId(List.of());
-    }
-    if (mayBeString) {
-      return createString(token.text());
-    }
-    throw Errors.createInvalid(
-        "Column "
-            + name
-            + " does not exist; available columns include "
-            + scope.columns().stream().map(NamedColumn::name).limit(20).toList());
   }
 }

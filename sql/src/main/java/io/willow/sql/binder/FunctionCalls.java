@@ -32,7 +32,8 @@ final class FunctionCalls {
     return call.getOperator().getName().toLowerCase(Locale.ROOT);
   }
 
-  static Expression createFunctionCall(String name, List<Expression> arguments, Instant startTime) {
+  static Expression createFunctionCall(
+      String name, List<Expression> arguments, Environment environment) {
     return switch (name) {
       case "cast", "try_cast" -> {
         if (arguments.size() != 2
@@ -52,21 +53,12 @@ final class FunctionCalls {
           Arithmetic.createRounding(
               ScalarFunction.valueOf(name.toUpperCase(Locale.ROOT)), arguments);
       case "ceiling" -> Arithmetic.createRounding(ScalarFunction.CEIL, arguments);
-      case "_divide_or_null" -> {
-        Errors.checkArgumentCount(name, arguments, 2, 2);
-        yield Arithmetic.createNullOnOverflow(
-            ScalarFunction.DIVIDE, arguments.getFirst(), arguments.getLast());
-      }
-      case "try_add", "try_subtract", "try_multiply" -> {
-        Errors.checkArgumentCount(name, arguments, 2, 2);
-        ScalarFunction function =
-            ScalarFunction.valueOf(name.substring("try_".length()).toUpperCase(Locale.ROOT));
-        yield Arithmetic.createNullOnOverflow(function, arguments.getFirst(), arguments.getLast());
-      }
       case "now", "current_timestamp", "current_date" -> {
         Errors.checkArgumentCount(name, arguments, 0, 0);
         LocalDateTime time =
-            LocalDateTime.ofInstant(Instant.ofEpochMilli(startTime.toEpochMilli()), ZoneOffset.UTC);
+            LocalDateTime.ofInstant(
+                Instant.ofEpochMilli(environment.context().getStartTime().toEpochMilli()),
+                ZoneOffset.UTC);
         yield name.equals("current_date")
             ? new Literal(time.toLocalDate(), DataType.DATE)
             : new Literal(time, DataType.TIMESTAMP);
@@ -92,7 +84,11 @@ final class FunctionCalls {
                 Lists.map(
                     arguments.subList(1, arguments.size()),
                     value -> createCast(value, DataType.VARCHAR))),
-            arguments.getFirst());
+            createCall(
+                ScalarFunction.NVL2,
+                arguments.getFirst(),
+                createCall(ScalarFunction.GREATEST, arguments.getFirst(), createInteger(0)),
+                Expressions.UNTYPED_NULL));
       }
       case "from_json" -> {
         Errors.checkArgumentCount(name, arguments, 2, 3);
@@ -113,7 +109,9 @@ final class FunctionCalls {
       case "timestampadd" -> createCall(ScalarFunction.TIMESTAMP_ADD, arguments);
       case "timestampdiff" -> createCall(ScalarFunction.TIMESTAMP_DIFF, arguments);
       case "position" -> createCall(ScalarFunction.POSITION, arguments);
-      case "overlay" -> createCall(ScalarFunction.OVERLAY, arguments);
+      case "overlay", "lpad", "rpad" ->
+          BinaryStrings.createEdit(
+              ScalarFunction.valueOf(name.toUpperCase(Locale.ROOT)), arguments);
       case "trim" -> {
         List<Expression> operands = arguments.subList(1, arguments.size());
         yield switch (requireConstantString(arguments.getFirst())) {
@@ -140,7 +138,7 @@ final class FunctionCalls {
               TypeCoercion.NULL_TYPE);
       case "make_interval", "make_dt_interval", "make_ym_interval" ->
           Interval.createFromFields(name, arguments).toExpression();
-      case "window" -> DateArithmetic.createTimeWindow(arguments);
+
       case "sequence" -> DateArithmetic.createSequence(arguments);
       case "to_date", "to_timestamp", "try_to_timestamp", "unix_timestamp", "to_unix_timestamp" ->
           // The pattern applies only to a value that has to be parsed.

@@ -49,7 +49,8 @@ final class Generators {
     List<NamedColumn> values =
         switch (name) {
           case "range" -> {
-            Errors.checkArgumentCount(name, arguments, 1, 3);
+            // The fourth argument is Spark's partition count.
+            Errors.checkArgumentCount(name, arguments, 1, 4);
             yield List.of(
                 new NamedColumn(
                     "",
@@ -140,7 +141,8 @@ final class Generators {
         index -> "c" + index);
   }
 
-  private static List<ColumnReference> appendExplode(
+  /** Returns the position, then the element or the key and the value. */
+  static List<ColumnReference> appendExplode(
       Expression collection, boolean outer, ExpressionBinder binder) {
     if (collection.type().kind() != TypeKind.ARRAY && collection.type().kind() != TypeKind.MAP) {
       throw Errors.createInvalid(
@@ -159,7 +161,7 @@ final class Generators {
   /** Explodes in two levels, so that neither array exceeds the value size limit. */
   private static ColumnReference bindRange(List<Long> arguments, ExpressionBinder binder) {
     long start = arguments.size() == 1 ? 0 : arguments.getFirst();
-    long step = arguments.size() == 3 ? arguments.getLast() : 1;
+    long step = arguments.size() >= 3 ? arguments.get(2) : 1;
     if (step == 0) {
       throw Errors.createInvalid("The step of range must not be 0");
     }

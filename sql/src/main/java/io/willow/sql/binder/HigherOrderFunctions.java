@@ -62,6 +62,10 @@ final class HigherOrderFunctions {
     return lambdaDepth > 0;
   }
 
+  boolean hasParameters() {
+    return !parameterScopes.isEmpty();
+  }
+
   Optional<Expression> findParameter(List<String> names) {
     return parameterScopes.stream().flatMap(scope -> scope.findColumn(names).stream()).findFirst();
   }

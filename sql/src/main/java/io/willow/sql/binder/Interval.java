@@ -6,6 +6,7 @@ import static io.willow.sql.logical.Expressions.createConjunction;
 import static io.willow.sql.logical.Expressions.createInteger;
 import static io.willow.sql.logical.Expressions.createLong;
 import static io.willow.sql.logical.Expressions.requireValue;
+import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
@@ -14,6 +15,7 @@ import io.willow.plan.Expression.Literal;
 import io.willow.plan.IntervalUnit;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.IntervalLiteral;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -28,6 +30,18 @@ record Interval(Expression months, Expression microseconds, IntervalUnit smalles
     return IntervalUnit.findByType(value.type())
         .map(unit -> new Interval(getPart(value, 0), getPart(value, 1), unit))
         .orElse(null);
+  }
+
+  /** Accepts an interval, or a constant such as {@code '10 minutes'}. */
+  static Interval require(Expression value) {
+    try {
+      return find(value) instanceof Interval interval
+          ? interval
+          : requireNonNull(
+              find(IntervalLiteral.parseInterval(FunctionCalls.requireConstantString(value))));
+    } catch (IllegalArgumentException | ArithmeticException invalid) {
+      throw Errors.createInvalid("Invalid duration: " + invalid.getMessage());
+    }
   }
 
   /** Looks through {@link #toExpression}, so that most intervals never exist as structs. */

@@ -12,15 +12,19 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.ParsedQuery;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 
 /** Constructs structs and accesses their fields. */
@@ -41,11 +45,26 @@ final class NestedValues {
         values.addAll(Lists.map(columns, NamedColumn::value));
       } else {
         String defaultName = zips ? Integer.toString(names.size()) : "col" + (names.size() + 1);
-        names.add(operand instanceof SqlIdentifier name ? name.names.getLast() : defaultName);
+        names.add(findFieldName(operand, binder.environment.source()).orElse(defaultName));
         values.add(binder.bindOperand(operand));
       }
     }
     return zips ? zipArrays(names, values) : createStruct(names, values);
+  }
+
+  /** Returns the name of a column, or of the field or constant key that {@code node} reads. */
+  private static Optional<String> findFieldName(SqlNode node, ParsedQuery source) {
+    return switch (node) {
+      case SqlIdentifier name -> Optional.of(name.names.getLast());
+      case SqlCall call when call.getKind() == SqlKind.DOT ->
+          findFieldName(call.operand(1), source);
+      case SqlCall call
+          when call.getKind() == SqlKind.ITEM
+              && call.operand(1) instanceof SqlCall index
+              && source.findConstant(index) instanceof Literal(String key, _) ->
+          Optional.of(key);
+      default -> Optional.empty();
+    };
   }
 
   static Expression createStruct(List<String> names, List<Expression> values) {
@@ -144,5 +163,41 @@ final class NestedValues {
     if (type.kind() != kind) {
       throw Errors.createInvalid(function + " needs a value of type " + kind + ", got " + type);
     }
+  }
+
+  /** Orders the entries of each map in {@code value}, at any depth, by key. */
+  static Expression sortMapEntries(Expression value) {
+    if (!containsMap(value.type())) {
+      return value;
+    }
+    return switch (value.type().kind()) {
+      case ARRAY ->
+          HigherOrderFunctions.createTransform(
+              value, 0, parameters -> sortMapEntries(parameters.getLast()));
+      case MAP ->
+          createMapFromEntries(
+              createCall(
+                  ScalarFunction.SORT_ARRAY,
+                  HigherOrderFunctions.createTransform(
+                      value,
+                      0,
+                      parameters ->
+                          createStruct(
+                              List.of("key", "value"),
+                              Lists.map(parameters.subList(1, 3), NestedValues::sortMapEntries)))));
+      default ->
+          createCall(
+              ScalarFunction.NVL2,
+              value,
+              createStruct(
+                  Lists.map(value.type().children(), Field::name),
+                  Lists.map(listFields(value), NestedValues::sortMapEntries)),
+              Expressions.UNTYPED_NULL);
+    };
+  }
+
+  private static boolean containsMap(DataType type) {
+    return type.kind() == TypeKind.MAP
+        || type.children().stream().anyMatch(child -> containsMap(child.type()));
   }
 }

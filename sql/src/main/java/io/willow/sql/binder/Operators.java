@@ -18,15 +18,20 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.function.IntFunction;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.fun.SqlBetweenOperator;
 import org.apache.calcite.sql.fun.SqlCase;
 import org.apache.calcite.sql.fun.SqlLikeOperator;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the operators of Calcite's grammar. */
 record Operators(ExpressionBinder binder) {
@@ -161,12 +166,15 @@ record Operators(ExpressionBinder binder) {
   }
 
   /** A chain of thousands of ANDs or ORs is a left-deep tree, so it is walked without recursion. */
-  private static Deque<SqlNode> flattenOperands(SqlCall call) {
+  static List<SqlNode> flattenOperands(SqlCall call) {
+    if (!call.isA(Set.of(SqlKind.AND, SqlKind.OR))) {
+      return call.getOperandList();
+    }
     Deque<SqlNode> operands = new ArrayDeque<>(call.getOperandList());
     while (operands.getFirst().getKind() == call.getKind()) {
       ((SqlCall) operands.removeFirst()).getOperandList().reversed().forEach(operands::addFirst);
     }
-    return operands;
+    return List.copyOf(operands);
   }
 
   private List<Expression> bindOperands(SqlCall call) {
@@ -174,8 +182,48 @@ record Operators(ExpressionBinder binder) {
   }
 
   private Expression bindArithmetic(ScalarFunction function, SqlCall call) {
-    return Arithmetic.createOperation(
-        function, binder.bindOperand(call.operand(0)), binder.bindOperand(call.operand(1)));
+    return bindNumbers(call, (left, right) -> Arithmetic.createOperation(function, left, right));
+  }
+
+  /** Binds a function that types its operands like an operator, or returns null for another one. */
+  @Nullable Expression bindArithmeticFunction(SqlCall call) {
+    String name = FunctionCalls.getName(call);
+    return switch (name) {
+      case "mod" -> bindArithmetic(ScalarFunction.MODULO, call);
+      case "try_mod", "try_divide" ->
+          bindNumbers(
+              call,
+              (left, right) ->
+                  Arithmetic.createNullOnZeroDivisor(
+                      name.equals("try_mod") ? ScalarFunction.MODULO : ScalarFunction.DIVIDE,
+                      left,
+                      right));
+      case "try_add", "try_subtract", "try_multiply" -> {
+        ScalarFunction function =
+            ScalarFunction.valueOf(name.substring("try_".length()).toUpperCase(Locale.ROOT));
+        yield bindNumbers(
+            call, (left, right) -> Arithmetic.createNullOnOverflow(function, left, right));
+      }
+      default -> null;
+    };
+  }
+
+  private Expression bindNumbers(SqlCall call, BinaryOperator<Expression> operation) {
+    List<Expression> values = bindOperands(call);
+    Errors.checkArgumentCount(FunctionCalls.getName(call), values, 2, 2);
+    IntFunction<Expression> getOperand =
+        index ->
+            isWrittenLiteral(call.operand(index))
+                ? Arithmetic.narrowLiteral(values.get(index), values.get(1 - index))
+                : values.get(index);
+    return operation.apply(getOperand.apply(0), getOperand.apply(1));
+  }
+
+  private boolean isWrittenLiteral(SqlNode node) {
+    return node instanceof SqlCall call
+        ? binder.environment.source().findConstant(call) != null
+            || (call.getKind() == SqlKind.MINUS_PREFIX && isWrittenLiteral(call.operand(0)))
+        : node instanceof SqlLiteral;
   }
 
   private Expression bindPatternMatch(SqlCall call) {

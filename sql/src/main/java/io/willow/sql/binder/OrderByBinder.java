@@ -33,7 +33,7 @@ record OrderByBinder(ExpressionBinder binder, List<NamedColumn> outputs) {
         switch (item) {
           case SqlNumericLiteral position when !outputs.isEmpty() ->
               List.of(selectByPosition(outputs, position).value());
-          case SqlIdentifier _ when !outputs.isEmpty() && Operators.isMarker(item, "$all") ->
+          case SqlIdentifier _ when !outputs.isEmpty() && new Scope(outputs).isAllKeyword(item) ->
               Lists.map(outputs, NamedColumn::value);
           case SqlIdentifier name when name.isSimple() ->
               List.of(

@@ -5,6 +5,7 @@ import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createConjunction;
 import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.findColumns;
+import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
 import io.willow.plan.AggregateFunction;
@@ -37,6 +38,7 @@ final class Pivots {
   private final List<NamedColumn> outputs = new ArrayList<>();
   private final SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>();
   private final Map<ColumnReference, Expression> results = new LinkedHashMap<>();
+  private final Map<ColumnReference, Expression> nullIfAbsentResults = new LinkedHashMap<>();
 
   Pivots(SqlNode input, Environment environment) {
     binder = new ExpressionBinder(FromBinder.bindFrom(input, environment), environment);
@@ -75,24 +77,42 @@ final class Pivots {
                   throw Errors.createInvalid(
                       "A column in PIVOT must be inside an aggregate function");
                 }
-                // As in Spark, even a count is NULL for a value that does not occur.
-                Expression result =
-                    createCall(ScalarFunction.IF, anyMatch, value, Expressions.UNTYPED_NULL);
+                ColumnReference result =
+                    binder.environment.allocator().createColumn(requireValue(value).type());
+                results.put(result, requireValue(value));
+                nullIfAbsentResults.put(
+                    result,
+                    createCall(
+                        ScalarFunction.IF,
+                        anyMatch,
+                        requireValue(value),
+                        Expressions.UNTYPED_NULL));
                 outputs.add(
                     new NamedColumn(
                         "",
                         pivot.aggList.size() == 1
                             ? name
                             : name + "_" + (suffix == null ? outputs.size() : suffix),
-                        binder.environment.allocator().assignColumn(result, results)));
+                        result));
               });
         });
     List<ColumnReference> keys =
         Lists.map(listKeptColumns(), column -> binder.assignColumn(column.value()));
     Relation aggregate =
-        new Relation.Aggregate(binder.getRelation(), keys.stream().distinct().toList(), measures);
+        RowAlignment.alignMeasures(
+            new Relation.Aggregate(
+                binder.getRelation(), keys.stream().distinct().toList(), measures),
+            binder.environment.allocator(),
+            aligned -> aligned);
+    // For a value that does not occur, Spark gives NULL, even as a count, if all results are
+    // numbers
+    // or booleans. Otherwise it gives each aggregate of no rows.
+    boolean isNullIfAbsent =
+        results.keySet().stream()
+            .map(Expression::type)
+            .allMatch(type -> type.isNumeric() || type.equals(DataType.BOOLEAN));
     return new BoundQuery(
-        Relation.Project.appendColumns(aggregate, results),
+        Relation.Project.appendColumns(aggregate, isNullIfAbsent ? nullIfAbsentResults : results),
         Lists.concat(listKeptColumns(), outputs));
   }
 

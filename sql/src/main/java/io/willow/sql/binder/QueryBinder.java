@@ -58,8 +58,7 @@ public final class QueryBinder {
             });
   }
 
-  private static BoundQuery applyOrder(
-      BoundQuery query, List<SqlNode> order, Environment environment) {
+  static BoundQuery applyOrder(BoundQuery query, List<SqlNode> order, Environment environment) {
     if (order.isEmpty()) {
       return query;
     }

@@ -86,4 +86,9 @@ record Scope(List<NamedColumn> columns) {
             new NamedColumn(
                 "", field.name(), NestedValues.createFieldAccess(struct, field.name())));
   }
+
+  /** Returns whether {@code item} is the ALL of GROUP BY or ORDER BY, and not a column's name. */
+  boolean isAllKeyword(SqlNode item) {
+    return Operators.isMarker(item, "$all") && findColumn(List.of("all")).isEmpty();
+  }
 }

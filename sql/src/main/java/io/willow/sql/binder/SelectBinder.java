@@ -49,17 +49,17 @@ final class SelectBinder {
               "", name, assignOutput(new NamedColumn("", name, item.value()), namesByColumn)));
     }
     applyFilter(select.getQualify());
-    binder.enterOrderBy();
+    binder.names.enterOrderBy(select);
     List<SortKey> keys = new OrderByBinder(binder, outputs).bindItems(order);
     Relation relation = binder.getRelation();
     if (select.isDistinct()) {
       List<ColumnReference> columns =
           Lists.map(outputs, output -> binder.assignColumn(output.value()));
-      if (!columns.containsAll(Lists.map(keys, SortKey::column))) {
-        throw Errors.createInvalid(
-            "With SELECT DISTINCT, ORDER BY expressions must be in the select list");
-      }
       relation = Aggregate.createDistinct(binder.getRelation(), columns);
+      if (!columns.containsAll(Lists.map(keys, SortKey::column))) {
+        // Such keys are computed from the distinct rows, so they can read only the select list.
+        return QueryBinder.applyOrder(new BoundQuery(relation, outputs), order, binder.environment);
+      }
     } else if (order.isEmpty() && binder.grouping == null) {
       // As in Spark, a projection of a sorted subquery stays sorted.
       keys = from.order();
@@ -135,6 +135,7 @@ final class SelectBinder {
   private static String deriveName(SqlNode item) {
     return switch (item) {
       case SqlIdentifier identifier -> identifier.names.getLast();
+      case SqlCall call when TimeWindows.isTimeWindow(call) -> FunctionCalls.getName(call);
       case SqlCall call when call.getKind() == SqlKind.AS || call.getKind() == SqlKind.DOT ->
           deriveName(call.operand(1));
       case SqlCall call

@@ -2,6 +2,7 @@ package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
+import static io.willow.sql.logical.Expressions.requireValue;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
@@ -211,14 +212,14 @@ final class WindowBinder {
       throw Errors.createInvalid("A RANGE frame with an offset needs exactly one ORDER BY key");
     }
     SortKey key = orderKeys.getFirst();
+    DataType keyType = key.column().type();
     Expression boundary =
         Arithmetic.createOperation(
             (kind == BoundKind.PRECEDING) == key.descending()
                 ? ScalarFunction.ADD
                 : ScalarFunction.SUBTRACT,
             key.column(),
-            offset);
-    DataType keyType = key.column().type();
+            keyType.isFloatingPoint() ? FunctionCalls.createCheckedCast(offset, keyType) : offset);
     if (!keyType.isFloatingPoint()
         && (boundary.type().scale() != keyType.scale()
             || boundary.type().isFloatingPoint()
@@ -253,7 +254,7 @@ final class WindowBinder {
         Errors.checkArgumentCount(name, values, 1, 3);
         arguments =
             values.size() == 3
-                ? List.of(values.getFirst(), values.getLast())
+                ? List.of(values.getFirst(), castDefault(values.getLast(), values.getFirst()))
                 : values.subList(0, 1);
         offset = values.size() == 1 ? 1 : FunctionCalls.requireConstantLong(values.get(1));
         if (offset < 0) {
@@ -281,6 +282,13 @@ final class WindowBinder {
         syntax.ignoreNulls(),
         frame,
         type);
+  }
+
+  /** The default of LAG or LEAD takes the type of the value. */
+  private static Expression castDefault(Expression defaultValue, Expression value) {
+    return value.equals(Expressions.UNTYPED_NULL) || Interval.find(value) != null
+        ? defaultValue
+        : FunctionCalls.createCheckedCast(defaultValue, requireValue(value).type());
   }
 
   private int addOperand(Expression value, List<ColumnReference> operands) {

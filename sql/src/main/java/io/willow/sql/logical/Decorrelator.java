@@ -111,7 +111,7 @@ public final class Decorrelator {
 
   private @Nullable Result pullThroughAggregate(Aggregate aggregate) {
     Result input = pullPredicates(aggregate.input());
-    if (input == null) {
+    if (input == null || aggregate.streamExpressions().anyMatch(this::isCorrelated)) {
       return null;
     }
     Set<ColumnReference> keys = new LinkedHashSet<>(aggregate.keys());
@@ -232,7 +232,7 @@ public final class Decorrelator {
       case Relation.Window window ->
           new Relation.Window(
               window.input(),
-              Lists.concat(keys, window.partitionKeys()),
+              Lists.union(keys, window.partitionKeys()),
               window.orderKeys(),
               window.call(),
               window.operands(),
@@ -272,9 +272,7 @@ public final class Decorrelator {
   private Relation groupByDomain(Aggregate aggregate, Relation domain) {
     if (!aggregate.keys().isEmpty()) {
       return new Aggregate(
-          aggregate.input(),
-          Lists.concat(domain.columns(), aggregate.keys()),
-          aggregate.measures());
+          aggregate.input(), Lists.union(domain.columns(), aggregate.keys()), aggregate.measures());
     }
     // A global aggregate has a row for every domain value, including those without input rows.
     SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>();

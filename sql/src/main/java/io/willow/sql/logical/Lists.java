@@ -1,5 +1,6 @@
 package io.willow.sql.logical;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
@@ -20,5 +21,15 @@ public final class Lists {
 
   public static <T> List<T> filter(Collection<T> items, Predicate<? super T> predicate) {
     return items.stream().filter(predicate).toList();
+  }
+
+  public static <T> List<T> replace(List<T> items, int index, T item) {
+    List<T> replaced = new ArrayList<>(items);
+    replaced.set(index, item);
+    return List.copyOf(replaced);
+  }
+
+  public static <T> List<T> union(Collection<T> first, Collection<T> second) {
+    return Stream.concat(first.stream(), second.stream()).distinct().toList();
   }
 }

@@ -24,7 +24,11 @@ record ConstantParser(TokenStream tokens, Map<String, String> parameters) {
   private static final List<String> RANGE_UNITS =
       List.of("YEAR", "MONTH", "DAY", "HOUR", "MINUTE", "SECOND");
   private static final Pattern NUMBER =
-      Pattern.compile("(?i)([\\d.]+(e[+-]?\\d{1,3})?)(|[lsydf]|bd)");
+      Pattern.compile("(?i)(-?[\\d.]+(e[+-]?\\d{1,3})?)(|[lsydf]|bd)");
+
+  /** The numbers that fit their integer type only with a minus. */
+  private static final Pattern MINIMUM_MAGNITUDE =
+      Pattern.compile("(?i)128Y|32768S|2147483648|9223372036854775808L?");
 
   /** Reads the next constant, or nothing if the next token does not start one. */
   @Nullable Expression readConstant() {
@@ -41,16 +45,25 @@ record ConstantParser(TokenStream tokens, Map<String, String> parameters) {
       if (token.kind() == Kind.NUMBER) {
         return parseNumber(tokens.readToken().text());
       }
+      if (token.isAnyOf("-")
+          && next.kind() == Kind.NUMBER
+          && MINIMUM_MAGNITUDE.matcher(next.text()).matches()
+          && tokens
+              .peekToken(-1)
+              .isAnyOf("(", ",", "=", "<", ">", "<=", ">=", "<>", "!=", "SELECT", "THEN", "ELSE")) {
+        tokens.skipTokens(2);
+        return parseNumber("-" + next.text());
+      }
       if (tokens.acceptKeywords(":")) {
         return readParameter();
       }
-      if (token.isAnyOf("INTERVAL") && (next.kind() == Kind.STRING || isIntervalPartAt(1))) {
+      if (token.isAnyOf("INTERVAL") && (isLiteralText(next) || isIntervalPartAt(1))) {
         return readInterval();
       }
       if (next.kind() == Kind.STRING && tokens.acceptKeywords("X")) {
         return new Literal(HexFormat.of().parseHex(tokens.readToken().text()), DataType.BINARY);
       }
-      if (next.kind() == Kind.STRING
+      if (isLiteralText(next)
           && token.isAnyOf("DATE", "TIMESTAMP", "TIMESTAMP_NTZ", "TIMESTAMP_LTZ")) {
         DataType type = TypeParser.readType(tokens);
         return Expressions.createCast(
@@ -61,6 +74,12 @@ record ConstantParser(TokenStream tokens, Map<String, String> parameters) {
       throw tokens.createError(
           ErrorCode.SYNTAX_ERROR, token, "Invalid literal: " + failure.getMessage());
     }
+  }
+
+  /** {@code DATE "2026-03-01"} is a literal, but {@code date "day"} is a column with an alias. */
+  private static boolean isLiteralText(Token token) {
+    return token.kind() == Kind.STRING
+        || (token.kind() == Kind.DOUBLE_QUOTED && token.text().matches("-?\\d+[- ].*"));
   }
 
   private Literal readParameter() {
@@ -116,7 +135,7 @@ record ConstantParser(TokenStream tokens, Map<String, String> parameters) {
   }
 
   private boolean isIntervalPartAt(int distance) {
-    int amountDistance = tokens.peekToken(distance).isAnyOf("-") ? distance + 1 : distance;
+    int amountDistance = tokens.peekToken(distance).isAnyOf("-", "+") ? distance + 1 : distance;
     Kind kind = tokens.peekToken(amountDistance).kind();
     return (kind == Kind.NUMBER || kind == Kind.STRING || kind == Kind.DOUBLE_QUOTED)
         && IntervalUnit.findByName(tokens.peekToken(amountDistance + 1).getKeyword()).isPresent();
@@ -149,7 +168,7 @@ record ConstantParser(TokenStream tokens, Map<String, String> parameters) {
     }
     StringBuilder text = new StringBuilder(isIntervalPartAt(0) ? "" : tokens.readToken().text());
     while (isIntervalPartAt(0)) {
-      text.append(tokens.acceptKeywords("-") ? " -" : " ")
+      text.append(!tokens.acceptKeywords("+") && tokens.acceptKeywords("-") ? " -" : " ")
           .append(tokens.readToken().text())
           .append(' ')
           .append(tokens.readToken().text());

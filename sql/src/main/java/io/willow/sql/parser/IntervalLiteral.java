@@ -15,7 +15,7 @@ public final class IntervalLiteral {
 
   /** Parses pairs of an amount and a unit, such as {@code 1 day 2 hours}. */
   public static Expression parseInterval(String text) {
-    String[] words = text.strip().split("\\s+");
+    String[] words = text.strip().replaceFirst("(?i)^interval\\s+", "").split("\\s+");
     BigDecimal months = BigDecimal.ZERO;
     BigDecimal microseconds = BigDecimal.ZERO;
     IntervalUnit smallestUnit = IntervalUnit.YEAR;

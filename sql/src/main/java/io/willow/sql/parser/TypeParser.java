@@ -6,6 +6,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.TypeKind;
+import io.willow.plan.IntervalUnit;
 import io.willow.plan.TypeCoercion;
 import java.util.List;
 import java.util.Locale;
@@ -31,6 +32,9 @@ public final class TypeParser {
   public static String formatType(DataType type) {
     if (type.equals(TypeCoercion.NULL_TYPE)) {
       return "void";
+    }
+    if (IntervalUnit.findByType(type).isPresent()) {
+      return "interval";
     }
     return switch (type.kind()) {
       case INTEGER -> "int";

@@ -1,0 +1,181 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createLong;
+
+import io.willow.plan.AggregateCall;
+import io.willow.plan.AggregateFunction;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.ScalarFunction;
+import io.willow.plan.WindowCall;
+import io.willow.plan.WindowCall.Bound;
+import io.willow.plan.WindowCall.BoundKind;
+import io.willow.plan.WindowCall.Frame;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Measure;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Filter;
+import io.willow.sql.logical.SortKey;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlNode;
+
+/** Binds {@code window} and {@code session_window}, which give a struct of a start and an end. */
+final class TimeWindows {
+  private static final int MAX_WINDOWS_PER_ROW = 100_000;
+
+  private static final Frame UP_TO_PEERS =
+      new Frame(false, WindowCall.WHOLE_PARTITION.start(), new Bound(BoundKind.CURRENT_ROW, 0, -1));
+
+  private final ExpressionBinder binder;
+
+  // The select list may repeat the call in GROUP BY, which has extended the relation.
+  private final Map<List<Expression>, Expression> windowsByArguments = new HashMap<>();
+  private final Map<List<Expression>, Expression> sessionsByArguments = new HashMap<>();
+
+  TimeWindows(ExpressionBinder binder) {
+    this.binder = binder;
+  }
+
+  static boolean isTimeWindow(SqlNode node) {
+    return node instanceof SqlCall call && FunctionCalls.getName(call).matches("(session_)?window");
+  }
+
+  Expression bindCall(String name, List<Expression> arguments) {
+    if (name.equals("window")) {
+      return windowsByArguments.computeIfAbsent(arguments, this::addFixedWindows);
+    }
+    return Optional.ofNullable(sessionsByArguments.get(arguments))
+        .orElseThrow(() -> Errors.createInvalid("session_window must be an item of GROUP BY"));
+  }
+
+  /** Takes the time, the duration, and optionally the slide and the offset. */
+  private Expression addFixedWindows(List<Expression> arguments) {
+    Errors.checkArgumentCount("window", arguments, 2, 4);
+    long duration = readMicroseconds(arguments.get(1));
+    long slide = arguments.size() > 2 ? readMicroseconds(arguments.get(2)) : duration;
+    long offset = arguments.size() > 3 ? readMicroseconds(arguments.get(3)) : 0;
+    if (slide <= 0 || slide > duration || duration / slide > MAX_WINDOWS_PER_ROW) {
+      throw Errors.createInvalid(
+          "The duration of a window must be positive, and 1 to "
+              + MAX_WINDOWS_PER_ROW
+              + " times its slide");
+    }
+    Expression time = requireTime(arguments.getFirst());
+    Expression start =
+        subtract(
+            time,
+            createCall(ScalarFunction.PMOD, subtract(time, createLong(offset)), createLong(slide)));
+    if (slide < duration) {
+      Expression earliestStart = subtract(time, createLong(duration - 1));
+      start =
+          Generators.appendExplode(
+                  createCall(ScalarFunction.SEQUENCE, start, earliestStart, createLong(-slide)),
+                  /* outer= */ false,
+                  binder)
+              .getLast();
+    }
+    return createWindow(
+        start, Arithmetic.createOperation(ScalarFunction.ADD, start, createLong(duration)));
+  }
+
+  /**
+   * Takes the time and the gap. A session ends where the next row with the same {@code keys} is
+   * more than the gap later.
+   */
+  void addSessions(List<Expression> arguments, List<ColumnReference> keys) {
+    Errors.checkArgumentCount("session_window", arguments, 2, 2);
+    long gap = readMicroseconds(arguments.getLast());
+    if (gap <= 0) {
+      throw Errors.createInvalid("The gap of session_window must be positive");
+    }
+    ColumnReference time = binder.assignColumn(requireTime(arguments.getFirst()));
+    ColumnReference previousTime =
+        addOrderedWindow(
+            new WindowCall(
+                WindowCall.Function.LAG, List.of(0), 1, null, false, UP_TO_PEERS, time.type()),
+            time,
+            keys,
+            time);
+    Expression continuesSession =
+        createCall(
+            ScalarFunction.LESS_THAN_OR_EQUAL, subtract(time, previousTime), createLong(gap));
+    ColumnReference timeIfFirst =
+        binder.assignColumn(
+            createCall(ScalarFunction.IF, continuesSession, Expressions.UNTYPED_NULL, time));
+    AggregateCall latest =
+        Measure.create(AggregateFunction.MAX, timeIfFirst).toCall(List.of(timeIfFirst));
+    ColumnReference start =
+        addOrderedWindow(
+            new WindowCall(
+                WindowCall.Function.AGGREGATE,
+                List.of(),
+                0,
+                latest,
+                false,
+                UP_TO_PEERS,
+                time.type()),
+            timeIfFirst,
+            keys,
+            time);
+    ColumnReference lastTime = binder.environment.allocator().createColumn(time.type());
+    binder.setRelation(
+        Relation.Window.createPartitionAggregate(
+            binder.getRelation(),
+            Lists.concat(keys, List.of(start)),
+            List.of(),
+            Measure.create(AggregateFunction.MAX, time),
+            lastTime));
+    sessionsByArguments.put(
+        arguments,
+        createWindow(
+            start, Arithmetic.createOperation(ScalarFunction.ADD, lastTime, createLong(gap))));
+  }
+
+  private ColumnReference addOrderedWindow(
+      WindowCall call, ColumnReference operand, List<ColumnReference> keys, ColumnReference time) {
+    ColumnReference output = binder.environment.allocator().createColumn(call.type());
+    binder.setRelation(
+        new Relation.Window(
+            binder.getRelation(),
+            keys,
+            List.of(SortKey.createAscending(time)),
+            call,
+            List.of(operand),
+            output));
+    return output;
+  }
+
+  /** Returns the time in microseconds. As in Spark, the rows without one are dropped. */
+  private Expression requireTime(Expression timestamp) {
+    Expression time = createCall(ScalarFunction.UNIX_MICROS, binder.applyGrouping(timestamp));
+    binder.setRelation(
+        new Filter(binder.getRelation(), List.of(createCall(ScalarFunction.IS_NOT_NULL, time))));
+    return time;
+  }
+
+  private static long readMicroseconds(Expression duration) {
+    Interval interval = Interval.require(duration);
+    if (!interval.months().equals(Interval.ZERO)) {
+      throw Errors.createInvalid("The durations of a window must have no months");
+    }
+    return FunctionCalls.requireConstantLong(interval.microseconds());
+  }
+
+  private static Expression subtract(Expression left, Expression right) {
+    return Arithmetic.createOperation(ScalarFunction.SUBTRACT, left, right);
+  }
+
+  private static Expression createWindow(Expression startMicros, Expression endMicros) {
+    return NestedValues.createStruct(
+        List.of("start", "end"),
+        Lists.map(
+            List.of(startMicros, endMicros),
+            micros -> createCall(ScalarFunction.TIMESTAMP_MICROS, micros)));
+  }
+}

@@ -28,6 +28,10 @@ class GrowthTest(unittest.TestCase):
             [message] = check_growth(create_samples(resource.field, lambda minute: 1 + minute / 400))
             self.assertIn(resource.field.removesuffix("_bytes"), message)
 
+    def test_fails_if_every_worker_restarted(self) -> None:
+        [message] = check_growth(create_samples("pid", lambda minute: minute))
+        self.assertIn("no worker", message)
+
     def test_ignores_warm_up_and_spikes(self) -> None:
         self.assertEqual(check_growth(create_samples("rss_bytes", lambda minute: min(minute, 30))), [])
         self.assertEqual(check_growth(create_samples("rss_bytes", lambda minute: 2 if minute > 115 else 1)), [])

@@ -22,6 +22,8 @@ from workload import IDENTIFIER, Job, list_jobs
 RUN_TIMEOUT_SECONDS = 420
 # The cluster hashes larger tables itself, or it would be idle while the client reads them.
 MAX_STREAMED_ROW_COUNT = 250_000
+# JSON delimits the values but truncates timestamps to milliseconds; the cast keeps their microseconds.
+ROW_CHECKSUM = "crc32(to_json(struct(*)) || CAST(struct(*) AS STRING))"
 
 
 def digest_lines(response: IO[bytes]) -> list[int]:
@@ -90,9 +92,10 @@ class NightlyClient:
         return digest
 
     def compute_remote_digest(self, table: str) -> list[int]:
+        """Return the row count and the sum of the rows' checksums. Unlike an export, this ignores row order."""
         if self.client.send_request(f"tables/{table}")["row_count"] <= MAX_STREAMED_ROW_COUNT:
             return list(self.client.execute_sql(f"SELECT * FROM {table}", reader=digest_lines))
-        [digest] = self.client.execute_sql(f"SELECT count(*), sum(crc32(to_json(struct(*)))) FROM {table}")
+        [digest] = self.client.execute_sql(f"SELECT count(*), sum({ROW_CHECKSUM}) FROM {table}")
         return list(digest)
 
     def export_table(self, table: str) -> Path:

@@ -5,12 +5,14 @@ import json
 import sys
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from statistics import mean, median
 
 from faults.history import Event
 
 MEBIBYTE = 1 << 20
+ROLES = ("coordinator", "worker")
 
 
 @dataclass(frozen=True)
@@ -46,7 +48,10 @@ class Trend:
 
     def __str__(self) -> str:
         name = self.resource.field.replace("_bytes", "_mib")
-        return f"{self.subject} {name}: " + ", ".join(f"{value:.0f}" for value in self.quarters)
+        values = ", ".join(f"{value:.1f}" for value in self.quarters)
+        # A leak below the tolerances looks like this, and only a longer run tells it from slow warm-up.
+        is_rising = all(earlier < later for earlier, later in pairwise(self.quarters))
+        return f"{self.subject} {name}: {values}" + (" (rises in every quarter)" if is_rising else "")
 
 
 def compute_quarters(samples: list[Event], resource: Resource) -> list[float]:
@@ -56,7 +61,7 @@ def compute_quarters(samples: list[Event], resource: Resource) -> list[float]:
 
 def compute_trends(samples: list[Event]) -> Iterator[Trend]:
     """Yield the trends of each process that never restarted, and of each role's disks, since files move."""
-    for role in ("coordinator", "worker"):
+    for role in ROLES:
         disk_quarters = []
         for node in sorted({sample["node"] for sample in samples if sample["node"].startswith(role)}):
             node_samples = [sample for sample in samples if sample["node"] == node]
@@ -69,7 +74,12 @@ def compute_trends(samples: list[Event]) -> Iterator[Trend]:
 
 
 def check_growth(samples: list[Event]) -> list[str]:
-    return [f"growth: {trend}" for trend in compute_trends(samples) if trend.is_growing()]
+    trends = list(compute_trends(samples))
+    messages = [f"growth: {trend}" for trend in trends if trend.is_growing()]
+    for role in ROLES:
+        if not any(trend.subject.startswith(role) and trend.resource.field == "heap_bytes" for trend in trends):
+            messages.append(f"growth: no {role} has heap samples of one process for the whole run")
+    return messages
 
 
 def main() -> None:

@@ -57,7 +57,7 @@ def sample_node(node: Node, history: History) -> None:
             heap_bytes=read_heap_after_collection_bytes(node),
             descriptor_count=process.num_fds(),
             thread_count=process.num_threads(),
-            disk_bytes=measure_disk_bytes(node.data_directory),
+            disk_bytes=measure_disk_bytes(node.data_directory) + measure_disk_bytes(node.log_directory / "tmp"),
         )
     except (psutil.Error, OSError) as error:
         if node.pid == pid:

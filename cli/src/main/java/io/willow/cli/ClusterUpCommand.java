@@ -130,8 +130,7 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Option(
       names = "--aot-cache",
       paramLabel = "MODE",
-      description =
-          "on (default) or off: the JVM's ahead-of-time cache. Workers below 1g never use it.")
+      description = "on (default) or off: the JVM's ahead-of-time cache.")
   void setAotCache(String value) {
     overrides.setProperty("aot-cache", value);
   }

@@ -29,7 +29,9 @@ final class DemoCommand implements Callable<Integer> {
     try (TemporaryCluster cluster = new TemporaryCluster("willow-demo-")) {
       System.err.println("Starting 3 coordinators and 2 workers of 256 MB.");
       WillowClient client =
-          cluster.startNodes("--workers=2", "--worker-memory=256m", "--task-slots=48");
+          cluster.startNodes(
+              // Building the cache would take longer than the demo.
+              "--aot-cache=off", "--workers=2", "--worker-memory=256m", "--task-slots=48");
       ClusterUpCommand.printWebUi(client.getClusterStatus().nodes(), cluster.getDirectory());
       System.err.println("\nGenerating skewed event logs.");
       runJobs(client, "data");

@@ -243,8 +243,8 @@ public final class HostLauncher {
     if (settings.taskSlots() > 0) {
       configuration.setProperty("worker.task-slots", Integer.toString(settings.taskSlots()));
     }
-    List<String> flags = new ArrayList<>(options.listFlags());
-    flags.addAll(settings.aotCacheMode().listFlags(NodeProgram.WORKER));
+    List<String> flags =
+        new ArrayList<>(options.listFlags(settings.aotCacheMode().listFlags(NodeProgram.WORKER)));
     flags.addAll(settings.workerJvmOptions());
     // A cgroup is charged for the tmpfs files that it writes, so spilling would kill the worker.
     long cgroupLimitBytes =

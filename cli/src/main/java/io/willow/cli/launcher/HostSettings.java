@@ -79,7 +79,6 @@ public record HostSettings(
     int defaultCores =
         Math.max(1, Runtime.getRuntime().availableProcessors() / Math.max(1, workerCount));
     long workerMemoryBytes = ByteSizes.parseSize(removeValue(values, "worker-memory", "2g"));
-    AotCacheMode aotCacheMode = AotCacheMode.parse(removeValue(values, "aot-cache", "on"));
     HostSettings settings =
         new HostSettings(
             removeValue(values, "host", ClusterDirectory.LOOPBACK_HOST),
@@ -96,8 +95,7 @@ public record HostSettings(
             Arrays.stream(removeValue(values, "worker-jvm-options", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())
                 .toList(),
-            // The cache is resident as a whole, which would take a third of a small worker's pool.
-            WorkerJvmOptions.isSmall(workerMemoryBytes) ? AotCacheMode.OFF : aotCacheMode,
+            AotCacheMode.parse(removeValue(values, "aot-cache", "on")),
             nodeProperties);
     if (!values.isEmpty()) {
       throw new IllegalArgumentException("unknown keys in willow.properties: " + values.keySet());

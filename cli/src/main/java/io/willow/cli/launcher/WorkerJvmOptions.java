@@ -31,10 +31,6 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
 
   /** A small worker commits only the heap that it uses, and lends the rest to the pool. */
   private boolean isSmall() {
-    return isSmall(limitBytes);
-  }
-
-  static boolean isSmall(long limitBytes) {
     return limitBytes < 1024 * MEGABYTE;
   }
 
@@ -76,14 +72,25 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
         "-XX:-ShrinkHeapInSteps");
   }
 
-  public List<String> listFlags() {
+  /** Returns {@code aotCacheFlags}, with the flags that keep an archive's resident size small. */
+  private List<String> listClassArchiveFlags(List<String> aotCacheFlags) {
+    List<String> flags = new ArrayList<>(aotCacheFlags);
+    if (isSmall() && aotCacheFlags.isEmpty()) {
+      // The JDK's default archive has many classes that a worker never loads.
+      flags.add("-Xshare:off");
+    } else if (isSmall()) {
+      // Relocation would write to every page of the cache, and so make all of it resident.
+      Collections.addAll(flags, "-XX:+UnlockDiagnosticVMOptions", "-XX:ArchiveRelocationMode=0");
+    }
+    return flags;
+  }
+
+  /** {@code aotCacheFlags} select the ahead-of-time cache, and are empty without one. */
+  public List<String> listFlags(List<String> aotCacheFlags) {
 
     List<String> flags = new ArrayList<>(listHeapFlags());
     flags.addAll(new WorkerCompilerOptions(limitBytes, cores).listFlags());
-    if (isSmall()) {
-      // The shared archive is resident as a whole, including classes that a worker never loads.
-      flags.add("-Xshare:off");
-    }
+    flags.addAll(listClassArchiveFlags(aotCacheFlags));
     Collections.addAll(
         flags,
         "-Xss512k",

@@ -2,19 +2,29 @@ package io.willow.cli.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WorkerJvmOptionsTest {
   @Test
   void keepsHighCompileThresholdsWithLittleMemoryOrFewCores() {
     String[] expectedFlags = {"-XX:CICompilerCount=2", "-XX:Tier4BackEdgeThreshold=600000"};
-    assertThat(new WorkerJvmOptions(256L << 20, 16).listFlags()).contains(expectedFlags);
-    assertThat(new WorkerJvmOptions(16L << 30, 4).listFlags()).contains(expectedFlags);
+    assertThat(new WorkerJvmOptions(256L << 20, 16).listFlags(List.of())).contains(expectedFlags);
+    assertThat(new WorkerJvmOptions(16L << 30, 4).listFlags(List.of())).contains(expectedFlags);
+  }
+
+  @Test
+  void mapsTheCacheOfASmallWorkerWithoutRelocation() {
+    WorkerJvmOptions options = new WorkerJvmOptions(256L << 20, 4);
+    assertThat(options.listFlags(List.of("-XX:AOTCache=worker.aot")))
+        .contains("-XX:AOTCache=worker.aot", "-XX:ArchiveRelocationMode=0")
+        .doesNotContain("-Xshare:off");
+    assertThat(options.listFlags(List.of())).contains("-Xshare:off");
   }
 
   @Test
   void lowersCompileThresholdsWithManyCores() {
-    assertThat(new WorkerJvmOptions(16L << 30, 16).listFlags())
+    assertThat(new WorkerJvmOptions(16L << 30, 16).listFlags(List.of()))
         .contains("-XX:CICompilerCount=4", "-XX:Tier4BackEdgeThreshold=37500");
   }
 }

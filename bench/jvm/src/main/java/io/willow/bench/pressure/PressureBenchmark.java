@@ -104,7 +104,7 @@ public final class PressureBenchmark implements Callable<Integer> {
     Files.deleteIfExists(reportFile);
     Properties configuration = new Properties();
     configuration.setProperty("arguments", String.join("\n", arguments));
-    List<String> flags = new ArrayList<>(getJvmOptions().listFlags());
+    List<String> flags = new ArrayList<>(getJvmOptions().listFlags(List.of()));
     flags.add("-Xlog:gc:file=" + PressureProcess.GC_LOG_FILE_NAME + "::filecount=0");
     process.start(
         new NodeProgram("willow-bench", PressureProcess.class.getName()),

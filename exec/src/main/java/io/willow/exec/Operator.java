@@ -1,5 +1,7 @@
 package io.willow.exec;
 
+import io.willow.memory.Reservation;
+
 /**
  * One node of a task's operator tree. Operators are straight-line code on the task's coroutine.
  *
@@ -15,4 +17,10 @@ public interface Operator {
 
   /** Offers a filter before {@link #produce}. An operator may apply, forward or ignore it. */
   default void addRuntimeFilter(RuntimeFilter filter) {}
+
+  /**
+   * Offers, before {@link #produce}, a reservation in which the consumer can spare one page of
+   * {@link OperatorContext#maxRowBytes} until that call returns. An operator may use or ignore it.
+   */
+  default void offerRowMemory(Reservation reservation) {}
 }

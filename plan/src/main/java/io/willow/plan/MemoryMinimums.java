@@ -71,7 +71,9 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes, long maxValueBytes
     return switch (output) {
       case StageOutput.Hash _, StageOutput.Single _ -> shuffleBytes;
       case StageOutput.Range range ->
-          shuffleBytes + SortMinimums.RANGE_PARTITIONER_BYTES + getExchangeBytes(range.bounds());
+          // The bounds are read before the writer starts.
+          SortMinimums.RANGE_PARTITIONER_BYTES
+              + Math.max(shuffleBytes, getExchangeBytes(range.bounds()));
       case StageOutput.Table _ -> FileMinimums.getWriteBytes(types, pageBytes);
       case StageOutput.Result _ -> ShuffleMinimums.getRunWriterBytes(pageBytes);
     };

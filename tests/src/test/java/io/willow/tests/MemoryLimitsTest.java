@@ -35,6 +35,11 @@ class MemoryLimitsTest {
     oracle.createTable(
         "large_values", "SELECT i, repeat(md5(i::VARCHAR), 262144) AS s FROM range(8) t(i)");
     oracle.createTable(
+        "wide_rows",
+        "SELECT i, "
+            + joinColumns("repeat(md5((i + %1$d)::VARCHAR), 262144) AS c%1$d", 4)
+            + " FROM range(3) t(i)");
+    oracle.createTable(
         "many_columns",
         "SELECT i, "
             + joinColumns("md5((i + %1$d)::VARCHAR) AS c%1$d", 999)
@@ -55,6 +60,8 @@ class MemoryLimitsTest {
   @ValueSource(
       strings = {
         "SELECT * FROM large_values ORDER BY s",
+        "SELECT DISTINCT c0, c1, c2 FROM wide_rows ORDER BY c1",
+        "SELECT a.c0, a.c1, a.c2, b.c3 FROM wide_rows a JOIN wide_rows b ON a.i = b.i + 2",
         "SELECT * FROM large_values ORDER BY i LIMIT 5",
         "SELECT i, lag(s) OVER (ORDER BY i) AS p FROM large_values",
         "SELECT i, max(s) OVER (ORDER BY i ROWS 2 PRECEDING) AS p FROM large_values",
@@ -98,7 +105,7 @@ class MemoryLimitsTest {
   @CsvSource(
       delimiter = ';',
       value = {
-        "SELECT DISTINCT s, upper(s) AS u, reverse(s) AS r FROM large_values; row size limit",
+        "SELECT DISTINCT s, upper(s) AS u, repeat(s, 2) AS r FROM large_values; row size limit",
         "SELECT regexp_like(repeat(s, 4), 'a+x') AS r FROM large_values; An argument exceeds",
         "SELECT regexp_like(c0, repeat('a{1000}', 500)) AS r FROM many_columns; repetitions"
             + " expanded"
@@ -168,6 +175,17 @@ class MemoryLimitsTest {
     assertThat(job.state()).as("%s", job).isEqualTo(JobState.REFUSED);
     assertThat(job.startedTaskCount()).isZero();
     assertThat(job.error()).contains("minimum reservation", "--worker-memory");
+  }
+
+  @Test
+  void rowsThatCannotBeShuffledAreRefusedBeforeAnyTaskStarts() {
+    var job =
+        cluster
+            .runJobs("CREATE TABLE refused AS SELECT DISTINCT * FROM wide_rows")
+            .jobs()
+            .getFirst();
+    assertThat(job.state()).as("%s", job).isEqualTo(JobState.REFUSED);
+    assertThat(job.error()).contains("minimum reservation of 100,66", "--worker-memory");
   }
 
   @Test

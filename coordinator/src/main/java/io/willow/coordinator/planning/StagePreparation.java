@@ -13,12 +13,14 @@ import io.willow.plan.PlanPrinter;
 import io.willow.plan.ScanSplit;
 import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
+import io.willow.plan.WideRowMinimum;
 import io.willow.rpc.codec.RecordCodec;
 import io.willow.scheduler.AdaptiveSlicing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -88,11 +90,18 @@ final class StagePreparation {
             minimumsByPageSize.computeIfAbsent(
                 pageBytes,
                 _ ->
-                    Math.max(
-                        HeapEstimate.getEquivalentMinimumBytes(stage),
-                        new MemoryMinimums(pageBytes, MemoryMinimums.DEFAULT_MAX_ROW_BYTES)
-                            .getTaskBytes(
-                                stage, scan -> requireNonNull(splitsByNode.get(scan.id()))))));
+                    computeMinimumBytes(
+                        stage, pageBytes, scan -> requireNonNull(splitsByNode.get(scan.id())))));
+  }
+
+  private static long computeMinimumBytes(
+      Stage stage, int pageBytes, Function<PlanNode.Scan, List<ScanSplit>> splits) {
+    return Math.max(
+        new MemoryMinimums(pageBytes, MemoryMinimums.DEFAULT_MAX_ROW_BYTES)
+            .getTaskBytes(stage, splits),
+        Math.max(
+            HeapEstimate.getEquivalentMinimumBytes(stage),
+            WideRowMinimum.getTaskBytes(stage, splits)));
   }
 
   private static List<ScanSplit> sampleSplits(List<ScanSplit> splits) {

@@ -47,6 +47,9 @@ public final class HashAggregateOperator implements Operator {
     }
     try (HashMemory memory = HashMemory.open("aggregation", context)) {
       try (SpillingAggregator aggregator = new SpillingAggregator(aggregation, 0, memory, sink)) {
+        if (clusterColumns.length == 0) {
+          input.offerRowMemory(memory.reader());
+        }
         input.produce(batch -> addRows(aggregator, batch));
         aggregator.emitResults();
       }

@@ -34,6 +34,8 @@ public record HashJoinOperator(
   public void produce(BatchSink sink) {
     try (HashMemory memory = HashMemory.open("join", context)) {
       JoinContext join = JoinContext.create(node, memory, sink);
+      build.offerRowMemory(memory.reader());
+      probe.offerRowMemory(memory.reader());
       Operator buildRows = table -> build.produce(batch -> prepareBuildRows(join, batch, table));
       if (sharedTable == null || join.schema().tracksBuildMatches()) {
         HybridJoin.run(join, buildRows, probe);

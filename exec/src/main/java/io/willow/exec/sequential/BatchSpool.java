@@ -21,15 +21,19 @@ import java.util.function.LongConsumer;
 
 /**
  * Rows in unpinned pages, in their order. Values span pages, so the spool pins one standard page
- * however wide a row is. A slice is its row count and each column's validity, values and strings.
+ * however wide a row is. A slice is a header and each column's validity, values and strings.
  */
 final class BatchSpool implements AutoCloseable {
-  private static final int MAX_SLICE_BYTES = 128 << 10;
+  static final int MAX_SLICE_BYTES = 128 << 10;
+
+  /** A slice's row count, and the size of its rows, which bounds that of its strings. */
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
   private final List<DataType> types;
   private final RowLayout layout;
   private final PagedBytes bytes;
   private long readOffset;
+  private long stringAddress;
   private long maxRowBytes;
   private long maxValueBytes;
 
@@ -57,22 +61,23 @@ final class BatchSpool implements AutoCloseable {
       int rowBytes = Selection.get(sizes, index);
       maxRowBytes = Math.max(maxRowBytes, rowBytes);
       if (index > start && sliceBytes + rowBytes > MAX_SLICE_BYTES) {
-        appendSlice(batch.slice(start, index - start), scratch);
+        appendSlice(batch.slice(start, index - start), sliceBytes, scratch);
         start = index;
         sliceBytes = 0;
       }
       sliceBytes += rowBytes;
     }
-    appendSlice(batch.slice(start, batch.rowCount() - start), scratch);
+    appendSlice(batch.slice(start, batch.rowCount() - start), sliceBytes, scratch);
     scratch.release(mark);
   }
 
-  private void appendSlice(Batch slice, Scratch scratch) {
+  private void appendSlice(Batch slice, long sliceBytes, Scratch scratch) {
     int rowCount = slice.rowCount();
     long mark = scratch.mark();
-    long header = scratch.allocate(Integer.BYTES);
+    long header = scratch.allocate(HEADER_BYTES);
     NativeMemory.putInt(header, rowCount);
-    bytes.append(header, Integer.BYTES);
+    NativeMemory.putInt(header + Integer.BYTES, (int) sliceBytes);
+    bytes.append(header, HEADER_BYTES);
     scratch.release(mark);
     for (Vector column : slice.columns()) {
       Vector flat = Vectors.flatten(column, slice, scratch);
@@ -90,17 +95,23 @@ final class BatchSpool implements AutoCloseable {
     bytes.append(StringView.dataAddress(view), StringView.length(view));
   }
 
-  /** Pushes all rows, each slice as a copy in the task's scratch. May be called again. */
-  void pushBatches(TaskContext task, BatchSink sink) {
+  /**
+   * Pushes all rows, as copies in the task's scratch and, for long strings, in {@code stringArena}.
+   */
+  void pushBatches(TaskContext task, Scratch stringArena, BatchSink sink) {
     Scratch scratch = task.scratch();
     for (readOffset = 0; readOffset < bytes.length(); task.safePoint()) {
       long mark = scratch.mark();
-      int rowCount = NativeMemory.getInt(readBytes(Integer.BYTES, scratch));
+      long stringMark = stringArena.mark();
+      long header = readBytes(HEADER_BYTES, scratch);
+      int rowCount = NativeMemory.getInt(header);
+      stringAddress = stringArena.allocate(NativeMemory.getInt(header + Integer.BYTES));
       Vector[] columns = new Vector[types.size()];
       for (int index = 0; index < columns.length; index++) {
         columns[index] = readColumn(types.get(index), rowCount, scratch);
       }
       sink.push(new Batch(columns, rowCount));
+      stringArena.release(stringMark);
       scratch.release(mark);
     }
   }
@@ -114,13 +125,17 @@ final class BatchSpool implements AutoCloseable {
         rowCount,
         view -> {
           int length = StringView.length(view);
-          StringView.set(view, readBytes(length, scratch), length);
+          StringView.set(view, readBytes(length, stringAddress), length);
+          stringAddress += length;
         });
     return column;
   }
 
   private long readBytes(long length, Scratch scratch) {
-    long address = scratch.allocate(length);
+    return readBytes(length, scratch.allocate(length));
+  }
+
+  private long readBytes(long length, long address) {
     bytes.read(readOffset, address, length);
     readOffset += length;
     return address;

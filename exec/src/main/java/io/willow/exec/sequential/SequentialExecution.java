@@ -56,7 +56,7 @@ public final class SequentialExecution implements AutoCloseable {
         rows.maxRowBytes(),
         rows.maxValueBytes(),
         minimums -> minimums.getOutputBytes(stage.output(), stage.root().types()),
-        context -> writer.apply(context, sink -> rows.pushBatches(context.task(), sink)));
+        context -> writer.apply(context, new SpoolOperator(rows, context.task())));
   }
 
   private BatchSpool materializeNode(PlanNode node) {
@@ -81,7 +81,7 @@ public final class SequentialExecution implements AutoCloseable {
           OperatorFactory factory = new OperatorFactory(context, sources);
           inputs.forEach(
               (input, spool) ->
-                  factory.replaceNode(input, sink -> spool.pushBatches(context.task(), sink)));
+                  factory.replaceNode(input, new SpoolOperator(spool, context.task())));
           factory
               .createOperator(node)
               .produce(batch -> output.appendBatch(batch, context.scratch()));
@@ -124,7 +124,7 @@ public final class SequentialExecution implements AutoCloseable {
             Locale.ROOT,
             "A row exceeds the row size limit in the %s operator, whose widest input row has %.1f"
                 + " MB. This worker has %d MB for a row and the values computed from it; a sorted,"
-                + " joined or aggregated row may take a quarter of that. Select fewer large values"
+                + " joined or aggregated row may take a third of that. Select fewer large values"
                 + " per row, or increase --worker-memory",
             name,
             inputRowBytes / (double) (1 << 20),

@@ -150,6 +150,11 @@ public final class ExternalSorter implements AutoCloseable {
     freeRows();
   }
 
+  /** Its minimum covers two rows for a merge, whereas the buffer needs only one. */
+  Reservation getBufferReservation() {
+    return reservation;
+  }
+
   long getBufferedRowCount() {
     return buffer.getRowCount();
   }
@@ -181,7 +186,11 @@ public final class ExternalSorter implements AutoCloseable {
       spillBuffer();
     }
     while (runs.size() > MAX_RUN_COUNT) {
-      mergeSmallestRuns(reserveMergeWidth());
+      int width = reserveMergeWidth();
+      if (width < 2) {
+        return; // The input holds the memory for the second run's row.
+      }
+      mergeSmallestRuns(width);
     }
   }
 

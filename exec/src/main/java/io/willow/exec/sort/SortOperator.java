@@ -15,6 +15,7 @@ public record SortOperator(
   @Override
   public void produce(BatchSink sink) {
     try (ExternalSorter sorter = new ExternalSorter(context, new RowLayout(types), keys)) {
+      input.offerRowMemory(sorter.getBufferReservation());
       input.produce(sorter::add);
       sorter.emit(sink);
     }

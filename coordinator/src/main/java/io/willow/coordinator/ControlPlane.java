@@ -231,8 +231,7 @@ public final class ControlPlane {
       case WorkerEvent.Heartbeat heartbeat -> environment.observer().onHeartbeat(worker, heartbeat);
       case WorkerEvent.TaskEnded ended ->
           drivers.onJobEvent(ended.attemptId().jobId(), worker, event);
-      case WorkerEvent.MergeEvent merge ->
-          drivers.onJobEvent(merge.outputId().jobId(), worker, event);
+      case WorkerEvent.MergeEvent merge -> drivers.onMergeEvent(worker, merge);
       case WorkerEvent.StageHeld held -> drivers.onJobEvent(held.jobId(), worker, event);
       case WorkerEvent.JobAdopted adopted -> drivers.onJobEvent(adopted.jobId(), worker, event);
       case WorkerEvent.OrphanedJobs orphaned -> releaseEndedJobs(worker, orphaned.jobEpochs());

@@ -251,7 +251,8 @@ public final class CoordinatorNode implements AutoCloseable {
   private final class RaftBridge implements ReplicatedLog, LogConsumer {
     @Override
     public void append(LogEntry entry) {
-      raft.append(StateCodec.ENTRY.encode(entry));
+      // Compression would block the loop for up to 30 ms. The state ignores a late duplicate.
+      Thread.startVirtualThread(() -> raft.append(StateCodec.ENTRY.encode(entry)));
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.willow.coordinator.driver;
 
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.BackgroundQueue;
 import io.willow.coordinator.runtime.CoalescedAction;
 import io.willow.coordinator.runtime.ControlContext;
 import io.willow.coordinator.state.Job;
@@ -54,6 +55,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
   private final Set<JobDriver> preparingDrivers = new HashSet<>();
   private final CoalescedAction preparationRound;
   private final CoalescedAction placementRound;
+  private final BackgroundQueue mergeEvents;
   private final DiskPressurePolicy diskPressure;
 
   /** {@code queryListener} runs after each change of the driver of a query. */
@@ -63,6 +65,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
     this.queryListener = queryListener;
     preparationRound = new CoalescedAction(context.loop(), this::prepareDeferredJobs);
     placementRound = new CoalescedAction(context.loop(), this::startTasks);
+    mergeEvents = new BackgroundQueue(context.loop());
     diskPressure = new DiskPressurePolicy(context, drivers.values());
   }
 
@@ -190,6 +193,14 @@ public final class DriverManager implements WorkerRegistry.Listener {
         diskPressure.onDiskFull(driver.getFailureCount(failed.attemptId()));
       }
     }
+  }
+
+  /**
+   * A merge event may cause a command to every source worker, so task starts overtake it. That is
+   * safe because a driver ignores the events of a merge that it has discarded meanwhile.
+   */
+  public void onMergeEvent(WorkerSession worker, WorkerEvent.MergeEvent event) {
+    mergeEvents.addAction(() -> onJobEvent(event.outputId().jobId(), worker, event));
   }
 
   @Override

@@ -76,6 +76,20 @@ public final class PagedBytes implements AutoCloseable {
 
   /** Copies bytes that were written before to {@code target}. */
   public void read(long offset, long target, long bytes) {
+    readRange(
+        offset, bytes, (done, source, count) -> NativeMemory.copy(source, target + done, count));
+  }
+
+  public byte[] toByteArray() {
+    byte[] target = new byte[Math.toIntExact(length)];
+    readRange(
+        0,
+        length,
+        (done, source, count) -> NativeMemory.copyToArray(source, target, (int) done, (int) count));
+    return target;
+  }
+
+  private void readRange(long offset, long bytes, RangeCopier target) {
     for (long done = 0; done < bytes; ) {
       int index = (int) ((offset + done) / pageBytes);
       long pageOffset = (offset + done) % pageBytes;
@@ -85,7 +99,7 @@ public final class PagedBytes implements AutoCloseable {
         prefetchPages(index);
       }
       reservation.pinReadOnly(page);
-      NativeMemory.copy(page.address() + pageOffset, target + done, count);
+      target.copyRange(done, page.address() + pageOffset, count);
       reservation.unpin(page);
       done += count;
     }

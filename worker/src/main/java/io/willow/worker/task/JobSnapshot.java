@@ -12,8 +12,7 @@ import java.util.Map;
 /** What a worker holds of a job at one instant: the answer to {@link WorkerCommand.AdoptJob}. */
 record JobSnapshot(List<StageSnapshot> stages, List<TaskAttemptId> unfinishedAttempts) {
   record StageSnapshot(
-      WorkerCommand.DefineStage definition,
-      Map<TaskAttemptId, HeldStage.Success> succeededAttempts) {}
+      HeldStage.Definition definition, Map<TaskAttemptId, HeldStage.Success> succeededAttempts) {}
 
   static JobSnapshot of(HeldJob job) {
     Collection<HeldStage> stages = job.stages.values();
@@ -27,7 +26,7 @@ record JobSnapshot(List<StageSnapshot> stages, List<TaskAttemptId> unfinishedAtt
   /** Blocks: partition sizes may be on disk, and together they may exceed the heap. */
   void sendTo(EventSink driver, WorkerCommand.AdoptJob command, ShuffleStore shuffle) {
     for (StageSnapshot stage : stages) {
-      WorkerCommand.DefineStage definition = stage.definition;
+      HeldStage.Definition definition = stage.definition;
       driver.send(
           new WorkerEvent.StageHeld(
               command.jobId(),

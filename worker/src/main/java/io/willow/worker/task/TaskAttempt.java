@@ -11,7 +11,6 @@ import io.willow.rpc.control.TaskResources;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.worker.shuffle.TaskOutput;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,15 +45,14 @@ final class TaskAttempt {
     return outcome;
   }
 
-  void start(Supplier<TaskRunner> runner) {
+  void start(TaskRunner runner) {
     submit(
         runner,
         TaskSizing.forRowBytes(resources().maxRowBytes(), environment.memory().scratchBytes()));
   }
 
-  private void submit(Supplier<TaskRunner> runnerFactory, TaskSizing sizing) {
+  private void submit(TaskRunner runner, TaskSizing sizing) {
     try {
-      TaskRunner runner = runnerFactory.get();
       TaskHandle<TaskResult> submitted = submitRun(runner, sizing);
       if (!trySetHandle(submitted)) {
         submitted.cancel();
@@ -104,7 +102,7 @@ final class TaskAttempt {
     if (larger == null) {
       outcome.completeExceptionally(failure);
     } else {
-      submit(() -> runner, larger);
+      submit(runner, larger);
     }
   }
 

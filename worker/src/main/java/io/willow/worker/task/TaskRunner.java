@@ -1,5 +1,6 @@
 package io.willow.worker.task;
 
+import io.willow.columnar.DataType;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.OperatorFactory;
@@ -19,6 +20,7 @@ import io.willow.worker.shuffle.Partitioner;
 import io.willow.worker.shuffle.ResultWriter;
 import io.willow.worker.shuffle.ShuffleWriter;
 import io.willow.worker.store.BlockOutputFactory;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -26,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 final class TaskRunner {
   private static final long TASK_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-  private final Stage stage;
+  private final PlanStore.StoredPlan plan;
   private final int partitionCount;
   private final AssignedSources sources;
 
@@ -35,66 +37,73 @@ final class TaskRunner {
 
   private long writtenRowCount;
 
-  TaskRunner(Stage stage, int partitionCount, AssignedSources sources) {
-    this.stage = stage;
+  TaskRunner(PlanStore.StoredPlan plan, int partitionCount, AssignedSources sources) {
+    this.plan = plan;
     this.partitionCount = partitionCount;
     this.sources = sources;
   }
 
   double estimateHeapShare() {
-    return HeapEstimate.estimateTaskBytes(stage, sources::getSplits) / (double) TASK_HEAP_BYTES;
+    return HeapEstimate.estimateTaskBytes(plan.loadStage(), sources::getSplits)
+        / (double) TASK_HEAP_BYTES;
   }
 
   long computeMinimumBytes(long maxRowBytes) {
     return new MemoryMinimums(sources.environment().memory().pageBytes(), maxRowBytes)
-        .getTaskBytes(stage, sources::getSplits);
+        .getTaskBytes(plan.loadStage(), sources::getSplits);
   }
 
-  TaskResult run(OperatorContext context) {
-    return writeRows(context, new OperatorFactory(context, sources).createOperator(stage.root()));
+  TaskResult run(OperatorContext context) throws IOException {
+    Stage stage = plan.loadStage(context.task());
+    return writeRows(
+        stage, context, new OperatorFactory(context, sources).createOperator(stage.root()));
   }
 
   /** Runs one operator at a time, each with the task's whole minimum. */
-  TaskResult runSequentially(TaskContext task) {
+  TaskResult runSequentially(TaskContext task) throws IOException {
+    Stage stage = plan.loadStage(task);
     try (SequentialExecution execution =
         new SequentialExecution(task, sources, sources.assignment().resources().maxRowBytes())) {
-      return execution.runStage(stage, this::writeRows);
+      return execution.runStage(stage, (context, root) -> writeRows(stage, context, root));
     }
   }
 
-  private TaskResult writeRows(OperatorContext context, Operator root) {
+  private TaskResult writeRows(Stage stage, OperatorContext context, Operator root) {
+    List<DataType> types = stage.root().types();
     return switch (stage.output()) {
-      case StageOutput.Single _ -> writeShuffle(context, root, Partitioner.SINGLE);
+      case StageOutput.Single _ -> writeShuffle(context, root, types, Partitioner.SINGLE);
       case StageOutput.Hash hash ->
           writeShuffle(
               context,
               root,
+              types,
               new HashPartitioner(
                   hash.keys().stream().mapToInt(Integer::intValue).toArray(),
                   partitionCount,
                   context.scratch()));
-      case StageOutput.Range range -> writeRanges(context, root, range);
+      case StageOutput.Range range -> writeRanges(context, root, types, range);
       case StageOutput.Result _ ->
           writeOutput(root, new ResultWriter(context.task(), sources.environment().shuffle()));
       case StageOutput.Table table -> writeTable(context, root, table);
     };
   }
 
-  private TaskResult writeRanges(OperatorContext context, Operator root, StageOutput.Range range) {
+  private TaskResult writeRanges(
+      OperatorContext context, Operator root, List<DataType> types, StageOutput.Range range) {
     Operator bounds = sources.createExchangeReader(context, range.bounds());
     try (RangePartitioner partitioner =
-        RangePartitioner.create(
-            context, bounds, stage.root().types(), range.keys(), partitionCount)) {
-      return writeShuffle(context, root, partitioner::partition);
+        RangePartitioner.create(context, bounds, types, range.keys(), partitionCount)) {
+      return writeShuffle(context, root, types, partitioner::partition);
     }
   }
 
-  private TaskResult writeShuffle(OperatorContext context, Operator root, Partitioner partitioner) {
+  private TaskResult writeShuffle(
+      OperatorContext context, Operator root, List<DataType> types, Partitioner partitioner) {
     return writeOutput(
         root,
         new ShuffleWriter(
             context,
-            stage.root().types(),
+            types,
             sources.assignment().attemptId(),
             partitioner,
             partitionCount,

@@ -26,7 +26,10 @@ public final class TaskService {
   /** Bridges the gap between a stage's tasks, so that its broadcast tables are built once. */
   private static final long STAGE_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final long PLAN_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 32;
+
   private final TaskEnvironment environment;
+  private final PlanStore plans;
   private final PushSender pushSender;
 
   // Guarded by this.
@@ -37,6 +40,7 @@ public final class TaskService {
 
   public TaskService(TaskEnvironment environment) {
     this.environment = environment;
+    plans = new PlanStore(environment.memory(), PLAN_HEAP_BYTES);
     pushSender = new PushSender(environment.shuffle(), environment.connections());
   }
 
@@ -50,7 +54,8 @@ public final class TaskService {
       }
       switch (command) {
         case WorkerCommand.DefineStage define ->
-            job.stages.computeIfAbsent(define.stageId(), _ -> new HeldStage(define, environment));
+            job.stages.computeIfAbsent(
+                define.stageId(), _ -> new HeldStage(define, plans, environment));
         case WorkerCommand.SetMapLocations set ->
             job.mapLocations.put(set.stageId(), set.locations());
         case WorkerCommand.StartTasks start ->
@@ -107,8 +112,7 @@ public final class TaskService {
             .whenComplete((event, failure) -> finishAttempt(job, stage, attempt, event, failure));
     AssignedSources sources =
         new AssignedSources(assignment, Map.copyOf(job.mapLocations), stage.resources, environment);
-    attempt.start(
-        () -> new TaskRunner(stage.getPlan(), stage.definition.partitionCount(), sources));
+    attempt.start(new TaskRunner(stage.plan, stage.definition.partitionCount(), sources));
   }
 
   private synchronized void finishAttempt(
@@ -160,6 +164,7 @@ public final class TaskService {
       List.copyOf(stage.unfinishedAttempts.keySet()).forEach(id -> cancelAttempt(stage, id));
       List.copyOf(stage.succeededAttempts.keySet()).forEach(id -> cancelAttempt(stage, id));
       stage.dictionaryRelease.run();
+      stage.plan.close();
       environment
           .shuffle()
           .pushMerger()
@@ -198,7 +203,7 @@ public final class TaskService {
     for (var iterator = idleSinceNanos.entrySet().iterator(); iterator.hasNext(); ) {
       Map.Entry<HeldStage, Long> idle = iterator.next();
       if (nowNanos - idle.getValue() > STAGE_IDLE_NANOS) {
-        idle.getKey().releaseResources();
+        idle.getKey().resources.close();
         iterator.remove();
       }
     }

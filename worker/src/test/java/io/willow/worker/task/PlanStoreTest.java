@@ -1,0 +1,87 @@
+package io.willow.worker.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.columnar.DataType;
+import io.willow.memory.MemoryConfig;
+import io.willow.memory.MemoryManager;
+import io.willow.memory.SpillDiskFullException;
+import io.willow.memory.TaskSpec;
+import io.willow.plan.Expression;
+import io.willow.plan.PlanNode;
+import io.willow.plan.Stage;
+import io.willow.plan.StageOutput;
+import io.willow.rpc.codec.RecordCodec;
+import java.lang.ref.WeakReference;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class PlanStoreTest {
+  private static final int PLAN_BYTES = 1 << 20;
+
+  @AutoClose private MemoryManager memory;
+  private PlanStore store;
+
+  @BeforeEach
+  void createStore(@TempDir Path directory) {
+    memory =
+        MemoryManager.create(
+            MemoryConfig.builder(8 * PLAN_BYTES, directory)
+                .cores(1)
+                .spillBudgetBytes(16 * PLAN_BYTES)
+                .build());
+    store = new PlanStore(memory, 2 * PLAN_BYTES);
+  }
+
+  private static Stage createStage(int id) {
+    Expression.Literal text = new Expression.Literal(id + "x".repeat(PLAN_BYTES), DataType.VARCHAR);
+    return new Stage(
+        id,
+        new PlanNode.Values(List.of(DataType.VARCHAR), List.of(List.of(text))),
+        new StageOutput.Result());
+  }
+
+  private List<PlanStore.StoredPlan> addPlans(int planCount) {
+    return IntStream.range(0, planCount)
+        .mapToObj(id -> store.addPlan(RecordCodec.of(Stage.class).encode(createStage(id))))
+        .toList();
+  }
+
+  @Test
+  void plansBeyondTheHeapBudgetSpill() {
+    List<PlanStore.StoredPlan> plans = addPlans(12);
+
+    assertThat(memory.getStatistics().spill().spilledBytes()).isPositive();
+    for (int id = 0; id < plans.size(); id++) {
+      Stage stage =
+          memory.<Stage>submit(TaskSpec.of("load", 0), plans.get(id)::loadStage).result().join();
+      assertThat(stage).isEqualTo(createStage(id));
+    }
+    plans.forEach(PlanStore.StoredPlan::close);
+    assertThat(addPlans(1)).hasSize(1);
+    assertThat(memory.getStatistics().pages().liveCount()).isZero();
+  }
+
+  @Test
+  void decodedPlanIsNotRetained() {
+    PlanStore.StoredPlan plan = addPlans(1).getFirst();
+    WeakReference<Stage> decoded = new WeakReference<>(plan.loadStage());
+
+    System.gc();
+
+    assertThat(decoded.get()).isNull();
+    assertThat(plan.loadStage()).isEqualTo(createStage(0));
+  }
+
+  @Test
+  void fullDiskFailsOnlyTheUseOfThePlan() {
+    assertThatThrownBy(addPlans(30).getLast()::loadStage)
+        .isInstanceOf(SpillDiskFullException.class);
+  }
+}

@@ -10,7 +10,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
-import io.willow.sql.logical.AggregateRewriter;
+import io.willow.sql.logical.GroupingSetRewriter;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation.Aggregate;
@@ -109,7 +109,7 @@ record AggregationBinder(ExpressionBinder binder, List<SortKey> inputOrder) {
             aggregate,
             binder.environment.allocator(),
             aligned ->
-                new AggregateRewriter(binder.environment.allocator())
+                new GroupingSetRewriter(binder.environment.allocator())
                     .expandGroupingSets(
                         aligned, setColumns, Lists.concat(outputKeys.values(), List.of(setIndex)))),
         new Grouping(outputKeys, results, sets, setIndex));

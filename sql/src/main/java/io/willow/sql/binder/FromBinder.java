@@ -162,21 +162,22 @@ final class FromBinder {
     } else {
       right = bindFrom(join.getRight(), environment);
     }
+    return joinInputs(join, left, right, conjuncts, environment);
+  }
+
+  /** Joins on {@code conjuncts}, to which it adds the equalities of USING, and on any ON clause. */
+  private static BoundQuery joinInputs(
+      SqlJoin join,
+      BoundQuery left,
+      BoundQuery right,
+      List<Expression> conjuncts,
+      Environment environment) {
     List<NamedColumn> columns = Lists.concat(left.columns(), right.columns());
     List<String> sharedNames = listSharedNames(join, left, right);
     Map<ColumnReference, Expression> mergedValues = new LinkedHashMap<>();
     List<NamedColumn> outputs = new ArrayList<>();
     for (String name : sharedNames) {
-      List<Expression> values =
-          Lists.map(
-              List.of(left, right),
-              side ->
-                  new Scope(side.columns())
-                      .findColumn(List.of(name))
-                      .orElseThrow(
-                          () ->
-                              Errors.createInvalid(
-                                  "The USING column " + name + " is not in both inputs")));
+      List<Expression> values = List.of(findUsingColumn(left, name), findUsingColumn(right, name));
       conjuncts.add(createCall(ScalarFunction.EQUAL, values));
       Expression merged =
           switch (join.getJoinType()) {
@@ -215,6 +216,13 @@ final class FromBinder {
                 condition);
 
     return new BoundQuery(Project.appendColumns(relation, mergedValues), outputs);
+  }
+
+  private static Expression findUsingColumn(BoundQuery side, String name) {
+    return new Scope(side.columns())
+        .findColumn(List.of(name))
+        .orElseThrow(
+            () -> Errors.createInvalid("The USING column " + name + " is not in both inputs"));
   }
 
   private static JoinType getJoinType(SqlJoin join) {

@@ -42,6 +42,11 @@ public final class Expressions {
     return new Literal(value, DataType.BIGINT);
   }
 
+  /** Returns {@code column}, or else a NULL of its type. */
+  static Expression keepColumnIf(boolean isKept, ColumnReference column) {
+    return isKept ? column : new Literal(null, column.type());
+  }
+
   public static Literal createInteger(int value) {
     return new Literal(value, DataType.INTEGER);
   }

@@ -11,8 +11,8 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinType;
-import io.willow.sql.logical.AggregateRewriter;
 import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.DistinctRewriter;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
@@ -91,7 +91,7 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
       }
       case Aggregate aggregate
           when aggregate.measures().values().stream().anyMatch(Measure::distinct) ->
-          pushPredicates(new AggregateRewriter(allocator).expandDistinct(aggregate), predicates);
+          pushPredicates(new DistinctRewriter(allocator).expandDistinct(aggregate), predicates);
       case Aggregate aggregate
           when aggregate.measures().values().stream().anyMatch(PercentileRewriter::isPercentile) ->
           Filter.create(

@@ -1,0 +1,124 @@
+package io.willow.sql.logical;
+
+import io.willow.plan.AggregateFunction;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.sql.logical.Relation.Aggregate;
+import io.willow.sql.logical.Relation.Project;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/** Expresses DISTINCT aggregates through expansion and plain aggregation. */
+public record DistinctRewriter(ColumnAllocator allocator) {
+  /**
+   * Removes DISTINCT from the measures. Each distinct argument list gets its own copy of every row,
+   * and a lower aggregation removes the duplicates. Plain measures are computed there too: on the
+   * first copy if their results can be combined, and else on a further copy without arguments.
+   */
+  public Relation expandDistinct(Aggregate original) {
+    Aggregate aggregate = ConditionalDistincts.shareArguments(original, allocator);
+    Collection<Measure> measures = aggregate.measures().values();
+    List<List<ColumnReference>> copies =
+        new ArrayList<>(
+            measures.stream()
+                .filter(Measure::distinct)
+                .map(Measure::arguments)
+                .distinct()
+                .toList());
+    if (copies.isEmpty()) {
+      return aggregate;
+    }
+    Map<ColumnReference, Measure> uncombinable = new LinkedHashMap<>(aggregate.measures());
+    uncombinable.values().removeIf(measure -> measure.distinct() || measure.isCombinable());
+    if (!uncombinable.isEmpty()) {
+      if (MeasureSplit.canSplit(uncombinable.values()) && !isCheapToRepeat(aggregate.input())) {
+        return expandWithCombinableParts(aggregate, MeasureSplit.create(uncombinable, allocator));
+      }
+      copies.addFirst(List.of());
+    }
+    if (copies.size() > 1 && isCheapToRepeat(aggregate.input())) {
+      return aggregateSeparately(aggregate, copies);
+    }
+    return new DistinctExpansion(aggregate, copies, allocator).createRelation();
+  }
+
+  /** Replaces averages and wide sums by their parts, which need no copy of their own. */
+  private Relation expandWithCombinableParts(Aggregate aggregate, MeasureSplit split) {
+    SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>(aggregate.measures());
+    measures.keySet().removeAll(split.results().keySet());
+    measures.putAll(split.lower());
+    Relation parts =
+        expandDistinct(
+            new Aggregate(
+                Project.appendColumns(aggregate.input(), split.casts()),
+                aggregate.keys(),
+                measures));
+    // Each group has one row of parts, so combining them only widens their types.
+    Map<ColumnReference, Expression> totals = new LinkedHashMap<>();
+    split
+        .upper()
+        .forEach(
+            (total, combiner) ->
+                totals.put(
+                    total, Expressions.createCast(combiner.arguments().getFirst(), total.type())));
+    Map<ColumnReference, Expression> results = new LinkedHashMap<>();
+    aggregate
+        .measures()
+        .keySet()
+        .forEach(output -> results.put(output, split.results().getOrDefault(output, output)));
+    return Project.create(Project.appendColumns(parts, totals), aggregate.keys(), results);
+  }
+
+  static int findCopy(Measure measure, List<List<ColumnReference>> copies) {
+    return measure.distinct() ? copies.indexOf(measure.arguments()) : 0;
+  }
+
+  /** Each repetition of a columnar scan decodes only its own arguments and the shared keys. */
+  private static boolean isCheapToRepeat(Relation input) {
+    return switch (input) {
+      case Relation.Scan _ -> true;
+      case Project _, Relation.Filter _ -> isCheapToRepeat(input.inputs().getFirst());
+      default -> false;
+    };
+  }
+
+  /**
+   * Aggregates the input once per copy, and merges the results. Unlike expanded rows, each copy's
+   * rows have neither the keys nor the states of the other copies.
+   */
+  private Relation aggregateSeparately(Aggregate aggregate, List<List<ColumnReference>> copies) {
+    SequencedMap<ColumnReference, Measure> merged = new LinkedHashMap<>();
+    SequencedMap<ColumnReference, Measure> parts = new LinkedHashMap<>();
+    aggregate
+        .measures()
+        .forEach(
+            (output, measure) -> {
+              ColumnReference part = allocator.createColumn(output.type());
+              parts.put(part, measure);
+              merged.put(output, Measure.create(AggregateFunction.MIN, part));
+            });
+    List<Relation> branches = new ArrayList<>();
+    List<SequencedMap<ColumnReference, Measure>> partsByCopy =
+        Lists.map(copies, _ -> new LinkedHashMap<>());
+    parts.forEach((part, measure) -> partsByCopy.get(findCopy(measure, copies)).put(part, measure));
+    for (SequencedMap<ColumnReference, Measure> own : partsByCopy) {
+      Map<ColumnReference, Expression> padded = new LinkedHashMap<>();
+      parts
+          .keySet()
+          .forEach(part -> padded.put(part, Expressions.keepColumnIf(own.containsKey(part), part)));
+      branches.add(
+          Project.create(
+              expandDistinct(new Aggregate(aggregate.input(), aggregate.keys(), own)),
+              aggregate.keys(),
+              padded));
+    }
+    return new Aggregate(
+        new Relation.Union(branches, Lists.concat(aggregate.keys(), parts.keySet())),
+        aggregate.keys(),
+        merged);
+  }
+}

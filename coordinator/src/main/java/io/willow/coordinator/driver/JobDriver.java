@@ -14,10 +14,8 @@ import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.StageLayout;
-import io.willow.coordinator.state.TableVersion;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WorkerEvent;
-import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.JobQueue;
@@ -25,13 +23,7 @@ import io.willow.scheduler.JobRank;
 import io.willow.scheduler.WorkEstimate;
 import io.willow.scheduler.WorkerSlots;
 import java.io.UncheckedIOException;
-import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,11 +46,6 @@ public final class JobDriver {
   /** Fewer workers that miss the timeout are likelier to be frozen than busy. */
   private static final int MIN_LATE_ADOPTIONS = 8;
 
-  private static final long PREPARE_RETRY_MILLIS = 500;
-
-  /** With growing delays, planning outlasts I/O errors of external storage for half a minute. */
-  private static final int MAX_READ_FAILURES = 12;
-
   private enum Phase {
     PREPARING,
     ADOPTING,
@@ -75,7 +62,7 @@ public final class JobDriver {
   }
 
   private final ControlContext context;
-  private final JobPreparer preparer;
+  private final JobPreparation preparation;
   private final Consumer<JobDriver> changeListener;
   private final Job job;
   private final Job.Execution assignment;
@@ -85,12 +72,11 @@ public final class JobDriver {
   private List<StageExecution> runnableStages = List.of();
   private @Nullable String waitReason = "Not planned yet";
   private JobRank rank = new JobRank(0, 0);
-  private int readFailureCount;
 
   JobDriver(
       ControlContext context, JobPreparer preparer, Job job, Consumer<JobDriver> changeListener) {
     this.context = context;
-    this.preparer = preparer;
+    preparation = new JobPreparation(context, preparer, job);
     this.job = job;
     this.changeListener = changeListener;
     assignment = requireNonNull(job.execution());
@@ -130,54 +116,24 @@ public final class JobDriver {
   }
 
   void prepareJob() {
-    Map<String, TableVersion> tables = new TreeMap<>();
-    assignment
-        .snapshot()
-        .forEach(
-            (name, versionId) -> tables.put(name, context.state().catalog().getVersion(versionId)));
-    var _ =
-        preparer
-            .prepareJob(new JobPreparer.Request(job, run.spec(), tables))
-            .whenComplete(
-                (result, failure) ->
-                    context
-                        .loop()
-                        .execute(
-                            () ->
-                                applyEvent(
-                                    () -> {
-                                      if (failure == null) {
-                                        onPrepared(result);
-                                      } else {
-                                        onPreparationFailed(
-                                            failure instanceof CompletionException
-                                                ? requireNonNull(failure.getCause())
-                                                : failure);
-                                      }
-                                    })));
+    preparation.startAttempt(
+        result -> applyEvent(() -> onPrepared(result)),
+        failure -> applyEvent(() -> onPreparationFailed(failure)));
   }
 
   private void onPreparationFailed(Throwable failure) {
-    if (failure instanceof JobPreparer.InputUnavailableException) {
-      waitReason = failure.getMessage();
-      context.loop().schedule(PREPARE_RETRY_MILLIS, () -> applyEvent(this::prepareJob));
-    } else if (failure instanceof UncheckedIOException && ++readFailureCount < MAX_READ_FAILURES) {
-      waitReason = describeReadFailure(failure);
-      context
-          .loop()
-          .schedule(PREPARE_RETRY_MILLIS * readFailureCount, () -> applyEvent(this::prepareJob));
-    } else {
+    JobPreparation.Retry retry = preparation.chooseRetry(failure);
+    if (retry == null) {
       failJob(failure);
+      return;
     }
-  }
-
-  private static String describeReadFailure(Throwable failure) {
-    return "Cannot read the input files: " + failure.getMessage();
+    waitReason = retry.waitReason();
+    context.loop().schedule(retry.delayMillis(), () -> applyEvent(this::prepareJob));
   }
 
   private void onPrepared(PreparedJob preparedJob) {
     waitReason = null;
-    String refusal = findRefusal(preparedJob);
+    String refusal = preparation.findRefusal(preparedJob);
     if (refusal != null) {
       proposeEnd(
           new JobOutcome(JobState.REFUSED, ErrorCode.LIMIT_EXCEEDED, refusal, getCounters()),
@@ -248,25 +204,6 @@ public final class JobDriver {
     }
   }
 
-  private @Nullable String findRefusal(PreparedJob preparedJob) {
-    Collection<WorkerInfo> workers = context.state().members().getWorkers();
-    for (PreparedStage stage : preparedJob.stages()) {
-      if (!workers.isEmpty() && workers.stream().noneMatch(stage::fitsWorker)) {
-        WorkerInfo largest =
-            Collections.max(workers, Comparator.comparingLong(WorkerInfo::maxMinimumBytes));
-        return ("A task of stage %d needs a minimum reservation of %,d bytes, but the largest"
-                + " worker (%s) admits at most %,d. Increase --worker-memory, or use fewer"
-                + " columns or operators in one statement")
-            .formatted(
-                stage.id(),
-                stage.minimumBytes().applyAsLong(largest.pageBytes()),
-                largest.id(),
-                largest.maxMinimumBytes());
-      }
-    }
-    return null;
-  }
-
   /** Applies an event and derives the next steps. An exception fails this job and no other. */
   private void applyEvent(Runnable event) {
     if (phase == Phase.ENDING || phase == Phase.CLOSED) {
@@ -298,19 +235,7 @@ public final class JobDriver {
       return;
     }
     if (current.graph().isComplete() && !isQuery()) {
-      context
-          .proposer()
-          .propose(
-              new Command.SaveProfiles(
-                  current.graph().collectProfiles(job.spec().getProfileKey())));
-      List<WrittenBlock> blocks =
-          current.graph().getFinalOutputs().stream()
-              .flatMap(output -> output.blocks().stream())
-              .toList();
-      proposeEnd(
-          new JobOutcome(JobState.COMMITTED, null, null, getCounters()),
-          current.job().change(),
-          blocks);
+      proposeCommit(current);
       return;
     }
     ClusterCapacity capacity =
@@ -318,28 +243,44 @@ public final class JobDriver {
     runnableStages = capacity.workerCount() == 0 ? List.of() : current.graph().findRunnableStages();
     for (StageExecution stage : runnableStages) {
       if (!stage.hasLayout()) {
-        stage.setLayout(
-            new StageLayout(
-                assignment.epoch(),
-                current
-                    .graph()
-                    .chooseShape(stage, context.sizingOptions().createSizing(capacity))));
-        stage.mayBePushed =
-            context
-                .pushMergePolicy()
-                .mayPush(
-                    stage.getLayout().shape(), current.execution().getAffinity().getWorkerCount());
-        // Tasks start without waiting for the log. If the layout is never committed, the next
-        // driver discards their output.
-        context
-            .proposer()
-            .propose(
-                new Command.FixLayout(
-                    job.id(), current.job().fingerprint(), stage.plan.id(), stage.getLayout()));
+        fixLayout(current, stage, capacity);
       }
     }
     runnableStages =
         runnableStages.stream().filter(current.execution().getMerges()::prepareInputs).toList();
+  }
+
+  private void fixLayout(Prepared current, StageExecution stage, ClusterCapacity capacity) {
+    stage.setLayout(
+        new StageLayout(
+            assignment.epoch(),
+            current.graph().chooseShape(stage, context.sizingOptions().createSizing(capacity))));
+    stage.mayBePushed =
+        context
+            .pushMergePolicy()
+            .mayPush(stage.getLayout().shape(), current.execution().getAffinity().getWorkerCount());
+    // Tasks start without waiting for the log. If the layout is never committed, the next
+    // driver discards their output.
+    context
+        .proposer()
+        .propose(
+            new Command.FixLayout(
+                job.id(), current.job().fingerprint(), stage.plan.id(), stage.getLayout()));
+  }
+
+  private void proposeCommit(Prepared current) {
+    context
+        .proposer()
+        .propose(
+            new Command.SaveProfiles(current.graph().collectProfiles(job.spec().getProfileKey())));
+    List<WrittenBlock> blocks =
+        current.graph().getFinalOutputs().stream()
+            .flatMap(output -> output.blocks().stream())
+            .toList();
+    proposeEnd(
+        new JobOutcome(JobState.COMMITTED, null, null, getCounters()),
+        current.job().change(),
+        blocks);
   }
 
   private void failJob(Throwable failure) {
@@ -347,7 +288,9 @@ public final class JobDriver {
     if (failure instanceof WillowException error) {
       outcome = new JobOutcome(JobState.FAILED, error.code(), error.getMessage(), getCounters());
     } else if (failure instanceof UncheckedIOException) {
-      outcome = new JobOutcome(JobState.FAILED, null, describeReadFailure(failure), getCounters());
+      outcome =
+          new JobOutcome(
+              JobState.FAILED, null, JobPreparation.describeReadFailure(failure), getCounters());
     } else {
       LOG.error("Job {} failed", job.id(), failure);
       outcome = new JobOutcome(JobState.FAILED, null, "Internal error: " + failure, getCounters());

@@ -12,11 +12,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
-import org.apache.ratis.conf.RaftProperties;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -31,14 +28,11 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.protocol.SnapshotManagementRequest;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
-import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
-import org.apache.ratis.util.SizeInBytes;
-import org.apache.ratis.util.TimeDuration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,8 +45,6 @@ public final class RaftNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
   private static final RaftGroupId GROUP_ID =
       RaftGroupId.valueOf(UUID.nameUUIDFromBytes("willow".getBytes(StandardCharsets.UTF_8)));
-  private static final int MIN_ELECTION_TIMEOUT_MILLIS = 600;
-  private static final int MAX_ELECTION_TIMEOUT_MILLIS = 1_100;
   private static final int PEER_TIMEOUT_MILLIS = 2_000;
   private static final int RECOVERY_RETRY_MILLIS = 50;
   private static final int SNAPSHOT_TIMEOUT_MILLIS = 60_000;
@@ -114,48 +106,10 @@ public final class RaftNode implements AutoCloseable {
             .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
             .setStateMachine(
                 new RatisStateMachine(consumer, rpc::publishCommitIndex, this::requestSnapshot))
-            .setProperties(createProperties(options))
+            .setProperties(RatisSettings.createProperties(options))
             .setParameters(parameters)
             .setOption(RaftStorage.StartupOption.RECOVER)
             .build();
-  }
-
-  private static RaftProperties createProperties(Options options) {
-    RaftProperties properties = new RaftProperties();
-    RaftConfigKeys.Rpc.setType(properties, new RatisRpcType());
-    RaftServerConfigKeys.setStorageDir(properties, List.of(options.directory().toFile()));
-    // By default Ratis shuts down after the process was paused for a minute.
-    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
-    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(MIN_ELECTION_TIMEOUT_MILLIS));
-    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(150));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(400));
-    RaftServerConfigKeys.Rpc.setSleepTime(properties, toDuration(100));
-    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(1_000));
-    // The application removes duplicate entries, so the retry cache is unused.
-    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, toDuration(1_000));
-    // Metadata entries would double the number of synced writes just to store the commit index.
-    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
-    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
-        properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 1024));
-    RaftServerConfigKeys.Log.setWriteBufferSize(
-        properties, SizeInBytes.valueOf(MAX_ENTRY_BYTES + 2048));
-    RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
-        properties, SizeInBytes.valueOf("2MB"));
-    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf("4MB"));
-    RaftServerConfigKeys.Log.setSegmentCacheNumMax(properties, 2);
-    RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
-    RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
-    RaftServerConfigKeys.Log.setPurgePreservationLogNum(properties, options.snapshotInterval() / 8);
-    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
-    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, options.snapshotInterval());
-    RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
-    RaftServerConfigKeys.Snapshot.setRetentionFileNum(properties, 2);
-    return properties;
-  }
-
-  private static TimeDuration toDuration(long millis) {
-    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
   }
 
   /** Loads the local snapshot and log, and starts recovery in the background. */

@@ -1,0 +1,99 @@
+package io.willow.coordinator.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.rpc.control.WorkerInfo;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Plans one job off the event loop, and decides whether planning is retried or the job refused. */
+final class JobPreparation {
+  private static final long RETRY_MILLIS = 500;
+
+  /** With growing delays, planning outlasts I/O errors of external storage for half a minute. */
+  private static final int MAX_READ_FAILURES = 12;
+
+  record Retry(String waitReason, long delayMillis) {}
+
+  private final ControlContext context;
+  private final JobPreparer preparer;
+  private final Job job;
+  private int readFailureCount;
+
+  JobPreparation(ControlContext context, JobPreparer preparer, Job job) {
+    this.context = context;
+    this.preparer = preparer;
+    this.job = job;
+  }
+
+  /** Calls one of the consumers on the event loop. */
+  void startAttempt(Consumer<PreparedJob> onSuccess, Consumer<Throwable> onFailure) {
+    Map<String, TableVersion> tables = new TreeMap<>();
+    requireNonNull(job.execution())
+        .snapshot()
+        .forEach(
+            (name, versionId) -> tables.put(name, context.state().catalog().getVersion(versionId)));
+    Run run = context.state().jobs().getRun(job);
+    var _ =
+        preparer
+            .prepareJob(new JobPreparer.Request(job, run.spec(), tables))
+            .whenComplete(
+                (result, failure) -> {
+                  if (failure == null) {
+                    context.loop().execute(() -> onSuccess.accept(result));
+                  } else {
+                    context.loop().execute(() -> onFailure.accept(unwrapFailure(failure)));
+                  }
+                });
+  }
+
+  private static Throwable unwrapFailure(Throwable failure) {
+    return failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
+  }
+
+  /** Returns null if {@code failure} ends the job. */
+  @Nullable Retry chooseRetry(Throwable failure) {
+    if (failure instanceof JobPreparer.InputUnavailableException) {
+      return new Retry(requireNonNull(failure.getMessage()), RETRY_MILLIS);
+    }
+    if (failure instanceof UncheckedIOException && ++readFailureCount < MAX_READ_FAILURES) {
+      return new Retry(describeReadFailure(failure), RETRY_MILLIS * readFailureCount);
+    }
+    return null;
+  }
+
+  static String describeReadFailure(Throwable failure) {
+    return "Cannot read the input files: " + failure.getMessage();
+  }
+
+  /** Returns why no worker can run the job, or null if one can. */
+  @Nullable String findRefusal(PreparedJob preparedJob) {
+    Collection<WorkerInfo> workers = context.state().members().getWorkers();
+    for (PreparedStage stage : preparedJob.stages()) {
+      if (!workers.isEmpty() && workers.stream().noneMatch(stage::fitsWorker)) {
+        WorkerInfo largest =
+            Collections.max(workers, Comparator.comparingLong(WorkerInfo::maxMinimumBytes));
+        return ("A task of stage %d needs a minimum reservation of %,d bytes, but the largest"
+                + " worker (%s) admits at most %,d. Increase --worker-memory, or use fewer"
+                + " columns or operators in one statement")
+            .formatted(
+                stage.id(),
+                stage.minimumBytes().applyAsLong(largest.pageBytes()),
+                largest.id(),
+                largest.maxMinimumBytes());
+      }
+    }
+    return null;
+  }
+}

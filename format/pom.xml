@@ -22,7 +22,6 @@
     <dependency>
       <groupId>io.airlift</groupId>
       <artifactId>aircompressor-v3</artifactId>
-      <version>3.18</version>
     </dependency>
     <dependency>
       <groupId>org.brotli</groupId>

@@ -92,9 +92,7 @@ class SortOperatorTest {
 
   @Test
   void spillsTheUnreadRowsWhenRevokedDuringOutput() {
-    Random random = new Random(3);
-    List<List<?>> rows =
-        generateRows(20_000, index -> List.of(random.nextInt(), "row number " + index));
+    List<List<?>> rows = generateNumberedRows(new Random(3));
     TaskHarness harness = TaskHarness.withBudget(MINIMUM_BYTES, 16 << 20);
 
     assertSortsAfterInput(
@@ -114,9 +112,7 @@ class SortOperatorTest {
 
   @Test
   void revocationDuringInputWritesNoRunIfTheMemoryReturns() {
-    Random random = new Random(5);
-    List<List<?>> rows =
-        generateRows(20_000, index -> List.of(random.nextInt(), "row number " + index));
+    List<List<?>> rows = generateNumberedRows(new Random(5));
     TaskHarness harness = TaskHarness.withBudget(MINIMUM_BYTES, 16 << 20);
 
     assertSortsAfterInput(
@@ -252,6 +248,10 @@ class SortOperatorTest {
                             types,
                             FIRST_COLUMN)));
     assertSameRows(actual, sortRows(rows, FIRST_COLUMN));
+  }
+
+  private static List<List<?>> generateNumberedRows(Random random) {
+    return generateRows(20_000, index -> List.of(random.nextInt(), "row number " + index));
   }
 
   private static List<List<?>> runSort(

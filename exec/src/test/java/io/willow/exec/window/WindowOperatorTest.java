@@ -185,12 +185,7 @@ class WindowOperatorTest {
 
   @Test
   void keepsRunningSumsOfNullsNullAcrossReplays() {
-    WindowCall sum =
-        createAggregate(
-            AggregateFunction.SUM,
-            List.of(new ColumnReference(1, DataType.BIGINT)),
-            AggregateCall.NO_FILTER,
-            RUNNING);
+    WindowCall sum = createBigintSum(1, RUNNING);
     WindowCall tile =
         new WindowCall(Function.NTILE, List.of(), 1, null, false, RUNNING, DataType.BIGINT);
     PlanNode.Window node =
@@ -210,12 +205,7 @@ class WindowOperatorTest {
   @Test
   void slidingSumOverflowsOnlyIfItsFrameDoes() {
     Frame frame = new Frame(true, new Bound(BoundKind.PRECEDING, 1, -1), RUNNING.end());
-    WindowCall sum =
-        createAggregate(
-            AggregateFunction.SUM,
-            List.of(new ColumnReference(0, DataType.BIGINT)),
-            AggregateCall.NO_FILTER,
-            frame);
+    WindowCall sum = createBigintSum(0, frame);
     PlanNode.Window node = createNode(List.of(DataType.BIGINT), List.of(), List.of(), List.of(sum));
 
     assertThat(
@@ -233,17 +223,20 @@ class WindowOperatorTest {
 
   @Test
   void reportsOverflowOfARunningSum() {
-    WindowCall sum =
-        createAggregate(
-            AggregateFunction.SUM,
-            List.of(new ColumnReference(0, DataType.BIGINT)),
-            AggregateCall.NO_FILTER,
-            RUNNING);
+    WindowCall sum = createBigintSum(0, RUNNING);
     PlanNode.Window node = createNode(List.of(DataType.BIGINT), List.of(), List.of(), List.of(sum));
 
     assertThatThrownBy(() -> runWindow(node, List.of(List.of(Long.MAX_VALUE), List.of(1L)), false))
         .isInstanceOf(WillowException.class)
         .hasMessageContaining("overflows BIGINT");
+  }
+
+  private static WindowCall createBigintSum(int columnIndex, Frame frame) {
+    return createAggregate(
+        AggregateFunction.SUM,
+        List.of(new ColumnReference(columnIndex, DataType.BIGINT)),
+        AggregateCall.NO_FILTER,
+        frame);
   }
 
   private static List<List<?>> runWindow(PlanNode.Window node, List<List<?>> rows, boolean stress) {

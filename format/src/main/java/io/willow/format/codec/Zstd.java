@@ -28,7 +28,6 @@ public final class Zstd {
   private static final MethodHandle ESTIMATE_DSTREAM =
       link("ZSTD_estimateDStreamSize_fromFrame", 2);
   private static final MethodHandle DECOMPRESS_STREAM = link("ZSTD_decompressStream_simpleArgs", 7);
-  private static final MethodHandle ESTIMATE_CCTX = link("ZSTD_estimateCCtxSize", 0, JAVA_INT);
   private static final MethodHandle INIT_CCTX = link("ZSTD_initStaticCCtx", 2);
   private static final MethodHandle COMPRESS = link("ZSTD_compressCCtx", 5, JAVA_INT);
   private static final MethodHandle COMPRESS_BOUND = link("ZSTD_compressBound", 1);
@@ -73,11 +72,6 @@ public final class Zstd {
                 DECOMPRESS_STREAM.invokeExact(
                     context, target, capacity, positions + Long.BYTES, source, length, positions);
     return call(downcall) == 0;
-  }
-
-  /** Returns the workspace size that suffices to compress any input at {@code level}. */
-  public static long estimateCompressionWorkspaceBytes(int level) {
-    return call(() -> (long) ESTIMATE_CCTX.invokeExact(level));
   }
 
   public static long getMaxCompressedLength(long length) {

@@ -14,6 +14,7 @@ from packing import learn_profiles, measure_night
 from willow_cluster import ClusterSettings, WillowCluster
 
 CLUSTER_FORMAT = "POLICY:WORKERSxCORESxMIB[:SLOTS]"
+WARM_UP_RUN_COUNT = 3
 
 
 def parse_cluster(text: str) -> ClusterSettings:
@@ -24,6 +25,12 @@ def parse_cluster(text: str) -> ClusterSettings:
     return ClusterSettings(
         int(match[2]), int(match[4]), int(match[3]), task_slot_count=slot_count, memory_policy=match[1]
     )
+
+
+def warm_up_cluster(cluster: WillowCluster, workload: Path) -> None:
+    """Learn the profiles and let the JIT finish: a real night is long, so the simulator has no cold start."""
+    for _ in range(WARM_UP_RUN_COUNT):
+        learn_profiles(cluster, workload)
 
 
 def main() -> None:
@@ -40,10 +47,10 @@ def main() -> None:
             return WillowCluster(Path("bin/willow"), Path(directory, name), settings, allowed_paths)
 
         with create_cluster("source", arguments.source) as source:
-            learn_profiles(source, arguments.nights[0])
+            warm_up_cluster(source, arguments.nights[0])
             for index, settings in enumerate(arguments.targets):
                 with create_cluster(str(index), settings) as target:
-                    learn_profiles(target, arguments.nights[0])
+                    warm_up_cluster(target, arguments.nights[0])
                     for night in arguments.nights[1:]:
                         before = learn_profiles(source, night)
                         measured = measure_night(target, night)

@@ -1,22 +1,30 @@
 package io.willow.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.google.gson.JsonObject;
+import com.google.gson.JsonParseException;
+import com.google.gson.reflect.TypeToken;
 import io.willow.api.Json;
 import io.willow.cli.launcher.ByteSizes;
 import io.willow.cli.launcher.WorkerJvmOptions;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryPolicy;
-import io.willow.memory.executor.PoolLayout;
+import io.willow.plan.MemoryMinimums;
 import io.willow.scheduler.simulation.ClusterModel;
 import io.willow.scheduler.simulation.CostModel;
+import io.willow.scheduler.simulation.DataScale;
 import io.willow.scheduler.simulation.JobModel;
 import io.willow.scheduler.simulation.NightSimulation;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -41,7 +49,10 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--worker-memory", paramLabel = "SIZE")
   String workerMemory = "2g";
 
-  @Option(names = "--task-slots", paramLabel = "N", description = "0 means 4 per core.")
+  @Option(
+      names = "--task-slots",
+      paramLabel = "N",
+      description = "0 means " + MemoryConfig.DEFAULT_SLOTS_PER_CORE + " per core.")
   int taskSlots;
 
   @Option(
@@ -65,8 +76,10 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--costs",
       paramLabel = "JSON",
-      description = "CPU costs, as bench/calibrate_simulator.py prints them.")
-  String costs = Json.GSON.toJson(CostModel.DEFAULT);
+      description =
+          "CPU costs, as bench/calibrate_simulator.py prints them. Each occurrence gives one"
+              + " result.")
+  List<String> costs = List.of(Json.GSON.toJson(CostModel.DEFAULT));
 
   @Option(names = "--memory-policy", paramLabel = "POLICY")
   String policy = "elastic";
@@ -89,35 +102,79 @@ final class SimulateCommand implements Callable<Integer> {
       description = "Sigma of a log-normal factor on each copy's size.")
   double sizeSpread;
 
+  @Option(
+      names = "--max-key-size",
+      paramLabel = "SIZE",
+      description = "The size at which a hot key stops growing with the data.")
+  @Nullable String maxKeySize;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "Of the copies' sizes, the tasks' variation and placement.")
+  long seed = 1;
+
   @Override
   public Integer call() throws IOException {
-    if (copyCount < 1 || scale <= 0) {
+    if (copyCount < 1 || scale <= 0 || sizeSpread < 0 || !Double.isFinite(scale + sizeSpread)) {
       throw new IllegalArgumentException(
-          "--copies and --scale must be positive, got " + copyCount + " and " + scale);
+          "--copies and --scale must be positive and --size-spread must not be negative, got %d, %s and %s"
+              .formatted(copyCount, scale, sizeSpread));
     }
-    SplittableRandom random = new SplittableRandom(1);
-    long poolBytes = new WorkerJvmOptions(ByteSizes.parseSize(workerMemory), cores).getPoolBytes();
-    ClusterModel cluster =
-        new ClusterModel(
-            workerCount,
-            cores,
-            taskSlots == 0 ? 4 * cores : taskSlots,
-            poolBytes,
-            PoolLayout.of(MemoryConfig.builder(poolBytes, Path.of("")).cores(cores).build())
-                .grantableBytes(),
-            ByteSizes.parseSize(diskBandwidth),
-            ByteSizes.parseSize(inputBandwidth),
-            ByteSizes.parseSize(networkBandwidth),
-            MemoryPolicy.parse(policy),
-            prediction,
-            Json.GSON.fromJson(costs, CostModel.class));
-    List<JobModel> jobs = copyJobs(SimulationInput.readJobs(reportFile), random);
-    System.out.println(Json.GSON.toJson(NightSimulation.simulateNight(cluster, jobs, random)));
+    List<JobModel> jobs = copyJobs(SimulationInput.readJobs(reportFile));
+    for (String json : costs) {
+      System.out.println(
+          Json.GSON.toJson(
+              NightSimulation.simulateNight(createCluster(parseCosts(json)), jobs, seed)));
+    }
     return 0;
   }
 
+  private ClusterModel createCluster(CostModel costModel) {
+    long poolBytes = new WorkerJvmOptions(ByteSizes.parseSize(workerMemory), cores).getPoolBytes();
+    return new ClusterModel(
+        workerCount,
+        MemoryConfig.builder(poolBytes, Path.of(""))
+            .cores(cores)
+            .taskSlots(taskSlots == 0 ? MemoryConfig.DEFAULT_SLOTS_PER_CORE * cores : taskSlots)
+            .usefulShareBytes(MemoryMinimums.USEFUL_SHARE_BYTES)
+            .policy(MemoryPolicy.parse(policy))
+            .build(),
+        new ClusterModel.Bandwidths(
+            ByteSizes.parseSize(diskBandwidth),
+            ByteSizes.parseSize(inputBandwidth),
+            ByteSizes.parseSize(networkBandwidth)),
+        prediction,
+        costModel);
+  }
+
+  /** Returns the default costs, with those that {@code json} names replaced. */
+  static CostModel parseCosts(String json) {
+    JsonObject values = Json.GSON.toJsonTree(CostModel.DEFAULT).getAsJsonObject();
+    Map<String, Double> overrides;
+    try {
+      overrides = Json.GSON.fromJson(json, new TypeToken<Map<String, Double>>() {});
+    } catch (JsonParseException | NumberFormatException e) {
+      throw new IllegalArgumentException(
+          "--costs must be a JSON object of numbers, got " + json, e);
+    }
+    requireNonNullElse(overrides, Map.<String, Double>of())
+        .forEach(
+            (name, value) -> {
+              if (!values.has(name) || value == null || !(value >= 0)) {
+                throw new IllegalArgumentException(
+                    "--costs has %s=%s; expected non-negative values for any of %s"
+                        .formatted(name, value, values.keySet()));
+              }
+              values.addProperty(name, value);
+            });
+    return Json.GSON.fromJson(values, CostModel.class);
+  }
+
   /** The jobs of one copy read the same tables, so they share its size. */
-  private List<JobModel> copyJobs(List<JobModel> measuredJobs, SplittableRandom random) {
+  private List<JobModel> copyJobs(List<JobModel> measuredJobs) {
+    SplittableRandom random = new SplittableRandom(seed);
+    long maxKeyBytes = maxKeySize == null ? Long.MAX_VALUE : ByteSizes.parseSize(maxKeySize);
     double[] factors =
         DoubleStream.generate(() -> Math.exp(random.nextGaussian(0, sizeSpread)))
             .limit(copyCount)
@@ -129,9 +186,10 @@ final class SimulateCommand implements Callable<Integer> {
       for (JobModel job : measuredJobs) {
         jobs.add(
             new JobModel(
+                job.name(),
                 job.predecessorIndexes().stream().map(index -> firstIndex + index).toList(),
                 job.stages(),
-                scale * factor / meanFactor));
+                new DataScale(scale * factor / meanFactor, maxKeyBytes)));
       }
     }
     return jobs;

@@ -1,5 +1,6 @@
 package io.willow.cli;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.gson.JsonParseException;
@@ -8,6 +9,9 @@ import io.willow.api.StageStatus;
 import io.willow.api.StageUsage;
 import io.willow.memory.MemoryCurve;
 import io.willow.memory.TaskDemand;
+import io.willow.scheduler.AdaptiveSlicing.Divisibility;
+import io.willow.scheduler.simulation.DataScale;
+import io.willow.scheduler.simulation.ExchangeModel;
 import io.willow.scheduler.simulation.JobModel;
 import io.willow.scheduler.simulation.StageModel;
 import java.io.IOException;
@@ -25,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class SimulationInput {
   private static final long ASSUMED_SCAN_TASK_BYTES = 128L << 20;
   private static final long ASSUMED_MINIMUM_BYTES = 2L << 20;
+  private static final double MIN_MEMORY_SPREAD = 0.1;
+  private static final double MAX_MEMORY_SPREAD = 0.5;
+
+  /** Partitions differ by up to this factor even without a hot key. */
+  private static final double MIN_HOT_PARTITION_RATIO = 1.5;
 
   private record ReportedJob(
       @Nullable String name, @Nullable List<String> inputs, @Nullable List<StageStatus> stages) {}
@@ -43,9 +52,10 @@ final class SimulationInput {
         List<String> inputs = requireNonNullElse(job.inputs(), List.of());
         jobs.add(
             new JobModel(
+                String.valueOf(job.name()),
                 inputs.stream().map(indexesByName::get).filter(Objects::nonNull).toList(),
                 stages.stream().map(stage -> createModel(stage, stages)).toList(),
-                1));
+                DataScale.MEASURED));
         indexesByName.put(String.valueOf(job.name()), jobs.size() - 1);
       }
     }
@@ -69,14 +79,16 @@ final class SimulationInput {
   private static StageModel createModel(StageStatus stage, List<StageStatus> stages) {
     List<StageStatus> producers = stage.inputStageIds().stream().map(stages::get).toList();
     StageUsage usage = stage.usage() != null ? stage.usage() : estimateUsage(stage, producers);
+    List<ExchangeModel> exchanges = new ArrayList<>();
+    int segmentCount = 0;
+    for (StageStatus producer : producers) {
+      ExchangeModel exchange = createExchange(stage, usage, exchanges.size(), producer);
+      exchanges.add(exchange);
+      segmentCount +=
+          exchange instanceof ExchangeModel.Broadcast ? 0 : producer.finishedTaskCount();
+    }
     int taskCount = stage.finishedTaskCount();
     boolean writesTable = stage.plan().startsWith("Output table");
-    StageModel.Source source =
-        usage.scanBytes() > 0
-            ? StageModel.Source.SCAN
-            : producers.stream().allMatch(producer -> producer.plan().startsWith("Output single"))
-                ? StageModel.Source.GATHER
-                : StageModel.Source.PARTITIONS;
     TaskDemand meanDemand =
         new TaskDemand(
             (long) (stage.cpuSeconds() * 1e9 / taskCount),
@@ -84,18 +96,54 @@ final class SimulationInput {
                 .scaleToPeak(stage.meanPeakTaskBytes()),
             TaskDemand.DEFAULT_SPILL_SLOWDOWN,
             writesTable ? 0 : usage.encodedOutputBytes() / taskCount);
+    double inputSkew = usage.scanBytes() > 0 ? 1 : computeInputSkew(stage, usage);
+    double memorySkew = stage.peakTaskBytes() / (stage.meanPeakTaskBytes() + 1.0);
     return new StageModel(
-        stage.inputStageIds(),
-        source,
-        taskCount,
-        usage.inputBytes() / taskCount,
-        usage.maxTaskInputBytes(),
-        meanDemand,
-        usage.minimumTaskBytes(),
-        writesTable ? stage.outputBytes() : 0,
-        source == StageModel.Source.SCAN
-            ? producers.stream().mapToLong(StageStatus::outputBytes).sum()
-            : 0);
+        usage.scanBytes(),
+        exchanges,
+        new StageModel.MeasuredTask(
+            usage.inputBytes() / taskCount,
+            segmentCount,
+            meanDemand,
+            writesTable ? stage.outputBytes() / taskCount : 0),
+        Math.clamp(memorySkew / inputSkew - 1, MIN_MEMORY_SPREAD, MAX_MEMORY_SPREAD),
+        usage.minimumTaskBytes());
+  }
+
+  /** Returns the input of the largest task, relative to the mean. */
+  private static double computeInputSkew(StageStatus stage, StageUsage usage) {
+    return (usage.maxTaskInputBytes() * stage.finishedTaskCount() + 1.0) / (usage.inputBytes() + 1);
+  }
+
+  private static ExchangeModel createExchange(
+      StageStatus stage, StageUsage usage, int index, StageStatus producer) {
+    List<String> kinds = usage.exchangeKinds();
+    long bytes = producer.outputBytes();
+    if (kinds == null ? usage.scanBytes() > 0 : kinds.get(index).equals(StageUsage.BROADCAST)) {
+      return new ExchangeModel.Broadcast(producer.id(), bytes);
+    }
+    if (producer.plan().startsWith("Output single")) {
+      return new ExchangeModel.Gather(producer.id(), bytes);
+    }
+    if (kinds == null) {
+      // In a report of an earlier release, only the largest task shows a hot key.
+      long meanBytes = bytes / stage.finishedTaskCount();
+      long keyBytes =
+          estimateKeyBytes((long) (meanBytes * computeInputSkew(stage, usage)), meanBytes);
+      return new ExchangeModel.Shuffle(producer.id(), bytes, keyBytes, Divisibility.NONE);
+    }
+    StageUsage output = requireNonNull(producer.usage());
+    return new ExchangeModel.Shuffle(
+        producer.id(),
+        bytes,
+        estimateKeyBytes(output.maxPartitionBytes(), output.medianPartitionBytes()),
+        Divisibility.valueOf(kinds.get(index)));
+  }
+
+  private static long estimateKeyBytes(long maxPartitionBytes, long typicalPartitionBytes) {
+    return maxPartitionBytes > MIN_HOT_PARTITION_RATIO * typicalPartitionBytes
+        ? maxPartitionBytes - typicalPartitionBytes
+        : 0;
   }
 
   /** Derives what a report of release 0.1.0 does not contain. */

@@ -3,6 +3,9 @@ package io.willow.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.willow.scheduler.AdaptiveSlicing.Divisibility;
+import io.willow.scheduler.simulation.CostModel;
+import io.willow.scheduler.simulation.ExchangeModel;
 import io.willow.scheduler.simulation.JobModel;
 import io.willow.scheduler.simulation.StageModel;
 import java.io.IOException;
@@ -33,10 +36,38 @@ class SimulationInputTest {
     assertThat(jobs)
         .extracting(JobModel::predecessorIndexes)
         .containsExactly(List.of(), List.of(0));
-    assertThat(jobs.getFirst().stages())
-        .extracting(StageModel::source)
-        .containsExactly(StageModel.Source.SCAN, StageModel.Source.PARTITIONS);
-    assertThat(jobs.getFirst().stages().getLast().meanInputBytes()).isEqualTo(2_000);
+    assertThat(jobs.getFirst().stages().getFirst().scanBytes()).isPositive();
+    StageModel reduce = jobs.getFirst().stages().getLast();
+    assertThat(reduce.exchanges())
+        .containsExactly(new ExchangeModel.Shuffle(0, 8_000, 0, Divisibility.NONE));
+    assertThat(reduce.meanTask().inputBytes()).isEqualTo(2_000);
+  }
+
+  @Test
+  void findsAHotKeyThatEnlargedNoTask(@TempDir Path directory) throws IOException {
+    String report =
+        """
+        {"jobs": [{"name": "a", "stages": [
+          {"id": 0, "plan": "Output hash", "input_stage_ids": [], "finished_task_count": 2,
+           "output_bytes": 8000,
+           "usage": {"input_bytes": 9000, "scan_bytes": 9000, "mean_memory_bytes": [1, 1, 1, 1],
+                     "median_partition_bytes": 450, "max_partition_bytes": 1250, "exchange_kinds": []}},
+          {"id": 1, "plan": "Output table", "input_stage_ids": [0], "finished_task_count": 4,
+           "usage": {"input_bytes": 8000, "max_task_input_bytes": 2000,
+                     "mean_memory_bytes": [1, 1, 1, 1], "exchange_kinds": ["PROBE"]}}]}]}
+        """;
+    List<JobModel> jobs =
+        SimulationInput.readJobs(Files.writeString(directory.resolve("report.json"), report));
+    assertThat(jobs.getFirst().stages().getLast().exchanges())
+        .containsExactly(new ExchangeModel.Shuffle(0, 8_000, 800, Divisibility.PROBE));
+  }
+
+  @Test
+  void omittedCostsKeepTheirDefaultsAndUnknownOnesAreRefused() {
+    assertThat(SimulateCommand.parseCosts("{}")).isEqualTo(CostModel.DEFAULT);
+    assertThat(SimulateCommand.parseCosts("{task_nanos: 7}").taskNanos()).isEqualTo(7);
+    assertThatThrownBy(() -> SimulateCommand.parseCosts("{task_millis: 7}"))
+        .hasMessageContainingAll("task_millis", "task_nanos");
   }
 
   @Test

@@ -37,6 +37,9 @@ public record MemoryConfig(
     Spill spill,
     @Nullable ProcessLimit processLimit,
     boolean stress) {
+  /** Enough tasks to keep the cores busy while some wait for the disk or the network. */
+  public static final int DEFAULT_SLOTS_PER_CORE = 4;
+
   public static final Duration DEFAULT_WATCHDOG_TIMEOUT = Duration.ofMinutes(2);
 
   /**

@@ -12,9 +12,6 @@ import java.util.Locale;
 
 /** The worker process. It has no shutdown procedure: being killed at any instant is safe. */
 public final class WorkerMain {
-  /** Enough tasks to keep the cores busy while some wait for the disk or the network. */
-  private static final long DEFAULT_SLOTS_PER_CORE = 4;
-
   private WorkerMain() {}
 
   public static void main(String[] arguments) throws IOException {
@@ -38,7 +35,9 @@ public final class WorkerMain {
         .cores(cores)
         .usefulShareBytes(MemoryMinimums.USEFUL_SHARE_BYTES)
         .taskSlots(
-            Math.toIntExact(config.getLong("worker.task-slots", DEFAULT_SLOTS_PER_CORE * cores)))
+            Math.toIntExact(
+                config.getLong(
+                    "worker.task-slots", (long) MemoryConfig.DEFAULT_SLOTS_PER_CORE * cores)))
         .policy(
             MemoryPolicy.valueOf(config.memoryPolicy().toUpperCase(Locale.ROOT).replace('-', '_')))
         .spillBudgetBytes(config.getLong("worker.spill.budget-bytes", Long.MAX_VALUE))

@@ -23,6 +23,7 @@ final class Arbiter {
 
   private long budgetBytes;
   private long grantedBytes;
+  private long sharedBytes;
   private long peakGrantedBytes;
   private long minimumBytes;
   private long pendingBytes;
@@ -42,14 +43,14 @@ final class Arbiter {
   void openAccount(Account account) {
     accounts.add(account);
     minimumBytes += account.minimumBytes;
-    addGrantedBytes(account.minimumBytes);
+    addGrantedBytes(account, account.minimumBytes);
   }
 
   void closeAccount(Account account) {
     if (accounts.remove(account)) {
       refusePendingRequest(account);
       minimumBytes -= account.minimumBytes;
-      grantedBytes -= account.minimumBytes;
+      addGrantedBytes(account, -account.minimumBytes);
       account.clearRevocation();
       release(account, account.revocableBytes);
     }
@@ -97,7 +98,7 @@ final class Arbiter {
           "Cannot release bytes=%d of revocableBytes=%d".formatted(bytes, account.revocableBytes));
     }
     account.revocableBytes = remainingBytes;
-    grantedBytes -= bytes;
+    addGrantedBytes(account, -bytes);
     if (account.getRevocationBytes() == 0 && !account.pauseRequested) {
       account.clearRevocation();
     }
@@ -195,12 +196,13 @@ final class Arbiter {
   }
 
   private void grant(Account account, long bytes) {
-    addGrantedBytes(bytes);
+    addGrantedBytes(account, bytes);
     long totalBytes = account.revocableBytes + bytes;
     account.revocableBytes = totalBytes;
   }
 
-  private void addGrantedBytes(long bytes) {
+  private void addGrantedBytes(Account account, long bytes) {
+    sharedBytes += account instanceof ScheduledTask ? 0 : bytes;
     grantedBytes += bytes;
     peakGrantedBytes = Math.max(peakGrantedBytes, grantedBytes);
   }
@@ -215,16 +217,9 @@ final class Arbiter {
     return Math.max(0, budgetBytes - minimumBytes);
   }
 
-  /** Returns the part of the budget that shared accounts, which sort first, leave to tasks. */
+  /** Returns the part of the budget that shared accounts leave to tasks. */
   long getTaskBudgetBytes() {
-    long bytes = budgetBytes;
-    for (Account account : accounts) {
-      if (account instanceof ScheduledTask) {
-        break;
-      }
-      bytes -= account.minimumBytes + account.revocableBytes;
-    }
-    return Math.max(0, bytes);
+    return Math.max(0, budgetBytes - sharedBytes);
   }
 
   int getTargetConcurrency() {

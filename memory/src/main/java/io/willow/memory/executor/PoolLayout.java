@@ -1,6 +1,7 @@
 package io.willow.memory.executor;
 
 import io.willow.memory.MemoryConfig;
+import io.willow.memory.arbiter.ArbiterSettings;
 import io.willow.memory.spill.SpillBuffers;
 
 /**
@@ -42,5 +43,17 @@ public record PoolLayout(
                   config.getGuaranteedPoolBytes(), fixedBytes + writeBackBytes, config.cores()));
     }
     return new PoolLayout(regionCount, buffers, fixedBytes, writeBackBytes, grantableBytes);
+  }
+
+  public ArbiterSettings createArbiterSettings(MemoryConfig config) {
+    return new ArbiterSettings(
+        grantableBytes + writeBackBytes,
+        config.policy(),
+        config.cores(),
+        config.taskSlots(),
+        scratchRegionCount,
+        config.quantum().toNanos(),
+        ArbiterSettings.Damping.DEFAULT,
+        config.usefulShareBytes());
   }
 }

@@ -11,7 +11,6 @@ import io.willow.memory.TaskBody;
 import io.willow.memory.TaskHandle;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskStatistics;
-import io.willow.memory.arbiter.ArbiterSettings;
 import io.willow.memory.arbiter.TaskScheduler;
 import io.willow.memory.pool.PagePool;
 import java.util.Arrays;
@@ -54,17 +53,7 @@ public final class PooledMemoryManager implements MemoryManager {
     pool =
         new PagePool(
             config, layout.spillBuffers(), layout.writeBackBytes(), Task::awaitOnCurrentThread);
-    schedulerLock =
-        new SchedulerLock(
-            new ArbiterSettings(
-                layout.grantableBytes() + layout.writeBackBytes(),
-                config.policy(),
-                config.cores(),
-                config.taskSlots(),
-                layout.scratchRegionCount(),
-                config.quantum().toNanos(),
-                ArbiterSettings.Damping.DEFAULT,
-                config.usefulShareBytes()));
+    schedulerLock = new SchedulerLock(layout.createArbiterSettings(config));
     setBudgetBytes(layout.grantableBytes());
     long[] scratchAddresses = new long[layout.scratchRegionCount()];
     Arrays.setAll(scratchAddresses, _ -> pool.allocatePermanentBlock(config.scratchBytes()));

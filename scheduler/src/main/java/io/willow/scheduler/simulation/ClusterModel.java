@@ -1,27 +1,20 @@
 package io.willow.scheduler.simulation;
 
+import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryPolicy;
+import io.willow.memory.executor.PoolLayout;
 import io.willow.scheduler.ClusterCapacity;
-import java.util.stream.LongStream;
+import io.willow.scheduler.DemandPredictor;
 
-/**
- * The simulated workers and their policy. Sizes and bandwidths are per worker.
- *
- * @param grantableBytes the part of the pool that tasks and their output can use
- * @param inputBytesPerSecond the rate at which a worker can read table files
- */
+/** The simulated workers and their policy. */
 public record ClusterModel(
     int workerCount,
-    int cores,
-    int taskSlots,
-    long poolBytes,
-    long grantableBytes,
-    long diskBytesPerSecond,
-    long inputBytesPerSecond,
-    long networkBytesPerSecond,
-    MemoryPolicy policy,
+    MemoryConfig worker,
+    Bandwidths bandwidths,
     Prediction prediction,
     CostModel costs) {
+  private static final int SMALL_PAGE_BYTES = 64 << 10;
+
   /** What placement and admission know about a task. */
   public enum Prediction {
     NONE,
@@ -29,28 +22,42 @@ public record ClusterModel(
     PERFECT
   }
 
+  /** Bytes per second of each worker. {@code input} is the rate at which it reads table files. */
+  public record Bandwidths(long disk, long input, long network) {
+    public Bandwidths {
+      if (disk < 1 || input < 1 || network < 1) {
+        throw new IllegalArgumentException(
+            "The bandwidths disk=%d, input=%d and network=%d must be positive"
+                .formatted(disk, input, network));
+      }
+    }
+  }
+
   public ClusterModel {
-    if (LongStream.of(
-            workerCount,
-            cores,
-            taskSlots,
-            diskBytesPerSecond,
-            inputBytesPerSecond,
-            networkBytesPerSecond)
-        .anyMatch(value -> value < 1)) {
+    if (workerCount < 1) {
+      throw new IllegalArgumentException("workers must be positive, but is " + workerCount);
+    }
+    if (worker.policy() == MemoryPolicy.PEAK && prediction == Prediction.NONE) {
       throw new IllegalArgumentException(
-          "workers=%d, cores=%d, taskSlots=%d and the bandwidths disk=%d, input=%d and network=%d must be positive"
-              .formatted(
-                  workerCount,
-                  cores,
-                  taskSlots,
-                  diskBytesPerSecond,
-                  inputBytesPerSecond,
-                  networkBytesPerSecond));
+          "The policy 'peak' reserves predicted peaks, so prediction cannot be 'none'");
     }
   }
 
   ClusterCapacity getCapacity() {
-    return new ClusterCapacity(workerCount, workerCount * cores, workerCount * poolBytes);
+    return new ClusterCapacity(
+        workerCount, workerCount * worker.cores(), workerCount * worker.poolBytes());
+  }
+
+  DemandPredictor createPredictor() {
+    return new DemandPredictor(
+        worker.policy() == MemoryPolicy.PEAK, true, prediction == Prediction.NONE ? 0 : 1);
+  }
+
+  long getFairShareBytes() {
+    return PoolLayout.of(worker).grantableBytes() / worker.cores();
+  }
+
+  double getCpuFactor() {
+    return worker.pageBytes() <= SMALL_PAGE_BYTES ? 1 + costs.smallPageSlowdown() : 1;
   }
 }

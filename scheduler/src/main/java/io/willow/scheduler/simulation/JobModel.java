@@ -7,6 +7,6 @@ import java.util.List;
  *
  * @param predecessorIndexes the earlier jobs of the night whose output it reads
  * @param stages in dependency order
- * @param scale the size of its data, relative to the measured run
  */
-public record JobModel(List<Integer> predecessorIndexes, List<StageModel> stages, double scale) {}
+public record JobModel(
+    String name, List<Integer> predecessorIndexes, List<StageModel> stages, DataScale scale) {}

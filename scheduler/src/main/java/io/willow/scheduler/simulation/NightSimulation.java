@@ -1,211 +1,99 @@
 package io.willow.scheduler.simulation;
 
-import static java.util.Objects.requireNonNull;
-
-import io.willow.memory.MemoryPolicy;
-import io.willow.memory.TaskDemand;
-import io.willow.memory.TaskSpec;
-import io.willow.scheduler.AdmissionQueue;
-import io.willow.scheduler.ClusterCapacity;
-import io.willow.scheduler.DemandPredictor;
-import io.willow.scheduler.JobQueue;
-import io.willow.scheduler.StageSizing;
-import io.willow.scheduler.TaskPlacement;
-import io.willow.scheduler.TaskSlice;
-import io.willow.scheduler.WorkerSlots;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.random.RandomGenerator;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 
-/** Replays jobs through the production admission, sizing, prediction, placement and arbiter. */
+/**
+ * Replays jobs through the production admission, sizing, prediction, placement and arbiter.
+ *
+ * <p>Each worker has its own event queue, and exchanges messages with the coordinator only between
+ * steps. A step therefore stands for the latency of dispatch. Within it the workers run in
+ * parallel, and the result does not depend on the number of threads.
+ */
 public final class NightSimulation {
-  /** The completion times are percentiles over the jobs, from the start of the night. */
-  public record Result(
-      double makespanSeconds,
-      double jobsPerHour,
-      double p50CompletionSeconds,
-      double p99CompletionSeconds,
-      double busyCoreFraction,
-      long taskCount,
-      long scannedBytes,
-      long spilledBytes) {}
+  private static final long MIN_STEP_NANOS = 2_000_000;
 
-  private static final String RUN_ID = "simulation";
+  /** The time in which a coordinator handles one worker's messages. */
+  private static final long STEP_NANOS_PER_WORKER = 50_000;
 
-  /** Tasks with equal input differ by up to this fraction in time and in memory. */
-  private static final double TASK_VARIATION = 0.15;
+  private static final int MIN_PARALLEL_WORKER_COUNT = 32;
+  private static final int LAST_JOB_COUNT = 3;
 
   private final ClusterModel cluster;
-  private final ClusterCapacity capacity;
-  private final RandomGenerator random;
-  private final DemandPredictor predictor;
-  private final TaskPlacement placement;
-  private final EventQueue events = new EventQueue();
-  private final AdmissionQueue admission = new AdmissionQueue();
-  private final JobQueue<SimulatedJob> runningJobs = new JobQueue<>();
-  private final Map<WorkerSlots, WorkerModel> workers = new LinkedHashMap<>();
-  private final List<SimulatedJob> jobs = new ArrayList<>();
-  private final List<Double> completionSeconds = new ArrayList<>();
-  private int runningJobCount;
-  private long taskCount;
-  private long scannedBytes;
+  private final List<SimulatedWorker> workers;
+  private final SimulatedCoordinator coordinator;
+  private final BacklogMeter backlog;
+  private long nowNanos;
 
-  private NightSimulation(ClusterModel cluster, RandomGenerator random) {
+  private NightSimulation(ClusterModel cluster, SplittableRandom random) {
     this.cluster = cluster;
-    this.random = random;
-    capacity = cluster.getCapacity();
-    predictor =
-        new DemandPredictor(
-            cluster.policy() == MemoryPolicy.PEAK,
-            true,
-            cluster.prediction() == ClusterModel.Prediction.NONE ? 0 : 1);
-    placement = new TaskPlacement(random);
-    for (int index = 0; index < cluster.workerCount(); index++) {
-      WorkerModel worker = new WorkerModel("worker-" + index, cluster, events, placement);
-      workers.put(worker.slots, worker);
-    }
+    workers =
+        IntStream.range(0, cluster.workerCount())
+            .mapToObj(index -> new SimulatedWorker("worker-" + index, cluster))
+            .toList();
+    coordinator = new SimulatedCoordinator(cluster, workers, random, () -> nowNanos);
+    backlog = new BacklogMeter(workers);
   }
 
   /** All jobs are submitted at time 0. */
-  public static Result simulateNight(
-      ClusterModel cluster, List<JobModel> jobs, RandomGenerator random) {
-    NightSimulation simulation = new NightSimulation(cluster, random);
-    simulation.submitJobs(jobs);
-    simulation.startTasks();
-    simulation.events.runEvents();
+  public static SimulationResult simulateNight(
+      ClusterModel cluster, List<JobModel> jobs, long seed) {
+    NightSimulation simulation = new NightSimulation(cluster, new SplittableRandom(seed));
+    simulation.coordinator.submitJobs(jobs);
+    while (simulation.coordinator.getFinishedJobs().size() < jobs.size()) {
+      simulation.runStep();
+    }
     return simulation.createResult();
   }
 
-  private Result createResult() {
-    double seconds = completionSeconds.get(jobs.size() - 1);
-    return new Result(
+  private void runStep() {
+    coordinator.startTasks();
+    backlog.setBacklog(coordinator.hasBacklog(), nowNanos);
+    nowNanos =
+        findNextEventNanos() + Math.max(MIN_STEP_NANOS, STEP_NANOS_PER_WORKER * workers.size());
+    List<EventQueue> dueQueues = new ArrayList<>();
+    for (SimulatedWorker worker : workers) {
+      if (worker.events.getNextEventNanos() <= nowNanos) {
+        dueQueues.add(worker.events);
+      }
+    }
+    if (dueQueues.size() >= MIN_PARALLEL_WORKER_COUNT) {
+      dueQueues.parallelStream().forEach(events -> events.runUntil(nowNanos));
+    }
+    workers.forEach(worker -> worker.events.runUntil(nowNanos));
+    workers.forEach(worker -> worker.deliverMessages(coordinator));
+  }
+
+  private long findNextEventNanos() {
+    long nextNanos = EventQueue.NO_EVENT;
+    for (SimulatedWorker worker : workers) {
+      nextNanos = Math.min(nextNanos, worker.events.getNextEventNanos());
+    }
+    if (nextNanos == EventQueue.NO_EVENT) {
+      throw new IllegalStateException(
+          "Jobs are unfinished, but no event is pending at nowNanos=" + nowNanos);
+    }
+    return nextNanos;
+  }
+
+  private SimulationResult createResult() {
+    backlog.setBacklog(false, nowNanos);
+    List<SimulationResult.Job> jobs = coordinator.getFinishedJobs();
+    double seconds = nowNanos / 1e9;
+    return new SimulationResult(
         seconds,
         jobs.size() * 3600 / seconds,
-        completionSeconds.get(jobs.size() / 2),
-        completionSeconds.get(jobs.size() * 99 / 100),
-        workers.values().stream().mapToDouble(worker -> worker.busyNanos / 1e9).sum()
-            / seconds
-            / capacity.coreCount(),
-        taskCount,
-        scannedBytes,
-        workers.values().stream().mapToLong(worker -> worker.spilledBytes).sum());
-  }
-
-  private void submitJobs(List<JobModel> models) {
-    StageSizing sizing = new StageSizing(capacity.getJobShare(models.size()));
-    for (JobModel model : models) {
-      SimulatedJob job = new SimulatedJob(jobs.size(), model, sizing, predictor);
-      model.predecessorIndexes().forEach(index -> jobs.get(index).dependents.add(job));
-      jobs.add(job);
-    }
-    jobs.forEach(this::queueIfReady);
-  }
-
-  private void queueIfReady(SimulatedJob job) {
-    if (job.unfinishedPredecessorCount == 0) {
-      admission.addCandidate(
-          new AdmissionQueue.Candidate(
-              job.index, job.rank, job.getRemainingWork(capacity.coreCount()), 0, RUN_ID, 0));
-    }
-  }
-
-  private void startTasks() {
-    for (AdmissionQueue.Candidate next; (next = admission.admitNext(capacity)) != null; ) {
-      runningJobCount++;
-      advanceJob(jobs.get((int) next.jobId()));
-    }
-    while (!runningJobs.getRunnableJobs().isEmpty() && placement.hasFreeSlot()) {
-      startTask(runningJobs.getNextJob(capacity.coreCount()));
-    }
-  }
-
-  private TaskDemand predictDemand(SimulatedStage stage) {
-    return predictor.predictDemand(stage.profile, stage.history, stage.getNextSlice());
-  }
-
-  private TaskDemand drawDemand(SimulatedStage stage) {
-    CostModel costs = cluster.costs();
-    TaskDemand demand =
-        stage
-            .model
-            .computeDemand(stage.getNextSlice())
-            .scaleBy(
-                costs.getCpuFactor(cluster.poolBytes(), cluster.cores()) * drawVariation(),
-                drawVariation());
-    return new TaskDemand(
-        demand.cpuNanos() + (long) (stage.countSegments() * costs.segmentNanos()),
-        demand.memory(),
-        predictDemand(stage).spillSlowdown(),
-        demand.outputBytes());
-  }
-
-  private double drawVariation() {
-    return random.nextDouble(1 - TASK_VARIATION, 1 + TASK_VARIATION);
-  }
-
-  private void startTask(SimulatedJob job) {
-    SimulatedStage stage = requireNonNull(job.findRunnableStage());
-    TaskSlice slice = stage.getNextSlice();
-    TaskDemand demand = drawDemand(stage);
-    TaskDemand predicted =
-        cluster.prediction() == ClusterModel.Prediction.PERFECT && !predictor.usesStagePeak()
-            ? demand
-            : predictDemand(stage);
-    WorkerModel worker =
-        requireNonNull(workers.get(placement.chooseWorker(predicted, List.of(), _ -> true)));
-    placement.addTask(worker.slots, predicted);
-    stage.markNextTaskStarted(worker);
-    updateQueue(job);
-    taskCount++;
-    scannedBytes += stage.isScan() ? slice.inputBytes() : 0;
-    TaskSpec spec =
-        new TaskSpec(
-            "task",
-            job.rank.getTaskAge(slice.inputBytes(), stage.meanInputBytes),
-            stage.model.minimumBytes(),
-            0,
-            predicted);
-    new TaskModel(
-            worker,
-            stage,
-            spec,
-            slice,
-            demand,
-            observation -> {
-              placement.removeTask(worker.slots, predicted);
-              stage.recordFinishedTask(observation);
-              if (stage.isComplete()) {
-                advanceJob(job);
-              }
-              startTasks();
-            })
-        .submitTask();
-  }
-
-  private void advanceJob(SimulatedJob job) {
-    job.advanceStages(new StageSizing(capacity.getJobShare(runningJobCount)));
-    if (!job.isComplete()) {
-      updateQueue(job);
-      return;
-    }
-    runningJobCount--;
-    runningJobs.removeJob(job.index);
-    admission.removeJob(job.index, RUN_ID);
-    completionSeconds.add(events.getNanos() / 1e9);
-    for (SimulatedJob dependent : job.dependents) {
-      dependent.unfinishedPredecessorCount--;
-      queueIfReady(dependent);
-    }
-  }
-
-  private void updateQueue(SimulatedJob job) {
-    runningJobs.putJob(
-        job.index,
-        job,
-        job.rank,
-        job.getRemainingWork(capacity.coreCount()),
-        job.findRunnableStage() != null);
+        jobs.get(jobs.size() / 2).completionSeconds(),
+        jobs.get(jobs.size() * 99 / 100).completionSeconds(),
+        workers.stream().mapToDouble(SimulatedWorker::getBusyCoreNanos).sum()
+            / nowNanos
+            / cluster.getCapacity().coreCount(),
+        coordinator.getStartedTaskCount(),
+        coordinator.getScannedBytes(),
+        workers.stream().mapToLong(worker -> worker.spilledBytes).sum(),
+        backlog.createResult(cluster.worker().cores()),
+        jobs.reversed().stream().limit(LAST_JOB_COUNT).toList());
   }
 }

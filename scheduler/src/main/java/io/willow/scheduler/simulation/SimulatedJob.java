@@ -1,11 +1,13 @@
 package io.willow.scheduler.simulation;
 
-import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.JobRank;
 import io.willow.scheduler.StageSizing;
+import io.willow.scheduler.TaskObservation;
+import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The stages of one job of a {@link NightSimulation}. */
@@ -14,40 +16,67 @@ final class SimulatedJob {
   final JobRank rank;
   final List<SimulatedJob> dependents = new ArrayList<>();
   int unfinishedPredecessorCount;
-  private final double scale;
+  private final JobModel model;
   private final long scanBytes;
-  private final int partitionCount;
   private final List<SimulatedStage> stages = new ArrayList<>();
+  private int partitionCount;
 
-  SimulatedJob(int index, JobModel model, StageSizing sizing, DemandPredictor predictor) {
+  /** The input of the longest chain of jobs that wait for this one. */
+  private long downstreamBytes;
+
+  private SimulationResult.Task longestTask = new SimulationResult.Task(0, 0, 0);
+
+  SimulatedJob(
+      int index,
+      JobModel model,
+      StageSizing previousSizing,
+      ClusterModel cluster,
+      SplittableRandom random) {
     this.index = index;
-    scale = model.scale();
+    this.model = model;
     unfinishedPredecessorCount = model.predecessorIndexes().size();
     scanBytes =
-        model.stages().stream()
-            .filter(stage -> stage.source() == StageModel.Source.SCAN)
-            .mapToLong(stage -> stage.getInputBytes(model.scale()))
-            .sum();
-    partitionCount = sizing.choosePartitionCount(scanBytes);
+        model.scale().scaleBytes(model.stages().stream().mapToLong(StageModel::scanBytes).sum());
+    choosePartitionCount(previousSizing);
     for (StageModel stage : model.stages()) {
+      // With a generator of its own, a stage draws the same tasks under every policy.
       stages.add(
           new SimulatedStage(
               stage,
-              stage.inputIndexes().stream().map(stages::get).toList(),
-              stage.createSlices(scale, sizing, partitionCount),
-              predictor));
+              stage.exchanges().stream()
+                  .map(exchange -> stages.get(exchange.stageIndex()))
+                  .toList(),
+              createSlices(stage, previousSizing),
+              cluster,
+              random.split()));
     }
     rank = JobRank.of(0, 0, getRemainingWork(1));
+  }
+
+  String getName() {
+    return model.name();
+  }
+
+  /** {@code dependent} must have all its own dependents. */
+  void addDependent(SimulatedJob dependent) {
+    dependents.add(dependent);
+    downstreamBytes =
+        Math.max(downstreamBytes, 1 + dependent.scanBytes + dependent.downstreamBytes);
+  }
+
+  void choosePartitionCount(StageSizing sizing) {
+    partitionCount = sizing.choosePartitionCount(scanBytes);
+  }
+
+  private List<TaskSlice> createSlices(StageModel stage, StageSizing sizing) {
+    return stage.createSlices(
+        model.scale(), sizing, partitionCount, stageIndex -> stages.get(stageIndex).getTaskCount());
   }
 
   WorkEstimate getRemainingWork(int coreCount) {
     WorkEstimate work = WorkEstimate.ZERO;
     for (SimulatedStage stage : stages) {
       work = work.append(stage.getRemainingWork());
-    }
-    long downstreamBytes = 0;
-    for (SimulatedJob dependent : dependents) {
-      downstreamBytes = Math.max(downstreamBytes, dependent.scanBytes);
     }
     return work.addDependents(downstreamBytes, coreCount);
   }
@@ -56,7 +85,7 @@ final class SimulatedJob {
   void advanceStages(StageSizing sizing) {
     for (SimulatedStage stage : stages) {
       if (!stage.hasLayout() && stage.producers.stream().allMatch(SimulatedStage::isComplete)) {
-        stage.setLayout(stage.model.createSlices(scale, sizing, partitionCount));
+        stage.setLayout(createSlices(stage.model, sizing));
       }
       if (stage.isComplete()
           && stages.stream()
@@ -76,7 +105,20 @@ final class SimulatedJob {
     return null;
   }
 
+  void recordFinishedTask(SimulatedStage stage, TaskObservation task) {
+    stage.recordFinishedTask(task);
+    double seconds = task.activeNanos() / 1e9;
+    if (seconds > longestTask.seconds()) {
+      longestTask = new SimulationResult.Task(stages.indexOf(stage), seconds, task.inputBytes());
+    }
+  }
+
   boolean isComplete() {
     return stages.getLast().isComplete();
+  }
+
+  SimulationResult.Job createResult(double completionSeconds) {
+    return new SimulationResult.Job(
+        model.name(), model.scale().factor(), completionSeconds, longestTask);
   }
 }

@@ -1,51 +1,65 @@
 package io.willow.scheduler.simulation;
 
 import io.willow.memory.TaskDemand;
-import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.StageProfile;
 import io.willow.scheduler.TaskObservation;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayDeque;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.random.RandomGenerator;
 
-/** The progress of one stage of a {@link SimulatedJob}. */
+/** The progress of one stage of a {@link SimulatedJob}, as its driver sees it. */
 final class SimulatedStage {
   /** The assumed ratio of a table's decoded size to its stored size. */
   private static final int DECODED_SIZE_FACTOR = 3;
 
-  final StageModel model;
-  final List<SimulatedStage> producers;
-  final WorkEstimate predictedWork;
+  /** The CPU times of tasks with equal input differ by up to this fraction. */
+  private static final double CPU_SPREAD = 0.15;
 
-  /** What the previous night showed: the same stage without variation between tasks. */
+  final StageModel model;
+
+  /** The producer of each of the model's exchanges. */
+  final List<SimulatedStage> producers;
+
+  /** What the previous night showed: the same stage, with other draws for its tasks. */
   final StageProfile history;
 
-  StageProfile profile = StageProfile.EMPTY;
-  long spilledOutputBytes;
-  long meanInputBytes;
-  private final Set<WorkerModel> workers = new LinkedHashSet<>();
-  private final Map<WorkerModel, SharedTableModel> sharedTables = new LinkedHashMap<>();
-  private final Queue<TaskSlice> pendingSlices = new ArrayDeque<>();
+  /** Workers add to it concurrently. It is read only between their steps. */
+  final AtomicLong spilledOutputBytes = new AtomicLong();
 
-  /** 0 until the stage's tasks are decided. */
+  StageProfile profile = StageProfile.EMPTY;
+  long meanInputBytes;
+  private final ClusterModel cluster;
+  private final RandomGenerator random;
+  private final WorkEstimate predictedWork;
+  private final Set<SimulatedWorker> workers = new LinkedHashSet<>();
+  private final Queue<TaskSlice> pendingSlices = new ArrayDeque<>();
+  private boolean hasLayout;
+  private long shuffleInputBytes;
+
+  /** That of the previous night, until the stage has its layout. */
   private int taskCount;
 
   SimulatedStage(
       StageModel model,
       List<SimulatedStage> producers,
       List<TaskSlice> previousSlices,
-      DemandPredictor predictor) {
+      ClusterModel cluster,
+      RandomGenerator random) {
     this.model = model;
     this.producers = producers;
+    this.cluster = cluster;
+    this.random = random;
+    taskCount = previousSlices.size();
     StageProfile previous = StageProfile.EMPTY;
     for (TaskSlice slice : previousSlices) {
-      TaskDemand demand = model.computeDemand(slice);
+      TaskDemand demand = drawDemand(slice);
       previous =
           previous.addTask(
               new TaskObservation(
@@ -57,19 +71,19 @@ final class SimulatedStage {
                   demand.outputBytes()));
     }
     history = previous;
-    predictedWork = predictor.predictWork(history, history.inputBytes());
+    predictedWork = cluster.createPredictor().predictWork(history, history.inputBytes());
   }
 
-  boolean isScan() {
-    return model.source() == StageModel.Source.SCAN;
+  int getTaskCount() {
+    return taskCount;
   }
 
   boolean hasLayout() {
-    return taskCount > 0;
+    return hasLayout;
   }
 
   boolean isComplete() {
-    return hasLayout() && profile.taskCount() == taskCount;
+    return hasLayout && profile.taskCount() == taskCount;
   }
 
   boolean hasPendingTask() {
@@ -77,60 +91,86 @@ final class SimulatedStage {
   }
 
   void setLayout(List<TaskSlice> slices) {
-    pendingSlices.addAll(slices);
+    slices.stream()
+        .sorted(Comparator.comparingLong(TaskSlice::inputBytes).reversed())
+        .forEach(pendingSlices::add);
+    hasLayout = true;
     taskCount = slices.size();
     meanInputBytes = TaskSlice.getMeanInputBytes(slices);
+    shuffleInputBytes =
+        slices.stream()
+            .filter(slice -> !(slice instanceof TaskSlice.Splits))
+            .mapToLong(TaskSlice::inputBytes)
+            .sum();
   }
 
-  TaskSlice getNextSlice() {
-    return pendingSlices.element();
+  TaskSlice takeNextSlice() {
+    return pendingSlices.remove();
   }
 
-  void markNextTaskStarted(WorkerModel worker) {
-    pendingSlices.remove();
+  void addWorker(SimulatedWorker worker) {
     workers.add(worker);
   }
 
   WorkEstimate getRemainingWork() {
-    return hasLayout()
-        ? predictedWork.getRemainder(pendingSlices.size(), taskCount)
-        : predictedWork;
+    return hasLayout ? predictedWork.getRemainder(pendingSlices.size(), taskCount) : predictedWork;
   }
 
-  /** Returns the number of map tasks from which each task of this stage reads a segment. */
-  int countSegments() {
-    return isScan() ? 0 : producers.stream().mapToInt(producer -> producer.taskCount).sum();
+  /** Returns what the task of {@code slice} really needs. */
+  TaskDemand drawDemand(TaskSlice slice) {
+    return model
+        .computeDemand(slice, countSegments(slice), cluster)
+        .scaleBy(
+            1 + CPU_SPREAD * random.nextDouble(-1, 1),
+            1 + model.memorySpread() * random.nextDouble(-1, 1));
   }
 
-  TaskModel.Transfers computeTransfers(TaskSlice slice, int workerCount) {
-    double share = isScan() ? 0 : (double) slice.inputBytes() / history.inputBytes();
+  /** Returns the number of map tasks from which the task of {@code slice} reads. */
+  private int countSegments(TaskSlice slice) {
+    if (slice instanceof TaskSlice.Splits) {
+      return 0;
+    }
+    int count = 0;
+    for (int index = 0; index < producers.size(); index++) {
+      if (slice instanceof TaskSlice.Maps maps && maps.exchangeIndex() == index) {
+        count += maps.endMap() - maps.firstMap();
+      } else if (!isBroadcast(index)) {
+        count += producers.get(index).taskCount;
+      }
+    }
+    return count;
+  }
+
+  private boolean isBroadcast(int exchangeIndex) {
+    return model.exchanges().get(exchangeIndex) instanceof ExchangeModel.Broadcast;
+  }
+
+  TaskWork.Transfers computeTransfers(TaskSlice slice) {
+    boolean isScan = slice instanceof TaskSlice.Splits;
+    double share = isScan ? 0 : slice.inputBytes() / (shuffleInputBytes + 1.0);
     long fetchedBytes = 0;
     long readBytes = 0;
-    for (SimulatedStage producer : producers) {
-      fetchedBytes += (long) (share * producer.profile.outputBytes());
-      readBytes += (long) (share * producer.spilledOutputBytes);
+    for (int index = 0; index < producers.size(); index++) {
+      if (!isBroadcast(index)) {
+        fetchedBytes += (long) (share * producers.get(index).profile.outputBytes());
+        readBytes += (long) (share * producers.get(index).spilledOutputBytes.get());
+      }
     }
     // A table file has one local and one remote copy. By symmetry, a worker's disk serves as many
     // remote reads and writes as its own tasks cause elsewhere.
-    long tableBytes = (long) (model.getSizeRatio(slice) * model.tableBytes() / model.taskCount());
-    return new TaskModel.Transfers(
-        isScan() ? slice.inputBytes() / DECODED_SIZE_FACTOR : 0,
-        readBytes + 2 * tableBytes,
-        (fetchedBytes + tableBytes) / workerCount * (workerCount - 1));
-  }
-
-  boolean tryLoadSharedTable(WorkerModel worker) {
-    return model.broadcastBytes() == 0
-        || sharedTables
-            .computeIfAbsent(worker, _ -> new SharedTableModel(worker, model.broadcastBytes()))
-            .tryLoad();
+    int workerCount = cluster.workerCount();
+    long tableBytes = (long) (model.getSizeRatio(slice) * model.meanTask().tableBytes());
+    long replicaBytes = workerCount > 1 ? tableBytes : 0;
+    return new TaskWork.Transfers(
+        isScan ? slice.inputBytes() / DECODED_SIZE_FACTOR : 0,
+        readBytes + tableBytes + replicaBytes,
+        fetchedBytes / workerCount * (workerCount - 1) + replicaBytes);
   }
 
   void recordFinishedTask(TaskObservation observation) {
     profile = profile.addTask(observation);
     if (isComplete()) {
-      sharedTables.values().forEach(SharedTableModel::close);
-      sharedTables.clear();
+      workers.forEach(worker -> worker.closeTables(this));
     }
   }
 

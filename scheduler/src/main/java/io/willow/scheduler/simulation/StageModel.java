@@ -2,103 +2,112 @@ package io.willow.scheduler.simulation;
 
 import io.willow.memory.MemoryCurve;
 import io.willow.memory.TaskDemand;
+import io.willow.scheduler.AdaptiveSlicing;
+import io.willow.scheduler.AdaptiveSlicing.Divisibility;
 import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.TaskSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 
 /**
  * What a stage needed in a run with ample memory.
  *
- * @param inputIndexes the earlier stages of the job that it reads
- * @param meanDemand the real demand of a task with {@code meanInputBytes}
- * @param broadcastBytes the size of the join tables that a scan's tasks share, at any scale
- * @param tableBytes the size of the table files that the stage wrote
+ * @param scanBytes the decoded size of what it read from tables
+ * @param meanTask the mean over its tasks
+ * @param memorySpread the fraction by which the memory of tasks with equal input differed at most
+ * @param minimumBytes the minimum reservation of each task
  */
 public record StageModel(
-    List<Integer> inputIndexes,
-    Source source,
-    int taskCount,
-    long meanInputBytes,
-    long maxInputBytes,
-    TaskDemand meanDemand,
-    long minimumBytes,
-    long tableBytes,
-    long broadcastBytes) {
-  private static final long SPLIT_BYTES = 8L << 20;
+    long scanBytes,
+    List<ExchangeModel> exchanges,
+    MeasuredTask meanTask,
+    double memorySpread,
+    long minimumBytes) {
+  private static final long SPLIT_BYTES = 4L << 20;
   private static final int MAX_SPLIT_COUNT = 100_000;
 
-  /** Merged partitions differ by up to this factor even without a hot key. */
-  private static final double MIN_HOT_TASK_RATIO = 1.5;
+  /** Bounds the fixed costs that are subtracted from the CPU time of very short measured tasks. */
+  private static final double MAX_FIXED_FRACTION = 0.75;
 
-  /** What the tasks divide among themselves. */
-  public enum Source {
-    SCAN,
-    PARTITIONS,
-    /** One task combines partial results, whose size does not grow with the data. */
-    GATHER
-  }
+  /**
+   * A task of the measured run.
+   *
+   * @param segmentCount the number of map tasks from which it read
+   * @param tableBytes the size of the table files that it wrote
+   */
+  public record MeasuredTask(
+      long inputBytes, int segmentCount, TaskDemand demand, long tableBytes) {}
 
-  long getInputBytes(double scale) {
-    return (long) (meanInputBytes * taskCount * (source == Source.GATHER ? 1 : scale));
-  }
-
-  /** Returns the stage's tasks, largest first. A hot key keeps its share of the scaled data. */
-  List<TaskSlice> createSlices(double scale, StageSizing sizing, int partitionCount) {
-    long inputBytes = getInputBytes(scale);
-    List<TaskSlice> slices =
-        new ArrayList<>(
-            switch (source) {
-              case SCAN ->
-                  sizing.groupSplits(
-                      divideEvenly(
-                          inputBytes, Math.clamp(inputBytes / SPLIT_BYTES, 1, MAX_SPLIT_COUNT)));
-              case PARTITIONS -> {
-                long hotKeyBytes = (long) (getHotKeyBytes() * scale);
-                long[] partitionBytes = divideEvenly(inputBytes - hotKeyBytes, partitionCount);
-                partitionBytes[0] += hotKeyBytes;
-                yield sizing.mergePartitions(partitionBytes);
-              }
-              case GATHER -> List.of(new TaskSlice.Partitions(0, 1, inputBytes));
-            });
-    slices.sort(Comparator.comparingLong(TaskSlice::inputBytes).reversed());
-    return slices;
-  }
-
-  private long getHotKeyBytes() {
-    long excessBytes = maxInputBytes - meanInputBytes;
-    long hotKeyBytes = excessBytes * taskCount / Math.max(1, taskCount - 1);
-    return maxInputBytes > MIN_HOT_TASK_RATIO * meanInputBytes ? hotKeyBytes : 0;
+  /** Cuts the stage as a driver would. {@code mapCounts} maps a stage index to its task count. */
+  List<TaskSlice> createSlices(
+      DataScale scale, StageSizing sizing, int partitionCount, IntUnaryOperator mapCounts) {
+    List<AdaptiveSlicing.Input> inputs = new ArrayList<>();
+    long broadcastBytes = 0;
+    for (int index = 0; index < exchanges.size(); index++) {
+      ExchangeModel exchange = exchanges.get(index);
+      int mapCount = mapCounts.applyAsInt(exchange.stageIndex());
+      switch (exchange) {
+        case ExchangeModel.Broadcast table ->
+            broadcastBytes = Math.max(broadcastBytes, table.bytes());
+        case ExchangeModel.Gather gather ->
+            inputs.add(
+                new AdaptiveSlicing.Input(
+                    index, Divisibility.NONE, mapCount, new long[] {gather.bytes()}));
+        case ExchangeModel.Shuffle shuffle -> {
+          long keyBytes = scale.scaleKeyBytes(shuffle.hotKeyBytes());
+          long[] sizes = divideEvenly(scale.scaleBytes(shuffle.bytes()) - keyBytes, partitionCount);
+          sizes[0] += keyBytes;
+          inputs.add(new AdaptiveSlicing.Input(index, shuffle.divisibility(), mapCount, sizes));
+        }
+      }
+    }
+    long bytes = scale.scaleBytes(scanBytes);
+    int splitCount = (int) Math.min(Math.ceilDiv(bytes, SPLIT_BYTES), MAX_SPLIT_COUNT);
+    return AdaptiveSlicing.sliceStage(
+        divideEvenly(bytes, splitCount), inputs, sizing.withBroadcastBytes(broadcastBytes));
   }
 
   private static long[] divideEvenly(long bytes, int count) {
     long[] parts = new long[count];
-    Arrays.fill(parts, bytes / count);
+    Arrays.fill(parts, bytes / Math.max(1, count));
     return parts;
   }
 
   /** Returns the size of {@code slice} relative to the mean measured task. */
   double getSizeRatio(TaskSlice slice) {
-    return (slice.inputBytes() + 1.0) / (meanInputBytes + 1);
+    return (slice.inputBytes() + 1.0) / (meanTask.inputBytes + 1);
   }
 
-  /** A reducer's memory grows with its input. A scan's buffers do not. */
-  TaskDemand computeDemand(TaskSlice slice) {
+  /**
+   * A reducer's memory grows with its input. A scan's does not, and its partial aggregate and its
+   * buffers stay within a fair share of the pool.
+   */
+  TaskDemand computeDemand(TaskSlice slice, int segmentCount, ClusterModel cluster) {
+    TaskDemand measured = meanTask.demand;
     double ratio = getSizeRatio(slice);
-    double memoryRatio = source == Source.SCAN ? 1 : ratio;
+    boolean isScan = slice instanceof TaskSlice.Splits;
     MemoryCurve memory =
         MemoryCurve.ofPhases(
-            phase ->
-                minimumBytes
-                    + (long)
-                        (Math.max(0, meanDemand.memory().getBytes(phase) - minimumBytes)
-                            * memoryRatio));
+            phase -> {
+              long stateBytes = Math.max(0, measured.memory().getBytes(phase) - minimumBytes);
+              return minimumBytes
+                  + (isScan
+                      ? Math.min(stateBytes, cluster.getFairShareBytes())
+                      : (long) (stateBytes * ratio));
+            });
+    CostModel costs = cluster.costs();
+    double inputNanos =
+        measured.cpuNanos()
+            - Math.min(
+                costs.computeFixedNanos(meanTask.segmentCount),
+                MAX_FIXED_FRACTION * measured.cpuNanos());
     return new TaskDemand(
-        (long) (meanDemand.cpuNanos() * ratio) + 1,
+        (long) (inputNanos * ratio * cluster.getCpuFactor() + costs.computeFixedNanos(segmentCount))
+            + 1,
         memory,
-        meanDemand.spillSlowdown(),
-        (long) (meanDemand.outputBytes() * ratio));
+        measured.spillSlowdown(),
+        (long) (measured.outputBytes() * ratio));
   }
 }

@@ -2,62 +2,60 @@ package io.willow.scheduler.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryCurve;
 import io.willow.memory.MemoryPolicy;
 import io.willow.memory.TaskDemand;
+import io.willow.scheduler.AdaptiveSlicing.Divisibility;
+import java.nio.file.Path;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class NightSimulationTest {
   private static final long SECOND = 1_000_000_000;
   private static final long MEGABYTE = 1 << 20;
+  private static final DataScale TENFOLD = new DataScale(10, Long.MAX_VALUE);
 
   /** 200 CPU seconds that write 4,000 MB of shuffle output. */
   private static final StageModel SCAN =
       new StageModel(
+          200 * 128 * MEGABYTE,
           List.of(),
-          StageModel.Source.SCAN,
-          200,
-          128 * MEGABYTE,
-          128 * MEGABYTE,
-          new TaskDemand(SECOND, MemoryCurve.ofConstant(MEGABYTE), 1, 20 * MEGABYTE),
-          MEGABYTE,
-          0,
-          0);
-
-  /** 400 CPU seconds; one task needs 400 MB and the others about 50 MB. */
-  private static final StageModel SKEWED_REDUCE =
-      new StageModel(
-          List.of(0),
-          StageModel.Source.PARTITIONS,
-          400,
-          64 * MEGABYTE,
-          512 * MEGABYTE,
-          new TaskDemand(SECOND, 50 * MEGABYTE),
-          MEGABYTE,
-          0,
-          0);
-
-  private static final JobModel JOB = new JobModel(List.of(), List.of(SCAN, SKEWED_REDUCE), 1);
+          new StageModel.MeasuredTask(
+              128 * MEGABYTE,
+              0,
+              new TaskDemand(SECOND, MemoryCurve.ofConstant(MEGABYTE), 1, 20 * MEGABYTE),
+              0),
+          0.15,
+          MEGABYTE);
 
   private MemoryPolicy policy = MemoryPolicy.ELASTIC;
+  private Divisibility divisibility = Divisibility.NONE;
+  private CostModel costs = new CostModel(0, 0, 0, 0, 20, 1, 1, 0, 0);
   private int workerCount = 2;
-  private long poolBytes = 1_000 * MEGABYTE;
+  private long poolBytes = 1_100 * MEGABYTE;
   private long networkBytesPerSecond = 1_000 * MEGABYTE;
 
   @Test
   void elasticPolicyFillsTheCoresThatPeakReservationsLeaveIdle() {
-    assertThat(simulateNight(JOB).makespanSeconds()).isBetween(74.0, 79.0);
+    assertThat(simulateJob(DataScale.MEASURED).makespanSeconds()).isBetween(74.0, 79.0);
     policy = MemoryPolicy.PEAK;
-    assertThat(simulateNight(JOB).makespanSeconds()).isBetween(123.0, 129.0);
+    SimulationResult result = simulateJob(DataScale.MEASURED);
+    assertThat(result.makespanSeconds()).isBetween(123.0, 129.0);
+    assertThat(result.backlog().busyCoreFraction()).isBetween(0.57, 0.63);
+  }
+
+  @Test
+  void fixedCostsOfTheMeasuredTasksAreNotChargedTwice() {
+    costs = new CostModel(1e8, 1e6, 0, 0, 20, 1, 1, 0, 0);
+    assertThat(simulateJob(DataScale.MEASURED).makespanSeconds()).isBetween(74.0, 79.0);
   }
 
   @Test
   void smallPoolGetsSmallerTasksSpillsAndFinishesEveryTask() {
-    long largePoolTaskCount = simulateNight(JOB).taskCount();
+    long largePoolTaskCount = simulateJob(DataScale.MEASURED).taskCount();
     poolBytes = 64 * MEGABYTE;
-    NightSimulation.Result result = simulateNight(JOB);
+    SimulationResult result = simulateJob(DataScale.MEASURED);
     assertThat(largePoolTaskCount).isEqualTo(601);
     assertThat(result.taskCount()).isEqualTo(3_912);
     assertThat(result.spilledBytes()).isGreaterThan(3_800 * MEGABYTE);
@@ -65,35 +63,79 @@ class NightSimulationTest {
 
   @Test
   void hotKeyGrowsWithTheDataAndDelaysDependents() {
-    workerCount = 200;
-    poolBytes = 16_000 * MEGABYTE;
-    JobModel first = new JobModel(List.of(), JOB.stages(), 10);
-    assertThat(simulateNight(first).makespanSeconds()).isBetween(60.0, 90.0);
-    assertThat(simulateNight(first, new JobModel(List.of(0), JOB.stages(), 10)).makespanSeconds())
+    useLargeCluster();
+    SimulationResult result = simulateJob(TENFOLD);
+    assertThat(result.makespanSeconds()).isBetween(60.0, 90.0);
+    assertThat(result.backlog().seconds()).isLessThan(10);
+    SimulationResult.Task longestTask = result.lastJobs().getFirst().longestTask();
+    assertThat(longestTask.stageId()).isEqualTo(1);
+    assertThat(longestTask.inputBytes()).isGreaterThan(4_490 * MEGABYTE);
+    assertThat(simulateNight(createJob(TENFOLD), createJob(TENFOLD, 0)).makespanSeconds())
         .isBetween(120.0, 180.0);
+  }
+
+  @Test
+  void hotKeyIsNoStragglerIfItStopsGrowingOrIsDivisible() {
+    useLargeCluster();
+    assertThat(simulateJob(new DataScale(10, 449 * MEGABYTE)).makespanSeconds()).isLessThan(15);
+    divisibility = Divisibility.SPLITTABLE;
+    assertThat(simulateJob(TENFOLD).makespanSeconds()).isLessThan(15);
+  }
+
+  @Test
+  void workersThatRunInParallelGiveTheSameResultEachTime() {
+    workerCount = 200;
+    poolBytes = 128 * MEGABYTE;
+    divisibility = Divisibility.SPLITTABLE;
+    SimulationResult result = simulateJob(TENFOLD);
+    assertThat(result.spilledBytes()).isPositive();
+    assertThat(simulateJob(TENFOLD)).isEqualTo(result);
   }
 
   @Test
   void slowNetworkBoundsTheShuffle() {
     networkBytesPerSecond = MEGABYTE;
-    assertThat(simulateNight(JOB).makespanSeconds()).isBetween(990.0, 1_100.0);
+    SimulationResult result = simulateJob(DataScale.MEASURED);
+    assertThat(result.makespanSeconds()).isBetween(990.0, 1_100.0);
+    assertThat(result.backlog().busyNetworkFraction()).isBetween(0.9, 1.0);
   }
 
-  private NightSimulation.Result simulateNight(JobModel... jobs) {
+  private void useLargeCluster() {
+    workerCount = 200;
+    poolBytes = 16_000 * MEGABYTE;
+  }
+
+  /** The reducers take 400 CPU seconds; one needs 400 MB and the others about 50 MB. */
+  private JobModel createJob(DataScale scale, Integer... predecessorIndexes) {
+    StageModel reduce =
+        new StageModel(
+            0,
+            List.of(
+                new ExchangeModel.Shuffle(0, 400 * 64 * MEGABYTE, 449 * MEGABYTE, divisibility)),
+            new StageModel.MeasuredTask(
+                64 * MEGABYTE, 200, new TaskDemand(SECOND, 50 * MEGABYTE), 0),
+            0.15,
+            MEGABYTE);
+    return new JobModel("job", List.of(predecessorIndexes), List.of(SCAN, reduce), scale);
+  }
+
+  private SimulationResult simulateJob(DataScale scale) {
+    return simulateNight(createJob(scale));
+  }
+
+  private SimulationResult simulateNight(JobModel... jobs) {
     return NightSimulation.simulateNight(
         new ClusterModel(
             workerCount,
-            4,
-            16,
-            poolBytes,
-            poolBytes,
-            1_000 * MEGABYTE,
-            1_000 * MEGABYTE,
-            networkBytesPerSecond,
-            policy,
+            MemoryConfig.builder(poolBytes, Path.of(""))
+                .cores(4)
+                .taskSlots(16)
+                .policy(policy)
+                .build(),
+            new ClusterModel.Bandwidths(1_000 * MEGABYTE, 1_000 * MEGABYTE, networkBytesPerSecond),
             ClusterModel.Prediction.PROFILES,
-            new CostModel(0, 0, 1, 1, 1, 0, 0)),
+            costs),
         List.of(jobs),
-        new SplittableRandom(1));
+        1);
   }
 }

@@ -4,14 +4,17 @@ import io.willow.memory.arbiter.Account;
 import io.willow.memory.arbiter.GrantResult;
 
 /** A broadcast table that the tasks of one stage share on one worker, until it is revoked. */
-final class SharedTableModel {
-  private final WorkerModel worker;
+final class SimulatedTable {
+  /** A join table adds row headers and a hash index to the decoded rows. */
+  private static final double TABLE_SIZE_FACTOR = 1.5;
+
+  private final SimulatedWorker worker;
   private final Account account;
   private final long sizeBytes;
 
-  SharedTableModel(WorkerModel worker, long sizeBytes) {
+  SimulatedTable(SimulatedWorker worker, long decodedBytes) {
     this.worker = worker;
-    this.sizeBytes = sizeBytes;
+    sizeBytes = (long) (decodedBytes * TABLE_SIZE_FACTOR) + 1;
     account =
         worker.scheduler.openSharedAccount(
             "table", 0, () -> worker.events.scheduleEvent(0, this::serveRevocation));

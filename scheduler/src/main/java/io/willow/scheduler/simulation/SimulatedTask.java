@@ -10,24 +10,20 @@ import io.willow.memory.arbiter.ScheduledTask;
 import io.willow.memory.arbiter.TaskDriver;
 import io.willow.memory.arbiter.TaskScheduler;
 import io.willow.scheduler.TaskObservation;
-import io.willow.scheduler.TaskSlice;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A task that follows its memory curve, with a safe point before each phase. */
-final class TaskModel implements TaskDriver {
+final class SimulatedTask implements TaskDriver {
   /** An operator that runs out of memory spills at least this fraction of its state. */
   private static final double MIN_SPILLED_FRACTION = 0.5;
 
-  /** The bytes that a task moves through each device if it has all the memory that it needs. */
-  record Transfers(long inputBytes, long diskBytes, long networkBytes) {}
-
-  private final WorkerModel worker;
-  private final SimulatedStage stage;
+  private final SimulatedWorker worker;
   private final TaskScheduler scheduler;
   private final ScheduledTask scheduled;
-  private final TaskSlice slice;
+  private final TaskWork work;
   private final TaskDemand demand;
-  private final Transfers transfers;
+  private final List<SimulatedTable> tables;
   private final Consumer<TaskObservation> completionListener;
   private int phase;
   private long usedBytes;
@@ -39,25 +35,22 @@ final class TaskModel implements TaskDriver {
 
   private double chargedFraction;
 
-  TaskModel(
-      WorkerModel worker,
-      SimulatedStage stage,
+  SimulatedTask(
+      SimulatedWorker worker,
       TaskSpec spec,
-      TaskSlice slice,
-      TaskDemand demand,
+      TaskWork work,
       Consumer<TaskObservation> completionListener) {
     this.worker = worker;
-    this.stage = stage;
     this.scheduler = worker.scheduler;
-    this.slice = slice;
-    this.demand = demand;
-    this.transfers = stage.computeTransfers(slice, worker.cluster.workerCount());
+    this.work = work;
+    this.demand = work.demand();
+    this.tables = worker.openTables(work.stage());
     this.completionListener = completionListener;
     this.scheduled = scheduler.createTask(spec, this);
   }
 
   void submitTask() {
-    worker.submitTask(scheduled);
+    scheduler.submit(scheduled);
   }
 
   @Override
@@ -135,8 +128,7 @@ final class TaskModel implements TaskDriver {
       double missingFraction = 1 - (double) availableBytes / neededBytes;
       spilledFraction =
           Math.max(
-              spilledFraction,
-              Math.max(missingFraction, stage.isScan() ? 0 : MIN_SPILLED_FRACTION));
+              spilledFraction, Math.max(missingFraction, work.isScan() ? 0 : MIN_SPILLED_FRACTION));
     }
     long bytes = Math.min(neededBytes, availableBytes);
     worker.stateBytes += bytes - usedBytes;
@@ -149,34 +141,37 @@ final class TaskModel implements TaskDriver {
 
   /** Holds the core for the phase's CPU time, and then waits for the rest of its transfers. */
   private void computePhase() {
-    CostModel costs = worker.cluster.costs();
+    CostModel costs = worker.costs;
     double newFraction = spilledFraction - chargedFraction;
     chargedFraction = spilledFraction;
     // A scan that is short of memory writes short runs, which it has to merge.
     long stateBytes =
-        (long) (newFraction * (stage.isScan() ? demand.outputBytes() : demand.getPeakBytes()));
-    long evictedBytes = worker.storeOutput(stage, demand.outputBytes() / PHASE_COUNT);
-    double slowdown =
-        newFraction * (stage.isScan() ? costs.scanShortageSlowdown() : costs.stateSpillSlowdown());
-    if (!stage.tryLoadSharedTable(worker)) {
-      stateBytes += (long) (costs.tableSpillFraction() * slice.inputBytes() / PHASE_COUNT);
-      slowdown += costs.tableSpillFraction() * costs.stateSpillSlowdown() / PHASE_COUNT;
+        (long) (newFraction * (work.isScan() ? demand.outputBytes() : demand.getPeakBytes()));
+    for (SimulatedTable table : tables) {
+      if (!table.tryLoad()) {
+        stateBytes += (long) (costs.tableSpillFraction() * work.slice().inputBytes() / PHASE_COUNT);
+      }
     }
+    long spilledBytes =
+        stateBytes + worker.storeOutput(work.stage(), demand.outputBytes() / PHASE_COUNT);
+    worker.spilledBytes += spilledBytes;
+    long diskBytes = spilledBytes + stateBytes + work.transfers().diskBytes() / PHASE_COUNT;
+    long networkBytes = work.transfers().networkBytes() / PHASE_COUNT;
+    double slowdown = work.isScan() ? newFraction * costs.scanShortageSlowdown() : 0;
     long busyNanos =
         (long)
             (demand.cpuNanos() * (1.0 / PHASE_COUNT + slowdown)
-                + evictedBytes * costs.outputSpillNanosPerByte());
-    long diskBytes = 2 * stateBytes + evictedBytes + transfers.diskBytes / PHASE_COUNT;
+                + stateBytes * costs.stateSpillNanosPerByte()
+                + spilledBytes * costs.diskNanosPerByte()
+                + networkBytes * costs.networkNanosPerByte());
     long transferNanos =
         Math.max(
             worker.disk.transferBytes(diskBytes),
             Math.max(
-                worker.input.transferBytes(transfers.inputBytes / PHASE_COUNT),
-                worker.network.transferBytes(transfers.networkBytes / PHASE_COUNT)));
+                worker.input.transferBytes(work.transfers().inputBytes() / PHASE_COUNT),
+                worker.network.transferBytes(networkBytes)));
     long latencyNanos =
-        (long) (1e9 * costs.diskWaitFactor() * diskBytes / worker.cluster.diskBytesPerSecond());
-    worker.spilledBytes += stateBytes + evictedBytes;
-    worker.busyNanos += busyNanos;
+        (long) (costs.diskWaitFactor() * worker.disk.computeTransferNanos(diskBytes));
     worker.events.scheduleEvent(
         busyNanos, () -> awaitTransfers(Math.max(latencyNanos, transferNanos - busyNanos)));
   }
@@ -198,7 +193,7 @@ final class TaskModel implements TaskDriver {
     long activeNanos = cpuNanos + scheduled.getNanosIn(TaskState.WAITING_FOR_DISK, nowNanos);
     completionListener.accept(
         new TaskObservation(
-            slice.inputBytes(),
+            work.slice().inputBytes(),
             cpuNanos,
             activeNanos,
             demand.memory(),

@@ -1,6 +1,6 @@
 # Design review
 
-Two reviews, each by a model that wrote none of the code (model-reviewed).
+Three reviews, each by a model that wrote none of the code that it reviewed (model-reviewed).
 
 ## First review: release 0.1.0
 
@@ -143,7 +143,7 @@ Four more differences from Spark were closed afterwards. `try_divide` returns NU
 three gave other values silently and now fail with a remedy: `CACHE TABLE` with unseeded random values, a NULL key in
 a comparator of `array_sort`, and a correlated subquery that can distinguish an outer -0.0 from 0.0.
 
-### Open
+### Open after that review
 
 - A flipped bit in the very last Raft entry still equals a torn write. That matters only with one coordinator.
 
@@ -152,3 +152,62 @@ a comparator of `array_sort`, and a correlated subquery that can distinguish an 
 Of ten identical passages, two were logic and are now shared (`ForwardingTaskContext`, the sort tests'
 set-up). `ShuffleTest` was split. `PagePool` has about 670 lines and stays whole: it is one state machine
 under one lock.
+
+## Third review
+
+It read the export, S3 and Raft recovery code, the job driver and job table, and the verdicts of `bench/faults`.
+
+### A kill while an export publishes
+
+| Option | Result |
+|---|---|
+| Rename a staging directory | Not built: impossible on S3, on a mount point and at an allowed path's root, and it replaces the directory's permissions |
+| A `_SUCCESS` file | Not built: readers do not look for it |
+| An invalid `part-00000` that the real one replaces | Not built: the docs promise that this file implies a complete export |
+| **An invalid `part-incomplete-ID.parquet` during publication** | Spark 4.1.2, DuckDB, pyarrow and Willow all fail on it and name it. It costs two more directory syncs, which were not timed |
+
+The marker also tells the next export that it may replace the files. The first design had a race, which the old
+code shared: a paused exporter that resumed and rolled back deleted its successor's files of the same names. A
+successor now deletes all staged files first, and an exporter whose staged file is missing touches nothing.
+`ExportDirectoryTest` suspends an export before each of its storage calls. Two exports that really run at once can
+still fail or mix, and the fence on S3 needs a server that lists uploads by prefix, as SeaweedFS does.
+
+### A flipped bit in the last Raft entry
+
+Ratis preallocates zeros, so a torn frame has zeros for a suffix or for a whole sector. Any other invalid frame now
+counts as corruption. A checksum may end in zeros by chance, so its other bytes must be right; and a flipped length
+is found by trying each of its bits. Correcting single bits through the CRC was rejected: a torn entry of 7 MB would
+be "corrected" with a probability of 1.3%. `RaftDirectoryTest` flips every bit of two entries. Damage still passes
+for a torn write if it zeroes a sector, or hits a last entry that has a sector of zeros.
+
+### S3
+
+Sources: the API model and retry rules in botocore 1.43.107, and `Request`, `RequestHelper`, `Retries` and
+`XmlElement` of aws-lightweight-client-java 0.1.24. Tests use a scripted server and SeaweedFS, not AWS. The defects
+were found by reading.
+
+| Subject | Specification | Finding |
+|---|---|---|
+| Completing an upload | A 200 response may hold an error, which must be retried | Fixed: it was detected but not retried |
+| Retries | `RequestTimeout` is transient | Fixed: as a 400 it failed the job and blamed the settings |
+| Listing | A 200 response may hold invalid XML | Fixed: it was an internal error |
+| Paging | A page may have fewer keys than requested | Held for directories. Fixed for the lookup of one object |
+| Key encoding | XML cannot carry every key; `encoding-type=url` can, and the response says if it applies | Fixed: the parser also trimmed keys |
+| Conditional reads | `If-Match` gives 412; an ETag need not be an MD5 | Held. The check for servers that ignore it compared a substring; fixed |
+| Errors | The code is in the body | Fixed: a read dropped it, so an archived object blamed the keys, and every 404 blamed the bucket |
+| Multipart limits | Parts 1 to 10,000, of at least 5 MB except the last | Held: 8 MiB parts, files of 128 MB |
+| Signing | | Held. The library misparses a query parameter without a value unless it is last, which `S3FileStore` observes |
+
+### Test mechanisms
+
+| Mechanism | Verdict |
+|---|---|
+| The soak's thresholds | They show less than 5% an hour in a two-hour run, not zero: 6 MiB an hour outside the pool passes, and an earlier run's 128, 129, 130, 131 MiB did. The disk mean includes erased disks, which dilutes a leak. The report now marks a series that rises in every quarter. The check passed if no process had been sampled throughout, and skipped temporary files; both are fixed |
+| A remote cluster hashes its own large tables | Sound for comparing a faulty round with an undisturbed one. Among 300,000 rows it detects one unit in the last place, NULL against `'null'`, and values swapped between rows. It missed a microsecond, because `to_json` prints milliseconds; fixed. Row order is checked only with a shared file system |
+
+### Structure
+
+The longest methods had 124, 108, 92 and 81 lines. The first and third are tables of functions and keywords. The
+others were split (`DistinctExpansion`, `FromBinder.joinInputs`), as were `AggregateRewriter`, `JobDriver`
+(`JobPreparation`) and `RaftNode` (`RatisSettings`). Of nine identical passages, one was test set-up and is shared; the
+others that were opened are accessors. Three library versions were declared twice. One method was unused.

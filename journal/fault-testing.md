@@ -91,6 +91,18 @@ The ledger's writes pause for up to 40 s after a power loss, which looked like s
 showed a leader 4 s after the restart. The pause matches the harness's own response timeout, on
 connections that nobody closed.
 
+These variations also ended with no violation:
+
+| Variation | Seeds |
+|---|---|
+| Two clusters at a time on one machine; the largest resident size rises to 247 MiB | 2001 to 2020 |
+| `--kinds flip-log --faults 40 --interval 0.5`, scale 0.005 | 2210 |
+| `--targets leader coordinator` | 2104 to 2106 |
+| `--targets worker --faults 24 --interval 5` | 2107 to 2109 |
+| `--kinds drain freeze-result flip-spilled kill --faults 8` | 2110 to 2112 |
+| Pushed shuffles: `--workers 6 --worker-cores 1 --set coordinator.push-merge-min-sources=2 --set coordinator.max-task-bytes=4000000` | 2201; 2202 with `--set planner.size-factor=1000` |
+| `--worker-cores 4` on the telemetry workload, plus the `events` table that the clients need | 2203 |
+
 ## Measuring the cost of a fault
 
 On one machine the survivors would inherit the dead worker's cores, and a kill would look free.

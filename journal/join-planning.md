@@ -84,3 +84,5 @@ aggregated below joins, because their states would have to pass through the join
 Ties are broken by the remaining columns in their physical order, and above a join that order followed the
 build side. Statistics come from footers, which depend on how an upstream job spilled, so two runs could
 have kept different rows under a `LIMIT`. Columns are now ordered by their ids below every sort.
+
+The times in docs/tpc-timings.csv are from commit 8121106.

@@ -56,3 +56,15 @@ code cache growth triggered. With `SweeperThreshold=90` there was none, and the 
 - A read of a spilled page is not a safe point in joins and merges. At 100 MiB/s it can take 40 to 70 ms.
 - A sort frees nothing during its first pass over the buffer, which for 16 million rows exceeds the 500 ms
   timeout. Abandoning that pass would repeat work, and sorting in small runs would slow every sort that fits.
+
+## Other series
+
+| Run | p99 to a safe point | p99 to the first freed bytes |
+|---|---|---|
+| `hot_key` with 48 and 96 tasks at 3b76992; slowdowns of at most 12% | 3.1 and 2.9 ms | 27 and 17 ms |
+| `budget_soak.py`, stacked joins, 30 minutes | 10 ms | 17 ms |
+| The same for six minutes on another machine | 55 ms | 92 ms |
+| One round of the nightly jobs on one 4-core worker | 23 ms | 25 ms |
+| The same with telemetry | 21 ms | 38 ms |
+
+The 64 GB run used the serial collector.

@@ -80,3 +80,5 @@ stage at scale 2. A Bloom filter over the spilled build partitions is the next t
 | 128 KB pages | 6.03, 6.01, 5.94 | 6.14, 5.68, 5.99 | Rejected: doubles the minimums |
 | Reducers a quarter smaller | 6.13, 6.25, 5.78 | 6.39, 6.37, 5.95 | Rejected |
 | A third of the share for the aggregation | 6.13, 6.25, 5.78 | 6.04, 6.10, 6.10 | Rejected |
+
+The nightly figures in docs/memory.md are from f6a6df8 (scale 1) and 8121106 (scale 0.5).

@@ -9,6 +9,7 @@ import io.willow.coordinator.leader.WorkerReachability;
 import io.willow.coordinator.membership.WorkerChannel;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.BackgroundQueue;
 import io.willow.coordinator.runtime.ControlContext;
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.runtime.Proposer;
@@ -100,6 +101,7 @@ public final class ControlPlane {
         new ControlContext(
             self.sessionId(),
             loop,
+            new BackgroundQueue(loop),
             state,
             new Proposer(self.sessionId(), loop, environment.log()),
             new WorkerRegistry(loop, environment.random(), state.members(), router),

@@ -2,7 +2,6 @@ package io.willow.coordinator.driver;
 
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.coordinator.runtime.BackgroundQueue;
 import io.willow.coordinator.runtime.CoalescedAction;
 import io.willow.coordinator.runtime.ControlContext;
 import io.willow.coordinator.state.Job;
@@ -55,7 +54,6 @@ public final class DriverManager implements WorkerRegistry.Listener {
   private final Set<JobDriver> preparingDrivers = new HashSet<>();
   private final CoalescedAction preparationRound;
   private final CoalescedAction placementRound;
-  private final BackgroundQueue mergeEvents;
   private final DiskPressurePolicy diskPressure;
 
   /** {@code queryListener} runs after each change of the driver of a query. */
@@ -65,7 +63,6 @@ public final class DriverManager implements WorkerRegistry.Listener {
     this.queryListener = queryListener;
     preparationRound = new CoalescedAction(context.loop(), this::prepareDeferredJobs);
     placementRound = new CoalescedAction(context.loop(), this::startTasks);
-    mergeEvents = new BackgroundQueue(context.loop());
     diskPressure = new DiskPressurePolicy(context, drivers.values());
   }
 
@@ -200,7 +197,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
    * safe because a driver ignores the events of a merge that it has discarded meanwhile.
    */
   public void onMergeEvent(WorkerSession worker, WorkerEvent.MergeEvent event) {
-    mergeEvents.addAction(() -> onJobEvent(event.outputId().jobId(), worker, event));
+    context.background().addAction(() -> onJobEvent(event.outputId().jobId(), worker, event));
   }
 
   @Override

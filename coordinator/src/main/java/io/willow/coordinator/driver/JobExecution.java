@@ -460,7 +460,8 @@ final class JobExecution {
   void close(boolean hasJobEnded) {
     graph.getStages().forEach(stage -> forgetTasks(stage, _ -> true, _ -> false));
     if (hasJobEnded) {
-      links.endJob();
+      // One log entry may end many jobs, each with hundreds of workers.
+      context.background().addAction(links::endJob);
     }
   }
 }

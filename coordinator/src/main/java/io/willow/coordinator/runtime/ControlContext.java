@@ -17,6 +17,7 @@ import java.util.Objects;
 public record ControlContext(
     long sessionId,
     EventLoop loop,
+    BackgroundQueue background,
     ClusterState state,
     Proposer proposer,
     WorkerRegistry workers,

@@ -102,7 +102,7 @@ public final class CoordinatorService implements CoordinatorApi {
   }
 
   private void checkWorkerExists(String workerId) {
-    if (access.call(control -> control.getState().members().findWorker(workerId) == null)) {
+    if (access.readLatest(control -> control.getState().members().findWorker(workerId) == null)) {
       throw new ApiException(ApiException.Kind.NOT_FOUND, "No worker has the id " + workerId);
     }
   }

@@ -147,6 +147,8 @@ final class JobSubmitter {
         control -> findRun(control.getState().jobs(), spec, jobCount);
     return access
         .call(lookup)
+        // A coordinator that is catching up may still hold a run that has expired.
+        .flatMap(_ -> access.readLatest(lookup))
         .or(
             () -> {
               access.commit(new Command.SubmitRun(spec, jobs.get()));

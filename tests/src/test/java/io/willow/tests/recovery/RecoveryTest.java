@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.ExportRequest;
 import io.willow.api.QueryResult;
+import io.willow.api.RunRequest;
+import io.willow.client.ClusterAddress;
 import io.willow.client.ResultRows;
+import io.willow.client.WillowClient;
 import io.willow.tests.TestCluster;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -14,15 +17,17 @@ import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** Disturbs a cluster of real processes . */
+/** Disturbs a cluster of real processes. */
 class RecoveryTest {
   private static final int ROW_COUNT = 4_000;
 
@@ -171,6 +176,22 @@ class RecoveryTest {
     cluster.runCommand("cluster", "restart-node", "coordinator-2", "--force-rejoin");
 
     assertThat(cluster.getClient().getTable("t").rowCount()).isEqualTo(ROW_COUNT);
+  }
+
+  @Test
+  void coordinatorWithoutAMajorityDoesNotConfirmARepeatedSubmission() throws IOException {
+    var job = new RunRequest.JobSource("repeated", "CREATE TABLE repeated AS SELECT 1 AS id");
+    var request = new RunRequest("repeated", List.of(job), 0, 0, Map.of());
+    cluster.getClient().submitRun(request);
+    cluster.awaitRun(request.id());
+    cluster.runCommand("cluster", "stop-node", "coordinator-2");
+    cluster.runCommand("cluster", "stop-node", "coordinator-3");
+    var client =
+        new WillowClient(
+            ClusterAddress.resolve(cluster.getDirectory().toString(), null), Duration.ZERO);
+
+    assertThatThrownBy(() -> client.submitRun(request))
+        .hasMessageContaining("no coordinator is available");
   }
 
   @Test

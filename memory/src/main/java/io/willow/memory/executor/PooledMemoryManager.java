@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 /** Connects the pool and the scheduler to real threads and a real clock. */
 public final class PooledMemoryManager implements MemoryManager {
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long RECLAIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long TRIM_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final MemoryConfig config;
@@ -206,6 +207,7 @@ public final class PooledMemoryManager implements MemoryManager {
   }
 
   private void runTicker() {
+    long lastReclaimNanos = 0;
     long lastTrimNanos = 0;
     long lastWatchdogNanos = 0;
     while (!tickerStopped) {
@@ -219,6 +221,10 @@ public final class PooledMemoryManager implements MemoryManager {
         monitorWakeups.release();
       }
       long nowNanos = schedulerLock.getNowNanos();
+      if (nowNanos - lastReclaimNanos >= RECLAIM_INTERVAL_NANOS) {
+        lastReclaimNanos = nowNanos;
+        pool.reclaimScarceDiskSpace();
+      }
       if (nowNanos - lastTrimNanos >= TRIM_INTERVAL_NANOS) {
         lastTrimNanos = nowNanos;
         pool.trimSpillFiles();

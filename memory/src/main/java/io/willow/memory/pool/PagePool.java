@@ -221,6 +221,13 @@ public final class PagePool implements AutoCloseable {
     spillStore.trimFiles();
   }
 
+  /**
+   * Like {@link #trimSpillFiles}, but includes files in use if their file system is nearly full.
+   */
+  public void reclaimScarceDiskSpace() {
+    spillStore.reclaimScarceSpace();
+  }
+
   /** Deletes the spill files and, unless a page is still pinned and so in use, unmaps the pool. */
   @Override
   public void close() {

@@ -74,7 +74,7 @@ public final class FreeRanges {
     return range != null && range.endOffset() == endOffset ? range : null;
   }
 
-  private @Nullable Range findFirstRangeEndingFrom(long minEndOffset) {
+  @Nullable Range findFirstRangeEndingFrom(long minEndOffset) {
     Pair pair = rangesByEnd.findCeiling(minEndOffset, 0);
     return pair == null ? null : new Range(pair.first() - pair.second(), pair.second());
   }

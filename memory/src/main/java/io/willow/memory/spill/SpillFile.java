@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A disk's only spill file, and its space. It uses O_DIRECT because dirty page cache counts against
@@ -32,20 +33,24 @@ final class SpillFile implements Closeable {
   static final long NO_SPACE = -1;
 
   private static final String FILE_NAME = "pages.spill";
+  private static final int FALLOC_FL_KEEP_SIZE_PUNCH_HOLE = 3;
 
   private final Path path;
   private final FileChannel channel;
-  private final int readDescriptor;
+  private final int descriptor;
   private final long budgetBytes;
   private final long bytesPerSecond;
   private final FreeRanges freeRanges = new FreeRanges();
 
-  /** Excludes allocation during truncation, without blocking {@link #free}. */
+  /** Excludes allocation during truncation and hole punching, without blocking {@link #free}. */
   private final ReentrantLock growthLock = new ReentrantLock();
 
   private final AtomicLong throttleEndNanos = new AtomicLong(System.nanoTime());
   private final AtomicLong writtenBytes = new AtomicLong();
   private final AtomicLong readBytes = new AtomicLong();
+
+  /** Freed since the last {@link #punchHoles}. Guarded by this. */
+  private long freedBytes;
 
   SpillFile(Path directory, MemoryConfig.Spill config) throws IOException {
     path = Files.createDirectories(directory).resolve(FILE_NAME);
@@ -61,7 +66,7 @@ final class SpillFile implements Closeable {
     // Discards what a crashed process left.
     channel.truncate(0);
     path.toFile().deleteOnExit();
-    readDescriptor = SystemCall.openForDirectReads(path);
+    descriptor = SystemCall.openForDirectIo(path);
     // A tenth of the free space is left for data that cannot be recomputed.
     budgetBytes = Math.min(config.budgetBytes(), directory.toFile().getUsableSpace() / 10 * 9);
     bytesPerSecond = config.bytesPerSecond();
@@ -82,6 +87,38 @@ final class SpillFile implements Closeable {
 
   synchronized void free(long offset, long bytes) {
     freeRanges.add(offset, bytes);
+    freedBytes += bytes;
+  }
+
+  /** Returns whether free ranges may occupy more of the file system than is left of it. */
+  boolean shouldPunchHoles() throws IOException {
+    long sizeBytes = channel.size();
+    long usableBytes = path.toFile().getUsableSpace();
+    synchronized (this) {
+      return Math.min(freedBytes, sizeBytes - usedBytes()) > usableBytes;
+    }
+  }
+
+  /** Returns the free ranges to the file system, if it supports holes. Reusing them is slower. */
+  void punchHoles() {
+    growthLock.lock();
+    try {
+      synchronized (this) {
+        freedBytes = 0;
+      }
+      for (FreeRanges.Range range = findNextFreeRange(0);
+          range != null;
+          range = findNextFreeRange(range.endOffset())) {
+        SystemCall.FALLOCATE.invoke(
+            descriptor, FALLOC_FL_KEEP_SIZE_PUNCH_HOLE, range.offset(), range.bytes());
+      }
+    } finally {
+      growthLock.unlock();
+    }
+  }
+
+  private synchronized FreeRanges.@Nullable Range findNextFreeRange(long offset) {
+    return freeRanges.findFirstRangeEndingFrom(offset + 1);
   }
 
   /** Cuts off the file's unused tail. */
@@ -118,9 +155,7 @@ final class SpillFile implements Closeable {
     }
     long endNanos = reserveBandwidth(bytes);
     BitSet completeIndexes =
-        transfers.size() > 1
-            ? AsyncReadContext.readExtents(readDescriptor, transfers)
-            : new BitSet();
+        transfers.size() > 1 ? AsyncReadContext.readExtents(descriptor, transfers) : new BitSet();
     for (int index = 0; index < transfers.size(); index++) {
       if (!completeIndexes.get(index)) {
         readExtent(transfers.get(index).extent, transfers.get(index).address);
@@ -179,7 +214,7 @@ final class SpillFile implements Closeable {
   public void close() throws IOException {
     try (channel) {
       if (channel.isOpen()) {
-        SystemCall.CLOSE.invoke(readDescriptor, 0, 0, 0);
+        SystemCall.CLOSE.invoke(descriptor, 0, 0, 0);
       }
       Files.deleteIfExists(path);
     }

@@ -95,6 +95,11 @@ public final class SpillStore<T> implements AutoCloseable {
     }
   }
 
+  /** Releases, in the background, the free ranges of each file whose file system is nearly full. */
+  public void reclaimScarceSpace() {
+    disks.forEach(disk -> executor.execute(disk::reclaimScarceSpace));
+  }
+
   public MemoryStatistics.Spill getStatistics() {
     return new MemoryStatistics.Spill(
         spilledBytes.get(),
@@ -187,6 +192,16 @@ public final class SpillStore<T> implements AutoCloseable {
       }
       source.finishBatch(batch, copies, failure != null && haveAllDisksFailed() ? failure : null);
       return true;
+    }
+
+    void reclaimScarceSpace() {
+      try {
+        if (file.shouldPunchHoles()) {
+          file.punchHoles();
+        }
+      } catch (IOException e) {
+        logFailure("Cannot read the size of " + file.path(), e);
+      }
     }
 
     void trimFile() {

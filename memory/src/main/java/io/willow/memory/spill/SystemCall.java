@@ -8,10 +8,11 @@ import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
-/** The Linux system calls of asynchronous I/O, for which the C library has no functions. */
+/** The Linux system calls for asynchronous I/O and hole punching, which the JDK lacks. */
 enum SystemCall {
   OPENAT(257, 56),
   CLOSE(3, 57),
+  FALLOCATE(285, 47),
   IO_SETUP(206, 0),
 
   IO_SUBMIT(209, 2),
@@ -20,6 +21,7 @@ enum SystemCall {
   private static final boolean IS_AMD64 = System.getProperty("os.arch").equals("amd64");
   private static final boolean IS_AARCH64 = System.getProperty("os.arch").equals("aarch64");
   private static final int AT_FDCWD = -100;
+  private static final int O_RDWR = 2;
   private static final int O_CLOEXEC = 0x80000;
   private static final int O_DIRECT = IS_AMD64 ? 0x4000 : 0x10000;
   private static final MethodHandle SYSCALL = linkSyscall();
@@ -32,11 +34,11 @@ enum SystemCall {
     this.aarch64Number = aarch64Number;
   }
 
-  /** Returns a read-only O_DIRECT file descriptor for {@code path}, or -1. */
-  static int openForDirectReads(Path path) {
+  /** Returns an O_DIRECT file descriptor for {@code path}, or -1. */
+  static int openForDirectIo(Path path) {
     try (Arena arena = Arena.ofConfined()) {
       long name = arena.allocateFrom(path.toString()).address();
-      return (int) OPENAT.invoke(AT_FDCWD, name, O_DIRECT | O_CLOEXEC, 0);
+      return (int) OPENAT.invoke(AT_FDCWD, name, O_RDWR | O_DIRECT | O_CLOEXEC, 0);
     }
   }
 

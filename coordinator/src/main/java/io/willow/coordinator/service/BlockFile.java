@@ -7,11 +7,33 @@ import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.data.DataClient;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.List;
 
 /** Reads a stored file from any worker that has a copy. */
 public final class BlockFile implements InputFile {
+  /** Remembers how far a copy got, so that another replica can continue it. */
+  static final class CountingStream extends OutputStream {
+    private final OutputStream target;
+    private long writtenBytes;
+
+    CountingStream(OutputStream target) {
+      this.target = target;
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      write(new byte[] {(byte) value});
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      target.write(bytes, offset, length);
+      writtenBytes += length;
+    }
+  }
+
   private final ControlAccess access;
   private final DataClient dataClient;
   private final BlockId blockId;
@@ -24,6 +46,13 @@ public final class BlockFile implements InputFile {
 
   @Override
   public void read(long position, ByteBuffer target) {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream(target.remaining());
+    copyRange(position, target.remaining(), new CountingStream(bytes));
+    target.put(bytes.toByteArray());
+  }
+
+  /** Copies what {@code target} still lacks of the {@code length} bytes at {@code position}. */
+  void copyRange(long position, long length, CountingStream target) {
     List<WorkerAddress> replicas =
         access.call(
             control -> {
@@ -32,10 +61,9 @@ public final class BlockFile implements InputFile {
             });
     IOException lastFailure = null;
     for (WorkerAddress replica : replicas) {
-      ByteArrayOutputStream bytes = new ByteArrayOutputStream(target.remaining());
       try {
-        dataClient.readBlock(replica, blockId, position, target.remaining(), bytes);
-        target.put(bytes.toByteArray());
+        dataClient.readBlock(
+            replica, blockId, position + target.writtenBytes, length - target.writtenBytes, target);
         return;
       } catch (IOException e) {
         lastFailure = e;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * piped stream, it reports the producer's failure to the reader instead of a normal end.
  */
 final class ProducerStream extends InputStream {
-  private static final int MAX_QUEUED_CHUNKS = 8;
+  private static final int MAX_QUEUED_CHUNKS = 32;
 
   interface Producer {
     void writeTo(OutputStream target) throws IOException;

@@ -18,7 +18,6 @@ import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.DirectoryNotEmptyException;
 import java.util.ArrayList;
 import java.util.List;
@@ -153,19 +152,17 @@ final class TableExporter {
   /** Each chunk can come from another replica, so the copy survives a worker's failure. */
   private void copyBlock(TableVersion.Block block, OutputStream target) throws IOException {
     BlockFile file = new BlockFile(access, dataClient, block.id());
-    byte[] chunk = new byte[(int) Math.min(CHUNK_BYTES, block.sizeBytes())];
-    for (long offset = 0; offset < block.sizeBytes(); offset += chunk.length) {
-      int length = (int) Math.min(chunk.length, block.sizeBytes() - offset);
-      readWithRetries(file, offset, ByteBuffer.wrap(chunk, 0, length));
-      target.write(chunk, 0, length);
+    BlockFile.CountingStream counted = new BlockFile.CountingStream(target);
+    for (long offset = 0; offset < block.sizeBytes(); offset += CHUNK_BYTES) {
+      copyWithRetries(file, Math.min(offset + CHUNK_BYTES, block.sizeBytes()), counted);
     }
   }
 
-  private static void readWithRetries(BlockFile file, long offset, ByteBuffer target)
-      throws IOException {
+  private static void copyWithRetries(
+      BlockFile file, long endOffset, BlockFile.CountingStream target) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
-        file.read(offset, target);
+        file.copyRange(0, endOffset, target);
         return;
       } catch (JobPreparer.InputUnavailableException e) {
         if (attempt == MAX_READ_ATTEMPTS) {

@@ -155,7 +155,8 @@ under one lock.
 
 ## Third review
 
-It read the export, S3 and Raft recovery code, the job driver and job table, and the verdicts of `bench/faults`.
+It read the export, S3 and Raft recovery code, the job driver and job table, task placement, prediction, stage
+sizing and skew splitting, and the verdicts of `bench/faults`. It did not read the simulator.
 
 ### A kill while an export publishes
 
@@ -171,6 +172,9 @@ code shared: a paused exporter that resumed and rolled back deleted its successo
 successor now deletes all staged files first, and an exporter whose staged file is missing touches nothing.
 `ExportDirectoryTest` suspends an export before each of its storage calls. Two exports that really run at once can
 still fail or mix, and the fence on S3 needs a server that lists uploads by prefix, as SeaweedFS does.
+
+In three trials all coordinators were killed after 8 to 14 of 600 files had appeared. DuckDB failed on the directory,
+and after the restart the waiting client completed the export with the right rows.
 
 ### A flipped bit in the last Raft entry
 

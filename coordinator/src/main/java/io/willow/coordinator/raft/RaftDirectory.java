@@ -40,6 +40,17 @@ import org.slf4j.LoggerFactory;
 final class RaftDirectory {
   private static final Logger LOG = LoggerFactory.getLogger(RaftDirectory.class);
 
+  private static final class UnrecoverableLogException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    UnrecoverableLogException(String cause) {
+      super(
+          cause
+              + ", and there is no other coordinator to recover the catalog from."
+              + " Restore it from a backup, or create a new cluster");
+    }
+  }
+
   private final RaftNode.Options options;
   private final Path directory;
   private final Path lossMarker;
@@ -77,7 +88,7 @@ final class RaftDirectory {
         } else {
           verifyFile(file);
         }
-      } catch (FileSystemException e) {
+      } catch (FileSystemException | UnrecoverableLogException e) {
         throw e; // A file that cannot be opened may be intact.
       } catch (IOException | IllegalArgumentException | IllegalStateException e) {
         markLost(file + " is corrupt (" + e.getMessage() + ")");
@@ -120,10 +131,7 @@ final class RaftDirectory {
   private void markLost(String cause) throws IOException {
     if (options.memberIds().size() == 1) {
       // An empty catalog would let garbage collection delete every stored file.
-      throw new IOException(
-          cause
-              + ", and there is no other coordinator to recover the catalog from."
-              + " Restore it from a backup, or create a new cluster");
+      throw new UnrecoverableLogException(cause);
     }
     LOG.warn("{}; the log will be copied from the other coordinators", cause);
     Files.createDirectories(directory.getParent());

@@ -44,7 +44,7 @@ class RaftDirectoryTest {
       assertThatIOException()
           .as("bit %d", bit)
           .isThrownBy(() -> prepareSegment(bytes))
-          .withMessageContaining("is corrupt");
+          .withMessageStartingWith(segment + " is corrupt at offset " + lastEntryOffset);
     }
   }
 

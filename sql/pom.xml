@@ -19,5 +19,11 @@
       <artifactId>calcite-babel</artifactId>
       <version>1.42.0</version>
     </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+      <!-- The version that Calcite brings. -->
+      <version>2.18.6</version>
+    </dependency>
   </dependencies>
 </project>

@@ -163,7 +163,7 @@ public enum ScalarFunction {
   CHR("chr char", "BIGINT -> VARCHAR"),
   LEVENSHTEIN("levenshtein", "VARCHAR, VARCHAR -> INTEGER"),
   FORMAT_STRING("format_string printf", "VARCHAR, ANY?... -> VARCHAR"),
-  FORMAT_NUMBER("format_number", "N, INTEGER -> VARCHAR"),
+  FORMAT_NUMBER("format_number", "N, INTEGER -> VARCHAR", "N, VARCHAR -> VARCHAR"),
   PARSE_URL("parse_url", "VARCHAR, VARCHAR, VARCHAR? -> VARCHAR"),
   TRY_PARSE_URL("try_parse_url", "VARCHAR, VARCHAR, VARCHAR? -> VARCHAR"),
   URL_ENCODE("url_encode", "VARCHAR -> VARCHAR"),
@@ -259,9 +259,13 @@ public enum ScalarFunction {
   GET_JSON_OBJECT("get_json_object json_extract_string", "VARCHAR, VARCHAR -> VARCHAR"),
   JSON_ARRAY_LENGTH("json_array_length", "VARCHAR -> INTEGER"),
   JSON_OBJECT_KEYS("json_object_keys", "VARCHAR -> ARRAY<VARCHAR>"),
-  /** Parses a string as the nested type of the call. */
+  /**
+   * Parses a string as the nested type of the call. Except for {@code json_tuple}, it also takes
+   * the patterns of timestamps and dates, which are empty for the defaults.
+   */
   FROM_JSON(""),
-  TO_JSON("to_json", "ANY -> VARCHAR"),
+  /** Takes the value, the patterns of timestamps and dates, and whether to omit NULL fields. */
+  TO_JSON("to_json", "ANY, VARCHAR?, VARCHAR?, BOOLEAN? -> VARCHAR"),
   /** Encodes a result row as a JSON array on one line. */
   JSON_ROW("", "ANY?... -> VARCHAR"),
 
@@ -318,6 +322,8 @@ public enum ScalarFunction {
   MAP_VALUES("map_values", "MAP<K,V> -> ARRAY<V>"),
   MAP_CONTAINS_KEY("map_contains_key", "MAP<K,V>, K -> BOOLEAN"),
   MAP_FROM_ARRAYS("map_from_arrays", "ARRAY<K>, ARRAY<V> -> MAP<K,V>"),
+  /** Like MAP_FROM_ARRAYS, but a duplicate key keeps its first position and its last value. */
+  MAP_OF_LAST_VALUES("", "ARRAY<K>, ARRAY<V> -> MAP<K,V>"),
   MAP_CONCAT("map_concat", "MAP<K,V>... -> MAP<K,V>");
 
   private final List<String> sqlNames;

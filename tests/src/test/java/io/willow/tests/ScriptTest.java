@@ -50,6 +50,20 @@ class ScriptTest {
   }
 
   @Test
+  void functionSettingsApplyToAScriptAndStayWithItsViews() {
+    String query =
+        "SELECT string(str_to_map('b:1,a:2,b:3,b:4')) AS m, to_json(named_struct('a', int(NULL)))"
+            + " AS j, string(map_concat(map(1, 1, 1, 2), map(2, 3), map(2, 4))) AS c";
+    assertThatThrownBy(() -> queryText(query)).hasMessageContaining("Duplicate map key");
+    queryText(
+        "SET spark.sql.mapKeyDedupPolicy=LAST_WIN; SET"
+            + " spark.sql.jsonGenerator.ignoreNullFields=false; CREATE VIEW last_values AS "
+            + query);
+    assertThat(queryText("TABLE last_values"))
+        .isEqualTo("[[{b -> 4, a -> 2}, {\"a\":null}, {1 -> 2, 2 -> 4}]]");
+  }
+
+  @Test
   void cachingRandomValuesIsRefusedUnlessTheyHaveASeed() {
     for (String script :
         List.of(

@@ -78,7 +78,11 @@ final class DatePattern {
         && digits.tryParse(call.data(0), call.length(0)) instanceof LocalDateTime time) {
       return Values.toEpochMicros(time);
     }
-    TemporalAccessor fields = formatter.parse(call.getString(0));
+    return parseText(call.getString(0));
+  }
+
+  long parseText(String text) {
+    TemporalAccessor fields = formatter.parse(text);
     long localMicros = Values.toEpochMicros(getDate(fields).atTime(getTime(fields)));
     ZoneId zone = fields.query(TemporalQueries.zone());
     return zone == null ? localMicros : TimeZones.toUtc(localMicros, zone);

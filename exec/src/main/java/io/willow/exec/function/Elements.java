@@ -91,8 +91,16 @@ final class Elements {
   }
 
   private int compareInsertionOrder(int leftIndex, int rightIndex) {
-    return NativeMemory.getInt(getEntry(leftIndex) + 12)
-        - NativeMemory.getInt(getEntry(rightIndex) + 12);
+    return getInsertionIndex(leftIndex) - getInsertionIndex(rightIndex);
+  }
+
+  /** Returns the index that an element had before any sort or removal. */
+  int getInsertionIndex(int index) {
+    return NativeMemory.getInt(getEntry(index) + 12);
+  }
+
+  void copyEntry(int sourceIndex, int targetIndex) {
+    NativeMemory.copy(getEntry(sourceIndex), getEntry(targetIndex), ENTRY_BYTES);
   }
 
   /** Returns the first index that satisfies {@code predicate}, or -1. */
@@ -110,19 +118,23 @@ final class Elements {
     int retainedCount = 0;
     for (int index = 0; index < size; index++) {
       if (predicate.test(index)) {
-        NativeMemory.copy(getEntry(index), getEntry(retainedCount++), ENTRY_BYTES);
+        copyEntry(index, retainedCount++);
       }
     }
     size = retainedCount;
   }
 
-  /** Keeps the first occurrence of each value, in O(n log n) time. */
-  void removeDuplicates() {
+  void sortStably() {
     sort(
         (left, right) -> {
           int order = compare(left, right);
           return order != 0 ? order : compareInsertionOrder(left, right);
         });
+  }
+
+  /** Keeps the first occurrence of each value, in O(n log n) time. */
+  void removeDuplicates() {
+    sortStably();
     // Entry index - 1 is overwritten at the earliest after the test of entry index.
     retain(index -> index == 0 || compare(index - 1, index) != 0);
     sort(this::compareInsertionOrder);

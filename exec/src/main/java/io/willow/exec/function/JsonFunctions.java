@@ -34,6 +34,10 @@ final class JsonFunctions {
   static final JsonFactory UTF8_FACTORY =
       FACTORY.rebuild().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
 
+  /** Spark accepts NaN and Infinity without quotes only in {@code from_json}. */
+  private static final JsonFactory FROM_JSON_FACTORY =
+      FACTORY.rebuild().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
+
   /** Sets the result from a parser that is at the first token of argument 0. */
   @FunctionalInterface
   private interface DocumentReader {
@@ -54,29 +58,43 @@ final class JsonFunctions {
         };
       }
       case FROM_JSON ->
-          readDocument(new JsonReader()::readDocument, JsonReader::setMalformedResult);
+          readDocument(
+              bound.argumentTypes().size() == 1 ? FACTORY : FROM_JSON_FACTORY,
+              new JsonReader()::readDocument,
+              JsonReader::setMalformedResult);
       case JSON_ARRAY_LENGTH -> readDocument(JsonFunctions::countElements);
       case JSON_OBJECT_KEYS -> readDocument(JsonFunctions::listKeys);
-      case TO_JSON -> {
-        JsonWriter json =
-            new JsonWriter(true, DatePattern.forFormatting("yyyy-MM-dd'T'HH:mm:ss.SSSXXX"));
-        yield call -> {
-          json.write(call.type(0), call.address(0), call.writer(), call.buffer().next());
-          call.setWritten();
-        };
-      }
+      case TO_JSON -> createWriter();
       default -> null;
     };
   }
 
-  private static RowFunction readDocument(DocumentReader reader) {
-    return readDocument(reader, Invocation::setNull);
+  private static RowFunction createWriter() {
+    ParsedArgument<DatePattern> timestampPattern =
+        new ParsedArgument<>(
+            1,
+            pattern ->
+                DatePattern.forFormatting(
+                    pattern.isEmpty() ? "yyyy-MM-dd'T'HH:mm:ss.SSSXXX" : pattern));
+    ParsedArgument<DatePattern> datePattern =
+        new ParsedArgument<>(
+            2, pattern -> DatePattern.forFormatting(pattern.isEmpty() ? "yyyy-MM-dd" : pattern));
+    return call -> {
+      new JsonWriter(call.getBoolean(3, true), timestampPattern.get(call), datePattern.get(call))
+          .write(call.type(0), call.address(0), call.writer(), call.buffer().next());
+      call.setWritten();
+    };
   }
 
-  private static RowFunction readDocument(DocumentReader reader, RowFunction ifMalformed) {
+  private static RowFunction readDocument(DocumentReader reader) {
+    return readDocument(FACTORY, reader, Invocation::setNull);
+  }
+
+  private static RowFunction readDocument(
+      JsonFactory factory, DocumentReader reader, RowFunction ifMalformed) {
     return call -> {
       try (JsonParser parser =
-          FACTORY.createParser(new OffHeapInput(call.data(0), call.length(0)))) {
+          factory.createParser(new OffHeapInput(call.data(0), call.length(0)))) {
         if (parser.nextToken() == null) {
           call.setNull();
         } else {

@@ -4,20 +4,44 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
 import io.willow.columnar.NestedEncoding;
+import io.willow.columnar.StringView;
 import io.willow.columnar.TypeKind;
 import io.willow.memory.NativeMemory;
 import java.io.IOException;
+import java.time.DateTimeException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts JSON to a nested type, for {@code from_json}. An absent field, or a value that does not
- * fit its type, becomes NULL.
+ * fit its type, becomes NULL. As in Spark, so does an array or map with such an element.
  */
 final class JsonReader {
+  /** The name of a top-level field that receives the text of a document with an error. */
+  private static final Field CORRUPT_RECORD = new Field("_corrupt_record", DataType.VARCHAR);
+
+  private static final int MAX_DATE_BYTES = 256;
+
   private final TextScanner scanner = new TextScanner();
+  private final ParsedArgument<DatePattern> timestampArgument =
+      new ParsedArgument<>(1, DatePattern::forParsing);
+  private final ParsedArgument<DatePattern> dateArgument =
+      new ParsedArgument<>(2, DatePattern::forParsing);
+
+  // The state of the current document.
+  private @Nullable DatePattern timestampPattern;
+  private @Nullable DatePattern datePattern;
+  private long documentView;
+  private boolean hasMismatch;
 
   void readDocument(Invocation call, JsonParser parser) throws IOException {
+    boolean hasPatterns = call.argumentCount() > 1;
+    timestampPattern = hasPatterns && call.length(1) > 0 ? timestampArgument.get(call) : null;
+    datePattern = hasPatterns && call.length(2) > 0 ? dateArgument.get(call) : null;
+    documentView = call.address(0);
+    hasMismatch = false;
     DataType type = call.resultType();
     if (type.kind() == TypeKind.ARRAY
         && type.elementType().kind() == TypeKind.STRUCT
@@ -36,7 +60,13 @@ final class JsonReader {
       return;
     }
     call.buffer().discardUnfinished();
-    call.resultType().children().forEach(_ -> call.writer().writeByte(NestedEncoding.NULL));
+    for (Field field : call.resultType().children()) {
+      if (field.equals(CORRUPT_RECORD)) {
+        NestedEncoding.writeElement(DataType.VARCHAR, call.address(0), call.writer());
+      } else {
+        call.writer().writeByte(NestedEncoding.NULL);
+      }
+    }
     call.setWritten();
   }
 
@@ -52,8 +82,13 @@ final class JsonReader {
     }
     switch (type.kind()) {
       case ARRAY, MAP -> {
+        boolean allFit = true;
         for (int index = 0; !parser.nextToken().isStructEnd(); index++) {
-          appendElement(parser, NestedEncoding.getElementType(type, index), buffer);
+          allFit &= appendElement(parser, NestedEncoding.getElementType(type, index), buffer);
+        }
+        if (!allFit) {
+          buffer.writer().truncate(0);
+          return false;
         }
       }
       case STRUCT -> appendFields(parser, type, buffer);
@@ -71,7 +106,31 @@ final class JsonReader {
     return type.isNested()
         || type.kind() == TypeKind.VARCHAR
         || type.kind() == TypeKind.BINARY
-        || scanner.tryParse(target, type, target);
+        || tryParse(type, target);
+  }
+
+  /** Replaces the string at {@code address} by its value. */
+  private boolean tryParse(DataType type, long address) {
+    DatePattern pattern =
+        switch (type.kind()) {
+          case TIMESTAMP -> timestampPattern;
+          case DATE -> datePattern;
+          default -> null;
+        };
+    if (pattern == null) {
+      return scanner.tryParse(address, type, address);
+    }
+    try {
+      long micros =
+          pattern.parseText(
+              ValueText.decode(
+                  StringView.dataAddress(address),
+                  Math.min(StringView.length(address), MAX_DATE_BYTES)));
+      return Numbers.tryWriteInteger(
+          type, address, type.kind() == TypeKind.DATE ? Dates.toEpochDay(micros) : micros);
+    } catch (DateTimeException mismatch) {
+      return false;
+    }
   }
 
   private static boolean accepts(DataType type, JsonParser parser) throws IOException {
@@ -89,15 +148,18 @@ final class JsonReader {
     };
   }
 
-  private void appendElement(JsonParser parser, DataType type, ValueBuffer parent)
+  /** Returns false if the value does not fit {@code type}. */
+  private boolean appendElement(JsonParser parser, DataType type, ValueBuffer parent)
       throws IOException {
     ValueBuffer buffer = parent.next();
     if (tryRead(parser, type, buffer.slot(), buffer)) {
       NestedEncoding.writeElement(type, buffer.slot(), parent.writer());
-    } else {
-      parser.skipChildren();
-      parent.writer().writeByte(NestedEncoding.NULL);
+      return true;
     }
+    parent.writer().writeByte(NestedEncoding.NULL);
+    boolean isNull = parser.skipChildren().hasToken(JsonToken.VALUE_NULL);
+    hasMismatch |= !isNull;
+    return isNull;
   }
 
   /** Encodes the fields in document order, then copies them in the order of {@code type}. */
@@ -122,7 +184,11 @@ final class JsonReader {
       }
     }
     for (int field = 0; field < starts.length; field++) {
-      if (lengths[field] == 0) {
+      if (hasMismatch
+          && parser.getParsingContext().inRoot()
+          && type.children().get(field).equals(CORRUPT_RECORD)) {
+        NestedEncoding.writeElement(DataType.VARCHAR, documentView, buffer.writer());
+      } else if (lengths[field] == 0) {
         buffer.writer().writeByte(NestedEncoding.NULL);
       } else {
         buffer.writer().writeBytes(unordered.address() + starts[field], lengths[field]);

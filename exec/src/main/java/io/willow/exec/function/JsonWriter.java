@@ -16,9 +16,13 @@ import org.jspecify.annotations.Nullable;
  * numbers are strings, BINARY is Base64, and structs and maps are objects.
  *
  * @param timestampPattern the format of timestamps, or null for that of a cast to VARCHAR
+ * @param datePattern likewise for dates
  */
-record JsonWriter(boolean omitsNullFields, @Nullable DatePattern timestampPattern) {
-  private static final JsonWriter RESULT_WRITER = new JsonWriter(false, null);
+record JsonWriter(
+    boolean omitsNullFields,
+    @Nullable DatePattern timestampPattern,
+    @Nullable DatePattern datePattern) {
+  private static final JsonWriter RESULT_WRITER = new JsonWriter(false, null, null);
 
   /** A multiple of 3, so that chunks encode without padding. */
   private static final int BASE64_CHUNK_BYTES = 3 << 10;
@@ -65,6 +69,10 @@ record JsonWriter(boolean omitsNullFields, @Nullable DatePattern timestampPatter
       writeBase64(StringView.dataAddress(address), StringView.length(address), writer);
     } else if (type.kind() == TypeKind.TIMESTAMP && timestampPattern != null) {
       writer.writeUtf8(timestampPattern.format(NativeMemory.getLong(address)));
+    } else if (type.kind() == TypeKind.DATE && datePattern != null) {
+      writer.writeUtf8(
+          datePattern.format(
+              Math.multiplyExact(Dates.MICROS_PER_DAY, NativeMemory.getInt(address))));
     } else {
       ByteWriter text = buffer.writer();
       ValueText.write(type, address, text, buffer.next());

@@ -21,6 +21,7 @@ final class MapFunctions {
             setWrittenMap(call);
           };
       case MAP_FROM_ARRAYS -> MapFunctions::zipArrays;
+      case MAP_OF_LAST_VALUES -> MapFunctions::zipLastValues;
       case SUBSCRIPT, ELEMENT_AT, TRY_ELEMENT_AT -> MapFunctions::lookUpValue;
       case MAP_CONTAINS_KEY -> call -> call.setBoolean(findKey(call, call.getElements(0)) >= 0);
       case MAP_KEYS -> ArrayFunctions.retainIndexes(MapFunctions::isKey);
@@ -50,15 +51,38 @@ final class MapFunctions {
 
   private static void zipArrays(Invocation call) {
     Elements keys = call.getElements(0);
-    Elements values = call.getElements(1);
-    if (keys.size() != values.size()) {
-      throw new IllegalArgumentException("The key and value arrays differ in size");
-    }
+    Elements values = getValues(call, keys);
     for (int index = 0; index < keys.size(); index++) {
       keys.write(index, call.writer());
       values.write(index, call.writer());
     }
     setWrittenMap(call);
+  }
+
+  private static void zipLastValues(Invocation call) {
+    Elements keys = call.getElements(0);
+    Elements values = getValues(call, keys);
+    keys.sortStably();
+    // From the last occurrence of each key, its value moves to the preceding one.
+    for (int index = keys.size() - 1; index > 0; index--) {
+      if (keys.compare(index - 1, index) == 0) {
+        values.copyEntry(keys.getInsertionIndex(index), keys.getInsertionIndex(index - 1));
+      }
+    }
+    keys.removeDuplicates();
+    for (int index = 0; index < keys.size(); index++) {
+      keys.write(index, call.writer());
+      values.write(keys.getInsertionIndex(index), call.writer());
+    }
+    setWrittenMap(call);
+  }
+
+  private static Elements getValues(Invocation call, Elements keys) {
+    Elements values = call.getElements(1);
+    if (keys.size() != values.size()) {
+      throw new IllegalArgumentException("The key and value arrays differ in size");
+    }
+    return values;
   }
 
   /** Completes a map result, after checking that its keys are distinct and not NULL. */

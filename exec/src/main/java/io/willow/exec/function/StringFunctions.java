@@ -4,6 +4,8 @@ import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
 import io.willow.columnar.TypeKind;
 import io.willow.memory.NativeMemory;
+import java.text.DecimalFormat;
+import java.text.DecimalFormatSymbols;
 import java.text.NumberFormat;
 import java.util.Arrays;
 import java.util.Formatter;
@@ -52,7 +54,8 @@ final class StringFunctions {
               call.setString(
                   call.getLong(0) < 0 ? "" : Character.toString((int) (call.getLong(0) & 0xFF)));
       case LEVENSHTEIN -> StringFunctions::computeEditDistance;
-      case FORMAT_NUMBER -> createNumberFormat();
+      case FORMAT_NUMBER ->
+          bound.argumentType(1).isInteger() ? createNumberFormat() : createNumberPatternFormat();
       case FORMAT_STRING -> createFormat();
       default -> Substrings.create(bound);
     };
@@ -305,6 +308,17 @@ final class StringFunctions {
       format.setMaximumFractionDigits(digitCount);
       call.setString(digitCount < 0 ? null : format.format(call.getObject(0)));
     };
+  }
+
+  private static RowFunction createNumberPatternFormat() {
+    ParsedArgument<DecimalFormat> format =
+        new ParsedArgument<>(
+            1,
+            pattern ->
+                new DecimalFormat(
+                    pattern.isEmpty() ? "#,##0" : pattern,
+                    DecimalFormatSymbols.getInstance(Locale.US)));
+    return call -> call.setString(format.get(call).format(call.getObject(0)));
   }
 
   private static RowFunction createFormat() {

@@ -12,6 +12,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.ScalarFunction;
+import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
@@ -148,6 +149,12 @@ final class AggregateCallBinder {
       return interval
           .withAmount(bindValues(Lists.replace(values, 0, interval.getAmount()), keys))
           .toExpression();
+    }
+    if (name.equals("try_sum") && values.size() == 1 && values.getFirst().type().isInteger()) {
+      Expression decimal =
+          createCast(values.getFirst(), TypeCoercion.toDecimalType(DataType.BIGINT));
+      return new Call(
+          ScalarFunction.TRY_CAST, List.of(bindValues(List.of(decimal), keys)), DataType.BIGINT);
     }
     if (name.matches("string_agg|listagg") && BinaryStrings.areAllBinary(values)) {
       return BinaryStrings.toBinary(

@@ -84,6 +84,10 @@ final class Arithmetic {
   }
 
   static Expression createIntegerDivision(Expression left, Expression right) {
+    if (Interval.find(left) != null && Interval.find(right) != null) {
+      List<Expression> amounts = Interval.toComparables(List.of(left, right));
+      return createIntegerDivision(amounts.getFirst(), amounts.getLast());
+    }
     DataType commonType = Expressions.findCommonType(List.of(left, right));
     if (commonType.isDecimal()) {
       return createCast(

@@ -198,7 +198,9 @@ final class ExpressionBinder {
                   default -> throw Errors.createUnsupported(node);
                 });
     depth--;
-    return expression;
+    return environment.source().getSettings().keepsLastMapValue()
+        ? DuplicateMapKeys.keepLastValues(expression)
+        : expression;
   }
 
   private Expression bindCall(SqlCall call) {

@@ -7,7 +7,6 @@ import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
-import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
@@ -90,14 +89,25 @@ final class FunctionCalls {
                 createCall(ScalarFunction.GREATEST, arguments.getFirst(), createInteger(0)),
                 Expressions.UNTYPED_NULL));
       }
-      case "from_json" -> {
-        Errors.checkArgumentCount(name, arguments, 2, 3);
-        arguments.subList(2, arguments.size()).forEach(FunctionCalls::checkJsonOptions);
-        yield new Call(
-            ScalarFunction.FROM_JSON,
-            List.of(createCast(arguments.getFirst(), DataType.VARCHAR)),
-            requireStringKeys(TypeParser.parseSchema(requireConstantString(arguments.get(1)))));
+      case "from_json" -> JsonCalls.createFromJson(arguments);
+      case "to_json" -> JsonCalls.createToJson(arguments, environment.source().getSettings());
+      case "schema_of_json" -> {
+        Errors.checkArgumentCount(name, arguments, 1, 1);
+        yield createString(
+            JsonSchemaInference.inferSchema(requireConstantString(arguments.getFirst())));
       }
+      case "regexp_extract" -> RegexLookarounds.createExtraction(arguments);
+      case "regexp_like", "regexp", "rlike" -> RegexLookarounds.createMatch(arguments);
+      case "current_database", "current_schema" -> {
+        String database = environment.source().getScope().database();
+        yield createString(database.isEmpty() ? "default" : database);
+      }
+      case "abs" ->
+          arguments.size() == 1 && Interval.find(arguments.getFirst()) instanceof Interval interval
+              ? interval
+                  .withAmount(createCall(ScalarFunction.ABS, interval.getAmount()))
+                  .toExpression()
+              : createCall(ScalarFunction.ABS, arguments);
       case "typeof" -> {
         Errors.checkArgumentCount(name, arguments, 1, 1);
         yield createString(TypeParser.formatType(arguments.getFirst().type()));
@@ -107,7 +117,7 @@ final class FunctionCalls {
         yield NestedValues.createMapFromEntries(requireValue(arguments.getFirst()));
       }
       case "timestampadd" -> createCall(ScalarFunction.TIMESTAMP_ADD, arguments);
-      case "timestampdiff" -> createCall(ScalarFunction.TIMESTAMP_DIFF, arguments);
+      case "timestampdiff", "timediff" -> createCall(ScalarFunction.TIMESTAMP_DIFF, arguments);
       case "position" -> createCall(ScalarFunction.POSITION, arguments);
       case "overlay", "lpad", "rpad" ->
           BinaryStrings.createEdit(
@@ -179,21 +189,16 @@ final class FunctionCalls {
             List.of(arguments.size() % 2 == 0 ? arguments.getLast() : Expressions.UNTYPED_NULL)));
   }
 
-  /** Accepts the options of {@code from_json} that only state its defaults. */
-  private static void checkJsonOptions(Expression options) {
-    if (!(options instanceof Call map
-        && map.function() == ScalarFunction.MAKE_MAP
-        && String.join(" ", Lists.map(map.arguments(), FunctionCalls::requireConstantString))
-            .matches("(?i)( ?(mode permissive|allowSingleQuotes true|multiLine \\w+))*"))) {
-      throw Errors.createUnsupported("This option of from_json");
-    }
-  }
-
   /** The field SECOND includes the fraction, unlike the function {@code second}. */
   private static Expression createExtract(List<Expression> arguments) {
     Errors.checkArgumentCount("extract", arguments, 2, 2);
     if (Interval.find(arguments.getLast()) instanceof Interval interval) {
       return interval.extractField(requireConstantString(arguments.getFirst()));
+    }
+    if (arguments.getLast().type().equals(DataType.INTEGER)
+        && requireConstantString(arguments.getFirst()).matches("(?i)days?")) {
+      // A difference of dates is a number of days here, and an interval in Spark.
+      return arguments.getLast();
     }
     if (!requireConstantString(arguments.getFirst()).matches("(?i)s|sec(ond)?s?")) {
       return createCall(ScalarFunction.EXTRACT, arguments);
@@ -205,14 +210,6 @@ final class FunctionCalls {
             createInteger(60_000_000));
     return new Call(
         ScalarFunction.DIVIDE, List.of(micros, createInteger(1_000_000)), DataType.decimal(8, 6));
-  }
-
-  private static DataType requireStringKeys(DataType type) {
-    if (type.kind() == TypeKind.MAP && !type.keyType().equals(DataType.VARCHAR)) {
-      throw Errors.createInvalid("The keys of a JSON object are strings, not " + type.keyType());
-    }
-    type.children().forEach(child -> requireStringKeys(child.type()));
-    return type;
   }
 
   static long requireConstantLong(Expression expression) {
@@ -230,7 +227,7 @@ final class FunctionCalls {
     throw Errors.createInvalid("Expected a constant string argument");
   }
 
-  private static List<Expression> selectAlternating(List<Expression> arguments, int firstIndex) {
+  static List<Expression> selectAlternating(List<Expression> arguments, int firstIndex) {
     if (arguments.size() % 2 != 0) {
       throw Errors.createInvalid("Expected an even number of arguments, got " + arguments.size());
     }

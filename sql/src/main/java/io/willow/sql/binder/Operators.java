@@ -228,10 +228,10 @@ record Operators(ExpressionBinder binder) {
 
   private Expression bindPatternMatch(SqlCall call) {
     SqlLikeOperator like = (SqlLikeOperator) call.getOperator();
-    ScalarFunction function =
-        call.getKind() == SqlKind.RLIKE
-            ? ScalarFunction.REGEXP_LIKE
-            : like.isCaseSensitive() ? ScalarFunction.LIKE : ScalarFunction.ILIKE;
+    if (call.getKind() == SqlKind.RLIKE) {
+      return negateIf(like.isNegated(), RegexLookarounds.createMatch(bindOperands(call)));
+    }
+    ScalarFunction function = like.isCaseSensitive() ? ScalarFunction.LIKE : ScalarFunction.ILIKE;
     boolean matchesAll = isMarker(call.operand(1), "$all");
     if (!matchesAll && !isMarker(call.operand(1), "$any")) {
       return negateIf(like.isNegated(), createCall(function, bindOperands(call)));

@@ -82,7 +82,7 @@ final class CalciteInput {
     return "`)]0123456789".indexOf(text.charAt(text.length() - 2)) >= 0;
   }
 
-  ParsedQuery parseQuery(TableScope scope) {
+  ParsedQuery parseQuery(Session session) {
     lineTokens.add(tokens.peekToken(0));
     try {
       return new ParsedQuery(
@@ -91,7 +91,7 @@ final class CalciteInput {
           lineTokens,
           constants,
           rowCountQueries,
-          scope);
+          session);
     } catch (SqlParseException failure) {
       if (failure.getCause() instanceof StackOverflowError overflow) {
         throw overflow;

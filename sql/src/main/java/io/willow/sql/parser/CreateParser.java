@@ -42,8 +42,7 @@ final class CreateParser {
     TokenStream queryTokens = readViewQuery();
     String text = session.formatViewPrefix() + queryTokens.getRemainingText();
     // The text is parsed again by each job that reads the view, whose parameters must not apply.
-    ParsedQuery query =
-        new DialectTranslator(queryTokens, Map.of(), session.getTableScope()).parseQuery();
+    ParsedQuery query = new DialectTranslator(queryTokens, Map.of(), session).parseQuery();
     if (query.readsTemporaryView()) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY,
@@ -102,9 +101,7 @@ final class CreateParser {
     ParsedQuery query = null;
     if (columns.isEmpty()) {
       tokens.acceptKeywords("AS");
-      query =
-          new DialectTranslator(tokens, session.getParameters(), session.getTableScope())
-              .parseQuery();
+      query = session.parseQuery(tokens);
     }
     return new Statement.CreateTable(name, ifExists, columns, partitionColumns, query);
   }

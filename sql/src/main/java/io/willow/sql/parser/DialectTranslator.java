@@ -30,14 +30,15 @@ final class DialectTranslator {
 
   private final TokenStream tokens;
   private final ConstantParser constantParser;
-  private final TableScope scope;
+  private final Session session;
   private final CalciteInput output;
   private boolean followsDistributeBy;
+  private boolean isInFromClause;
 
-  DialectTranslator(TokenStream tokens, Map<String, String> parameters, TableScope scope) {
+  DialectTranslator(TokenStream tokens, Map<String, String> parameters, Session session) {
     this.tokens = tokens;
     this.constantParser = new ConstantParser(tokens, parameters);
-    this.scope = scope;
+    this.session = session;
     this.output = new CalciteInput(tokens);
   }
 
@@ -48,7 +49,7 @@ final class DialectTranslator {
     }
     translateSequence("", 0);
     tokens.expectEnd();
-    return output.parseQuery(scope);
+    return output.parseQuery(session);
   }
 
   /** Translates up to the closing parenthesis of a call to {@code function}, or to the end. */
@@ -62,7 +63,7 @@ final class DialectTranslator {
     int termCount = 0;
     boolean lacksFrom = false;
     boolean isQuery = depth == 0 || tokens.peekToken(0).isAnyOf("SELECT", "WITH", "FROM");
-    translateQueryStart(function);
+    translateQueryStart(function, depth);
     while (!tokens.isAtEnd() && !tokens.peekToken(0).isAnyOf(")", ";")) {
       termCount = tokens.peekToken(0).isAnyOf(",", "WHEN") ? 0 : termCount + 1;
       if (termCount > MAX_CHAIN_TERMS) {
@@ -84,6 +85,10 @@ final class DialectTranslator {
           token.isAnyOf("FROM", "WHERE", "HAVING", "LATERAL")
               && !tokens.peekToken(-2).isAnyOf("DISTINCT");
       isQuery |= token.isAnyOf("SELECT");
+      isInFromClause =
+          startsClause
+              ? token.isAnyOf("FROM", "LATERAL")
+              : isInFromClause && !token.isAnyOf("SELECT", "BY");
       lacksFrom = token.isAnyOf("SELECT") || (lacksFrom && !startsClause);
       if (token.isAnyOf("?") || (token.isName() && MARKER.matcher(token.text()).matches())) {
         throw tokens.createError(
@@ -106,7 +111,7 @@ final class DialectTranslator {
   }
 
   /** Rewrites the forms of a query that do not start with SELECT. */
-  private void translateQueryStart(String function) {
+  private void translateQueryStart(String function, int depth) {
     int selectDistance =
         tokens.peekToken(0).isAnyOf("FROM") && !function.matches("EXTRACT|TRIM")
             ? tokens.findAtSameDepth(0, "SELECT")
@@ -130,6 +135,10 @@ final class DialectTranslator {
       if (selectClause.isEmpty()) {
         output.emitText("SELECT *");
       }
+    } else if (isAliasedInlineTableNext()) {
+      tokens.expectKeyword("VALUES");
+      output.emitText("SELECT * FROM");
+      translateInlineTable(depth);
     } else if ((tokens.peekToken(1).isName()
             && !tokens.peekToken(1).isAnyOf("AS", "IS", "IN")
             && tokens.acceptKeywords("TABLE"))
@@ -140,6 +149,31 @@ final class DialectTranslator {
                 .isAnyOf("ORDER", "LIMIT"))) {
       output.emitText("SELECT * FROM");
     }
+  }
+
+  private boolean isAliasedInlineTableNext() {
+    int distance = 0;
+    for (String separator = "VALUES";
+        tokens.peekToken(distance).isAnyOf(separator)
+            && tokens.peekToken(distance + 1).isAnyOf("(");
+        separator = ",") {
+      distance = tokens.findAtSameDepth(distance + 2) + 1;
+    }
+    Token next = tokens.peekToken(distance);
+    return distance > 0
+        && next.isName()
+        && !next.isAnyOf(
+            "UNION",
+            "INTERSECT",
+            "EXCEPT",
+            "MINUS",
+            "ORDER",
+            "LIMIT",
+            "OFFSET",
+            "IS",
+            "IN",
+            "AND",
+            "OR");
   }
 
   /** Calcite accepts a star only as the sole argument of a function. */
@@ -154,7 +188,7 @@ final class DialectTranslator {
     output.emitText(keyword.text());
     TokenStream query = tokens.extractSelectItem(tokens.findAtSameDepth(0, "OFFSET"));
     output.emitRowCount(
-        new DialectTranslator(query, constantParser.parameters(), scope).parseQuery());
+        new DialectTranslator(query, constantParser.parameters(), session).parseQuery());
   }
 
   private void translateParentheses(String function, int depth) {
@@ -162,7 +196,7 @@ final class DialectTranslator {
     Token first = tokens.peekToken(0);
     boolean startsWithUnit =
         switch (function) {
-          case "EXTRACT", "TIMESTAMPADD", "TIMESTAMPDIFF" -> true;
+          case "EXTRACT", "TIMESTAMPADD", "TIMESTAMPDIFF", "TIMEDIFF" -> true;
           case "DATEADD", "DATE_ADD", "DATEDIFF", "DATE_DIFF" -> tokens.countRemainingItems() == 3;
           default -> false;
         };
@@ -176,8 +210,11 @@ final class DialectTranslator {
       output.emitText(",");
     }
     boolean outerFollowsDistributeBy = followsDistributeBy;
+    boolean outerIsInFromClause = isInFromClause;
     followsDistributeBy = false;
+    isInFromClause = false;
     translateSequence(function, depth + 1);
+    isInFromClause = outerIsInFromClause;
     followsDistributeBy = outerFollowsDistributeBy;
     tokens.expectKeyword(")");
     output.emitText(")");
@@ -229,6 +266,8 @@ final class DialectTranslator {
   private boolean translateClause(String function, Token token, int depth) {
     Token previous = tokens.peekToken(-2);
     Token next = tokens.peekToken(0);
+    boolean startsTable =
+        previous.isAnyOf("FROM", "JOIN") || (isInFromClause && previous.isAnyOf(","));
     if (token.isAnyOf("LIMIT", "OFFSET")
         && (next.isAnyOf("CAST", "(")
             || (next.kind() == Kind.NUMBER && tokens.peekToken(1).isAnyOf("+", "-", "*")))) {
@@ -239,7 +278,7 @@ final class DialectTranslator {
         && next.isAnyOf("SETS")
         && !previous.isAnyOf("BY", ",", "(")) {
       output.emitText(", `$sets`, GROUPING");
-    } else if (token.isAnyOf("REGEXP") && !next.isAnyOf("(")) {
+    } else if (token.isAnyOf("REGEXP") && Keywords.isKeyword(tokens)) {
       output.emitText("RLIKE");
     } else if (token.isAnyOf("AS") && function.equals("STRUCT")) {
       output.emitText(", `$as`, " + quoteName(tokens.readName()));
@@ -249,10 +288,8 @@ final class DialectTranslator {
       translateLateralView(depth);
     } else if (next.isAnyOf("(") && ParsedQuery.isGeneratorName(token.text())) {
       translateGenerator(
-          token, previous.isAnyOf("FROM", "JOIN", "LATERAL") || token.isAnyOf("RANGE"), depth);
-    } else if (token.isAnyOf("VALUES")
-        && previous.isAnyOf("FROM", "JOIN")
-        && Keywords.isKeyword(tokens)) {
+          token, startsTable || previous.isAnyOf("LATERAL") || token.isAnyOf("RANGE"), depth);
+    } else if (token.isAnyOf("VALUES") && startsTable && Keywords.isKeyword(tokens)) {
       translateInlineTable(depth);
     } else if (token.isAnyOf("EXCEPT") && previous.isAnyOf("*") && tokens.acceptKeywords("(")) {
       output.emitText(", `$except`");

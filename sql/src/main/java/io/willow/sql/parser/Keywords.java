@@ -103,7 +103,9 @@ final class Keywords {
       case "RECURSIVE" -> previous.isAnyOf("WITH");
       case "LIKE", "ILIKE" ->
           !next.isAnyOf("(") || !previous.isAnyOf("SELECT", "WHERE", "WHEN", "AND", "OR", ",", "(");
-      case "RLIKE" -> !next.isAnyOf("(");
+      // The functions of these names have two arguments.
+      case "RLIKE", "REGEXP" ->
+          !next.isAnyOf("(") || !tokens.peekToken(tokens.findAtSameDepth(1, ",")).isAnyOf(",");
       default -> false;
     };
   }

@@ -43,6 +43,7 @@ public final class ParsedQuery {
   private final List<Expression> constants;
   private final List<ParsedQuery> rowCountQueries;
   private final TableScope scope;
+  private final FunctionSettings settings;
 
   ParsedQuery(
       SqlNode root,
@@ -50,9 +51,10 @@ public final class ParsedQuery {
       List<Token> lineTokens,
       List<Expression> constants,
       List<ParsedQuery> rowCountQueries,
-      TableScope scope) {
+      Session session) {
     this.rowCountQueries = rowCountQueries;
-    this.scope = scope;
+    this.scope = session.getTableScope();
+    this.settings = session.getFunctionSettings();
     this.root = root;
     this.source = source;
     this.lineTokens = lineTokens;
@@ -91,6 +93,10 @@ public final class ParsedQuery {
   /** Returns {@code SELECT expression} for a LIMIT or OFFSET that became a dynamic parameter. */
   public ParsedQuery getRowCountQuery(int parameterIndex) {
     return rowCountQueries.get(parameterIndex);
+  }
+
+  public FunctionSettings getSettings() {
+    return settings;
   }
 
   public TableScope getScope() {

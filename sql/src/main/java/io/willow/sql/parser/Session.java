@@ -17,6 +17,8 @@ final class Session {
   private static final String OVERWRITE_MODE = "spark.sql.sources.partitionOverwriteMode";
   private static final String QUOTED_IDENTIFIERS = "spark.sql.ansi.doubleQuotedIdentifiers";
   private static final String RAW_STRINGS = "spark.sql.parser.escapedStringLiterals";
+  private static final String MAP_KEY_POLICY = "spark.sql.mapKeyDedupPolicy";
+  private static final String IGNORE_NULL_FIELDS = "spark.sql.jsonGenerator.ignoreNullFields";
 
   private final Map<String, String> parameters;
   private final Map<String, String> variables = new HashMap<>();
@@ -53,16 +55,34 @@ final class Session {
           case "spark.sql.session.timeZone" -> "(Etc/)?(UTC|GMT)|Z|[+-]00:00";
           case "spark.sql.ansi.enabled",
               "spark.sql.decimalOperations.allowPrecisionLoss",
+              "spark.sql.chunkBase64String.enabled",
               "spark.sql.groupByOrdinal",
+              "spark.sql.json.enablePartialResults",
               "spark.sql.orderByOrdinal",
               "spark.sql.variable.substitute" ->
               "true";
-          case "spark.sql.caseSensitive", "spark.sql.parser.quotedRegexColumnNames", RAW_STRINGS ->
+          case "spark.sql.ansi.relationPrecedence",
+              "spark.sql.caseSensitive",
+              "spark.sql.function.concatBinaryAsString",
+              "spark.sql.parquet.binaryAsString",
+              "spark.sql.parser.quotedRegexColumnNames",
+              RAW_STRINGS ->
               "false";
+          case "spark.sql.columnNameOfCorruptRecord" -> "_corrupt_record";
           case OVERWRITE_MODE -> "static|dynamic";
           default -> name.startsWith("spark.sql.legacy.") ? "false|corrected|exception" : ".*";
         };
     return value.matches("(?is)" + supportedValues);
+  }
+
+  FunctionSettings getFunctionSettings() {
+    return new FunctionSettings(
+        hasSetting(MAP_KEY_POLICY, "last_win"), !hasSetting(IGNORE_NULL_FIELDS, "false"));
+  }
+
+  /** Parses all remaining tokens. */
+  ParsedQuery parseQuery(TokenStream tokens) {
+    return new DialectTranslator(tokens, parameters, this).parseQuery();
   }
 
   boolean overwritesStatically() {
@@ -75,9 +95,13 @@ final class Session {
 
   /** Returns the statements with which a stored view's text keeps its meaning in later jobs. */
   String formatViewPrefix() {
-    return Stream.of(QUOTED_IDENTIFIERS, RAW_STRINGS)
-        .filter(name -> hasSetting(name, "false"))
-        .map(name -> "SET " + name + "=false; ")
+    return Stream.of(
+            Map.entry(QUOTED_IDENTIFIERS, "false"),
+            Map.entry(RAW_STRINGS, "false"),
+            Map.entry(IGNORE_NULL_FIELDS, "false"),
+            Map.entry(MAP_KEY_POLICY, "last_win"))
+        .filter(setting -> hasSetting(setting.getKey(), setting.getValue()))
+        .map(setting -> "SET " + setting.getKey() + "=" + setting.getValue() + "; ")
         .collect(
             joining("", database.isEmpty() ? "" : "USE " + Token.quoteName(database) + "; ", ""));
   }

@@ -118,10 +118,7 @@ record SessionParser(TokenStream tokens, Session session) {
     }
     if (!tokens.isAtEnd()) {
       tokens.acceptKeywords("AS");
-      defineView(
-          name,
-          new DialectTranslator(tokens, session.getParameters(), session.getTableScope())
-              .parseQuery());
+      defineView(name, session.parseQuery(tokens));
     }
     if (session.getTableScope().temporaryViews().get(name) instanceof ParsedQuery query
         && query.isNondeterministic()) {
@@ -142,10 +139,7 @@ record SessionParser(TokenStream tokens, Session session) {
     CreateParser parser = new CreateParser(tokens, session);
     TokenStream query =
         tokens.peekToken(0).isAnyOf("USING") ? parser.readPathQuery() : parser.readViewQuery();
-    defineView(
-        name,
-        new DialectTranslator(query, session.getParameters(), session.getTableScope())
-            .parseQuery());
+    defineView(name, session.parseQuery(query));
   }
 
   private void defineView(String name, ParsedQuery query) {

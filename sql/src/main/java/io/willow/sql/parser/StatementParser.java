@@ -196,7 +196,6 @@ public final class StatementParser {
   }
 
   private ParsedQuery readQuery() {
-    return new DialectTranslator(tokens, session.getParameters(), session.getTableScope())
-        .parseQuery();
+    return session.parseQuery(tokens);
   }
 }

@@ -30,7 +30,7 @@ public record Token(Kind kind, String text, int offset) {
     return false;
   }
 
-  static String quoteName(String name) {
+  public static String quoteName(String name) {
     return "`" + name.replace("`", "``") + "`";
   }
 

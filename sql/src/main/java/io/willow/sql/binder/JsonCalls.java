@@ -1,0 +1,95 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createCast;
+import static io.willow.sql.logical.Expressions.createString;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.TypeKind;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.FunctionSettings;
+import io.willow.sql.parser.TypeParser;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Binds {@code from_json} and {@code to_json}, whose options become constant arguments. */
+final class JsonCalls {
+  private static final String TIMESTAMP_FORMAT = "timestampFormat";
+  private static final String DATE_FORMAT = "dateFormat";
+  private static final String IGNORE_NULL_FIELDS = "ignoreNullFields";
+
+  /** The options that only state what Willow does anyway. */
+  private static final Pattern DEFAULT_OPTION =
+      Pattern.compile(
+          "(?i)mode=permissive|timeZone=UTC|multiLine=\\w+|allow(SingleQuotes|NonNumericNumbers|UnquotedControlChars)=true");
+
+  private JsonCalls() {}
+
+  static Expression createFromJson(List<Expression> arguments) {
+    Errors.checkArgumentCount("from_json", arguments, 2, 3);
+    Map<String, String> options = readOptions(arguments.subList(2, arguments.size()));
+    return new Call(
+        ScalarFunction.FROM_JSON,
+        Lists.concat(
+            List.of(createCast(arguments.getFirst(), DataType.VARCHAR)), listPatterns(options)),
+        requireStringKeys(
+            TypeParser.parseSchema(FunctionCalls.requireConstantString(arguments.get(1)))));
+  }
+
+  static Expression createToJson(List<Expression> arguments, FunctionSettings settings) {
+    Errors.checkArgumentCount("to_json", arguments, 1, 2);
+    Map<String, String> options = readOptions(arguments.subList(1, arguments.size()));
+    Expression omitsNullFields =
+        createString(
+            options.getOrDefault(
+                IGNORE_NULL_FIELDS, Boolean.toString(settings.omitsNullJsonFields())));
+    return createCall(
+        ScalarFunction.TO_JSON,
+        Lists.concat(
+            Lists.concat(arguments.subList(0, 1), listPatterns(options)),
+            List.of(omitsNullFields)));
+  }
+
+  private static List<Expression> listPatterns(Map<String, String> options) {
+    return Lists.map(
+        List.of(TIMESTAMP_FORMAT, DATE_FORMAT),
+        name -> createString(options.getOrDefault(name, "")));
+  }
+
+  /** {@code arguments} is empty or holds one map. */
+  private static Map<String, String> readOptions(List<Expression> arguments) {
+    Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (Expression argument : arguments) {
+      if (!(argument instanceof Call map && map.function() == ScalarFunction.MAKE_MAP)) {
+        throw Errors.createInvalid("Expected options such as map('dateFormat', 'dd.MM.yyyy')");
+      }
+      List<String> texts = Lists.map(map.arguments(), FunctionCalls::requireConstantString);
+      for (int index = 0; index < texts.size(); index += 2) {
+        options.put(texts.get(index), texts.get(index + 1));
+      }
+    }
+    options.forEach(
+        (name, value) -> {
+          if (Stream.of(TIMESTAMP_FORMAT, DATE_FORMAT, IGNORE_NULL_FIELDS)
+                  .noneMatch(name::equalsIgnoreCase)
+              && !DEFAULT_OPTION.matcher(name + "=" + value).matches()) {
+            throw Errors.createUnsupported("The JSON option " + name + "=" + value);
+          }
+        });
+    return options;
+  }
+
+  private static DataType requireStringKeys(DataType type) {
+    if (type.kind() == TypeKind.MAP && !type.keyType().equals(DataType.VARCHAR)) {
+      throw Errors.createInvalid("The keys of a JSON object are strings, not " + type.keyType());
+    }
+    type.children().forEach(child -> requireStringKeys(child.type()));
+    return type;
+  }
+}

@@ -25,7 +25,8 @@ public record CostModel(
     double tableSpillFraction,
     double diskWaitFactor,
     double smallPageSlowdown) {
-  public static final CostModel DEFAULT = new CostModel(3e6, 100_000, 8, 2, 3, 0.75, 0.6, 1, 0.05);
+  public static final CostModel DEFAULT =
+      new CostModel(11e6, 68_000, 5.2, 4.2, 1.9, 0.72, 0.57, 1.2, 0.17);
 
   /** Returns the part of a task's CPU time that does not depend on the size of its input. */
   double computeFixedNanos(int segmentCount) {

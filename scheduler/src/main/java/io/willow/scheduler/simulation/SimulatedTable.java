@@ -20,11 +20,15 @@ final class SimulatedTable {
             "table", 0, () -> worker.events.scheduleEvent(0, this::serveRevocation));
   }
 
-  /** Returns false if the table does not fit, so that the calling task has to spill its join. */
-  boolean tryLoad() {
+  /**
+   * Returns false if the calling task has to spill its probe rows: the shared copy is refused, and
+   * the task's own {@code spareBytes} do not hold the build rows and a private copy.
+   */
+  boolean tryLoad(long spareBytes) {
     return account.revocableBytes() > 0
         || account.hasPendingRequest()
-        || worker.scheduler.request(account, sizeBytes, sizeBytes) != GrantResult.REFUSED;
+        || worker.scheduler.request(account, sizeBytes, sizeBytes) != GrantResult.REFUSED
+        || 2 * sizeBytes <= spareBytes;
   }
 
   private void serveRevocation() {

@@ -148,7 +148,8 @@ final class SimulatedTask implements TaskDriver {
     long stateBytes =
         (long) (newFraction * (work.isScan() ? demand.outputBytes() : demand.getPeakBytes()));
     for (SimulatedTable table : tables) {
-      if (!table.tryLoad()) {
+      if (!table.tryLoad(
+          Math.max(getGrantedBytes() - usedBytes, work.stage().model.minimumBytes()))) {
         stateBytes += (long) (costs.tableSpillFraction() * work.slice().inputBytes() / PHASE_COUNT);
       }
     }

@@ -2,6 +2,7 @@ package io.willow.columnar;
 
 import static io.willow.memory.NativeMemory.getLong;
 
+import io.willow.memory.Loops;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 
@@ -13,7 +14,10 @@ import io.willow.memory.Scratch;
  * <p>A {@code hashes} array is dense: element {@code i} belongs to the {@code i}-th selected row.
  */
 public final class Hashing {
-  public static final long NULL_HASH = 0x510E527FADE682D1L;
+  /** The integer that hashes like NULL. */
+  static final long NULL_WORD = 0xCCB6C56D8474BAB5L;
+
+  public static final long NULL_HASH = hashLong(NULL_WORD);
 
   // Odd constants with balanced bits: the golden ratio and fractions of square roots of primes.
   private static final long K0 = 0x9E3779B97F4A7C15L;
@@ -75,15 +79,32 @@ public final class Hashing {
     return hash ^ (hash >>> 32);
   }
 
+  /**
+   * Replaces each of {@code count} integers by its hash, in a loop that the compiler vectorizes.
+   */
+  public static void hashLongs(long values, int count) {
+    for (int i = 0, end = Loops.boundCount(count); i < end; i++) {
+      NativeMemory.putLong(values + 8L * i, hashLong(getLong(values + 8L * i)));
+    }
+  }
+
   public static long hashDouble(double value) {
-    // Adding 0.0 turns -0.0 into 0.0, and doubleToLongBits collapses NaNs.
-    return hashLong(Double.doubleToLongBits(value + 0.0));
+    return hashLong(getNormalizedBits(value));
+  }
+
+  /** Adding 0.0 turns -0.0 into 0.0, and doubleToLongBits collapses NaNs. */
+  static long getNormalizedBits(double value) {
+    return Double.doubleToLongBits(value + 0.0);
   }
 
   /** Hashes the 128-bit integer at {@code address}. */
   public static long hashInt128(long address) {
+    return hashLong(foldInt128(address));
+  }
+
+  static long foldInt128(long address) {
     long low = getLong(address);
-    return hashLong(low ^ hashLong(getLong(address + 8) ^ (low >> 63)));
+    return low ^ hashLong(getLong(address + 8) ^ (low >> 63));
   }
 
   /** Hashes the string that the view at {@code view} describes. */

@@ -1,5 +1,6 @@
 package io.willow.columnar;
 
+import io.willow.memory.Loops;
 import io.willow.memory.NativeMemory;
 import java.lang.foreign.Arena;
 
@@ -39,6 +40,13 @@ public final class Selection {
   /** Reads element {@code index} of an array of 32-bit integers. */
   public static int get(long array, int index) {
     return NativeMemory.getInt(array + 4L * index);
+  }
+
+  /** Sets the first {@code count} elements of an array of 32-bit integers to {@code value}. */
+  public static void fill(long array, int count, int value) {
+    for (int index = 0, end = Loops.boundCount(count); index < end; index++) {
+      set(array, index, value);
+    }
   }
 
   /** Writes element {@code index} of an array of 32-bit integers. */

@@ -1,17 +1,17 @@
 <#assign types = {
-  "BOOLEAN": "Hashing.hashLong(NativeMemory.getByte(values + index))",
-  "INT32": "Hashing.hashLong(NativeMemory.getInt(values + 4L * index))",
-  "INT64": "Hashing.hashLong(NativeMemory.getLong(values + 8L * index))",
-  "INT128": "Hashing.hashInt128(values + 16L * index)",
-  "FLOAT": "Hashing.hashDouble(NativeMemory.getFloat(values + 4L * index))",
-  "DOUBLE": "Hashing.hashDouble(NativeMemory.getDouble(values + 8L * index))",
+  "BOOLEAN": "NativeMemory.getByte(values + index)",
+  "INT32": "NativeMemory.getInt(values + 4L * index)",
+  "INT64": "NativeMemory.getLong(values + 8L * index)",
+  "INT128": "Hashing.foldInt128(values + 16L * index)",
+  "FLOAT": "Hashing.getNormalizedBits(NativeMemory.getFloat(values + 4L * index))",
+  "DOUBLE": "Hashing.getNormalizedBits(NativeMemory.getDouble(values + 8L * index))",
   "VIEW": "Hashing.hashView(values + 16L * index)"
 }>
 package io.willow.columnar;
 
 import io.willow.memory.NativeMemory;
 
-/** The type-specific loops behind {@link Hashing}. */
+/** The type-specific loops behind {@link Hashing}. Those for numbers only reduce each to a word. */
 final class HashKernels {
   private HashKernels() {}
 
@@ -27,6 +27,9 @@ final class HashKernels {
         }
       }
 </#list>
+    }
+    if (vector.physicalType() != PhysicalType.VIEW) {
+      Hashing.hashLongs(hashes, count);
     }
   }
 <#list types as type, hash>
@@ -45,7 +48,7 @@ final class HashKernels {
       long hash = Validity.isSet(validity, index) ? ${hash} : Hashing.NULL_HASH;
   <#else>
       long validMask = -Validity.getBit(validity, index);
-      long hash = ((${hash} ^ Hashing.NULL_HASH) & validMask) ^ Hashing.NULL_HASH;
+      long hash = ((${hash} ^ Hashing.NULL_WORD) & validMask) ^ Hashing.NULL_WORD;
   </#if>
       NativeMemory.putLong(hashes + 8L * i, hash);
     }

@@ -15,8 +15,11 @@ import jdk.internal.misc.Unsafe;
 public final class NativeMemory {
   private static final Unsafe UNSAFE = Unsafe.getUnsafe();
 
-  /** Ranges longer than this are compared by the JDK's vectorized mismatch. */
-  private static final int VECTORIZED_COMPARE_BYTES = 256;
+  /** Loops over a string take steps of this size, which makes their trip count predictable. */
+  public static final int STEP_BYTES = 32;
+
+  /** Longer ranges are compared and copied by the JDK's vectorized routines. */
+  private static final int MAX_SHORT_RANGE_BYTES = 256;
 
   /** Slicing avoids {@code reinterpret}, which walks the stack unless C2 has inlined it. */
   @SuppressWarnings("restricted")
@@ -109,6 +112,31 @@ public final class NativeMemory {
     }
   }
 
+  /**
+   * Like {@link #copy}, for ranges that do not overlap and are usually below a few hundred bytes.
+   */
+  public static void copyShortRange(long source, long target, long bytes) {
+    if (bytes <= STEP_BYTES || bytes > MAX_SHORT_RANGE_BYTES) {
+      copy(source, target, bytes);
+      return;
+    }
+    long lastStep = bytes - STEP_BYTES;
+    long offset = 0;
+    do {
+      copyStep(source + offset, target + offset);
+      offset += STEP_BYTES;
+    } while (Loops.continuesShortLoop(offset, lastStep));
+    copyStep(source + lastStep, target + lastStep);
+  }
+
+  /** Copies {@link #STEP_BYTES} bytes between ranges that do not overlap. */
+  public static void copyStep(long source, long target) {
+    putLong(target, getLong(source));
+    putLong(target + 8, getLong(source + 8));
+    putLong(target + 16, getLong(source + 16));
+    putLong(target + 24, getLong(source + 24));
+  }
+
   /** Sets {@code bytes} bytes at {@code address} to {@code value}. */
   public static void fill(long address, long bytes, byte value) {
     UNSAFE.setMemory(address, bytes, value);
@@ -116,33 +144,52 @@ public final class NativeMemory {
 
   /** Returns whether two ranges of {@code bytes} bytes are equal. Reads nothing outside them. */
   public static boolean equals(long left, long right, long bytes) {
-    if (bytes < 8 || bytes > VECTORIZED_COMPARE_BYTES) {
+    if (bytes < 8 || bytes > MAX_SHORT_RANGE_BYTES) {
       return compare(left, right, bytes) == 0;
     }
-    int lastWord = (int) bytes - 8;
-    for (int offset = 0; offset < lastWord; offset += 8) {
-      if (getLong(left + offset) != getLong(right + offset)) {
-        return false;
-      }
+    long lastWord = bytes - 8;
+    long lastStep = bytes - STEP_BYTES;
+    if (lastStep <= 0) {
+      return (xorWords(left, right, 0)
+              | xorWords(left, right, Math.min(8, lastWord))
+              | xorWords(left, right, Math.max(0, lastWord - 8))
+              | xorWords(left, right, lastWord))
+          == 0;
     }
-    return getLong(left + lastWord) == getLong(right + lastWord);
+    long difference = xorSteps(left + lastStep, right + lastStep);
+    long offset = 0;
+    do {
+      difference |= xorSteps(left + offset, right + offset);
+      offset += STEP_BYTES;
+    } while (Loops.continuesShortLoop(offset, lastStep));
+    return difference == 0;
+  }
+
+  private static long xorSteps(long left, long right) {
+    return xorWords(left, right, 0)
+        | xorWords(left, right, 8)
+        | xorWords(left, right, 16)
+        | xorWords(left, right, 24);
+  }
+
+  private static long xorWords(long left, long right, long offset) {
+    return getLong(left + offset) ^ getLong(right + offset);
   }
 
   /** Compares two ranges of {@code bytes} unsigned bytes, like {@code memcmp}. */
   public static int compare(long left, long right, long bytes) {
-    if (bytes > VECTORIZED_COMPARE_BYTES) {
+    if (bytes > MAX_SHORT_RANGE_BYTES) {
       return compareVectorized(left, right, bytes);
     }
-    int length = (int) bytes;
-    int offset = 0;
-    for (; offset <= length - 8; offset += 8) {
+    long offset = 0;
+    for (; Loops.continuesShortLoop(offset + 7, bytes); offset += 8) {
       long leftWord = getLong(left + offset);
       long rightWord = getLong(right + offset);
       if (leftWord != rightWord) {
         return Long.compareUnsigned(Long.reverseBytes(leftWord), Long.reverseBytes(rightWord));
       }
     }
-    for (; offset < length; offset++) {
+    for (; Loops.continuesShortLoop(offset, bytes); offset++) {
       int difference = Byte.compareUnsigned(getByte(left + offset), getByte(right + offset));
       if (difference != 0) {
         return difference;

@@ -30,6 +30,22 @@ class NativeMemoryTest {
   }
 
   @Test
+  void shortRangeCopyWritesExactlyItsRange() {
+    try (Arena arena = Arena.ofConfined()) {
+      byte[] expected = new byte[2 * MAX_LENGTH];
+      long address = arena.allocate(expected.length).address();
+      Random random = new Random(3);
+      for (int length = 0; length < MAX_LENGTH; length++) {
+        random.nextBytes(expected);
+        NativeMemory.copyFromArray(expected, 0, address, expected.length);
+        NativeMemory.copyShortRange(address, address + MAX_LENGTH, length);
+        System.arraycopy(expected, 0, expected, MAX_LENGTH, length);
+        assertThat(NativeMemory.toByteArray(address, expected.length)).isEqualTo(expected);
+      }
+    }
+  }
+
+  @Test
   void comparisonMatchesUnsignedArrayComparison() {
     try (Arena arena = Arena.ofConfined()) {
       long leftAddress = arena.allocate(MAX_LENGTH).address();

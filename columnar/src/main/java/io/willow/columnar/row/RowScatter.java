@@ -22,7 +22,7 @@ public final class RowScatter {
 
   /** Writes each row's size to the int32 array {@code sizes}. */
   public static void computeRowSizes(RowLayout layout, Batch batch, long sizes, Scratch scratch) {
-    fillSizes(sizes, batch.rowCount(), layout.getFixedBytes());
+    Selection.fill(sizes, batch.rowCount(), layout.getFixedBytes());
     for (int column = 0; column < layout.getColumnCount(); column++) {
       if (layout.getPhysicalType(column) == PhysicalType.VIEW) {
         long mark = scratch.mark();
@@ -98,12 +98,6 @@ public final class RowScatter {
     }
   }
 
-  private static void fillSizes(long sizes, int count, int size) {
-    for (int index = 0; index < count; index++) {
-      Selection.set(sizes, index, size);
-    }
-  }
-
   private static long sumSizes(long sizes, int count) {
     long sum = 0;
     for (int index = 0; index < count; index++) {
@@ -169,7 +163,7 @@ public final class RowScatter {
       if (Validity.isValid(validity, valueIndex)) {
         long view = views + (long) StringView.BYTES * valueIndex;
         int length = StringView.length(view);
-        NativeMemory.copy(StringView.dataAddress(view), row + boundary, length);
+        NativeMemory.copyShortRange(StringView.dataAddress(view), row + boundary, length);
         boundary += length;
       }
       NativeMemory.putInt(row + offset + Integer.BYTES, boundary);

@@ -1,6 +1,7 @@
 package io.willow.columnar.sort;
 
 import io.willow.columnar.row.LongArrays;
+import io.willow.memory.Loops;
 
 /**
  * The observed values of one normalized word, and an order-preserving code for them: the distance
@@ -24,7 +25,7 @@ final class WordStatistics {
     long newMaximum = maximum;
     long newUnion = union;
     long newIntersection = intersection;
-    for (int index = 0; index < count; index++) {
+    for (int index = 0, end = Loops.boundCount(count); index < end; index++) {
       long word = LongArrays.get(words, index);
       newMinimum = Math.min(newMinimum, word);
       newMaximum = Math.max(newMaximum, word);

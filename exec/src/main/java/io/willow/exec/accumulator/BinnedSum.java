@@ -60,11 +60,23 @@ final class BinnedSum {
     if (!(Math.abs(scaled) < BIN_RANGE)) {
       scaled = raiseAndScale(state, binCount, value);
     }
-    for (int index = 0; index < binCount && (index < 2 || scaled != 0); index++) {
-      long digit = (long) scaled;
-      addToBin(state + (long) BIN_BYTES * index, digit >> 63, digit);
-      scaled = (scaled - (double) digit) * BIN_RANGE;
+    scaled = addDigit(state + BIN_BYTES, addDigit(state, scaled));
+    if (binCount > 2) {
+      addLowerDigits(state, binCount, scaled);
     }
+  }
+
+  private static void addLowerDigits(long state, int binCount, double scaled) {
+    for (int index = 2; index < binCount && scaled != 0; index++) {
+      scaled = addDigit(state + (long) BIN_BYTES * index, scaled);
+    }
+  }
+
+  /** Adds the integer part of {@code scaled}, and returns the fraction in units of the next bin. */
+  private static double addDigit(long bin, double scaled) {
+    long digit = (long) scaled;
+    addToBin(bin, digit >> 63, digit);
+    return (scaled - (double) digit) * BIN_RANGE;
   }
 
   /** Handles the first value, a value above the top bin, and infinities. */

@@ -14,6 +14,7 @@ import io.willow.columnar.Validity;
 import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
+import io.willow.columnar.row.LongArrays;
 import io.willow.memory.Scratch;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * intermediate form. The state is {@code low}, then {@code 2 * wraps + 1}, or 0 while it is empty.
  */
 final class IntegerSumAccumulator implements SumAccumulator {
+
   private final int inputScale;
   private final DataType resultType;
   private final Scratch scratch;
@@ -75,6 +77,10 @@ final class IntegerSumAccumulator implements SumAccumulator {
   static void addWraps(Batch intermediates, States tags, Scratch scratch) {
     long wrapCounts = Arguments.toArray(intermediates, 1, scratch);
     int count = intermediates.rowCount();
+    LongArrays.Bounds bounds = LongArrays.findBounds(wrapCounts, count);
+    if (bounds.minimum() == 0 && bounds.maximum() == 0) {
+      return;
+    }
     for (int i = 0; i < count; i++) {
       long wraps = getLong(wrapCounts + 8L * i);
       if (wraps != 0) {

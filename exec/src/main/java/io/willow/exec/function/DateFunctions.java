@@ -26,9 +26,6 @@ final class DateFunctions {
 
   static @Nullable RowFunction create(BoundCall bound) {
     return switch (bound.function()) {
-      case TIMESTAMP_ADD ->
-          withParsed(
-              0, DateUnit::parse, (call, unit) -> unit.add(call.getLong(2), call.getLong(1)));
       case TIMESTAMP_DIFF ->
           withParsed(
               0,
@@ -74,7 +71,7 @@ final class DateFunctions {
   }
 
   /** Returns a function with an integer result and a string argument to parse. */
-  private static <T> RowFunction withParsed(
+  static <T> RowFunction withParsed(
       int index, Function<String, T> parser, ToLongBiFunction<Invocation, T> body) {
     ParsedArgument<T> argument = new ParsedArgument<>(index, parser);
     return call -> call.setInteger(body.applyAsLong(call, argument.get(call)));

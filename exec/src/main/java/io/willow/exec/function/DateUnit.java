@@ -44,6 +44,16 @@ enum DateUnit {
     };
   }
 
+  /** Returns the length of the unit that has exactly {@code name}, or 0 if it has no fixed one. */
+  static long findFixedMicros(String name) {
+    for (DateUnit unit : values()) {
+      if (unit.name().equalsIgnoreCase(name)) {
+        return unit.micros;
+      }
+    }
+    return 0;
+  }
+
   long add(long timestamp, long count) {
     if (months == 0) {
       return Math.addExact(timestamp, Math.multiplyExact(count, micros));

@@ -1,5 +1,6 @@
 package io.willow.exec.function;
 
+import io.willow.columnar.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,11 @@ public final class Functions {
               : new PrimitiveArithmetic(call.function());
       case YEAR, QUARTER, MONTH, DAY, WEEKDAY, DAY_OF_WEEK, HOUR, MINUTE, SECOND ->
           UnaryKernel.valueOf(call.function().name());
+      case LENGTH, OCTET_LENGTH ->
+          call.argumentType(0).equals(DataType.BINARY)
+              ? UnaryKernel.BYTE_COUNT
+              : UnaryKernel.CHARACTER_COUNT;
+      case TIMESTAMP_ADD -> new TimestampAddition();
       case GREATEST -> RowFunction.nullAware(row -> chooseExtreme(row, 1));
       case LEAST -> RowFunction.nullAware(row -> chooseExtreme(row, -1));
       case IS_NOT_DISTINCT_FROM -> RowFunction.nullAware(row -> row.setBoolean(!isDistinct(row)));

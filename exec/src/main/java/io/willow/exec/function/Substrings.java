@@ -11,10 +11,6 @@ final class Substrings {
   static @Nullable RowFunction create(BoundCall bound) {
     boolean isBinary = bound.argumentTypes().contains(DataType.BINARY);
     return switch (bound.function()) {
-      case LENGTH, OCTET_LENGTH ->
-          isBinary
-              ? call -> call.setInteger(call.length(0))
-              : call -> call.setInteger(Utf8.countCharacters(call.data(0), call.length(0)));
       case SUBSTRING ->
           call ->
               sliceCharacters(call, call.getInt(1), call.getInt(2, Integer.MAX_VALUE), isBinary);

@@ -1,6 +1,7 @@
 package io.willow.exec.function;
 
 import io.willow.columnar.ByteWriter;
+import io.willow.memory.Loops;
 import io.willow.memory.NativeMemory;
 
 /**
@@ -25,10 +26,16 @@ final class Utf8 {
         bits |= NativeMemory.getByte(data + offset);
       }
     } else {
-      bits = NativeMemory.getLong(data + length - 8);
-      for (long address = data; address < data + length - 8; address += 8) {
-        bits |= NativeMemory.getLong(address);
-      }
+      long lastWord = data + length - 8;
+      long address = data;
+      do {
+        bits |=
+            NativeMemory.getLong(Math.min(address, lastWord))
+                | NativeMemory.getLong(Math.min(address + 8, lastWord))
+                | NativeMemory.getLong(Math.min(address + 16, lastWord))
+                | NativeMemory.getLong(Math.min(address + 24, lastWord));
+        address += NativeMemory.STEP_BYTES;
+      } while (Loops.continuesShortLoop(address, data + length));
     }
     return (bits & HIGH_BITS) == 0;
   }

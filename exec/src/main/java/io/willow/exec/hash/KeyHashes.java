@@ -7,6 +7,7 @@ import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
+import io.willow.memory.Loops;
 import io.willow.memory.Scratch;
 import io.willow.plan.HashMinimums;
 import java.util.Arrays;
@@ -69,7 +70,7 @@ public record KeyHashes(long values, boolean isExact) {
 
   /** A bijection, in a loop that the compiler vectorizes. */
   private static void mixBits(long hashes, int count) {
-    for (int i = 0; i < count; i++) {
+    for (int i = 0, end = Loops.boundCount(count); i < end; i++) {
       int hash = Selection.get(hashes, i);
       hash = (hash ^ (hash >>> 16)) * 0x9E3779B1;
       hash = (hash ^ (hash >>> 15)) * 0xBB67AE85;

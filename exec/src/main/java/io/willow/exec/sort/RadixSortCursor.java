@@ -8,6 +8,7 @@ import io.willow.columnar.sort.BlockSorter;
 import io.willow.columnar.sort.KeyPosition;
 import io.willow.columnar.sort.KeyPrefixEncoder;
 import io.willow.columnar.sort.RowOrder;
+import io.willow.memory.Loops;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
@@ -243,7 +244,7 @@ final class RadixSortCursor {
   }
 
   private static void addToEach(long values, int count, long addend) {
-    for (int index = 0; index < count; index++) {
+    for (int index = 0, end = Loops.boundCount(count); index < end; index++) {
       LongArrays.set(values, index, LongArrays.get(values, index) + addend);
     }
   }
@@ -283,15 +284,9 @@ final class RadixSortCursor {
   }
 
   private void updateExtremes(long entries, int count) {
-    long minimum = minimumEntry;
-    long maximum = maximumEntry;
-    for (int index = 0; index < count; index++) {
-      long entry = LongArrays.get(entries, index);
-      minimum = Math.min(minimum, entry);
-      maximum = Math.max(maximum, entry);
-    }
-    minimumEntry = minimum;
-    maximumEntry = maximum;
+    LongArrays.Bounds bounds = LongArrays.findBounds(entries, count);
+    minimumEntry = Math.min(minimumEntry, bounds.minimum());
+    maximumEntry = Math.max(maximumEntry, bounds.maximum());
   }
 
   /** Counts digit {@code d} in {@code counts[d + 1]}. */

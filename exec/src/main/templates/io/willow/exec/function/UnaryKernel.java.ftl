@@ -1,4 +1,4 @@
-<#assign widths = {"Int": 4, "Long": 8, "Float": 4, "Double": 8}>
+<#assign widths = {"Int": 4, "Long": 8, "Float": 4, "Double": 8, "View": 16}>
 <#assign kernels = [
   ["INT_TO_LONG", "Int", "Long", "value"],
   ["INT_TO_DOUBLE", "Int", "Double", "value"],
@@ -13,12 +13,15 @@
   ["DAY_OF_WEEK", "Int", "Int", "(Dates.getWeekday(value) + 1) % 7 + 1"],
   ["HOUR", "Long", "Int", "Dates.getSecondOfDay(value) / 3600"],
   ["MINUTE", "Long", "Int", "Dates.getSecondOfDay(value) / 60 % 60"],
-  ["SECOND", "Long", "Int", "Dates.getSecondOfDay(value) % 60"]
+  ["SECOND", "Long", "Int", "Dates.getSecondOfDay(value) % 60"],
+  ["CHARACTER_COUNT", "View", "Int", "Utf8.countCharacters(StringView.dataAddress(address), StringView.length(address))"],
+  ["BYTE_COUNT", "View", "Int", "StringView.length(address)"]
 ]>
 package io.willow.exec.function;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.Selection;
+import io.willow.columnar.StringView;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.memory.NativeMemory;
@@ -31,7 +34,10 @@ enum UnaryKernel implements Kernel {
     @Override
     void map(long values, long indexes, long rows, int count, long results) {
       for (int i = 0; i < count; i++) {
-        ${kernel[1]?lower_case} value = NativeMemory.get${kernel[1]}(values + ${widths[kernel[1]]}L * Selection.get(indexes, i));
+        long address = values + ${widths[kernel[1]]}L * Selection.get(indexes, i);
+  <#if kernel[1] != "View">
+        ${kernel[1]?lower_case} value = NativeMemory.get${kernel[1]}(address);
+  </#if>
         NativeMemory.put${kernel[2]}(results + ${widths[kernel[2]]}L * Selection.get(rows, i), ${kernel[3]});
       }
     }

@@ -173,7 +173,7 @@ final class BlockDecoder {
     long suffix = prefix + prefixLength;
     for (int i = 0; i < count; i++) {
       int suffixLength = StringView.length(views + 16L * i) - prefixLength;
-      BufferedRowLayout.copy32Bytes(prefix, target);
+      NativeMemory.copyStep(prefix, target);
       BufferedRowLayout.copyString(suffix, target + prefixLength, suffixLength);
       suffix += suffixLength;
       target += prefixLength + suffixLength;

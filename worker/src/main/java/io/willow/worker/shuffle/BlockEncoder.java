@@ -27,8 +27,6 @@ final class BlockEncoder {
   private int rowCount;
   private long rowBytes;
   private boolean hasCodes;
-  private long minValue;
-  private long maxValue;
 
   BlockEncoder(
       BufferedRowLayout layout,
@@ -158,29 +156,22 @@ final class BlockEncoder {
   }
 
   private long encodeIntegers(int offset, int width, long validity, long target) {
-    gatherValues(offset, width);
-    if (validity == 0) {
-      return PackedIntegers.encode(values, rowCount, minValue, maxValue, target);
+    gatherValues(rows, rowCount, offset, width, values);
+    if (validity != 0) {
+      replaceNulls(validity);
     }
-    replaceNulls(validity);
     return PackedIntegers.encode(values, rowCount, target);
   }
 
   /** Loads the {@code width} bytes at {@code offset} of each row, sign-extended. */
-  private void gatherValues(int offset, int width) {
+  private static void gatherValues(long rows, int count, int offset, int width, long values) {
     // The load ends with the value and starts within the row, whose header has 8 bytes.
     int loadOffset = offset + width - 8;
     int shift = Long.SIZE - 8 * width;
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
-    for (int i = 0; i < rowCount; i++) {
-      long value = NativeMemory.getLong(LongArrays.get(rows, i) + loadOffset) >> shift;
-      LongArrays.set(values, i, value);
-      min = Math.min(min, value);
-      max = Math.max(max, value);
+    for (int i = 0; i < count; i++) {
+      LongArrays.set(
+          values, i, NativeMemory.getLong(LongArrays.get(rows, i) + loadOffset) >> shift);
     }
-    minValue = min;
-    maxValue = max;
   }
 
   /** Overwrites the undefined values of NULLs, so that they do not widen the encoding. */

@@ -2,6 +2,7 @@ package io.willow.worker.shuffle;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
+import io.willow.memory.Loops;
 import io.willow.memory.NativeMemory;
 import java.util.List;
 
@@ -20,7 +21,7 @@ final class BufferedRowLayout {
   static final int STRING_LENGTH_OFFSET = 8;
 
   /** {@link #copyString} writes fewer than this many bytes past the end of the string. */
-  static final int COPY_SLACK_BYTES = 32;
+  static final int COPY_SLACK_BYTES = NativeMemory.STEP_BYTES;
 
   private static final int STRING_BYTES = 12;
   private static final int MAX_INLINE_COPY_BYTES = 256;
@@ -62,13 +63,6 @@ final class BufferedRowLayout {
     return rowBytes;
   }
 
-  static void copy32Bytes(long source, long target) {
-    NativeMemory.putLong(target, NativeMemory.getLong(source));
-    NativeMemory.putLong(target + 8, NativeMemory.getLong(source + 8));
-    NativeMemory.putLong(target + 16, NativeMemory.getLong(source + 16));
-    NativeMemory.putLong(target + 24, NativeMemory.getLong(source + 24));
-  }
-
   /** Copies in 32-byte steps, which avoids the call and the length dispatch of an exact copy. */
   static void copyString(long source, long target, int length) {
     if (length > MAX_INLINE_COPY_BYTES) {
@@ -77,11 +71,9 @@ final class BufferedRowLayout {
     }
     long end = source + length;
     do {
-      copy32Bytes(source, target);
-      source += 32;
-      target += 32;
-      // The unsigned comparison keeps the JIT compiler from unrolling a loop of about two
-      // iterations.
-    } while (Long.compareUnsigned(source, end) < 0);
+      NativeMemory.copyStep(source, target);
+      source += NativeMemory.STEP_BYTES;
+      target += NativeMemory.STEP_BYTES;
+    } while (Loops.continuesShortLoop(source, end));
   }
 }

@@ -17,13 +17,14 @@ public record HashPartitioner(int[] keyColumns, int partitionCount, Scratch scra
     long mark = scratch.mark();
     long hashes = scratch.allocate(8L * batch.rowCount());
     Hashing.hashColumns(batch, keyColumns, hashes, scratch);
+    Hashing.hashLongs(hashes, batch.rowCount());
     reduceHashes(hashes, batch.rowCount(), partitions);
     scratch.release(mark);
   }
 
   private void reduceHashes(long hashes, int count, long partitions) {
     for (int i = 0; i < count; i++) {
-      long fraction = Hashing.hashLong(NativeMemory.getLong(hashes + 8L * i)) >>> 32;
+      long fraction = NativeMemory.getLong(hashes + 8L * i) >>> 32;
       Selection.set(partitions, i, (int) ((fraction * partitionCount) >>> 32));
     }
   }

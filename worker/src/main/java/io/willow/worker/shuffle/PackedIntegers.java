@@ -1,5 +1,8 @@
 package io.willow.worker.shuffle;
 
+import io.willow.columnar.Selection;
+import io.willow.columnar.row.LongArrays;
+import io.willow.memory.Loops;
 import io.willow.memory.NativeMemory;
 
 /**
@@ -25,19 +28,9 @@ final class PackedIntegers {
 
   /** Encodes {@code values[0, count)} at {@code target}, and returns the end address. */
   static long encode(long values, int count, long target) {
-    long min = Long.MAX_VALUE;
-    long max = Long.MIN_VALUE;
-    for (int i = 0; i < count; i++) {
-      long value = NativeMemory.getLong(values + 8L * i);
-      min = Math.min(min, value);
-      max = Math.max(max, value);
-    }
-    return encode(values, count, min, max, target);
-  }
-
-  /** Encodes values whose minimum and maximum the caller has computed. */
-  static long encode(long values, int count, long min, long max, long target) {
-    long range = max - min;
+    LongArrays.Bounds bounds = LongArrays.findBounds(values, count);
+    long min = bounds.minimum();
+    long range = bounds.maximum() - min;
     boolean isScaled = range > 0 && range % SCALE == 0 && areMultiplesOfScale(values, count, min);
     int width = Long.SIZE - Long.numberOfLeadingZeros(isScaled ? range / SCALE : range);
     boolean isRaw = width > MAX_UNALIGNED_WIDTH;
@@ -49,9 +42,25 @@ final class PackedIntegers {
       return packed + 8L * count;
     }
     if (width > 0) {
-      packBits(values, count, min, isScaled ? 3 : 0, isScaled ? INVERSE_OF_125 : 1, width, packed);
+      int shift = isScaled ? 3 : 0;
+      long factor = isScaled ? INVERSE_OF_125 : 1;
+      int pairedCount = getPairedCount(width, count);
+      packPairs(values, pairedCount, min, shift, factor, width, packed);
+      packBits(
+          LongArrays.slice(values, pairedCount),
+          count - pairedCount,
+          min,
+          shift,
+          factor,
+          width,
+          packed + getPackedBytes(width, pairedCount));
     }
     return packed + getPackedBytes(width, count);
+  }
+
+  /** Returns how many leading values are processed two per access. They end at a byte boundary. */
+  private static int getPairedCount(int width, int count) {
+    return 2 * width <= MAX_UNALIGNED_WIDTH ? count & -Byte.SIZE : 0;
   }
 
   private static long getPackedBytes(int width, int count) {
@@ -61,10 +70,26 @@ final class PackedIntegers {
   /** The multiplication and rotation are a bijection that maps each multiple to its quotient. */
   private static boolean areMultiplesOfScale(long values, int count, long min) {
     long quotientBits = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = 0, end = Loops.boundCount(count); i < end; i++) {
       quotientBits |= (NativeMemory.getLong(values + 8L * i) - min) * INVERSE_OF_125;
     }
     return Long.rotateRight(quotientBits, 3) >>> 54 == 0;
+  }
+
+  private static void packPairs(
+      long values, int count, long min, int shift, long factor, int width, long target) {
+    long minPair = min + (min << width);
+    long word = 0;
+    int bitCount = 0;
+    for (int i = 0, end = Loops.boundCount(count); i < end; i += 2) {
+      long pair = LongArrays.get(values, i) + (LongArrays.get(values, i + 1) << width) - minPair;
+      word |= ((pair * factor) >>> shift) << bitCount;
+      NativeMemory.putLong(target, word);
+      bitCount += 2 * width;
+      target += bitCount >>> 3;
+      word >>>= bitCount & ~7;
+      bitCount &= 7;
+    }
   }
 
   private static void packBits(
@@ -91,10 +116,19 @@ final class PackedIntegers {
     long scale = (NativeMemory.getByte(source) & IS_SCALED) == 0 ? 1 : SCALE;
     long min = NativeMemory.getLong(source + 1);
     long packed = source + HEADER_BYTES;
+    int pairedCount = stride == 1 ? 0 : getPairedCount(width, count);
+    long rest = packed + getPackedBytes(width, pairedCount);
+    long restTarget = target + (long) stride * pairedCount;
     switch (stride) {
       case 1 -> unpackBytes(packed, width, min, count, target);
-      case 4 -> unpackInts(packed, width, min, scale, count, target);
-      default -> unpackLongs(packed, width, min, scale, count, target, stride);
+      case 4 -> {
+        unpackIntPairs(packed, width, min, scale, pairedCount, target);
+        unpackInts(rest, width, min, scale, count - pairedCount, restTarget);
+      }
+      default -> {
+        unpackLongPairs(packed, width, min, scale, pairedCount, target, stride);
+        unpackLongs(rest, width, min, scale, count - pairedCount, restTarget, stride);
+      }
     }
     return packed + getPackedBytes(width, count);
   }
@@ -112,6 +146,28 @@ final class PackedIntegers {
     long bitOffset = 0;
     for (int i = 0; i < count; i++, bitOffset += width) {
       NativeMemory.putByte(target + i, (byte) (min + (loadBits(packed, bitOffset) & mask)));
+    }
+  }
+
+  private static void unpackIntPairs(
+      long packed, int width, long min, long scale, int count, long target) {
+    long mask = getMask(width);
+    long bitOffset = 0;
+    for (int i = 0, end = Loops.boundCount(count); i < end; i += 2, bitOffset += 2L * width) {
+      long pair = loadBits(packed, bitOffset);
+      Selection.set(target, i, (int) (min + scale * (pair & mask)));
+      Selection.set(target, i + 1, (int) (min + scale * ((pair >>> width) & mask)));
+    }
+  }
+
+  private static void unpackLongPairs(
+      long packed, int width, long min, long scale, int count, long target, int stride) {
+    long mask = getMask(width);
+    long bitOffset = 0;
+    for (int i = 0; i < count; i += 2, bitOffset += 2L * width, target += 2L * stride) {
+      long pair = loadBits(packed, bitOffset);
+      NativeMemory.putLong(target, min + scale * (pair & mask));
+      NativeMemory.putLong(target + stride, min + scale * ((pair >>> width) & mask));
     }
   }
 

@@ -31,7 +31,7 @@ final class RowAppender {
   long computeRowSizes(Batch batch) {
     int count = batch.rowCount();
     long sizes = scratch.allocate(4L * count);
-    fillSizes(sizes, count);
+    Selection.fill(sizes, count, rowBytes);
     long mark = scratch.mark();
     for (int column = 0; column < layout.columnCount(); column++) {
       if (layout.type(column) == PhysicalType.VIEW) {
@@ -46,12 +46,6 @@ final class RowAppender {
       }
     }
     return sizes;
-  }
-
-  private void fillSizes(long sizes, int count) {
-    for (int i = 0; i < count; i++) {
-      Selection.set(sizes, i, rowBytes);
-    }
   }
 
   private static void addLengths(long views, long validity, long indexes, int count, long sizes) {

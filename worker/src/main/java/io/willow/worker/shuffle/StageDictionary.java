@@ -106,14 +106,30 @@ final class StageDictionary {
    * Returns the code of the string that {@code view} describes, or {@link #NO_CODE} if it has no
    * room.
    */
-  synchronized int findOrAdd(long view) {
+  int findOrAdd(long view) {
+    // Entries never change, and those below usedBytes are complete, so a hit needs no lock.
+    int publishedBytes = usedBytes;
+    int code = publishedBytes == ALIGNMENT ? NO_CODE : findPublishedCode(view, publishedBytes);
+    return code == NO_CODE ? findOrAddUnderLock(view) : code;
+  }
+
+  private int findPublishedCode(long view, int publishedBytes) {
+    int code = readCode(findSlot(address(), view, publishedBytes));
+    return code * ALIGNMENT < publishedBytes ? code : NO_CODE;
+  }
+
+  private static int readCode(long slot) {
+    return NativeMemory.getShort(slot) & 0xFFFF;
+  }
+
+  private synchronized int findOrAddUnderLock(long view) {
     int length = StringView.length(view);
     if (length > MAX_STRING_BYTES || !tryEnsurePage()) {
       return NO_CODE;
     }
     long entries = address();
-    long slot = findSlot(entries, view);
-    int code = NativeMemory.getShort(slot) & 0xFFFF;
+    long slot = findSlot(entries, view, usedBytes);
+    int code = readCode(slot);
     int end = usedBytes + (length + ALIGNMENT) / ALIGNMENT * ALIGNMENT;
     if (code == NO_CODE
         && end <= Math.min(MAX_ENTRY_BYTES, budgetBytes.get())
@@ -128,13 +144,15 @@ final class StageDictionary {
     return code;
   }
 
-  private static long findSlot(long entries, long view) {
+  /** Returns the first slot that is empty, has the string, or was filled after the given size. */
+  private static long findSlot(long entries, long view, int publishedBytes) {
     int length = StringView.length(view);
     for (long index = Hashing.hashView(view); ; index++) {
       long slot = entries + MAX_ENTRY_BYTES + Short.BYTES * (index & (SLOT_COUNT - 1));
-      int code = NativeMemory.getShort(slot) & 0xFFFF;
+      int code = readCode(slot);
       long string = getStringAddress(entries, code);
       if (code == NO_CODE
+          || code * ALIGNMENT >= publishedBytes
           || (getStringLength(string) == length
               && NativeMemory.equals(string, StringView.dataAddress(view), length))) {
         return slot;

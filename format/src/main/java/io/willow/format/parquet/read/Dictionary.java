@@ -7,6 +7,7 @@ import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.format.MalformedDataException;
 import io.willow.format.buffer.Buffer;
+import io.willow.memory.Loops;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import java.util.function.IntToLongFunction;
@@ -69,7 +70,7 @@ final class Dictionary {
   static void checkIndices(long indices, int count, int size) {
     int maxIndex = size - 1;
     int signs = 0;
-    for (int position = 0; position < count; position++) {
+    for (int position = 0, end = Loops.boundCount(count); position < end; position++) {
       int index = NativeMemory.getInt(indices + 4L * position);
       signs |= index | (maxIndex - index);
     }

@@ -3,6 +3,7 @@ package io.willow.format.parquet.write;
 import io.willow.columnar.CopyKernels;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Selection;
+import io.willow.columnar.row.LongArrays;
 import io.willow.format.buffer.Buffer;
 import io.willow.memory.NativeMemory;
 import java.nio.ByteBuffer;
@@ -94,15 +95,9 @@ final class FixedWidthEncoder implements ValueEncoder {
   }
 
   private void updateIntegerBounds(long values, int count) {
-    long newMin = min;
-    long newMax = max;
-    for (int index = 0; index < count; index++) {
-      long value = NativeMemory.getLong(values + 8L * index);
-      newMin = Math.min(newMin, value);
-      newMax = Math.max(newMax, value);
-    }
-    min = newMin;
-    max = newMax;
+    LongArrays.Bounds bounds = LongArrays.findBounds(values, count);
+    min = Math.min(min, bounds.minimum());
+    max = Math.max(max, bounds.maximum());
   }
 
   private void updateFloatingPointBounds(long values, int count) {

@@ -28,7 +28,7 @@ final class PlainStringEncoder implements ValueEncoder {
   static long encodeString(long view, long target) {
     int length = StringView.length(view);
     NativeMemory.putInt(target, length);
-    NativeMemory.copy(StringView.dataAddress(view), target + Integer.BYTES, length);
+    NativeMemory.copyShortRange(StringView.dataAddress(view), target + Integer.BYTES, length);
     return (long) Integer.BYTES + length;
   }
 

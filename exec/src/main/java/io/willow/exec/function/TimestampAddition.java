@@ -1,0 +1,43 @@
+package io.willow.exec.function;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.StringView;
+import io.willow.columnar.Values;
+import io.willow.columnar.Vector;
+import io.willow.memory.Scratch;
+import io.willow.plan.ScalarFunction;
+
+/**
+ * Adds a count of a unit to a timestamp. A constant duration takes the loop of integer addition.
+ */
+final class TimestampAddition implements Kernel {
+  private final Kernel integerAddition = new PrimitiveArithmetic(ScalarFunction.ADD);
+  private final Kernel calendarAddition =
+      DateFunctions.withParsed(
+          0, DateUnit::parse, (call, unit) -> unit.add(call.getLong(2), call.getLong(1)));
+
+  @Override
+  public void apply(Batch arguments, Vector result, Scratch scratch) {
+    long micros =
+        arguments.rowCount() == 0
+            ? 0
+            : findConstantMicros(arguments.column(0), arguments.column(1));
+    if (micros == 0) {
+      calendarAddition.apply(arguments, result, scratch);
+    } else {
+      Vector[] operands = {arguments.column(2), Values.constant(DataType.BIGINT, micros, scratch)};
+      integerAddition.apply(arguments.withColumns(operands), result, scratch);
+    }
+  }
+
+  /** Returns 0 if the duration varies or overflows. */
+  private static long findConstantMicros(Vector unit, Vector count) {
+    if (!unit.isConstant() || !count.isConstant()) {
+      return 0;
+    }
+    long unitMicros = DateUnit.findFixedMicros(StringView.toString(unit.valueAddress(0)));
+    long micros = unitMicros * count.getLong(0);
+    return Math.multiplyHigh(unitMicros, count.getLong(0)) == micros >> 63 ? micros : 0;
+  }
+}

@@ -29,6 +29,7 @@ public record FileOptions(Map<String, String> values) {
             Map.entry("format", "parquet|csv|json"),
             Map.entry("encoding", "\\p{Alnum}[\\w.-]*"),
             Map.entry("delimiter", "tab|[^\"\\r\\n]"),
+            Map.entry("quoting", "doubled|backslash|none"),
             Map.entry("header", "true|false"),
             Map.entry("skip-lines", "\\d{1,6}"),
             Map.entry("null", ".*"),

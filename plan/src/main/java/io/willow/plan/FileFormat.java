@@ -23,13 +23,15 @@ public sealed interface FileFormat {
   record Csv(
       TextEncoding encoding,
       char delimiter,
+      Quoting quoting,
       int skippedLines,
       boolean hasHeader,
       String nullText,
       Notation notation)
       implements Text {
-    public Csv with(TextEncoding newEncoding, Notation newNotation) {
-      return new Csv(newEncoding, delimiter, skippedLines, hasHeader, nullText, newNotation);
+    public Csv with(TextEncoding newEncoding, Quoting newQuoting, Notation newNotation) {
+      return new Csv(
+          newEncoding, delimiter, newQuoting, skippedLines, hasHeader, nullText, newNotation);
     }
   }
 
@@ -51,6 +53,18 @@ public sealed interface FileFormat {
     public TextEncoding withoutSplitting() {
       return new TextEncoding(isGzipped, charset, false);
     }
+  }
+
+  /** How a CSV field holds a double quote. */
+  enum Quoting {
+    /** Twice, inside quotes, as in RFC 4180. */
+    DOUBLED,
+    /** Like DOUBLED, but neither declared nor proven, so NONE may be meant. */
+    ASSUMED_DOUBLED,
+    /** After a backslash, inside quotes, as Spark writes it. */
+    BACKSLASH,
+    /** As an ordinary character, as in the tab-separated output of databases. */
+    NONE
   }
 
   /** The regional spelling of numbers ({@code 1.234,5}) and dates ({@code 31/01/2026}). */

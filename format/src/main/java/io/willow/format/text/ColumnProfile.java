@@ -22,6 +22,10 @@ final class ColumnProfile {
   /** Codes such as C536379 show that their column is text, even if most values are digits. */
   private static final Pattern MIXED_CODE = Pattern.compile("(?=.*\\d)[\\w/-]{0,63}\\w");
 
+  /** With points as thousands separators, 192.168.100.200 is also a number. */
+  private static final Pattern IP_ADDRESS =
+      Pattern.compile("((25[0-5]|(2[0-4]|1\\d|[1-9])?\\d)(\\.|$)){4}");
+
   /** A hypothesis is dropped once it has failed this often and for most values. */
   private static final int MAX_FAILURES = 16;
 
@@ -55,6 +59,7 @@ final class ColumnProfile {
   private final ColumnAmbiguity ambiguity;
   private long valueCount;
   private boolean hasCodes;
+  private boolean hasOnlyAddresses = true;
   private boolean hasPoint;
   private boolean hasComma;
 
@@ -76,6 +81,8 @@ final class ColumnProfile {
       return;
     }
     valueCount++;
+    hasOnlyAddresses =
+        hasOnlyAddresses && declaredType == null && IP_ADDRESS.matcher(value.text).matches();
     hasPoint |= value.text.contains(".");
     hasComma |= value.text.contains(",");
     boolean isParsed = false;
@@ -110,7 +117,7 @@ final class ColumnProfile {
 
   /** Returns the widest hypothesis that holds: the column's evidence about the notation. */
   @Nullable Hypothesis getEvidence() {
-    return hasCodes
+    return (hasCodes || hasOnlyAddresses)
         ? null
         : hypotheses.reversed().stream()
             .filter(h -> h.countFailures() == 0)
@@ -129,7 +136,7 @@ final class ColumnProfile {
     if (declaredType != null) {
       return new Field(name, declaredType);
     }
-    if (hasCodes || valueCount == 0) {
+    if (hasCodes || hasOnlyAddresses || valueCount == 0) {
       return new Field(name, DataType.VARCHAR);
     }
     boolean hasFraction = notation.hasDecimalComma() ? hasComma : hasPoint;

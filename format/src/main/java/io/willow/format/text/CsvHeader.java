@@ -29,7 +29,19 @@ record CsvHeader(List<String> names) {
     return new CsvHeader(names);
   }
 
-  void checkFieldCount(CsvRecord record) {
+  /** Returns null at the end. Skips the copies of the header that concatenated files have. */
+  @Nullable CsvRecord readDataRecord(CsvRecords records) {
+    CsvRecord record;
+    do {
+      record = records.readRecord();
+    } while (record != null && names.size() > 1 && record.getFields().equals(names));
+    if (record != null) {
+      checkFieldCount(record);
+    }
+    return record;
+  }
+
+  private void checkFieldCount(CsvRecord record) {
     if (record.getFieldCount() < names.size()
         || CsvRecords.countUsedFields(record) > names.size()) {
       throw new MalformedDataException(

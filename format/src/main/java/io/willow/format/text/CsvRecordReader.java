@@ -25,11 +25,11 @@ final class CsvRecordReader implements RecordReader {
 
   @Override
   public boolean readRecord(@Nullable Object[] row) {
-    CsvRecord record = records.readRecord();
+    CsvRecord record = header.readDataRecord(records);
     if (record == null) {
       return false;
     }
-    header.checkFieldCount(record);
+
     for (int field = 0; field < columnIndexes.length; field++) {
       int column = columnIndexes[field];
       String text = record.getField(field);

@@ -7,8 +7,10 @@ import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
 import io.willow.format.MalformedDataException;
+import io.willow.plan.FileFormat.Quoting;
 import java.io.Reader;
 import java.util.Iterator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The records of delimited text, without empty ones and without spaces around unquoted fields. */
@@ -21,10 +23,15 @@ final class CsvRecords {
         }
       };
 
+  /** The parser needs a quote character. This noncharacter occurs in no text. */
+  private static final char NO_QUOTE = '\uFFFF';
+
   private final Iterator<CsvRecord> records;
   private final int skippedLines;
+  private final boolean checksMergedLines;
 
-  CsvRecords(Reader input, char delimiter, int skippedLines) {
+  CsvRecords(Reader input, char delimiter, Quoting quoting, int skippedLines) {
+    checksMergedLines = delimiter == '\t' && quoting == Quoting.ASSUMED_DOUBLED;
     this.skippedLines = skippedLines;
     CsvRecordHandler handler =
         CsvRecordHandler.builder()
@@ -35,12 +42,13 @@ final class CsvRecords {
     records =
         CsvReader.builder()
             .fieldSeparator(delimiter)
+            .quoteCharacter(quoting == Quoting.NONE ? NO_QUOTE : '"')
             .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
             .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
             .allowUnclosedQuote(false)
             .trimWhitespacesAroundQuotes(true)
             .maxBufferSize(TextInput.MAX_RECORD_CHARS)
-            .build(handler, input)
+            .build(handler, quoting == Quoting.BACKSLASH ? new BackslashEscapeReader(input) : input)
             .iterator();
   }
 
@@ -50,6 +58,11 @@ final class CsvRecords {
       while (records.hasNext()) {
         CsvRecord record = records.next();
         if (record.getStartingLineNumber() > skippedLines && countUsedFields(record) > 0) {
+          if (checksMergedLines && mayBeSeveralRecords(record)) {
+            throw new MalformedDataException(
+                "the quote in line %d may enclose a value of several lines, or be an ordinary character; set option quoting=doubled or quoting=none"
+                    .formatted(record.getStartingLineNumber()));
+          }
           return record;
         }
       }
@@ -60,8 +73,23 @@ final class CsvRecords {
         throw inputError;
       }
       throw new MalformedDataException(
-          "invalid CSV: " + e.getMessage() + (cause == null ? "" : ": " + cause.getMessage()), e);
+          "invalid CSV: "
+              + e.getMessage()
+              + (cause == null ? "" : ": " + cause.getMessage())
+              + "; if quotes inside values are not doubled, set option quoting=backslash or"
+              + " quoting=none",
+          e);
     }
+  }
+
+  /** Returns whether each line of a tab-separated record has as many fields as the record. */
+  private static boolean mayBeSeveralRecords(CsvRecord record) {
+    List<String> fields = record.getFields();
+    return fields.size() > 1
+        && fields.stream().anyMatch(field -> field.contains("\n"))
+        && String.join("\t", fields)
+            .lines()
+            .allMatch(line -> line.split("\t", -1).length == fields.size());
   }
 
   /** Returns the number of fields up to the last one that is not empty. */

@@ -11,10 +11,12 @@ import io.willow.format.MalformedDataException;
 import io.willow.format.io.InputFile;
 import io.willow.format.text.ColumnProfile.Example;
 import io.willow.format.text.ColumnProfile.Hypothesis;
+import io.willow.format.text.TextSchemaBuilder.Sample;
 import io.willow.plan.DataFile;
 import io.willow.plan.FileFormat;
 import io.willow.plan.FileFormat.Csv;
 import io.willow.plan.FileFormat.Notation;
+import io.willow.plan.FileFormat.Quoting;
 import io.willow.plan.FileFormat.TextEncoding;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -28,6 +30,7 @@ public final class CsvSchemaBuilder implements TextSchemaBuilder {
   private final Map<String, DataType> declaredTypes;
   private final Map<String, ColumnProfile> columns = new LinkedHashMap<>();
   private boolean hasSemicolons;
+  private boolean hasBackslashEscapes;
   private Notation notation = Notation.DEFAULT;
 
   public CsvSchemaBuilder(FileOptions options) {
@@ -43,14 +46,15 @@ public final class CsvSchemaBuilder implements TextSchemaBuilder {
       format = CsvSniffer.detectFormat(text, encoding, options);
     }
     try (TextInput text = new TextInput(input, 0, file.length(), encoding)) {
-      CsvRecords records = new CsvRecords(text, format.delimiter(), format.skippedLines());
+      CsvRecords records =
+          new CsvRecords(text, format.delimiter(), format.quoting(), format.skippedLines());
       CsvRecord record = records.readRecord();
       CsvHeader header = CsvHeader.of(record, format.hasHeader());
       List<ColumnProfile> profiles = header.names().stream().map(this::getOrAddColumn).toList();
       long rowCount = 0;
-      record = format.hasHeader() ? records.readRecord() : record;
+      record = format.hasHeader() ? header.readDataRecord(records) : record;
       while (record != null) {
-        header.checkFieldCount(record);
+
         for (int index = 0; index < profiles.size(); index++) {
           String value = record.getField(index);
           encoding = value.contains("\n") ? encoding.withoutSplitting() : encoding;
@@ -59,10 +63,12 @@ public final class CsvSchemaBuilder implements TextSchemaBuilder {
           }
         }
         rowCount++;
-        record = text.getCharCount() > maxChars ? null : records.readRecord();
+        record = text.getCharCount() > maxChars ? null : header.readDataRecord(records);
       }
       hasSemicolons |= format.delimiter() == ';';
-      return new Sample(format.with(encoding, notation), text.estimateTotalRecords(rowCount));
+      hasBackslashEscapes |= format.quoting() == Quoting.BACKSLASH;
+      return new Sample(
+          format.with(encoding, format.quoting(), notation), text.estimateTotalRecords(rowCount));
     }
   }
 
@@ -128,6 +134,13 @@ public final class CsvSchemaBuilder implements TextSchemaBuilder {
 
   @Override
   public FileFormat completeFormat(FileFormat.Text format) {
-    return ((Csv) format).with(format.encoding(), notation);
+    Csv csv = (Csv) format;
+    // The samples of a writer's other files may have no quote.
+    return csv.with(
+        csv.encoding(),
+        hasBackslashEscapes && csv.quoting() == Quoting.ASSUMED_DOUBLED
+            ? Quoting.BACKSLASH
+            : csv.quoting(),
+        notation);
   }
 }

@@ -9,6 +9,7 @@ import io.willow.format.FileOptions;
 import io.willow.format.MalformedDataException;
 import io.willow.plan.FileFormat.Csv;
 import io.willow.plan.FileFormat.Notation;
+import io.willow.plan.FileFormat.Quoting;
 import io.willow.plan.FileFormat.TextEncoding;
 import java.io.IOException;
 import java.io.Reader;
@@ -16,6 +17,7 @@ import java.io.StringReader;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.apache.commons.io.IOUtils;
 
@@ -24,11 +26,18 @@ final class CsvSniffer {
   private static final int SAMPLE_CHARS = 128 << 10;
   private static final int SAMPLE_RECORDS = 200;
 
-  /** In order of preference: commas occur inside the values of the other dialects. */
-  private static final String DELIMITERS = "\t;,|";
+  /** Few records show how quotes are escaped. */
+  private static final int MAX_QUOTED_SAMPLE_RECORDS = 5_000;
 
-  /** The start of a file under one delimiter; {@code width} is its most frequent field count. */
-  private record Candidate(char delimiter, List<CsvRecord> records, int width) {
+  /** Hive's text tables have no header and no quotes, and write NULL as {@code \N}. */
+  private static final char HIVE_DELIMITER = '\1';
+
+  /** In order of preference: commas occur inside the values of the other dialects. */
+  private static final String DELIMITERS = HIVE_DELIMITER + "\t;,|";
+
+  /** The start of a file under one dialect; {@code width} is its most frequent field count. */
+  private record Candidate(
+      char delimiter, Quoting quoting, List<CsvRecord> records, int width, boolean isMalformed) {
     /** Returns the index of the first record that is not a title or a note above the table. */
     int findTableStart() {
       for (int index = 0; index < records.size(); index++) {
@@ -61,13 +70,25 @@ final class CsvSniffer {
             .map(delimiter -> delimiter.equals("tab") ? "\t" : delimiter)
             .orElse(DELIMITERS)
             .chars()
-            .mapToObj(delimiter -> parseSample(sample, (char) delimiter, skippedLines))
+            .mapToObj(
+                delimiter ->
+                    options
+                        .get("quoting")
+                        .map(
+                            name ->
+                                parseSample(
+                                    sample,
+                                    (char) delimiter,
+                                    Quoting.valueOf(name.toUpperCase(Locale.ROOT)),
+                                    skippedLines))
+                        .orElseGet(() -> detectQuoting(sample, (char) delimiter, skippedLines)))
             .max(
                 Comparator.comparingLong(Candidate::countRegularRecords)
                     .thenComparing(candidate -> candidate.width == 1 && candidate.delimiter == ','))
             .orElseThrow();
-    boolean hasHeader = options.get("header").map(Boolean::valueOf).orElse(true);
-    String nullText = options.get("null").orElse("");
+    boolean isHive = best.delimiter == HIVE_DELIMITER && !options.has("delimiter");
+    boolean hasHeader = options.get("header").map(Boolean::valueOf).orElse(!isHive);
+    String nullText = options.get("null").orElse(isHive ? "\\N" : "");
     int preambleLines = skippedLines;
     if (hasHeader && !best.records.isEmpty()) {
       CsvRecord header = best.records.get(options.has("skip-lines") ? 0 : best.findTableStart());
@@ -80,23 +101,53 @@ final class CsvSniffer {
     return new Csv(
         best.records.isEmpty() ? encoding.withoutSplitting() : encoding,
         best.delimiter,
+        isHive && !options.has("quoting") ? Quoting.NONE : best.quoting,
         preambleLines,
         hasHeader,
         nullText,
         Notation.DEFAULT);
   }
 
-  private static Candidate parseSample(String sample, char delimiter, int skippedLines) {
+  /** Departs from RFC 4180 only if the sample violates it. */
+  private static Candidate detectQuoting(String sample, char delimiter, int skippedLines) {
+    Candidate standard = parseSample(sample, delimiter, Quoting.DOUBLED, skippedLines);
+    if (standard.isMalformed) {
+      // A sample that is cut inside quotes lacks one record.
+      int minRecordCount = standard.records.size() + (sample.length() == SAMPLE_CHARS ? 2 : 1);
+      Candidate escaped = parseSample(sample, delimiter, Quoting.BACKSLASH, skippedLines);
+      if (escaped.records.size() >= minRecordCount) {
+        return escaped;
+      }
+
+      Candidate unquoted = parseSample(sample, delimiter, Quoting.NONE, skippedLines);
+      if (Character.isISOControl(delimiter)
+          && !sample.startsWith("\"")
+          && unquoted.countRegularRecords() >= minRecordCount) {
+        return unquoted;
+      }
+    }
+    return new Candidate(
+        delimiter, Quoting.ASSUMED_DOUBLED, standard.records, standard.width, standard.isMalformed);
+  }
+
+  private static Candidate parseSample(
+      String sample, char delimiter, Quoting quoting, int skippedLines) {
     List<CsvRecord> records = new ArrayList<>();
-    CsvRecords parser = new CsvRecords(new StringReader(sample), delimiter, skippedLines);
+    CsvRecords parser = new CsvRecords(new StringReader(sample), delimiter, quoting, skippedLines);
+    int maxRecordCount =
+        sample.indexOf(delimiter) >= 0 && sample.contains("\"")
+            ? MAX_QUOTED_SAMPLE_RECORDS
+            : SAMPLE_RECORDS;
+    boolean isMalformed = false;
     try {
       for (CsvRecord record = parser.readRecord();
-          record != null && records.size() < SAMPLE_RECORDS;
+          record != null && records.size() < maxRecordCount;
           record = parser.readRecord()) {
         records.add(record);
       }
     } catch (MalformedDataException _) {
-      // The delimiter is wrong or the sample ends inside quotes; the records so far are the score.
+      // The dialect is wrong or the sample ends inside quotes; the records so far are the score.
+      isMalformed = true;
     }
     int width =
         records.stream()
@@ -106,7 +157,7 @@ final class CsvSniffer {
             .max(Map.Entry.<Integer, Long>comparingByValue().thenComparing(Map.Entry::getKey))
             .map(Map.Entry::getKey)
             .orElse(1);
-    return new Candidate(delimiter, records, width);
+    return new Candidate(delimiter, quoting, records, width, isMalformed);
   }
 
   private static void checkLooksLikeHeader(CsvRecord header) {

@@ -88,7 +88,8 @@ public final class TextScanner {
       case JsonLines json -> new JsonRecordReader(input, json, context.columns());
       case Csv csv -> {
         CsvRecords records =
-            new CsvRecords(input, csv.delimiter(), start == 0 ? csv.skippedLines() : 0);
+            new CsvRecords(
+                input, csv.delimiter(), csv.quoting(), start == 0 ? csv.skippedLines() : 0);
         CsvHeader header =
             start == 0 && csv.hasHeader()
                 ? CsvHeader.of(records.readRecord(), true)
@@ -100,7 +101,8 @@ public final class TextScanner {
 
   private CsvHeader readHeader(Csv csv) throws IOException {
     try (TextInput input = new TextInput(file, 0, split.file().length(), csv.encoding())) {
-      CsvRecords records = new CsvRecords(input, csv.delimiter(), csv.skippedLines());
+      CsvRecords records =
+          new CsvRecords(input, csv.delimiter(), csv.quoting(), csv.skippedLines());
       return CsvHeader.of(records.readRecord(), csv.hasHeader());
     }
   }

@@ -21,7 +21,7 @@ final class TextValues {
   /** No value of a type other than VARCHAR is longer, which bounds the work of the patterns. */
   private static final int MAX_LENGTH = 64;
 
-  private static final Set<String> NULL_MARKERS = Set.of("null", "\\n", "na", "n/a", "#n/a");
+  private static final Set<String> NULL_MARKERS = Set.of("null", "\\n", "na", "nat", "n/a", "#n/a");
   private static final List<String> MONTHS =
       List.of("jan", "feb", "mar", "apr", "may", "jun", "jul", "aug", "sep", "oct", "nov", "dec");
 

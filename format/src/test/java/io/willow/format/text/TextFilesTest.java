@@ -58,6 +58,9 @@ class TextFilesTest {
         CSV.replace("\n", "\r").strip(),
         CSV.replace(',', '\t'),
         CSV.replace(",", " | "),
+        CSV.replace("\"\"", "\\\""),
+        CSV.replace("\n2,", "\n" + CSV.lines().findFirst().orElseThrow() + "\n2,")
+            .replace(",,", ",NaT,"),
         CSV.replace("\n", ",\n \n") + ",,,,,,,\n",
         "Orders, March\n\n" + CSV,
         "Orders,,,,,,\n" + CSV.replace("true", "TRUE").replace(",,", ",N/A,"),
@@ -74,6 +77,34 @@ class TextFilesTest {
   @MethodSource("listCsvVariants")
   void readsCsvAsPeopleSaveIt(String text) throws IOException {
     assertThat(readContent(writeFile("a.csv", text))).isEqualTo(CSV_CONTENT);
+  }
+
+  static Stream<Arguments> listProgramOutputs() {
+    return Stream.of(
+        arguments(
+            "Spark",
+            "id,s\n1,a\\b\n2,\"c,\\\\\"\n3,\"5\\\"\"\n",
+            "[[1, a\\b], [2, c,\\], [3, 5\"]]"),
+        arguments("RFC 4180", "id,s\n1,\"C:\\\"\n2,\"\\\\x\"\n", "[[1, C:\\], [2, \\\\x]]"),
+        arguments("MySQL", "id\ts\n1\t\"a\" b\n2\t\"c\"\n", "[[1, \"a\" b], [2, \"c\"]]"),
+        arguments("Hive", "1\1\"a,b\"\n2\1\\N\n", "[[1, \"a,b\"], [2, null]]"),
+        arguments("addresses", "ip,x\n10.100.200.123,1.5\n", "[[10.100.200.123, 1.5]]"));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listProgramOutputs")
+  void readsCsvAsProgramsWriteIt(String writer, String text, String expectedRows)
+      throws IOException {
+    assertThat(openTable(writeFile(writer + ".txt", text)).readRows()).hasToString(expectedRows);
+  }
+
+  @Test
+  void appliesTheDeclaredQuoting() throws IOException {
+    Path file = writeFile("a.tsv", "id\tquery\n1\t\"red\n2\ttv 55\"\n");
+    assertThat(openTable(file, Map.of("quoting", "none")).readRows())
+        .hasToString("[[1, \"red], [2, tv 55\"]]");
+    assertThat(openTable(file, Map.of("quoting", "doubled")).readRows())
+        .hasToString("[[1, red\n2\ttv 55]]");
   }
 
   static Stream<String> listJsonVariants() {
@@ -101,6 +132,8 @@ class TextFilesTest {
         arguments("a.csv", "a,A\nx,y\n", "two columns named"),
         arguments("a.csv", "a,b\nx," + "y".repeat(2 << 20), "invalid CSV"),
         arguments("a.csv", "", "is empty"),
+        arguments("a.tsv", "id\tquery\n1\t\"red\n2\ttv 55\"\n", "quoting=doubled or quoting=none"),
+        arguments("a.log", "{\"level\": \"info\"}\n", "set option format"),
         arguments("a.json", "{\"a\": 1}\n{\"a\": ", "invalid JSON in line 2"),
         arguments("a.json", "{\"a\": 1}\n7\n", "line 2 is not a JSON object"),
         arguments("a.json", "{\"a\":".repeat(100), "nesting depth"),

@@ -120,8 +120,8 @@ public final class AdaptiveSlicing {
                     partitions.first(),
                     partitions.end(),
                     input.exchangeIndex,
-                    part * input.mapCount / partCount,
-                    (part + 1) * input.mapCount / partCount,
+                    (int) ((long) part * input.mapCount / partCount),
+                    (int) ((part + 1L) * input.mapCount / partCount),
                     broadcastsOthers,
                     partitions.inputBytes() / partCount + repeatedBytes))
         .toList();

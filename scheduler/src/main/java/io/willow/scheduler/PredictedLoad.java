@@ -57,10 +57,19 @@ final class PredictedLoad {
     forecastAgeNanos = 0;
   }
 
-  /** Returns when a task would finish here, if reading its input slows it by {@code readFactor}. */
-  double predictFinishNanos(TaskDemand demand, double readFactor) {
-    long queueNanos = (cpuNanos + excessCpuNanos) / coreCount;
-    double demandBytes = predictCombinedPeak(demand, queueNanos);
+  /**
+   * Returns when a task would finish here beside {@code taskCount} others, if reading its input
+   * slows it by {@code readFactor}.
+   */
+  double predictFinishNanos(TaskDemand demand, double readFactor, int taskCount) {
+    double queueNanos = (double) (cpuNanos + excessCpuNanos) / coreCount;
+    if (taskCount < coreCount) {
+      // The task starts at once, so another task counts only while the two overlap. For random
+      // durations with the means a and b, that is ab / (a + b).
+      queueNanos /=
+          1 + queueNanos * coreCount / Math.max(1, taskCount) / Math.max(1, demand.cpuNanos());
+    }
+    double demandBytes = predictCombinedPeak(demand, (long) queueNanos);
     double spillFraction = Math.max(0, 1 - poolBytes / Math.max(1, demandBytes));
     double computeNanos =
         queueNanos + demand.cpuNanos() * readFactor * (1 + demand.spillSlowdown() * spillFraction);

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class TaskPlacement {
   private static final int SAMPLE_SIZE = 4;
 
+  /** Bounds the search for a sample where few workers are eligible. */
+  private static final int MAX_DRAW_COUNT = 64;
+
   /** The assumed slowdown of a task that reads its input from another worker. */
   private static final double REMOTE_READ_FACTOR = 1.2;
 
@@ -38,20 +41,46 @@ public final class TaskPlacement {
   /** Returns the best sampled worker that is {@code eligible}, or null. */
   public @Nullable WorkerSlots chooseWorker(
       TaskDemand demand, List<WorkerSlots> preferred, Predicate<WorkerSlots> eligible) {
-
-    List<WorkerSlots> candidates = new ArrayList<>(preferred);
+    List<WorkerSlots> candidates = filterCandidates(preferred, eligible);
+    int preferredCount = candidates.size();
     // A partial Fisher-Yates shuffle samples without replacement.
-    for (int index = 0; index < Math.min(SAMPLE_SIZE, freeWorkers.size()); index++) {
+    int drawLimit = Math.min(MAX_DRAW_COUNT, freeWorkers.size());
+    for (int index = 0;
+        index < drawLimit && candidates.size() < preferredCount + SAMPLE_SIZE;
+        index++) {
       swapFreeWorkers(index, random.nextInt(index, freeWorkers.size()));
-      candidates.add(freeWorkers.get(index));
+      if (eligible.test(freeWorkers.get(index))) {
+        candidates.add(freeWorkers.get(index));
+      }
     }
+    return chooseFastest(demand, candidates, preferredCount);
+  }
+
+  /** Returns the best of {@code workers} that is free and {@code eligible}, or null. */
+  public static @Nullable WorkerSlots chooseWorkerAmong(
+      TaskDemand demand, List<WorkerSlots> workers, Predicate<WorkerSlots> eligible) {
+    return chooseFastest(demand, filterCandidates(workers, eligible), workers.size());
+  }
+
+  private static List<WorkerSlots> filterCandidates(
+      List<WorkerSlots> workers, Predicate<WorkerSlots> eligible) {
+    List<WorkerSlots> candidates = new ArrayList<>(workers);
+    candidates.removeIf(worker -> worker.freeIndex < 0 || !eligible.test(worker));
+    return candidates;
+  }
+
+  private static @Nullable WorkerSlots chooseFastest(
+      TaskDemand demand, List<WorkerSlots> candidates, int preferredCount) {
     WorkerSlots best = null;
     double bestNanos = Double.POSITIVE_INFINITY;
     for (int index = 0; index < candidates.size(); index++) {
       WorkerSlots worker = candidates.get(index);
       double finishNanos =
-          worker.load.predictFinishNanos(demand, index < preferred.size() ? 1 : REMOTE_READ_FACTOR);
-      if (worker.freeIndex >= 0 && finishNanos < bestNanos && eligible.test(worker)) {
+          worker.load.predictFinishNanos(
+              demand,
+              index < preferredCount ? 1 : REMOTE_READ_FACTOR,
+              worker.taskCount + worker.foreignTaskCount);
+      if (finishNanos < bestNanos) {
         best = worker;
         bestNanos = finishNanos;
       }

@@ -34,6 +34,17 @@ class AdaptiveSlicingTest {
   }
 
   @Test
+  void mapRangesDoNotOverflowWithManyMaps() {
+    int mapCount = 70_000;
+    long[] partitionBytes = {mapCount * 64 * MEGABYTE, 0};
+    List<TaskSlice> slices =
+        AdaptiveSlicing.sliceInputs(
+            List.of(new Input(0, Divisibility.PROBE, mapCount, partitionBytes)), SIZING);
+    TaskSlice.Maps last = (TaskSlice.Maps) slices.getLast();
+    assertThat(List.of(last.firstMap(), last.endMap())).containsExactly(mapCount - 1, mapCount);
+  }
+
+  @Test
   void indivisibleExchangeKeepsWholePartitions() {
     assertThat(
             AdaptiveSlicing.sliceInputs(

@@ -86,10 +86,39 @@ class TaskPlacementTest {
     assertThat(placement.chooseWorker(DEMAND, List.of(), _ -> true)).isSameAs(workers.getFirst());
   }
 
+  @Test
+  void prefersIdleCoresBesideOneLongTaskToAQueueOfShortTasks() {
+    List<WorkerSlots> workers = addWorkers(2, 8);
+    placement.addTask(workers.getFirst(), new TaskDemand(1_000_000, 0));
+    IntStream.range(0, 16).forEach(_ -> placement.addTask(workers.getLast(), DEMAND));
+    assertThat(placement.chooseWorker(DEMAND, List.of(), _ -> true)).isSameAs(workers.getFirst());
+  }
+
+  @Test
+  void withoutPredictionsChoosesTheWorkerWithTheFewestTasks() {
+    List<WorkerSlots> workers = addWorkers(4, 48);
+    TaskDemand unknown = new TaskDemand(1, 0);
+    for (int count = 0; count < 100; count++) {
+      placement.addTask(placement.chooseWorker(unknown, List.of(), _ -> true), unknown);
+    }
+    assertThat(workers).extracting(WorkerSlots::getTaskCount).containsOnly(25);
+  }
+
+  @Test
+  void samplesBeyondWorkersThatAreNotEligible() {
+    for (WorkerSlots worker : addWorkers(50)) {
+      assertThat(placement.chooseWorker(DEMAND, List.of(), worker::equals)).isSameAs(worker);
+    }
+  }
+
   private List<WorkerSlots> addWorkers(int count) {
+    return addWorkers(count, 1);
+  }
+
+  private List<WorkerSlots> addWorkers(int count, int coreCount) {
     List<WorkerSlots> workers =
         IntStream.range(0, count)
-            .mapToObj(index -> new WorkerSlots("w" + index, 1, 4, 1_000))
+            .mapToObj(index -> new WorkerSlots("w" + index, coreCount, 4 * coreCount, 1_000))
             .toList();
     workers.forEach(worker -> placement.setAccepting(worker, true));
     return workers;

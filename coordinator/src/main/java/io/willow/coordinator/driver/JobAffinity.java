@@ -75,8 +75,7 @@ final class JobAffinity {
     for (WorkerSession worker : context.workers().getTopology().getGroup(firstWorkerId)) {
       group.add(worker.getSlots());
     }
-    WorkerSlots groupWorker =
-        placement.chooseWorker(demand, group, eligible.and(this::acceptsWorker));
+    WorkerSlots groupWorker = TaskPlacement.chooseWorkerAmong(demand, group, eligible);
     return groupWorker == null || (anyWorker.hasIdleCore() && !groupWorker.hasIdleCore())
         ? anyWorker
         : groupWorker;

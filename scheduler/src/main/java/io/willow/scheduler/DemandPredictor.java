@@ -14,12 +14,14 @@ import io.willow.memory.TaskDemand;
 public record DemandPredictor(boolean usesStagePeak, boolean usesHistory, double errorFactor) {
   public static final DemandPredictor DEFAULT = new DemandPredictor(false, true, 1);
 
+  static final TaskDemand NO_PREDICTION = new TaskDemand(1, 0);
+
   /** The page buffers, partial aggregate and shuffle buffer of a task that streams its input. */
   private static final long TYPICAL_SCAN_BYTES = 16L << 20;
 
   public TaskDemand predictDemand(StageProfile current, StageProfile history, TaskSlice slice) {
     if (errorFactor == 0) {
-      return new TaskDemand(1, 0);
+      return NO_PREDICTION;
     }
     StageProfile profile = current.taskCount() > 0 || !usesHistory ? current : history;
     TaskDemand demand = profile.predictDemand(slice.inputBytes());

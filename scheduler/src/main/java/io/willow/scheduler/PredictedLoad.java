@@ -62,7 +62,12 @@ final class PredictedLoad {
    * slows it by {@code readFactor}.
    */
   double predictFinishNanos(TaskDemand demand, double readFactor, int taskCount) {
-    double queueNanos = (double) (cpuNanos + excessCpuNanos) / coreCount;
+    // Without predictions, only the task count measures the load, and it is not a heartbeat old.
+    long workNanos =
+        demand.equals(DemandPredictor.NO_PREDICTION)
+            ? taskCount * demand.cpuNanos()
+            : cpuNanos + excessCpuNanos;
+    double queueNanos = (double) workNanos / coreCount;
     if (taskCount < coreCount) {
       // The task starts at once, so another task counts only while the two overlap. For random
       // durations with the means a and b, that is ab / (a + b).

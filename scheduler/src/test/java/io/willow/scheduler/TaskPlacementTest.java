@@ -97,7 +97,9 @@ class TaskPlacementTest {
   @Test
   void withoutPredictionsChoosesTheWorkerWithTheFewestTasks() {
     List<WorkerSlots> workers = addWorkers(4, 48);
-    TaskDemand unknown = new TaskDemand(1, 0);
+    TaskDemand unknown = DemandPredictor.NO_PREDICTION;
+    placement.applyReport(
+        workers.getFirst(), new WorkerReport(0, new Forecast(5_000, 1, new long[0], 0), 0, 0));
     for (int count = 0; count < 100; count++) {
       placement.addTask(placement.chooseWorker(unknown, List.of(), _ -> true), unknown);
     }

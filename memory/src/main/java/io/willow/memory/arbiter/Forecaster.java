@@ -10,6 +10,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.function.LongSupplier;
 
 /**
  * Predicts the memory of a worker's tasks over time from their {@link TaskDemand}s. It corrects
@@ -22,10 +23,18 @@ final class Forecaster {
   /** Leaves a margin for error before the waiting request is refused. */
   private static final long MAX_RELEASE_DELAY_NANOS = ArbiterSettings.GRANT_TIMEOUT_NANOS * 2 / 3;
 
+  private final ArbiterSettings settings;
+  private final LongSupplier budgetBytes;
+
   /** Geometric moving averages of observed over predicted demand. */
   private double cpuBias = 1;
 
   private double memoryBias = 1;
+
+  Forecaster(ArbiterSettings settings, LongSupplier budgetBytes) {
+    this.settings = settings;
+    this.budgetBytes = budgetBytes;
+  }
 
   void observeFinishedTask(ScheduledTask task, long nowNanos) {
     TaskDemand demand = task.spec.demand();
@@ -70,9 +79,25 @@ final class Forecaster {
 
   /** Returns the most that {@code task} is predicted to need, or holds. */
   long predictPeakBytes(ScheduledTask task) {
-    return Math.max(
-        task.minimumBytes + task.revocableBytes,
-        (long) (task.spec.predictedPeakBytes() * memoryBias));
+    return limitIfSpilling(
+        task,
+        Math.max(
+            task.minimumBytes + task.revocableBytes,
+            (long) (task.spec.predictedPeakBytes() * memoryBias)));
+  }
+
+  /**
+   * A task that spills in any case, such as that of a hot key, counts with only what requests of
+   * its neighbors cannot revoke. Any further shortage falls on them.
+   */
+  private long limitIfSpilling(ScheduledTask task, long bytes) {
+    if (!task.wasShort && task.spec.predictedPeakBytes() * memoryBias <= budgetBytes.getAsLong()) {
+      return bytes;
+    }
+    long shareBytes =
+        Math.max(budgetBytes.getAsLong() / settings.cores(), settings.usefulShareBytes());
+    return Math.min(
+        bytes, Math.max(task.minimumBytes, PressurePolicy.SHRINK_HYSTERESIS * shareBytes));
   }
 
   /** Bounds the growth of tasks whose predicted peaks sum to {@code peakBytes}. */
@@ -86,9 +111,9 @@ final class Forecaster {
     long peakBytes = 0;
     for (int phase = 0; phase < PHASE_COUNT; phase++) {
       long delayNanos = taskNanos * (2L * phase + 1) / (2 * PHASE_COUNT);
-      long bytes = predictBytes(task, delayNanos, nowNanos);
+      long bytes = limitIfSpilling(task, predictBytes(task, delayNanos, nowNanos));
       for (ScheduledTask neighbor : neighbors) {
-        bytes += predictBytes(neighbor, delayNanos, nowNanos);
+        bytes += limitIfSpilling(neighbor, predictBytes(neighbor, delayNanos, nowNanos));
       }
       peakBytes = Math.max(peakBytes, bytes);
     }

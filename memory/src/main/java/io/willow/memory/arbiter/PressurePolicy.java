@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PressurePolicy {
   /** A victim holds at least this multiple of the requester's size, so the two never alternate. */
-  private static final int SHRINK_HYSTERESIS = 2;
+  static final int SHRINK_HYSTERESIS = 2;
 
   /** A victim releases at least this fraction of its grant, so that it is disturbed rarely. */
   private static final int MIN_SHRINK_DIVISOR = 8;

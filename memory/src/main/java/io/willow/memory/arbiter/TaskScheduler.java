@@ -45,7 +45,7 @@ public final class TaskScheduler {
   private final Arbiter arbiter;
   private final TaskTable tasks;
   private final AdmissionPolicy admission;
-  private final Forecaster forecaster = new Forecaster();
+  private final Forecaster forecaster;
 
   /** A stack, so that the region most likely to be in a CPU cache is reused first. */
   private final ArrayDeque<Integer> freeScratchRegions = new ArrayDeque<>();
@@ -59,6 +59,7 @@ public final class TaskScheduler {
     this.clock = clock;
     this.arbiter = new Arbiter(settings, clock);
     this.tasks = new TaskTable(clock);
+    this.forecaster = new Forecaster(settings, arbiter::budgetBytes);
     this.admission = new AdmissionPolicy(settings, arbiter, tasks, forecaster, clock);
     for (int region = 0; region < settings.scratchRegionCount(); region++) {
       freeScratchRegions.add(region);

@@ -44,6 +44,13 @@ class PredictedAdmissionTest {
   }
 
   @Test
+  void taskLargerThanThePoolCountsWithTwoShares() {
+    submitTask(MemoryCurve.ofConstant(50_000), 1);
+    assertThat(Stream.generate(() -> submitTask(MemoryCurve.ofConstant(240), 1).state()).limit(3))
+        .containsExactly(TaskState.RUNNING, TaskState.RUNNING, TaskState.QUEUED);
+  }
+
+  @Test
   void taskThatSpillsCheaplyTakesTheIdleCore() {
     submitTask(MemoryCurve.ofConstant(450), 0.1);
     submitTask(MemoryCurve.ofConstant(450), 0.1);

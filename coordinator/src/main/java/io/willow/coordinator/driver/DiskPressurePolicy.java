@@ -39,11 +39,13 @@ final class DiskPressurePolicy {
       new TreeMap<>(DriverManager.RANK_ORDER);
   private final Map<Long, Integer> backoffCounts = new HashMap<>();
   private long lastDecisionMillis;
+  private long lastUnblockedMillis;
 
   DiskPressurePolicy(ControlContext context, Collection<JobDriver> drivers) {
     this.context = context;
     this.drivers = drivers;
     lastDecisionMillis = context.loop().getElapsedMillis() - SETTLE_MILLIS;
+    lastUnblockedMillis = context.loop().getElapsedMillis();
   }
 
   /** {@code failureCount} is how often the task that met the full disk has failed. */
@@ -69,6 +71,16 @@ final class DiskPressurePolicy {
     long delayMillis = Math.min(MAX_RETRY_MILLIS, SETTLE_MILLIS << Math.min(count, 10));
     suspended.put(
         victim, new Suspension(victim.suspend(), nowMillis + delayMillis, countEndedJobs()));
+  }
+
+  /** A write without a replica target never starts, so its wait stands for repeated failures. */
+  void resolveBlockedWrites() {
+    long nowMillis = context.loop().getElapsedMillis();
+    if (drivers.stream().noneMatch(JobDriver::isWaitingForDiskSpace)) {
+      lastUnblockedMillis = nowMillis;
+    } else if (nowMillis - lastUnblockedMillis >= SETTLE_MILLIS) {
+      onDiskFull(Math.toIntExact((nowMillis - lastUnblockedMillis) / SETTLE_MILLIS));
+    }
   }
 
   /** Resumes the first suspended job whose need is free, or that would run nearly alone. */

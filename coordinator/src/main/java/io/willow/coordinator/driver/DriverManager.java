@@ -211,6 +211,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
   }
 
   public void onTick() {
+    diskPressure.resolveBlockedWrites();
     diskPressure.resumeIfPossible();
     if (runnableDrivers.isEmpty()) {
       drivers.values().forEach(JobDriver::speculateStragglers);

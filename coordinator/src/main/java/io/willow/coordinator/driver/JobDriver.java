@@ -374,6 +374,10 @@ public final class JobDriver {
     return phase == Phase.RUNNING && getCounters().startedTaskCount() > 0;
   }
 
+  boolean isWaitingForDiskSpace() {
+    return phase == Phase.RUNNING && requireNonNull(prepared).execution().isWaitingForDiskSpace();
+  }
+
   int getFailureCount(TaskAttemptId attemptId) {
     Task task = prepared == null ? null : prepared.graph().findTask(attemptId);
     return task == null ? 0 : task.failureCount;
@@ -384,7 +388,7 @@ public final class JobDriver {
     applyIfPrepared(
         current -> {
           phase = Phase.SUSPENDED;
-          current.graph().getStages().forEach(current.execution()::releaseStage);
+          current.execution().releaseIntermediateData();
         });
     return requireNonNull(prepared).graph().getStages().stream()
         .mapToLong(stage -> stage.statistics.outputBytes)

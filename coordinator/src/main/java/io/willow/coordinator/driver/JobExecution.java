@@ -45,6 +45,10 @@ final class JobExecution {
   /** ...and the whole cluster could recompute it within this time. */
   private static final long MAX_RECOMPUTE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+  private static final String NO_REPLICA_REASON =
+      "A commit needs two copies, but no worker in a second failure domain is up with free"
+          + " disk space";
+
   private final ControlContext context;
   private final long jobId;
   private final long epoch;
@@ -105,6 +109,10 @@ final class JobExecution {
 
   @Nullable String getWaitReason() {
     return waitReason;
+  }
+
+  boolean isWaitingForDiskSpace() {
+    return NO_REPLICA_REASON.equals(waitReason) && context.workers().hasFullDisk();
   }
 
   JobOutcome.Counters getCounters() {
@@ -169,8 +177,7 @@ final class JobExecution {
               .map(target -> target.getInfo().address())
               .toList();
       if (replicaCandidates.isEmpty()) {
-        return "A commit needs two copies, but no worker in a second failure domain is up with free"
-            + " disk space";
+        return NO_REPLICA_REASON;
       }
     }
 
@@ -233,6 +240,11 @@ final class JobExecution {
     task.attempts.remove(attempt);
     placement.removeTask(attempt.worker().getSlots(), attempt.demand());
     stage.updatePending(task);
+  }
+
+  void removeFailedAttempt(StageExecution stage, Task task, Task.Attempt attempt) {
+    links.markPlanLost(attempt.worker(), stage.plan.id());
+    removeAttempt(stage, task, attempt);
   }
 
   private void cancelAttempts(StageExecution stage, Task task) {
@@ -341,6 +353,21 @@ final class JobExecution {
     stage.getTasks().forEach(task -> task.failureCount = 0);
     merges.releaseStage(stage.plan.id());
     links.releaseStage(stage.plan.id());
+  }
+
+  /** Keeps finished table files: they stay on disk until the job ends, even if forgotten. */
+  void releaseIntermediateData() {
+    waitReason = null;
+    for (StageExecution stage : graph.getStages()) {
+      if (stage.plan.output() != PreparedStage.Output.TABLE) {
+        releaseStage(stage);
+        continue;
+      }
+      for (Task task : stage.getTasks()) {
+        cancelAttempts(stage, task);
+        task.failureCount = 0;
+      }
+    }
   }
 
   /** Discards an output that a consumer could not read, unless it was replaced already. */

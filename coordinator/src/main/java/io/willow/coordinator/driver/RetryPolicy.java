@@ -43,7 +43,7 @@ final class RetryPolicy {
     LOG.info(
         "Attempt {} failed on {}: {}", attempt.id(), worker.getId(), event.failure().message());
     StageExecution stage = execution.getGraph().getStage(attempt.id().stageId());
-    execution.removeAttempt(stage, task, attempt);
+    execution.removeFailedAttempt(stage, task, attempt);
     execution.delayTask(
         stage, task, BASE_DELAY_MILLIS << Math.min(task.failureCount++, MAX_DELAY_DOUBLINGS));
     switch (event.failure()) {

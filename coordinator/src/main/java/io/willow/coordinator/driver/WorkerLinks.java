@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerLinks {
   private static final class Link {
     final BitSet definedStages = new BitSet();
+    final BitSet lostPlans = new BitSet();
     final Map<Integer, Integer> locationVersions = new HashMap<>();
     boolean isAdopting;
   }
@@ -102,7 +103,8 @@ final class WorkerLinks {
 
   void startTask(WorkerSession worker, StageExecution stage, TaskAssignment assignment) {
     Link link = links.computeIfAbsent(worker, _ -> new Link());
-    if (!link.definedStages.get(stage.plan.id())) {
+    if (!link.definedStages.get(stage.plan.id()) || link.lostPlans.get(stage.plan.id())) {
+      link.lostPlans.clear(stage.plan.id());
       link.definedStages.set(stage.plan.id());
       worker.send(
           new WorkerCommand.DefineStage(
@@ -163,6 +165,11 @@ final class WorkerLinks {
                   outputs.stream().mapToLong(TaskAttemptId::attempt).toArray(),
                   targets));
     }
+  }
+
+  /** Repeats the stage's definition before its next task, in case a disk fault lost the plan. */
+  void markPlanLost(WorkerSession worker, int stageId) {
+    requireNonNull(links.get(worker)).lostPlans.set(stageId);
   }
 
   void cancelAttempt(WorkerSession worker, TaskAttemptId id) {

@@ -145,15 +145,21 @@ public final class WorkerRegistry {
         getTopology().findRingIndex(source) + 1 + offset, excludedDomains, count);
   }
 
+  public boolean hasFullDisk() {
+    return !listAvailable().stream().allMatch(WorkerRegistry::hasDiskSpace);
+  }
+
+  private static boolean hasDiskSpace(WorkerSession worker) {
+    return worker.heartbeat == null || worker.heartbeat.freeDiskBytes() >= MIN_FREE_DISK_BYTES;
+  }
+
   private List<WorkerSession> findReplicaTargets(
       int start, Set<String> excludedDomains, int count) {
     List<WorkerSession> active = getTopology().getRing();
     List<WorkerSession> targets = new ArrayList<>(count);
     for (int offset = 0; offset < active.size() && targets.size() < count; offset++) {
       WorkerSession worker = active.get((start + offset) % active.size());
-      boolean hasSpace =
-          worker.heartbeat == null || worker.heartbeat.freeDiskBytes() >= MIN_FREE_DISK_BYTES;
-      if (hasSpace && !excludedDomains.contains(worker.getInfo().failureDomain())) {
+      if (hasDiskSpace(worker) && !excludedDomains.contains(worker.getInfo().failureDomain())) {
         targets.add(worker);
       }
     }

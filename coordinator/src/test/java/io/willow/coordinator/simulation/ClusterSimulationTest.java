@@ -338,6 +338,18 @@ class ClusterSimulationTest {
     }
   }
 
+  /** No task fails: a disk with more than 16 rows has room to spill, but not for a replica. */
+  @Test
+  void writesThatWaitForDiskSpaceDisplaceYoungerJobs() {
+    for (long seed = 0; seed < 10; seed++) {
+      SimulatedCluster cluster = new SimulatedCluster(seed, ProtocolBug.NONE);
+      cluster.workers.forEach(worker -> worker.diskBytes = 48 * SimulatedWorker.ROW_BYTES);
+      cluster.submitRun(createIndependentJobs(20));
+      cluster.waitForJobs();
+      assertThat(cluster.checker.state.catalog().listTables()).hasSize(20);
+    }
+  }
+
   @Test
   void jobLargerThanAllSpillDisksWaitsAndReportsShortfall() {
     SimulatedCluster cluster = startReplacement();

@@ -65,6 +65,7 @@ final class SimulatedWorker extends SimulatedNode {
   int slowdownFactor = 1;
   boolean isHostOverloaded;
   long spillBudgetBytes = 1L << 40;
+  long diskBytes = 1L << 40;
 
   SimulatedWorker(SimulatedCluster cluster, String id, String failureDomain) {
     super(cluster, id);
@@ -108,16 +109,20 @@ final class SimulatedWorker extends SimulatedNode {
     for (SimulatedCoordinator coordinator : cluster.coordinators) {
       SimulatedChannel channel = channels.get(coordinator.id);
       if (channel != null && !channel.isClosed()) {
-        channel.send(
-            orphans.isEmpty()
-                ? StubMessages.createHeartbeat(getSpillBytes(), spillBudgetBytes, isHostOverloaded)
-                : new WorkerEvent.OrphanedJobs(orphans));
+        channel.send(orphans.isEmpty() ? createHeartbeat() : new WorkerEvent.OrphanedJobs(orphans));
       } else if (canCall(coordinator)) {
         channel = new SimulatedChannel(this, coordinator);
         channels.put(coordinator.id, channel);
         channel.send(new WorkerEvent.Register(info, getJobEpochs(_ -> true)));
       }
     }
+  }
+
+  private WorkerEvent createHeartbeat() {
+    var stub = StubMessages.createHeartbeat(getSpillBytes(), spillBudgetBytes, isHostOverloaded);
+    long freeDiskBytes = Math.max(0, diskBytes - getSpillBytes());
+    return new WorkerEvent.Heartbeat(
+        stub.memory(), freeDiskBytes, 0, stub.forecast(), isHostOverloaded, 0);
   }
 
   void corruptBlock(BlockId blockId) {

@@ -138,6 +138,7 @@ final class SpillFile implements Closeable {
   }
 
   void write(long address, int bytes, long offset) throws IOException {
+    DirectIo.checkUsableSpace(path, bytes);
     long endNanos = reserveBandwidth(bytes);
     ByteBuffer buffer = NativeMemory.asByteBuffer(address, bytes);
     while (buffer.hasRemaining()) {

@@ -41,6 +41,7 @@ final class BlockFileWriter implements AutoCloseable {
       throw new IOException("Cannot append to " + file + " at the unaligned offset " + dataBytes);
     }
     int alignedLength = (int) BlockFileFormat.alignUp(length);
+    DirectIo.checkUsableSpace(file, alignedLength);
     NativeMemory.fill(address + length, alignedLength - length, (byte) 0);
     writeFully(channel, NativeMemory.asByteBuffer(address, alignedLength), dataBytes);
     ByteBuffer data = NativeMemory.asByteBuffer(address, length);

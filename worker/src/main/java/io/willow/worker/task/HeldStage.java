@@ -45,7 +45,7 @@ final class HeldStage {
             definition.stageId(),
             definition.partitionCount(),
             definition.driverState());
-    this.plan = plans.addPlan(definition.encodedStage());
+    this.plan = plans.createEmptyPlan();
     this.resources = new StageResources(environment.memory());
     this.dictionaryRelease =
         definition.mayBePushed()

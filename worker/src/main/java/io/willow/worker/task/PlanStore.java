@@ -2,6 +2,7 @@ package io.willow.worker.task;
 
 import io.willow.format.buffer.PagedBytes;
 import io.willow.memory.MemoryManager;
+import io.willow.memory.PageLostException;
 import io.willow.memory.Reservation;
 import io.willow.memory.SpillDiskFullException;
 import io.willow.memory.TaskContext;
@@ -28,28 +29,39 @@ final class PlanStore {
     availableHeapBytes = heapBudgetBytes;
   }
 
-  /** May wait for the spill disk. If that is full, every use of the plan throws. */
-  synchronized StoredPlan addPlan(byte[] encodedStage) {
-    StoredPlan plan = new StoredPlan();
-    if (encodedStage.length <= availableHeapBytes) {
-      availableHeapBytes -= encodedStage.length;
-      plan.heapBytes = encodedStage;
-      return plan;
-    }
-    try {
-      plan.pagedBytes.append(encodedStage);
-    } catch (SpillDiskFullException e) {
-      plan.discardContent(e);
-    }
-    return plan;
+  StoredPlan createEmptyPlan() {
+    return new StoredPlan();
   }
 
   /** One stage's plan. */
   final class StoredPlan implements AutoCloseable {
     private final PagedBytes pagedBytes = new PagedBytes(reservation, PAGE_BYTES);
     private byte @Nullable [] heapBytes;
-    private @Nullable RuntimeException failure;
+    private @Nullable RuntimeException failure = new IllegalStateException("The plan is empty");
     private volatile WeakReference<@Nullable Stage> decodedStage = new WeakReference<>(null);
+
+    /**
+     * Stores the content unless it is present. May wait for the spill disk. If that is full or
+     * loses a page, every load throws until the next call.
+     */
+    void storeContent(byte[] encodedStage) {
+      synchronized (PlanStore.this) {
+        if (failure == null) {
+          return;
+        }
+        failure = null;
+        if (encodedStage.length <= availableHeapBytes) {
+          availableHeapBytes -= encodedStage.length;
+          heapBytes = encodedStage;
+          return;
+        }
+        try {
+          pagedBytes.append(encodedStage);
+        } catch (SpillDiskFullException e) {
+          discardContent(e);
+        }
+      }
+    }
 
     /** Like {@link #loadStage()}, but gives up the task's core if it has to wait. */
     Stage loadStage(TaskContext task) throws IOException {
@@ -64,10 +76,19 @@ final class PlanStore {
         }
         Stage stage = decodedStage.get();
         if (stage == null) {
-          stage = STAGE_CODEC.decode(heapBytes != null ? heapBytes : pagedBytes.toByteArray());
+          stage = STAGE_CODEC.decode(readContent());
           decodedStage = new WeakReference<>(stage);
         }
         return stage;
+      }
+    }
+
+    private byte[] readContent() {
+      try {
+        return heapBytes != null ? heapBytes : pagedBytes.toByteArray();
+      } catch (PageLostException e) {
+        discardContent(e);
+        throw e;
       }
     }
 

@@ -54,8 +54,10 @@ public final class TaskService {
       }
       switch (command) {
         case WorkerCommand.DefineStage define ->
-            job.stages.computeIfAbsent(
-                define.stageId(), _ -> new HeldStage(define, plans, environment));
+            job.stages
+                .computeIfAbsent(define.stageId(), _ -> new HeldStage(define, plans, environment))
+                .plan
+                .storeContent(define.encodedStage());
         case WorkerCommand.SetMapLocations set ->
             job.mapLocations.put(set.stageId(), set.locations());
         case WorkerCommand.StartTasks start ->

@@ -49,8 +49,13 @@ class PlanStoreTest {
 
   private List<PlanStore.StoredPlan> addPlans(int planCount) {
     return IntStream.range(0, planCount)
-        .mapToObj(id -> store.addPlan(RecordCodec.of(Stage.class).encode(createStage(id))))
+        .mapToObj(id -> storeStage(store.createEmptyPlan(), id))
         .toList();
+  }
+
+  private static PlanStore.StoredPlan storeStage(PlanStore.StoredPlan plan, int id) {
+    plan.storeContent(RecordCodec.of(Stage.class).encode(createStage(id)));
+    return plan;
   }
 
   @Test
@@ -80,8 +85,12 @@ class PlanStoreTest {
   }
 
   @Test
-  void fullDiskFailsOnlyTheUseOfThePlan() {
-    assertThatThrownBy(addPlans(30).getLast()::loadStage)
-        .isInstanceOf(SpillDiskFullException.class);
+  void planLostToAFullDiskCanBeStoredAgain() {
+    List<PlanStore.StoredPlan> plans = addPlans(30);
+    assertThatThrownBy(plans.get(29)::loadStage).isInstanceOf(SpillDiskFullException.class);
+
+    plans.subList(0, 29).forEach(PlanStore.StoredPlan::close);
+
+    assertThat(storeStage(plans.get(29), 29).loadStage()).isEqualTo(createStage(29));
   }
 }

@@ -10,6 +10,8 @@ import os
 import shutil
 import sys
 import tempfile
+import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -20,6 +22,7 @@ from willow_cluster import ClusterClient
 from workload import Job, list_jobs
 
 REPORT_KEYS = ("seconds", "spilled_bytes", "pause_count", "task_retry_count", "speculative_task_count")
+POLL_INTERVAL_SECONDS = 5
 
 
 def run_workload(cluster: ClusterClient, workload_directory: Path) -> bool:
@@ -43,10 +46,23 @@ def run_workload(cluster: ClusterClient, workload_directory: Path) -> bool:
     return bool(committed_job_count == len(report["jobs"]))
 
 
-def check_tables(cluster: ClusterClient, workload_directory: Path, shard: slice) -> bool:
+def wait_for_commits(cluster: ClusterClient, jobs: list[Job], timeout_seconds: float) -> Iterator[Job]:
+    """Yield each job once its table exists. Stop when no further table appears within `timeout_seconds`."""
+    pending_jobs = {job.name: job for job in jobs}
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        for table in cluster.call_api("tables"):
+            if table["name"] in pending_jobs:
+                deadline = time.monotonic() + timeout_seconds
+                yield pending_jobs.pop(table["name"])
+        if not pending_jobs or time.monotonic() >= deadline:
+            return
+        time.sleep(POLL_INTERVAL_SECONDS)
+
+
+def check_tables(cluster: ClusterClient, workload_directory: Path, shard: slice, timeout_seconds: float) -> bool:
     """Return whether the tables of the jobs in `shard` equal DuckDB's results, including their order."""
     all_jobs = list_jobs(workload_directory)
-    table_names = {table["name"] for table in cluster.call_api("tables")}
     with (
         tempfile.TemporaryDirectory(prefix="check-", dir=workload_directory) as directory,
         open_database(workload_directory, Path(directory) / "spill", "8GB", None) as connection,
@@ -55,8 +71,6 @@ def check_tables(cluster: ClusterClient, workload_directory: Path, shard: slice)
         references = load_references(connection, workload_directory, all_jobs)
 
         def check_table(job: Job) -> str | None:
-            if job.name not in table_names:
-                return "not committed"
             output_directory = Path(directory) / job.name
             cluster.export_table(job.name, output_directory)
             with connection.cursor() as cursor:
@@ -65,7 +79,11 @@ def check_tables(cluster: ClusterClient, workload_directory: Path, shard: slice)
             return mismatch
 
         jobs = all_jobs[shard]
-        mismatches = {job.name: mismatch for job, mismatch in zip(jobs, executor.map(check_table, jobs)) if mismatch}
+        checks = {
+            job.name: executor.submit(check_table, job) for job in wait_for_commits(cluster, jobs, timeout_seconds)
+        }
+        results = {job.name: checks[job.name].result() if job.name in checks else "not committed" for job in jobs}
+    mismatches = {name: mismatch for name, mismatch in results.items() if mismatch}
     for name, mismatch in mismatches.items():
         print(f"MISMATCH {name}: {mismatch}", file=sys.stderr)
     print(json.dumps({"checked_jobs": len(jobs), "mismatched_jobs": len(mismatches)}))
@@ -86,13 +104,20 @@ def main() -> int:
         metavar=("INDEX", "COUNT"),
         help="check every COUNT-th job, on the host of the coordinator with the zero-based INDEX",
     )
+    parser.add_argument(
+        "--commit-timeout",
+        type=float,
+        default=0,
+        metavar="SECONDS",
+        help="check tables while a run commits them, and wait this long for the next one",
+    )
     arguments = parser.parse_args()
     shard_index, shard_count = arguments.shard
     cluster = ClusterClient(arguments.launcher, arguments.cluster, coordinator_index=shard_index)
     workload_directory = arguments.workload.resolve()
     is_committed = arguments.only == "check" or run_workload(cluster, workload_directory)
     is_correct = arguments.only == "run" or check_tables(
-        cluster, workload_directory, slice(shard_index, None, shard_count)
+        cluster, workload_directory, slice(shard_index, None, shard_count), arguments.commit_timeout
     )
     return 0 if is_committed and is_correct else 1
 

@@ -13,6 +13,7 @@ import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
 import java.math.BigDecimal;
 import java.util.List;
 
@@ -60,6 +61,16 @@ final class Arithmetic {
       throw Errors.createUnsupported("TRY_" + function + " with a result of type " + type);
     }
     return operation;
+  }
+
+  /** Binds {@code pmod}, which has the type of {@code %}. */
+  static Expression createPositiveModulo(Expression left, Expression right) {
+    List<Expression> operands = List.of(left, right);
+    DataType commonType = Expressions.findCommonType(operands);
+    Expression result =
+        createCall(
+            ScalarFunction.PMOD, Lists.map(operands, operand -> createCast(operand, commonType)));
+    return createCast(result, createOperation(ScalarFunction.MODULO, left, right).type());
   }
 
   /** {@code function} is DIVIDE or MODULO. An overflow also gives NULL. */

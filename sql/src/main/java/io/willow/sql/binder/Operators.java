@@ -88,7 +88,12 @@ record Operators(ExpressionBinder binder) {
           bindMarkedOperator(
               call, ScalarFunction.DIVIDE, "$div", Arithmetic::createIntegerDivision);
       case MINUS_PREFIX -> bindPrefixMinus(call);
-      case PLUS_PREFIX -> binder.bindOperand(call.operand(0));
+      case PLUS_PREFIX -> {
+        Expression operand = binder.bindOperand(call.operand(0));
+        yield operand.type().equals(DataType.VARCHAR)
+            ? createCast(operand, DataType.DOUBLE)
+            : operand;
+      }
       case CASE -> bindCase((SqlCase) call);
       case DOT ->
           NestedValues.createFieldAccess(
@@ -190,6 +195,7 @@ record Operators(ExpressionBinder binder) {
     String name = FunctionCalls.getName(call);
     return switch (name) {
       case "mod" -> bindArithmetic(ScalarFunction.MODULO, call);
+      case "pmod" -> bindNumbers(call, Arithmetic::createPositiveModulo);
       case "try_mod", "try_divide" ->
           bindNumbers(
               call,

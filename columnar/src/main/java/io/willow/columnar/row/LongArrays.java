@@ -1,6 +1,5 @@
 package io.willow.columnar.row;
 
-import io.willow.memory.Loops;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 
@@ -19,21 +18,6 @@ public final class LongArrays {
 
   public static void set(long array, int index, long value) {
     NativeMemory.putLong(array + 8L * index, value);
-  }
-
-  /** The least and the greatest element of an array. */
-  public record Bounds(long minimum, long maximum) {}
-
-  /** Finds both bounds in one loop, because the compiler does not vectorize a single reduction. */
-  public static Bounds findBounds(long array, int count) {
-    long minimum = Long.MAX_VALUE;
-    long maximum = Long.MIN_VALUE;
-    for (int index = 0, end = Loops.boundCount(count); index < end; index++) {
-      long value = get(array, index);
-      minimum = Math.min(minimum, value);
-      maximum = Math.max(maximum, value);
-    }
-    return new Bounds(minimum, maximum);
   }
 
   /** Returns the array that starts at element {@code index} of {@code array}. */

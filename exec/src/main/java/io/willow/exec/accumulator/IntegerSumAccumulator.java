@@ -14,7 +14,7 @@ import io.willow.columnar.Validity;
 import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
-import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.LongBounds;
 import io.willow.memory.Scratch;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
@@ -77,8 +77,9 @@ final class IntegerSumAccumulator implements SumAccumulator {
   static void addWraps(Batch intermediates, States tags, Scratch scratch) {
     long wrapCounts = Arguments.toArray(intermediates, 1, scratch);
     int count = intermediates.rowCount();
-    LongArrays.Bounds bounds = LongArrays.findBounds(wrapCounts, count);
-    if (bounds.minimum() == 0 && bounds.maximum() == 0) {
+    LongBounds bounds = new LongBounds();
+    bounds.observe(wrapCounts, count);
+    if (bounds.getMinimum() == 0 && bounds.getMaximum() == 0) {
       return;
     }
     for (int i = 0; i < count; i++) {

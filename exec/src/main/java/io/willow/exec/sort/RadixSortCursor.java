@@ -1,6 +1,7 @@
 package io.willow.exec.sort;
 
 import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.LongBounds;
 import io.willow.columnar.row.RowPrefetcher;
 import io.willow.columnar.row.RowSpool;
 import io.willow.columnar.row.RowSpoolReader;
@@ -52,8 +53,6 @@ final class RadixSortCursor {
 
   private int sortedStart;
   private int sortedEnd;
-  private long minimumEntry;
-  private long maximumEntry;
 
   /**
    * Entries {@code [start, end)}, whose rows are equal before {@code keyPosition} and whose
@@ -157,10 +156,10 @@ final class RadixSortCursor {
       pushRange(range, range.entries(), range.start(), middle);
       return;
     }
-    minimumEntry = Long.MAX_VALUE;
-    maximumEntry = 0;
-    forEachChunk(range, this::updateExtremes);
-    long prefixSpan = (maximumEntry >>> referenceBits) - (minimumEntry >>> referenceBits);
+    LongBounds bounds = new LongBounds();
+    forEachChunk(range, bounds::observe);
+    long minimumEntry = bounds.getMinimum();
+    long prefixSpan = (bounds.getMaximum() >>> referenceBits) - (minimumEntry >>> referenceBits);
     if (prefixSpan == 0) {
       reloadPrefixes(range);
     } else {
@@ -281,12 +280,6 @@ final class RadixSortCursor {
           rows, index, addresses[(int) (reference >>> shift)] + (reference & ~(-1L << shift)));
     }
     return rows;
-  }
-
-  private void updateExtremes(long entries, int count) {
-    LongArrays.Bounds bounds = LongArrays.findBounds(entries, count);
-    minimumEntry = Math.min(minimumEntry, bounds.minimum());
-    maximumEntry = Math.max(maximumEntry, bounds.maximum());
   }
 
   /** Counts digit {@code d} in {@code counts[d + 1]}. */

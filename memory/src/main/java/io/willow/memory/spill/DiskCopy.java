@@ -1,7 +1,6 @@
 package io.willow.memory.spill;
 
-import io.willow.memory.NativeMemory;
-import java.util.zip.CRC32C;
+import io.willow.memory.RangeChecksum;
 
 /**
  * Where a page is stored. Spill files have no headers and do not outlive their process.
@@ -21,9 +20,7 @@ public record DiskCopy(int diskIndex, long offset, int storedBytes, int checksum
   }
 
   public static int computeChecksum(long address, int bytes) {
-    CRC32C crc = new CRC32C();
-    crc.update(NativeMemory.asByteBuffer(address, bytes));
-    return (int) crc.getValue();
+    return new RangeChecksum().computeChecksum(address, bytes);
   }
 
   int extentBytes() {

@@ -5,6 +5,7 @@ import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Validity;
 import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
+import io.willow.memory.RangeChecksum;
 import io.willow.memory.Scratch;
 
 /** Encodes the rows of a sorted {@link RowBuffer} in the {@link BlockFormat}. Lives in scratch. */
@@ -12,7 +13,9 @@ final class BlockEncoder {
   private final BufferedRowLayout layout;
   private final RowBuffer buffer;
   private final StageDictionary dictionary;
+  private final PackedIntegers integers = new PackedIntegers();
   private final StringEncoder strings;
+  private final RangeChecksum checksum = new RangeChecksum();
   private final Scratch scratch;
   private final int maxRowCount;
 
@@ -79,7 +82,7 @@ final class BlockEncoder {
     }
     int length = (int) (position - block);
     BlockFormat.writeHeader(
-        block, length, rowCount, (int) rowBytes, hasCodes ? dictionary.id() : 0);
+        block, length, rowCount, (int) rowBytes, hasCodes ? dictionary.id() : 0, checksum);
     boolean isAppended = output.tryAppendBlock(block, length);
     scratch.release(mark);
     return isAppended ? start + rowCount : start;
@@ -160,7 +163,7 @@ final class BlockEncoder {
     if (validity != 0) {
       replaceNulls(validity);
     }
-    return PackedIntegers.encode(values, rowCount, target);
+    return integers.encode(values, rowCount, target);
   }
 
   /** Loads the {@code width} bytes at {@code offset} of each row, sign-extended. */

@@ -1,7 +1,7 @@
 package io.willow.worker.shuffle;
 
 import io.willow.memory.NativeMemory;
-import java.util.zip.CRC32C;
+import io.willow.memory.RangeChecksum;
 
 /**
  * The layout of a shuffle block. It lives no longer than the worker that wrote it, so the
@@ -63,13 +63,18 @@ final class BlockFormat {
   }
 
   static void writeHeader(
-      long block, int length, int rowCount, int decodedBytes, int dictionaryId) {
+      long block,
+      int length,
+      int rowCount,
+      int decodedBytes,
+      int dictionaryId,
+      RangeChecksum checksum) {
     NativeMemory.putInt(block, length);
     NativeMemory.putInt(block + INVERTED_LENGTH_OFFSET, ~length);
     NativeMemory.putShort(block + ROW_COUNT_OFFSET, (short) rowCount);
     NativeMemory.putInt(block + DECODED_SIZE_OFFSET, decodedBytes);
     NativeMemory.putInt(block + DICTIONARY_ID_OFFSET, dictionaryId);
-    NativeMemory.putInt(block + CHECKSUM_OFFSET, computeChecksum(block));
+    NativeMemory.putInt(block + CHECKSUM_OFFSET, computeChecksum(block, checksum));
   }
 
   /** The length has a check of its own, because a reader needs it before it has the whole block. */
@@ -78,17 +83,11 @@ final class BlockFormat {
         && getLength(block) == ~NativeMemory.getInt(block + INVERTED_LENGTH_OFFSET);
   }
 
-  static boolean hasValidChecksum(long block) {
-    return NativeMemory.getInt(block + CHECKSUM_OFFSET) == computeChecksum(block);
+  static boolean hasValidChecksum(long block, RangeChecksum checksum) {
+    return NativeMemory.getInt(block + CHECKSUM_OFFSET) == computeChecksum(block, checksum);
   }
 
-  private static int computeChecksum(long block) {
-    return computeChecksum(block + ROW_COUNT_OFFSET, getLength(block) - ROW_COUNT_OFFSET);
-  }
-
-  static int computeChecksum(long address, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(NativeMemory.asByteBuffer(address, length));
-    return (int) checksum.getValue();
+  private static int computeChecksum(long block, RangeChecksum checksum) {
+    return checksum.computeChecksum(block + ROW_COUNT_OFFSET, getLength(block) - ROW_COUNT_OFFSET);
   }
 }

@@ -3,6 +3,7 @@ package io.willow.worker.shuffle;
 import io.willow.memory.MemoryManager;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
+import io.willow.memory.RangeChecksum;
 import io.willow.memory.Reservation;
 import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.DataRequest;
@@ -84,7 +85,7 @@ final class DictionaryRegistry implements AutoCloseable {
     }
     try {
       int length = dictionary.usedBytes();
-      int checksum = BlockFormat.computeChecksum(dictionary.address(), length);
+      int checksum = new RangeChecksum().computeChecksum(dictionary.address(), length);
       int skipped = Math.clamp(request.skipBytes(), 0, length);
       ChunkStream.writeChunk(
           connection, NativeMemory.asByteBuffer(dictionary.address() + skipped, length - skipped));

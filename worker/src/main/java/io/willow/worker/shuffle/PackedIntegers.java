@@ -2,6 +2,7 @@ package io.willow.worker.shuffle;
 
 import io.willow.columnar.Selection;
 import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.LongBounds;
 import io.willow.memory.Loops;
 import io.willow.memory.NativeMemory;
 
@@ -24,13 +25,14 @@ final class PackedIntegers {
 
   private static final long INVERSE_OF_125 = 0x1CAC083126E978D5L;
 
-  private PackedIntegers() {}
+  private final LongBounds bounds = new LongBounds();
 
   /** Encodes {@code values[0, count)} at {@code target}, and returns the end address. */
-  static long encode(long values, int count, long target) {
-    LongArrays.Bounds bounds = LongArrays.findBounds(values, count);
-    long min = bounds.minimum();
-    long range = bounds.maximum() - min;
+  long encode(long values, int count, long target) {
+    bounds.reset();
+    bounds.observe(values, count);
+    long min = bounds.getMinimum();
+    long range = bounds.getMaximum() - min;
     boolean isScaled = range > 0 && range % SCALE == 0 && areMultiplesOfScale(values, count, min);
     int width = Long.SIZE - Long.numberOfLeadingZeros(isScaled ? range / SCALE : range);
     boolean isRaw = width > MAX_UNALIGNED_WIDTH;

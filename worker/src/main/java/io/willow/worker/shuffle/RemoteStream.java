@@ -2,6 +2,7 @@ package io.willow.worker.shuffle;
 
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
+import io.willow.memory.RangeChecksum;
 import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
 import io.willow.rpc.data.RemoteFailure;
@@ -79,7 +80,8 @@ final class RemoteStream implements SourceStream {
     }
     int length = receivedBytes - Integer.BYTES;
     if (length < 0
-        || BlockFormat.computeChecksum(address, length) != NativeMemory.getInt(address + length)) {
+        || new RangeChecksum().computeChecksum(address, length)
+            != NativeMemory.getInt(address + length)) {
       // The source computed the checksum for this transfer, so its copy is not at fault.
       throw source.createLostException(true, "the dictionary fails its checksum");
     }

@@ -7,6 +7,7 @@ import io.willow.exec.OperatorContext;
 import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
+import io.willow.memory.RangeChecksum;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.plan.ShuffleMinimums;
@@ -29,6 +30,7 @@ public final class ShuffleReader implements Operator {
   private final MapLocations locations;
   private final ShuffleStore store;
   private final ConnectionPool connections;
+  private final RangeChecksum checksum = new RangeChecksum();
 
   public ShuffleReader(
       OperatorContext context,
@@ -142,7 +144,7 @@ public final class ShuffleReader implements Operator {
             && (rowCount + BlockFormat.getRowCount(block) > maxRowCount || remainingBytes < 0)) {
           break;
         }
-        if (!BlockFormat.hasValidChecksum(block)) {
+        if (!BlockFormat.hasValidChecksum(block, checksum)) {
           throw stream.source().createLostException(false, "a block fails its checksum");
         }
         if (BlockFormat.getDictionaryId(block) != 0 && !decoder.hasDictionary()) {

@@ -16,6 +16,7 @@ final class StringEncoder {
   private final long lengths;
   private final long codes;
 
+  private final PackedIntegers integers = new PackedIntegers();
   private final LiteralCompressor compressor;
   private long literalBytes;
 
@@ -37,12 +38,12 @@ final class StringEncoder {
     int literalCount = separateLiterals(rows, count, offset, dictionary);
     if (literalCount < count) {
       NativeMemory.putByte(flags, (byte) (NativeMemory.getByte(flags) | BlockFormat.HAS_CODES));
-      target = PackedIntegers.encode(codes, count, target);
+      target = integers.encode(codes, count, target);
     }
     if (literalCount == 0) {
       return target;
     }
-    target = PackedIntegers.encode(lengths, literalCount, target);
+    target = integers.encode(lengths, literalCount, target);
     int prefixLength = findCommonPrefix(literalCount);
     if (compressor.shouldCompress(column, literalCount, literalBytes)) {
       long end = copySuffixes(literalCount, 0, target + 1);

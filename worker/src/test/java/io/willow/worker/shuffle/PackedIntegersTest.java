@@ -16,7 +16,7 @@ class PackedIntegersTest {
       long encoded = arena.allocate(8L * values.length + 2 * PackedIntegers.HEADER_BYTES).address();
       MemorySegment decoded = arena.allocate(JAVA_LONG, values.length);
       long source = arena.allocateFrom(JAVA_LONG, values).address();
-      long end = PackedIntegers.encode(source, values.length, encoded);
+      long end = new PackedIntegers().encode(source, values.length, encoded);
       assertThat(PackedIntegers.decode(encoded, values.length, decoded.address(), 8))
           .isEqualTo(end);
       assertThat(decoded.toArray(JAVA_LONG)).isEqualTo(values);

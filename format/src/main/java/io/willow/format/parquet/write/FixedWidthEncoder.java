@@ -3,7 +3,7 @@ package io.willow.format.parquet.write;
 import io.willow.columnar.CopyKernels;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Selection;
-import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.LongBounds;
 import io.willow.format.buffer.Buffer;
 import io.willow.memory.NativeMemory;
 import java.nio.ByteBuffer;
@@ -23,8 +23,7 @@ final class FixedWidthEncoder implements ValueEncoder {
   private int valueCount;
 
   // Floating-point bounds are held as integers of the same order.
-  private long min = Long.MAX_VALUE;
-  private long max = Long.MIN_VALUE;
+  private final LongBounds bounds = new LongBounds();
 
   FixedWidthEncoder(PhysicalType type, Buffer buffer) {
     this.type = type;
@@ -73,7 +72,7 @@ final class FixedWidthEncoder implements ValueEncoder {
     return switch (type) {
       case BOOLEAN -> BitPacker.encodeBooleans(values, count, target);
       case INT32, INT64 -> {
-        updateIntegerBounds(values, count);
+        bounds.observe(values, count);
         yield BitPacker.encodeDeltas(values, count, 8 * type.byteWidth(), temporary, target);
       }
       case FLOAT, DOUBLE -> {
@@ -94,21 +93,13 @@ final class FixedWidthEncoder implements ValueEncoder {
     return target + 16L * count;
   }
 
-  private void updateIntegerBounds(long values, int count) {
-    LongArrays.Bounds bounds = LongArrays.findBounds(values, count);
-    min = Math.min(min, bounds.minimum());
-    max = Math.max(max, bounds.maximum());
-  }
-
   private void updateFloatingPointBounds(long values, int count) {
     for (int index = 0; index < count; index++) {
       double value =
           type == PhysicalType.FLOAT
               ? NativeMemory.getFloat(values + 4L * index)
               : NativeMemory.getDouble(values + 8L * index);
-      long key = flipNegative(Double.doubleToLongBits(value));
-      min = Math.min(min, key);
-      max = Math.max(max, key);
+      bounds.observe(flipNegative(Double.doubleToLongBits(value)));
     }
   }
 
@@ -118,6 +109,8 @@ final class FixedWidthEncoder implements ValueEncoder {
 
   @Override
   public void takeBounds(Statistics statistics) {
+    long min = bounds.getMinimum();
+    long max = bounds.getMaximum();
     if (type == PhysicalType.FLOAT || type == PhysicalType.DOUBLE) {
       double minValue = Double.longBitsToDouble(flipNegative(min));
       double maxValue = Double.longBitsToDouble(flipNegative(max));
@@ -129,8 +122,7 @@ final class FixedWidthEncoder implements ValueEncoder {
     } else if (min <= max) {
       statistics.setMin_value(encodeBound(min)).setMax_value(encodeBound(max));
     }
-    min = Long.MAX_VALUE;
-    max = Long.MIN_VALUE;
+    bounds.reset();
   }
 
   private byte[] encodeFloatingPointBound(double value) {

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.NodeStatus;
 import io.willow.cli.launcher.HostLauncher;
+import io.willow.cli.launcher.KernelCompileCommands;
 import io.willow.cli.launcher.NodeProgram;
 import io.willow.client.WillowClient;
 import java.io.IOException;
@@ -50,6 +51,7 @@ final class AotCacheCommand implements Callable<Integer> {
           || !NodeProgram.COORDINATOR.hasCurrentAotCache()) {
         System.err.println(
             "Building the JVM's ahead-of-time caches, once for this installation...");
+        KernelCompileCommands.writeFile();
         recordCaches();
       }
     }

@@ -245,6 +245,7 @@ public final class HostLauncher {
     }
     List<String> flags =
         new ArrayList<>(options.listFlags(settings.aotCacheMode().listFlags(NodeProgram.WORKER)));
+    flags.addAll(KernelCompileCommands.listFlags());
     flags.addAll(settings.workerJvmOptions());
     // A cgroup is charged for the tmpfs files that it writes, so spilling would kill the worker.
     long cgroupLimitBytes =

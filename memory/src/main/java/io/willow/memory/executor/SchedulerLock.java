@@ -2,8 +2,7 @@ package io.willow.memory.executor;
 
 import io.willow.memory.arbiter.ArbiterSettings;
 import io.willow.memory.arbiter.TaskScheduler;
-import java.util.ArrayList;
-import java.util.List;
+import io.willow.memory.pool.PoolLock;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -14,7 +13,7 @@ import java.util.function.Function;
 final class SchedulerLock {
   private final long originNanos = System.nanoTime();
   private final TaskScheduler scheduler;
-  private final List<Runnable> deferredWakeups = new ArrayList<>();
+  private final PoolLock lock = new PoolLock();
   private long operationStartNanos;
   private long heldNanos;
 
@@ -28,28 +27,20 @@ final class SchedulerLock {
   }
 
   <T> T call(Function<TaskScheduler, T> operation) {
-    List<Runnable> wakeups = List.of();
-    try {
-      synchronized (this) {
-        operationStartNanos = getNowNanos();
-        try {
-          return operation.apply(scheduler);
-        } finally {
-          if (!deferredWakeups.isEmpty()) {
-            wakeups = List.copyOf(deferredWakeups);
-            deferredWakeups.clear();
+    return lock.call(
+        () -> {
+          operationStartNanos = getNowNanos();
+          try {
+            return operation.apply(scheduler);
+          } finally {
+            heldNanos += getNowNanos() - operationStartNanos;
           }
-          heldNanos += getNowNanos() - operationStartNanos;
-        }
-      }
-    } finally {
-      wakeups.forEach(Runnable::run);
-    }
+        });
   }
 
   /** Runs {@code wakeup} when the current operation ends: waking a thread is a system call. */
-  synchronized void deferWakeup(Runnable wakeup) {
-    deferredWakeups.add(wakeup);
+  void deferWakeup(Runnable wakeup) {
+    lock.deferWakeup(wakeup);
   }
 
   void run(Consumer<TaskScheduler> operation) {
@@ -60,7 +51,7 @@ final class SchedulerLock {
         });
   }
 
-  synchronized long getHeldNanos() {
-    return heldNanos;
+  long getHeldNanos() {
+    return lock.call(() -> heldNanos);
   }
 }

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * When and how a worker's JIT compilers compile. journal/jit-compilation.md has the measurements.
  */
-record WorkerCompilerOptions(long limitBytes, int cores) {
+record WorkerCompilerOptions(long limitBytes, int cores, boolean usesTls) {
   /**
    * Methods that run per batch or per page and have large call trees. Inlining them gains nothing,
    * and makes the compilations of their callers exceed the memory limit.
@@ -60,9 +60,12 @@ record WorkerCompilerOptions(long limitBytes, int cores) {
         "-XX:Tier4CompileThreshold=" + 300_000 / thresholdDivisor,
         "-XX:Tier4BackEdgeThreshold=" + 600_000 / thresholdDivisor,
         "-XX:InlineSmallCode=800",
-        "-XX:CompileCommand=quiet",
-        // TLS uses the processor's AES and GHASH instructions only from code that C2 has compiled.
-        "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*,0.005");
+        "-XX:CompileCommand=quiet");
+    if (usesTls) {
+      // TLS uses the processor's AES and GHASH instructions only from code that C2 has compiled.
+      // With this option, every decision to compile searches all compile commands.
+      flags.add("-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*,0.005");
+    }
     NEVER_INLINED_METHODS.forEach(method -> flags.add("-XX:CompileCommand=dontinline," + method));
     return flags;
   }

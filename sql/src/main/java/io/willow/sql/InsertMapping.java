@@ -11,6 +11,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.TypeCoercion;
+import io.willow.sql.binder.NestedReordering;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import java.math.BigDecimal;
@@ -69,8 +70,13 @@ final class InsertMapping {
     Map<Integer, Expression> values = new HashMap<>(constants);
     for (int index = 0; index < targets.size(); index++) {
       Field column = schema.field(targets.get(index));
-      requireAssignable(queryValues.get(index), column);
-      if (values.put(targets.get(index), queryValues.get(index)) != null) {
+      // As in Spark, naming the columns also matches the fields of structs by name.
+      Expression value =
+          columns.isEmpty()
+              ? queryValues.get(index)
+              : NestedReordering.reorderFields(queryValues.get(index), column.type());
+      requireAssignable(value, column);
+      if (values.put(targets.get(index), value) != null) {
         throw new WillowException(
             ErrorCode.INVALID_QUERY, "The column " + column.name() + " is assigned twice");
       }

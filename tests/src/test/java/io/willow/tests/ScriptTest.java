@@ -64,6 +64,19 @@ class ScriptTest {
   }
 
   @Test
+  void anInsertThatNamesItsColumnsMatchesStructFieldsByName() {
+    String query = " SELECT map(0, array(named_struct('B', 1, 'a', 2), NULL)) AS m;";
+    queryText(
+        "CREATE TABLE nested_by_name (n INT, m MAP<INT, ARRAY<STRUCT<a: INT, b: INT>>>); INSERT"
+            + " INTO nested_by_name BY NAME"
+            + query
+            + "INSERT INTO nested_by_name (m)"
+            + query);
+    assertThat(queryText("SELECT DISTINCT string(m) FROM nested_by_name"))
+        .isEqualTo("[[{0 -> [{2, 1}, null]}]]");
+  }
+
+  @Test
   void cachingRandomValuesIsRefusedUnlessTheyHaveASeed() {
     for (String script :
         List.of(

@@ -135,7 +135,7 @@ record AggregationBinder(ExpressionBinder binder, List<SortKey> inputOrder) {
 
   /** Maps with the same entries form one group. */
   private ColumnReference assignKey(Expression key) {
-    return binder.assignColumn(NestedValues.sortMapEntries(requireValue(key)));
+    return binder.assignColumn(NestedReordering.sortMapEntries(requireValue(key)));
   }
 
   /** Rewrites GROUP BY ALL, WITH ROLLUP and WITH CUBE as standard items. */

@@ -81,7 +81,11 @@ final class FromBinder {
     Environment.CommonTable commonTable = environment.commonTables().get(writtenName);
     if (commonTable != null) {
       SqlNodeList names = commonTable.item().columnList;
-      return QueryBinder.bindQuery(commonTable.item().query, commonTable.environment())
+      return environment
+          .allocator()
+          .expandDefinition(
+              commonTable.item(),
+              () -> QueryBinder.bindQuery(commonTable.item().query, commonTable.environment()))
           .applyAlias(writtenName, names == null ? List.of() : SqlIdentifier.simpleNames(names));
     }
     TableScope scope = environment.source().getScope();
@@ -122,16 +126,12 @@ final class FromBinder {
       throw new WillowException(
           ErrorCode.DEPENDENCY_CYCLE, "The views form a cycle: " + String.join(" -> ", views));
     }
-    return QueryBinder.bindQuery(
-            query.getRoot(),
-            new Environment(
-                environment.context(),
-                environment.allocator(),
-                query,
-                Map.of(),
-                null,
-                views,
-                false))
+    Environment viewEnvironment =
+        new Environment(
+            environment.context(), environment.allocator(), query, Map.of(), null, views, false);
+    return environment
+        .allocator()
+        .expandDefinition(name, () -> QueryBinder.bindQuery(query.getRoot(), viewEnvironment))
         .applyAlias(name, List.of());
   }
 

@@ -164,40 +164,4 @@ final class NestedValues {
       throw Errors.createInvalid(function + " needs a value of type " + kind + ", got " + type);
     }
   }
-
-  /** Orders the entries of each map in {@code value}, at any depth, by key. */
-  static Expression sortMapEntries(Expression value) {
-    if (!containsMap(value.type())) {
-      return value;
-    }
-    return switch (value.type().kind()) {
-      case ARRAY ->
-          HigherOrderFunctions.createTransform(
-              value, 0, parameters -> sortMapEntries(parameters.getLast()));
-      case MAP ->
-          createMapFromEntries(
-              createCall(
-                  ScalarFunction.SORT_ARRAY,
-                  HigherOrderFunctions.createTransform(
-                      value,
-                      0,
-                      parameters ->
-                          createStruct(
-                              List.of("key", "value"),
-                              Lists.map(parameters.subList(1, 3), NestedValues::sortMapEntries)))));
-      default ->
-          createCall(
-              ScalarFunction.NVL2,
-              value,
-              createStruct(
-                  Lists.map(value.type().children(), Field::name),
-                  Lists.map(listFields(value), NestedValues::sortMapEntries)),
-              Expressions.UNTYPED_NULL);
-    };
-  }
-
-  private static boolean containsMap(DataType type) {
-    return type.kind() == TypeKind.MAP
-        || type.children().stream().anyMatch(child -> containsMap(child.type()));
-  }
 }

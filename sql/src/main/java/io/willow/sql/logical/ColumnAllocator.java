@@ -5,13 +5,17 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Assigns the column ids of one statement. */
 public final class ColumnAllocator {
   /** Bounds the plan of a statement whose CTEs or views expand exponentially. */
   private static final int MAX_COLUMN_COUNT = 1_000_000;
 
+  private final Map<Object, Integer> firstIdsByDefinition = new HashMap<>();
+  private final Map<Integer, Integer> originalIds = new HashMap<>();
   private int columnCount;
 
   public ColumnReference createColumn(DataType type) {
@@ -32,5 +36,26 @@ public final class ColumnAllocator {
     ColumnReference column = createColumn(expression.type());
     assignments.put(column, expression);
     return column;
+  }
+
+  /** Binds a reference to a CTE or view. Each creates corresponding columns in the same order. */
+  public <T> T expandDefinition(Object definition, Supplier<T> binder) {
+    int firstId = columnCount;
+    T expansion = binder.get();
+    int offset = firstIdsByDefinition.computeIfAbsent(definition, _ -> firstId) - firstId;
+    for (int id = firstId; offset != 0 && id < columnCount; id++) {
+      originalIds.put(id, originalIds.computeIfAbsent(id + offset, original -> original));
+    }
+    return expansion;
+  }
+
+  /** Returns the id that {@code column} has in the first expansion of its CTE or view. */
+  public int getOriginalId(ColumnReference column) {
+    return originalIds.getOrDefault(column.index(), column.index());
+  }
+
+  /** Returns whether {@code column} belongs to a CTE or view that has several references. */
+  public boolean isRepeated(ColumnReference column) {
+    return originalIds.containsKey(column.index());
   }
 }

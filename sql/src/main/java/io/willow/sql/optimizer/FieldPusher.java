@@ -41,6 +41,7 @@ final class FieldPusher {
   static Relation pushFields(Relation relation, ColumnAllocator allocator) {
     FieldPusher pusher = new FieldPusher(allocator);
     pusher.collectAccesses(relation);
+    pusher.keepTieBreakingStructs(relation);
     return pusher.fieldsByColumn.isEmpty() ? relation : pusher.rewriteRelation(relation);
   }
 
@@ -59,6 +60,16 @@ final class FieldPusher {
         call.arguments().forEach(this::collectAccesses);
       }
     }
+  }
+
+  /** The copies of a window or limit would break ties differently if each had its own fields. */
+  private void keepTieBreakingStructs(Relation relation) {
+    if ((relation instanceof Relation.Window window && allocator.isRepeated(window.output()))
+        || (relation instanceof Relation.Limit
+            && relation.columns().stream().allMatch(allocator::isRepeated))) {
+      relation.columns().forEach(fieldsByColumn::remove);
+    }
+    relation.inputs().forEach(this::keepTieBreakingStructs);
   }
 
   private static Expression findRoot(Expression access) {

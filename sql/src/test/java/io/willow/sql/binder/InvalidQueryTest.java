@@ -40,6 +40,8 @@ class InvalidQueryTest {
       SET a = 1 ; USE d ; CREATE TEMP VIEW v ( x ) AS SELECT ${a} ; CACHE TABLE c AS TABLE v ; FROM c SELECT x LIMIT 1 + 1
       CREATE TABLE u ( a INT NOT NULL ) USING PARQUET OPTIONS ( a = 'b' ) PARTITIONED BY ( b DATE ) TBLPROPERTIES ( 'a' = 'b' )
       SELECT mode ( n ) , regr_r2 ( n , n ) , bigint ( max ( now ( ) - now ( ) ) * 2 ) , decode ( 1 , 2 , array ( NULL ) ) FROM t GROUP BY window ( now ( ) , '1 day' )
+      SELECT session_window . end , first ( a ) , first ( m ) , n + 1 AS n FROM t GROUP BY m , n + 1 , session_window ( now ( ) , '1 day' ) HAVING n > 1
+      SELECT window ( now ( ) , '2 days' , '1 day' ) , regexp_extract ( s , '(?<=a)b' , 0 ) , pmod ( n , 1.5 ) , lpad ( X'FF' , 2 ) , to_json ( from_json ( s , schema_of_json ( '[1]' ) ) , map ( 'dateFormat' , 'd' ) ) FROM t , explode ( array ( 1 ) )
       SELECT array_sort ( a , ( x , y ) -> y - x ) , hash ( 1 , * ) , map_zip_with ( m , m , ( k , x , y ) -> k ) FROM t LEFT JOIN range ( 1 ) ON id = ( SELECT 1 )
       """;
 

@@ -17,10 +17,16 @@ import org.apache.parquet.format.CompressionCodec;
 
 /** Decompresses Parquet pages, whole or incrementally. One instance serves all of a scan. */
 public final class Decompressor {
+  /** About a millisecond of decompression. */
+  private static final int MAX_UNINTERRUPTED_BYTES = 1 << 20;
+
   private final Buffer zstdWorkspace;
+  private final Runnable safePoint;
   private long zstdContext;
 
-  public Decompressor(BufferAllocator allocator) {
+  /** {@code safePoint} runs between the blocks of a large zstd page. */
+  public Decompressor(BufferAllocator allocator, Runnable safePoint) {
+    this.safePoint = safePoint;
     zstdWorkspace = allocator.newBuffer();
   }
 
@@ -60,7 +66,10 @@ public final class Decompressor {
     ByteWindow input = new ByteWindow(source, sourceBytes);
     long actualBytes =
         switch (codec) {
-          case ZSTD -> Zstd.decompress(getZstdContext(), source, sourceBytes, target, targetBytes);
+          case ZSTD ->
+              targetBytes > MAX_UNINTERRUPTED_BYTES
+                  ? Zstd.decompressBlocks(getZstdContext(), input, target, targetBytes, safePoint)
+                  : Zstd.decompress(getZstdContext(), source, sourceBytes, target, targetBytes);
           case SNAPPY ->
               decompressBlock(
                   new SnappyNativeDecompressor(), source, sourceBytes, target, targetBytes);

@@ -5,6 +5,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import io.airlift.compress.v3.internal.NativeLoader;
 import io.willow.format.MalformedDataException;
+import io.willow.format.buffer.ByteWindow;
 import io.willow.memory.NativeMemory;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -25,6 +26,9 @@ public final class Zstd {
   private static final MethodHandle ESTIMATE_DCTX = link("ZSTD_estimateDCtxSize", 0);
   private static final MethodHandle INIT_DCTX = link("ZSTD_initStaticDCtx", 2);
   private static final MethodHandle DECOMPRESS = link("ZSTD_decompressDCtx", 5);
+  private static final MethodHandle BEGIN_FRAME = link("ZSTD_decompressBegin", 1);
+  private static final MethodHandle GET_NEXT_LENGTH = link("ZSTD_nextSrcSizeToDecompress", 1);
+  private static final MethodHandle CONTINUE_FRAME = link("ZSTD_decompressContinue", 5);
   private static final MethodHandle ESTIMATE_DSTREAM =
       link("ZSTD_estimateDStreamSize_fromFrame", 2);
   private static final MethodHandle DECOMPRESS_STREAM = link("ZSTD_decompressStream_simpleArgs", 7);
@@ -52,6 +56,27 @@ public final class Zstd {
   /** Returns the decompressed length. */
   static long decompress(long context, long source, long length, long target, long capacity) {
     return call(() -> (long) DECOMPRESS.invokeExact(context, target, capacity, source, length));
+  }
+
+  /** Like {@link #decompress}, and as fast, but runs {@code blockListener} every 128 KB at most. */
+  static long decompressBlocks(
+      long context, ByteWindow input, long target, long capacity, Runnable blockListener) {
+    long outputBytes = 0;
+    while (input.remainingBytes() > 0) {
+      call(() -> (long) BEGIN_FRAME.invokeExact(context));
+      for (long length; (length = call(() -> (long) GET_NEXT_LENGTH.invokeExact(context))) > 0; ) {
+        outputBytes +=
+            continueFrame(
+                context, input.take(length), length, target + outputBytes, capacity - outputBytes);
+        blockListener.run();
+      }
+    }
+    return outputBytes;
+  }
+
+  private static long continueFrame(
+      long context, long source, long length, long target, long capacity) {
+    return call(() -> (long) CONTINUE_FRAME.invokeExact(context, target, capacity, source, length));
   }
 
   /** Returns the workspace size for streaming the frame whose header is at {@code frame}. */

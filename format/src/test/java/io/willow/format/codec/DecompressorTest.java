@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.airlift.compress.v3.lz4.Lz4Compressor;
+import io.airlift.compress.v3.zstd.ZstdCompressor;
 import io.willow.format.MalformedDataException;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.ByteSource;
@@ -76,6 +77,42 @@ class DecompressorTest {
         .isInstanceOf(MalformedDataException.class);
   }
 
+  @Test
+  void decompressesALargeZstdPageOfSeveralFramesBlockByBlock() {
+    byte[] expected = new byte[3 << 20];
+    Random random = new Random(1);
+    for (int index = 0; index < expected.length; index++) {
+      expected[index] = (byte) random.nextInt(4);
+    }
+    ZstdCompressor compressor = ZstdCompressor.create();
+    byte[] page = new byte[2 * expected.length];
+    int halfBytes = expected.length / 2;
+    int firstBytes = compressor.compress(expected, 0, halfBytes, page, 0, expected.length);
+    int pageBytes =
+        firstBytes
+            + compressor.compress(
+                expected, halfBytes, halfBytes, page, firstBytes, expected.length);
+
+    assertThat(decompress(CompressionCodec.ZSTD, Arrays.copyOf(page, pageBytes), expected.length))
+        .isEqualTo(expected);
+    assertThatThrownBy(
+            () ->
+                decompress(
+                    CompressionCodec.ZSTD,
+                    Arrays.copyOf(page, pageBytes - 1),
+                    expected.length,
+                    false))
+        .isInstanceOf(MalformedDataException.class);
+    assertThatThrownBy(
+            () ->
+                decompress(
+                    CompressionCodec.ZSTD,
+                    Arrays.copyOf(page, pageBytes),
+                    expected.length - 1,
+                    false))
+        .isInstanceOf(MalformedDataException.class);
+  }
+
   private static byte[] decompress(CompressionCodec codec, byte[] block, int length) {
     byte[] streamed = decompress(codec, block, length, true);
     assertThat(decompress(codec, block, length, false)).isEqualTo(streamed);
@@ -102,7 +139,7 @@ class DecompressorTest {
                           allocator.newBuffer());
                   stream.readFully(target, length);
                 } else {
-                  new Decompressor(allocator)
+                  new Decompressor(allocator, task::safePoint)
                       .decompress(codec, source, block.length, target, length);
                 }
                 return NativeMemory.toByteArray(target, length);

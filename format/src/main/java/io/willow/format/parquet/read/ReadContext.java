@@ -43,12 +43,16 @@ record ReadContext(
         task,
         allocator,
         dictionaryStorage,
-        new Decompressor(allocator),
+        new Decompressor(allocator, () -> offerSafePoint(task)),
         allocator.newBuffer());
   }
 
   /** A safe point inside a batch, unless too little scratch is left for revocation callbacks. */
   void offerSafePoint() {
+    offerSafePoint(task);
+  }
+
+  private static void offerSafePoint(TaskContext task) {
     Scratch scratch = task.scratch();
     if (scratch.availableBytes() >= scratch.capacityBytes() / 4 * 3) {
       task.safePoint();

@@ -105,6 +105,22 @@ final class BlockAllocator implements AutoCloseable {
 
   /** Returns the address of a block of {@code bytes}, which must not exceed the free bytes. */
   long allocate(long bytes) {
+    return allocate(bytes, 0);
+  }
+
+  /** Like {@link #allocate(long)}, for a caller that then calls {@link #populateBlock}. */
+  long allocateUnpopulated(long bytes) {
+    return allocate(bytes, bytes > MAX_SMALL_BLOCK_BYTES ? bytes : 0);
+  }
+
+  /** Takes the page faults of a large block. Needs no lock while the block stays allocated. */
+  void populateBlock(long address, long bytes) {
+    if (populatesRanges && bytes > MAX_SMALL_BLOCK_BYTES) {
+      addressSpace.populate(address - addressSpace.baseAddress(), bytes);
+    }
+  }
+
+  private long allocate(long bytes, long unpopulatedBytes) {
     if (bytes > getFreeBytes()) {
       throw new IllegalStateException(
           "bytes=%d exceeds freeBytes=%d".formatted(bytes, getFreeBytes()));
@@ -113,7 +129,7 @@ final class BlockAllocator implements AutoCloseable {
     long offset =
         bytes == pageBytes && !recentBlockOffsets.isEmpty()
             ? recentBlockOffsets.pop()
-            : findOrCommitRanges(bytes).take(bytes);
+            : takeOrCommitRange(bytes, unpopulatedBytes);
     return addressSpace.baseAddress() + offset;
   }
 
@@ -137,24 +153,28 @@ final class BlockAllocator implements AutoCloseable {
     return blockBytes <= MAX_SMALL_BLOCK_BYTES ? smallBlockRanges : largeBlockRanges;
   }
 
-  private FreeRanges findOrCommitRanges(long bytes) {
+  private long takeOrCommitRange(long bytes, long unpopulatedBytes) {
     FreeRanges ranges = getRanges(bytes);
     if (ranges.canTake(bytes)) {
-      return ranges;
+      return ranges.take(bytes);
     }
     mergeRecentBlocks();
     if (smallBlockRanges.canTake(bytes)) {
-      return smallBlockRanges;
+      return smallBlockRanges.take(bytes);
     }
     long uncommittedBytes = capacityBytes - residentBytes;
     if (largeBlockRanges.canTake(bytes)
         && (bytes > uncommittedBytes || largeBlockRanges.totalBytes() > getRetainedBytes())) {
-      return largeBlockRanges;
+      return largeBlockRanges.take(bytes);
     }
     long commitBytes = Math.clamp(uncommittedBytes, bytes, AddressSpace.roundUpToHugePage(bytes));
     decommitFreeRanges(commitBytes - uncommittedBytes);
-    ranges.add(commitRange(commitBytes), commitBytes);
-    return ranges;
+    long offset = commitRange(commitBytes);
+    if (populatesRanges) {
+      addressSpace.populate(offset + unpopulatedBytes, commitBytes - unpopulatedBytes);
+    }
+    ranges.add(offset + bytes, commitBytes - bytes);
+    return offset;
   }
 
   /** Takes small blocks' ranges first, since any evicted page replaces them. */
@@ -181,9 +201,6 @@ final class BlockAllocator implements AutoCloseable {
     uncommittedRanges.add(paddedOffset, leadingBytes);
     uncommittedRanges.add(offset + bytes, paddingBytes - leadingBytes);
     addressSpace.commit(offset, bytes);
-    if (populatesRanges) {
-      addressSpace.populate(offset, bytes);
-    }
     residentBytes += bytes;
     peakResidentBytes = Math.max(peakResidentBytes, residentBytes);
     return offset;

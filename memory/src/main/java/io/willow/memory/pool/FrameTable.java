@@ -307,7 +307,10 @@ final class FrameTable {
 
   private void assignBlock(Frame frame) {
     PoolPage page = frame.page;
-    frame.address = allocator.allocate(frame.sizeBytes());
+    frame.address =
+        page.isOnDisk()
+            ? allocator.allocate(frame.sizeBytes())
+            : allocator.allocateUnpopulated(frame.sizeBytes());
     if (stress) {
       StressChecks.poisonBlock(frame);
     }

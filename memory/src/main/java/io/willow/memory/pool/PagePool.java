@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class PagePool implements AutoCloseable {
   /**
    * Committed but untouched memory hides as much of the JVM's overhead. Smaller pools have no slack
-   * for that, so they take their page faults at once, although the pool's lock is then held.
+   * for that, so they take their page faults at once.
    */
   private static final long MIN_LAZY_POOL_BYTES = 512 << 20;
 
@@ -115,6 +115,7 @@ public final class PagePool implements AutoCloseable {
         throw e;
       }
     }
+    allocator.populateBlock(page.address(), sizeBytes);
     return page;
   }
 

@@ -93,7 +93,12 @@ public final class JobOrdering {
       RunRequest request, Function<List<String>, Map<String, List<String>>> viewLoader) {
     List<Node> nodes =
         request.jobs().parallelStream()
-            .flatMap(source -> parseScript(source, request.parameters()).stream())
+            .flatMap(
+                source ->
+                    PlanningHeap.SHARED
+                        .callWithinBudget(
+                            source.sql(), () -> parseScript(source, request.parameters()))
+                        .stream())
             .toList();
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).index = index;

@@ -79,8 +79,12 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   public CompletableFuture<PreparedJob> prepareJob(Request request) {
     return CompletableFuture.supplyAsync(
         () ->
-            new JobPreparation(request, new SnapshotContext(request, storage, files, sizeFactor))
-                .prepareJob(),
+            PlanningHeap.SHARED.callWithinBudget(
+                request.job().spec().describeStatement(),
+                () ->
+                    new JobPreparation(
+                            request, new SnapshotContext(request, storage, files, sizeFactor))
+                        .prepareJob()),
         action -> executor.execute(new QueuedPreparation(request, action)));
   }
 

@@ -246,6 +246,9 @@ public final class HostLauncher {
     List<String> flags =
         new ArrayList<>(options.listFlags(settings.aotCacheMode().listFlags(NodeProgram.WORKER)));
     flags.addAll(KernelCompileCommands.listFlags());
+    if (directory.usesTls() || settings.allowedPaths().contains("://")) {
+      flags.add(WorkerCompilerOptions.EARLY_CIPHER_COMPILATION_FLAG);
+    }
     flags.addAll(settings.workerJvmOptions());
     // A cgroup is charged for the tmpfs files that it writes, so spilling would kill the worker.
     long cgroupLimitBytes =

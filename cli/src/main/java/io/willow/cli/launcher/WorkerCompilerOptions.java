@@ -7,7 +7,15 @@ import java.util.List;
 /**
  * When and how a worker's JIT compilers compile. journal/jit-compilation.md has the measurements.
  */
-record WorkerCompilerOptions(long limitBytes, int cores, boolean usesTls) {
+record WorkerCompilerOptions(long limitBytes, int cores) {
+  /**
+   * TLS uses the processor's AES and GHASH instructions only from code that C2 has compiled. With
+   * this flag every decision to compile searches all compile commands, so workers that encrypt
+   * nothing omit it.
+   */
+  static final String EARLY_CIPHER_COMPILATION_FLAG =
+      "-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*,0.005";
+
   /**
    * Methods that run per batch or per page and have large call trees. Inlining them gains nothing,
    * and makes the compilations of their callers exceed the memory limit.
@@ -61,11 +69,7 @@ record WorkerCompilerOptions(long limitBytes, int cores, boolean usesTls) {
         "-XX:Tier4BackEdgeThreshold=" + 600_000 / thresholdDivisor,
         "-XX:InlineSmallCode=800",
         "-XX:CompileCommand=quiet");
-    if (usesTls) {
-      // TLS uses the processor's AES and GHASH instructions only from code that C2 has compiled.
-      // With this option, every decision to compile searches all compile commands.
-      flags.add("-XX:CompileCommand=CompileThresholdScaling,com.sun.crypto.provider.*::*,0.005");
-    }
+
     NEVER_INLINED_METHODS.forEach(method -> flags.add("-XX:CompileCommand=dontinline," + method));
     return flags;
   }

@@ -89,7 +89,7 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
   public List<String> listFlags(List<String> aotCacheFlags) {
 
     List<String> flags = new ArrayList<>(listHeapFlags());
-    flags.addAll(new WorkerCompilerOptions(limitBytes, cores, usesTls).listFlags());
+    flags.addAll(new WorkerCompilerOptions(limitBytes, cores).listFlags());
     flags.addAll(listClassArchiveFlags(aotCacheFlags));
     Collections.addAll(
         flags,

@@ -45,7 +45,7 @@ final class DemoCommand implements Callable<Integer> {
     client.submitRun(
         new RunRequest(
             name, SqlFiles.readJobs(List.of(examplesDirectory.resolve(name))), 0, 0, Map.of()));
-    RunReport report = RunProgress.awaitRun(client, name);
+    RunReport report = RunProgress.awaitRun(client, name, _ -> {});
     if (RunProgress.countJobs(report, JobState.COMMITTED) < report.jobs().size()) {
       throw new IOException("not every job in " + examplesDirectory.resolve(name) + " committed");
     }

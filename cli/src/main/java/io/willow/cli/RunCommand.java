@@ -1,5 +1,7 @@
 package io.willow.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import io.willow.api.JobDetail;
@@ -13,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -80,13 +83,24 @@ final class RunCommand implements Callable<Integer> {
         new RunRequest(runId, SqlFiles.readJobs(paths), maxJobs, priority, parameters);
     System.err.printf("Submitting %d jobs as run %s%n", request.jobs().size(), runId);
     cluster.createClient(Duration.ofMinutes(1)).submitRun(request);
-    RunReport report = RunProgress.awaitRun(cluster.createClient(RETRY_TIMEOUT), runId);
+    WillowClient client = cluster.createClient(RETRY_TIMEOUT);
+    // A coordinator keeps the stages of recent jobs only, so they are read as each job ends.
+    Map<String, JobDetail> details = new HashMap<>();
+    RunReport report =
+        RunProgress.awaitRun(
+            client,
+            runId,
+            job -> {
+              if (reportsStages) {
+                details.put(job.id(), client.getJob(job.id()));
+              }
+            });
     if (reportFile != null) {
       JsonObject json = Json.GSON.toJsonTree(report).getAsJsonObject();
       if (reportsStages) {
-        WillowClient client = cluster.createClient();
         for (JsonElement job : json.getAsJsonArray("jobs")) {
-          JobDetail detail = client.getJob(job.getAsJsonObject().get("id").getAsString());
+          JobDetail detail =
+              requireNonNull(details.get(job.getAsJsonObject().get("id").getAsString()));
           job.getAsJsonObject().add("inputs", Json.GSON.toJsonTree(detail.inputs()));
           job.getAsJsonObject().add("stages", Json.GSON.toJsonTree(detail.stages()));
         }

@@ -9,6 +9,7 @@ import io.willow.cli.launcher.ByteSizes;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** Follows a run and prints its progress to standard error. */
 final class RunProgress {
@@ -17,7 +18,8 @@ final class RunProgress {
 
   private RunProgress() {}
 
-  static RunReport awaitRun(CoordinatorApi client, String runId) {
+  /** Calls {@code endListener} once for each job, in the first poll that shows its end. */
+  static RunReport awaitRun(CoordinatorApi client, String runId, Consumer<JobStatus> endListener) {
     Set<String> endedIds = new HashSet<>();
     for (int pollCount = 1; ; pollCount++) {
       RunReport report = client.getRun(runId, POLL_MILLIS);
@@ -32,6 +34,7 @@ final class RunProgress {
               Json.formatEnum(job.state()),
               job.seconds(),
               job.error() == null ? "" : ": " + job.error());
+          endListener.accept(job);
         }
       }
       if (report.finished()) {

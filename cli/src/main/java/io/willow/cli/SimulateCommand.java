@@ -121,7 +121,10 @@ final class SimulateCommand implements Callable<Integer> {
           "--copies and --scale must be positive and --size-spread must not be negative, got %d, %s and %s"
               .formatted(copyCount, scale, sizeSpread));
     }
-    List<JobModel> jobs = copyJobs(SimulationInput.readJobs(reportFile));
+    List<JobModel> jobs =
+        copyJobs(
+            SimulationInput.readJobs(
+                reportFile, warning -> System.err.println("warning: " + warning)));
     for (String json : costs) {
       System.out.println(
           Json.GSON.toJson(

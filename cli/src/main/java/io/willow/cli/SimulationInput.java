@@ -7,6 +7,7 @@ import com.google.gson.JsonParseException;
 import io.willow.api.Json;
 import io.willow.api.StageStatus;
 import io.willow.api.StageUsage;
+import io.willow.cli.launcher.ByteSizes;
 import io.willow.memory.MemoryCurve;
 import io.willow.memory.TaskDemand;
 import io.willow.scheduler.AdaptiveSlicing.Divisibility;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the report of {@code run --report-stages} to the simulator's jobs. */
@@ -36,17 +38,23 @@ final class SimulationInput {
   private static final double MIN_HOT_PARTITION_RATIO = 1.5;
 
   private record ReportedJob(
-      @Nullable String name, @Nullable List<String> inputs, @Nullable List<StageStatus> stages) {}
+      @Nullable String name,
+      long startedTaskCount,
+      @Nullable List<String> inputs,
+      @Nullable List<StageStatus> stages) {}
 
-  private record Report(@Nullable List<ReportedJob> jobs) {}
+  private record Report(@Nullable List<ReportedJob> jobs, long spilledBytes) {}
 
   private SimulationInput() {}
 
   /** Returns the jobs whose stages all ran. A report lists a job after those that it depends on. */
-  static List<JobModel> readJobs(Path reportFile) throws IOException {
+  static List<JobModel> readJobs(Path reportFile, Consumer<String> warningListener)
+      throws IOException {
+    Report report = parseReport(reportFile);
     List<JobModel> jobs = new ArrayList<>();
     Map<String, Integer> indexesByName = new HashMap<>();
-    for (ReportedJob job : parseReport(reportFile)) {
+    int omittedCount = 0;
+    for (ReportedJob job : requireNonNullElse(report.jobs(), List.<ReportedJob>of())) {
       List<StageStatus> stages = requireNonNullElse(job.stages(), List.of());
       if (!stages.isEmpty() && stages.stream().allMatch(stage -> stage.finishedTaskCount() > 0)) {
         List<String> inputs = requireNonNullElse(job.inputs(), List.of());
@@ -57,6 +65,8 @@ final class SimulationInput {
                 stages.stream().map(stage -> createModel(stage, stages)).toList(),
                 DataScale.MEASURED));
         indexesByName.put(String.valueOf(job.name()), jobs.size() - 1);
+      } else if (job.startedTaskCount() > 0) {
+        omittedCount++;
       }
     }
     if (jobs.isEmpty()) {
@@ -64,25 +74,39 @@ final class SimulationInput {
           reportFile
               + " has no finished stages; write it with 'run --report FILE --report-stages'");
     }
+    if (omittedCount > 0) {
+      warningListener.accept(
+          "%d of %d jobs are left out, because the report lacks some of their stages"
+              .formatted(omittedCount, omittedCount + jobs.size()));
+    }
+    if (report.spilledBytes() > 0) {
+      warningListener.accept(
+          "the reported run spilled %s; the CPU time for that is simulated on any cluster"
+              .formatted(ByteSizes.formatSize(report.spilledBytes())));
+    }
     return jobs;
   }
 
-  private static List<ReportedJob> parseReport(Path reportFile) throws IOException {
+  private static Report parseReport(Path reportFile) throws IOException {
     try {
-      Report report = Json.GSON.fromJson(Files.readString(reportFile), Report.class);
-      return report == null ? List.of() : requireNonNullElse(report.jobs(), List.of());
+      return requireNonNullElse(
+          Json.GSON.fromJson(Files.readString(reportFile), Report.class), new Report(null, 0));
     } catch (JsonParseException e) {
       throw new IOException(reportFile + " is not a run report: " + e.getMessage(), e);
     }
   }
 
   private static StageModel createModel(StageStatus stage, List<StageStatus> stages) {
-    List<StageStatus> producers = stage.inputStageIds().stream().map(stages::get).toList();
+    // The ids have gaps if the job switched plans.
+    List<Integer> stageIds = stages.stream().map(StageStatus::id).toList();
+    List<StageStatus> producers =
+        stage.inputStageIds().stream().map(stageIds::indexOf).map(stages::get).toList();
     StageUsage usage = stage.usage() != null ? stage.usage() : estimateUsage(stage, producers);
     List<ExchangeModel> exchanges = new ArrayList<>();
     int segmentCount = 0;
     for (StageStatus producer : producers) {
-      ExchangeModel exchange = createExchange(stage, usage, exchanges.size(), producer);
+      ExchangeModel exchange =
+          createExchange(stage, usage, exchanges.size(), producer, stageIds.indexOf(producer.id()));
       exchanges.add(exchange);
       segmentCount +=
           exchange instanceof ExchangeModel.Broadcast ? 0 : producer.finishedTaskCount();
@@ -116,28 +140,34 @@ final class SimulationInput {
   }
 
   private static ExchangeModel createExchange(
-      StageStatus stage, StageUsage usage, int index, StageStatus producer) {
+      StageStatus stage,
+      StageUsage usage,
+      int exchangeIndex,
+      StageStatus producer,
+      int stageIndex) {
     List<String> kinds = usage.exchangeKinds();
     long bytes = producer.outputBytes();
-    if (kinds == null ? usage.scanBytes() > 0 : kinds.get(index).equals(StageUsage.BROADCAST)) {
-      return new ExchangeModel.Broadcast(producer.id(), bytes);
+    if (kinds == null
+        ? usage.scanBytes() > 0
+        : kinds.get(exchangeIndex).equals(StageUsage.BROADCAST)) {
+      return new ExchangeModel.Broadcast(stageIndex, bytes);
     }
     if (producer.plan().startsWith("Output single")) {
-      return new ExchangeModel.Gather(producer.id(), bytes);
+      return new ExchangeModel.Gather(stageIndex, bytes);
     }
     if (kinds == null) {
       // In a report of an earlier release, only the largest task shows a hot key.
       long meanBytes = bytes / stage.finishedTaskCount();
       long keyBytes =
           estimateKeyBytes((long) (meanBytes * computeInputSkew(stage, usage)), meanBytes);
-      return new ExchangeModel.Shuffle(producer.id(), bytes, keyBytes, Divisibility.NONE);
+      return new ExchangeModel.Shuffle(stageIndex, bytes, keyBytes, Divisibility.NONE);
     }
     StageUsage output = requireNonNull(producer.usage());
     return new ExchangeModel.Shuffle(
-        producer.id(),
+        stageIndex,
         bytes,
         estimateKeyBytes(output.maxPartitionBytes(), output.medianPartitionBytes()),
-        Divisibility.valueOf(kinds.get(index)));
+        Divisibility.valueOf(kinds.get(exchangeIndex)));
   }
 
   private static long estimateKeyBytes(long maxPartitionBytes, long typicalPartitionBytes) {

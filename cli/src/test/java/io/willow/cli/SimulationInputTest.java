@@ -11,6 +11,7 @@ import io.willow.scheduler.simulation.StageModel;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +26,20 @@ class SimulationInputTest {
         "finished_task_count": 4, "cpu_seconds": 1, "output_bytes": 100}]
       """;
 
+  private final List<String> warnings = new ArrayList<>();
+
+  @Test
+  void warnsOfJobsWithoutStagesAndOfARunThatSpilled(@TempDir Path directory) throws IOException {
+    String report =
+        "{spilled_bytes: 1, jobs: [{stages: %s}, {name: expired, started_task_count: 6}]}"
+            .formatted(STAGES);
+    SimulationInput.readJobs(
+        Files.writeString(directory.resolve("report.json"), report), warnings::add);
+    assertThat(warnings).hasSize(2);
+    assertThat(warnings.getFirst()).startsWith("1 of 2 jobs are left out");
+    assertThat(warnings.getLast()).contains("spilled");
+  }
+
   @Test
   void readsStagesOfTheFirstReleaseAndLinksJobsByTable(@TempDir Path directory) throws IOException {
     String report =
@@ -32,7 +47,8 @@ class SimulationInputTest {
             + " %s}]}";
     List<JobModel> jobs =
         SimulationInput.readJobs(
-            Files.writeString(directory.resolve("report.json"), report.replace("%s", STAGES)));
+            Files.writeString(directory.resolve("report.json"), report.replace("%s", STAGES)),
+            warnings::add);
     assertThat(jobs)
         .extracting(JobModel::predecessorIndexes)
         .containsExactly(List.of(), List.of(0));
@@ -48,16 +64,18 @@ class SimulationInputTest {
     String report =
         """
         {"jobs": [{"name": "a", "stages": [
-          {"id": 0, "plan": "Output hash", "input_stage_ids": [], "finished_task_count": 2,
+          {"id": 3, "plan": "Output hash", "input_stage_ids": [], "finished_task_count": 2,
            "output_bytes": 8000,
            "usage": {"input_bytes": 9000, "scan_bytes": 9000, "mean_memory_bytes": [1, 1, 1, 1],
                      "median_partition_bytes": 450, "max_partition_bytes": 1250, "exchange_kinds": []}},
-          {"id": 1, "plan": "Output table", "input_stage_ids": [0], "finished_task_count": 4,
+          {"id": 5, "plan": "Output table", "input_stage_ids": [3], "finished_task_count": 4,
            "usage": {"input_bytes": 8000, "max_task_input_bytes": 2000,
                      "mean_memory_bytes": [1, 1, 1, 1], "exchange_kinds": ["PROBE"]}}]}]}
         """;
     List<JobModel> jobs =
-        SimulationInput.readJobs(Files.writeString(directory.resolve("report.json"), report));
+        SimulationInput.readJobs(
+            Files.writeString(directory.resolve("report.json"), report), warnings::add);
+    assertThat(warnings).isEmpty();
     assertThat(jobs.getFirst().stages().getLast().exchanges())
         .containsExactly(new ExchangeModel.Shuffle(0, 8_000, 800, Divisibility.PROBE));
   }
@@ -73,7 +91,7 @@ class SimulationInputTest {
   @Test
   void namesAFileThatIsNoReport(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("jobs.sql"), "SELECT 1");
-    assertThatThrownBy(() -> SimulationInput.readJobs(file))
+    assertThatThrownBy(() -> SimulationInput.readJobs(file, warnings::add))
         .hasMessageContaining("jobs.sql is not a run report");
   }
 }

@@ -36,7 +36,7 @@ class AdaptiveSlicingTest {
   @Test
   void mapRangesDoNotOverflowWithManyMaps() {
     int mapCount = 70_000;
-    long[] partitionBytes = {mapCount * 64 * MEGABYTE, 0};
+    long[] partitionBytes = {64 * MEGABYTE * mapCount, 0};
     List<TaskSlice> slices =
         AdaptiveSlicing.sliceInputs(
             List.of(new Input(0, Divisibility.PROBE, mapCount, partitionBytes)), SIZING);

@@ -28,6 +28,7 @@ record WorkerCompilerOptions(long limitBytes, int cores) {
           "io.willow.format.parquet.read.BatchAssembler::*",
           "io.willow.format.parquet.read.LeafReader::*",
           "io.willow.format.parquet.read.PageReader::*",
+          "io.willow.memory.arbiter.TaskScheduler::*",
           "io.willow.memory.executor.AbstractReservation::*",
           "io.willow.memory.executor.SchedulerLock::call",
           "io.willow.memory.pool.PoolLock::call",

@@ -16,12 +16,7 @@ the quoting defaults below. The others, and the refusals, are in docs/sql.md. A 
 calls of scalar functions with edge values gave 40 differences, such as the last bit of `cos`; they are
 documented or involve invalid input.
 
-Spark's own result files (`sql-tests/results` in its test jar) were run once as an independent check:
-2,294 queries gave the recorded rows, 1,076 were refused and 188 differed. The refusals are mostly interval
-results, the TIME type, XML and rare functions. Up to five differences per file were read. Most came from
-that suite's time zone and settings, from choices that SQL leaves open, or from the comparison of texts.
-Two bugs were fixed (`any_value` over a frame, and an outer column as a subquery's select item), and
-the rest is documented or as rare as a column named `all`.
+Spark's own result files are an independent check; see [spark-golden-files.md](spark-golden-files.md).
 
 ## Wrong results
 

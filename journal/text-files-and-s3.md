@@ -19,3 +19,19 @@ The sample was 16 MB at first and took 2.9 s in a cold JVM. With 4 MB and the fa
 ## S3
 
 Workers read S3 directly and have little memory outside the pool, so the client is aws-lightweight-client-java, which has no dependencies. The AWS SDK was ruled out by its size without a measurement. The client has no implicit credential chain. Every ranged read carries `If-Match`, and the response's ETag is checked as well.
+
+## Files that programs write
+
+124 variants of two samples, as people save them, showed no undocumented misread. 33 files in the style of
+programs did: four written by Spark and the rest model-written.
+
+| File | Was | Is |
+|---|---|---|
+| Spark's CSV with JSON in a column | Refused: Spark escapes quotes with a backslash | Detected. FastCSV has no escape character, so a reader rewrites the escapes |
+| Hive's Ctrl-A text | One column | Detected |
+| TSV of search queries with `"red shoes` and `tv 55"` | Three rows merged into one | An error that names option `quoting` |
+| IP addresses whose last three parts have three digits | Numbers with thousands separators | Strings |
+| Concatenated files | The second header was a row, or an error | Skipped |
+
+Choosing the escapes from Spark's file names was rejected: Spark can also write doubled quotes. The check
+for merged rows applies only to tabs, because `1,"hello\nworld, bye"` is an ordinary comma-separated record.

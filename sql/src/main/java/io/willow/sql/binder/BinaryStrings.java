@@ -5,8 +5,8 @@ import static io.willow.sql.logical.Expressions.createString;
 
 import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
+import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
-import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import java.util.List;
 
@@ -23,7 +23,8 @@ final class BinaryStrings {
         && values.stream()
             .allMatch(
                 value ->
-                    value.type().equals(DataType.BINARY) || value.equals(Expressions.UNTYPED_NULL));
+                    value.type().equals(DataType.BINARY)
+                        || (value instanceof Literal literal && literal.value() == null));
   }
 
   static Expression toCharacters(Expression binary) {

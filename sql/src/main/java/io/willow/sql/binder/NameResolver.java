@@ -139,7 +139,7 @@ final class NameResolver {
     Expression value = binder.bindOperand(definition);
     prefersAliases = previousPreference;
     aliases.put(names.getFirst(), definition);
-    if (names.size() > 1 && !value.type().isNested()) {
+    if (names.size() > 1 && !NestedValues.hasField(value.type(), names.get(1))) {
       return binder.scope.findColumn(names);
     }
     for (String field : names.subList(1, names.size())) {

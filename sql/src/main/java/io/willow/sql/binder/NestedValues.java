@@ -129,6 +129,14 @@ final class NestedValues {
     return getField(value, index);
   }
 
+  static boolean hasField(DataType type, String name) {
+    return switch (type.kind()) {
+      case MAP -> true;
+      case ARRAY -> hasField(type.elementType(), name);
+      default -> new Schema(type.children()).indexOf(name) >= 0;
+    };
+  }
+
   static List<Expression> listFields(Expression struct) {
     return IntStream.range(0, struct.type().children().size())
         .mapToObj(index -> getField(struct, index))

@@ -9,6 +9,7 @@ import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
+import java.util.Arrays;
 import java.util.List;
 
 /** Worker messages with constant statistics, for workers that run no real tasks. */
@@ -51,7 +52,7 @@ public final class StubMessages {
         attempt,
         1,
         partitionBytes,
-        0,
+        Arrays.stream(partitionBytes).sum(),
         8,
         blocks,
         new TaskStatistics(

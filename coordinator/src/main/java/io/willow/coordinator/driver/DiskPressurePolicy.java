@@ -121,7 +121,8 @@ final class DiskPressurePolicy {
   private static String describeShortfall(Suspension suspension, long freeBytes) {
     return "The spill disks filled up: the job needs more than %,d bytes and %,d are free."
             .formatted(suspension.neededBytes(), freeBytes)
-        + " Add disk space or workers if it keeps waiting";
+        + " If it keeps waiting, add workers or disk space; or --worker-memory, which limits the"
+        + " number of spilled pages";
   }
 
   void removeDriver(JobDriver driver) {

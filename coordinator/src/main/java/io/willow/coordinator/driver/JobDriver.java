@@ -383,7 +383,7 @@ public final class JobDriver {
     return task == null ? 0 : task.failureCount;
   }
 
-  /** Gives up all intermediate data, and returns the size of the outputs measured so far. */
+  /** Gives up all intermediate data, and returns its size as measured so far. */
   long suspend() {
     applyIfPrepared(
         current -> {
@@ -391,7 +391,7 @@ public final class JobDriver {
           current.execution().releaseIntermediateData();
         });
     return requireNonNull(prepared).graph().getStages().stream()
-        .mapToLong(stage -> stage.statistics.outputBytes)
+        .mapToLong(stage -> stage.statistics.encodedBytes)
         .sum();
   }
 

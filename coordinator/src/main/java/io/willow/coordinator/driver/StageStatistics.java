@@ -23,6 +23,10 @@ final class StageStatistics {
   long maxTaskInputBytes;
   long outputRows;
   long outputBytes;
+
+  /** The shuffle output as it is stored, whereas {@code outputBytes} is its decoded size. */
+  long encodedBytes;
+
   long maxRowBytes;
   long activeNanos;
   long maxActiveNanos;
@@ -64,6 +68,7 @@ final class StageStatistics {
     inputBytes += slice.inputBytes();
     scanBytes += slice instanceof TaskSlice.Splits ? slice.inputBytes() : 0;
     maxTaskInputBytes = Math.max(maxTaskInputBytes, slice.inputBytes());
+    encodedBytes += result.encodedBytes();
     outputRows += result.rowCount();
     maxRowBytes = Math.max(maxRowBytes, result.maxRowBytes());
     activeNanos += taskActiveNanos;

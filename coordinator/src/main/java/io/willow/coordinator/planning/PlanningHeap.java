@@ -5,7 +5,7 @@ import java.util.function.Supplier;
 
 /** Makes long statements take turns, so that parsing and planning them cannot exhaust the heap. */
 final class PlanningHeap {
-  /** Measured with long IN lists; see journal/resident-size.md. */
+  /** Estimated from long IN lists; see journal/resident-size.md. */
   private static final int HEAP_BYTES_PER_CHARACTER = 128;
 
   /** Shorter statements never wait. */

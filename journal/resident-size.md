@@ -61,7 +61,7 @@ An exhausted heap ends the worker. We tried 21 inputs that were meant to, on 4 c
 | `[0-7].{30}[a-f]{12}` | 5 MB of DFA states per task | Large repetition counts take a 4 MB lease |
 
 The budgets can all be exhausted together, so the largest heap rose from 36 to 48 MB. That costs nothing until it is
-used. Not budgeted: decoded plans of queued tasks, and DFA states of patterns that spell out their repetitions.
+used. Not budgeted: DFA states of patterns that spell out their repetitions.
 
 ## Page handles
 
@@ -85,3 +85,26 @@ soak adds small queries that fill it in its first quarter.
 |---|---|
 | 1 | After 16 minutes a client repeated the id of a run that had left the history. The harness did not expect the documented refusal |
 | 2 | After 6 minutes a flipped bit made a snapshot's checksum file malformed. The coordinator started without its snapshot and kept its jobs without running them. Fixed in the product |
+
+## Plans
+
+Forty jobs with an IN list of 30,000 strings, 1 MB of SQL each, ended a 256 MB worker with `OutOfMemoryError`. Admission
+counted running tasks, but every queued task kept its decoded plan, and every stage its encoded one until its release.
+
+| Option | Assessment |
+|---|---|
+| The coordinator limits the plans on a worker | Finished stages hold theirs for consumers that could then not be placed. Not built |
+| Files | Need cleanup, checksums and direct I/O of their own. Not built |
+| Unpinned pages, and a weak reference to the decoded plan | Chosen: all forty commit, with at most 13 MB of live heap |
+
+The first version lost a plan for good if the disk was full at its arrival. A driver now repeats it after any failed attempt.
+
+The same run took the coordinator to 1.4 GB after marking, of 2 GB, with eight planner threads and ten submissions being
+parsed. Long statements now share a quarter of the heap, at an estimated 128 bytes per character.
+
+## The whole cluster in 1 GB
+
+Three coordinators and a 256 MB worker ran the night in 142 s, and then took minutes to export. An export queued eight
+4 MB arrays for each of four files and copied each three times. They were humongous objects, for which G1 expands the heap.
+Exporting 24 MB rows took a coordinator to 667 MB. It now passes on the 32 KB buffers that it receives, and another
+replica continues at the byte that was reached: 221 MB.

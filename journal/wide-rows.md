@@ -54,3 +54,23 @@ windows or distinct counts, and are refused at admission.
 
 Close to the limit the outcome depends on load. A projection with ten live values fits alone, where the scan's
 buffers are granted, and fails with TLS beside other jobs.
+
+## From a quarter of the pool to a third
+
+A sort, join or aggregation needed four rows: three of its own and its input in scratch. Three 8 MiB values then take
+98 MB, and a 256 MB worker has 88. But one of the three is idle during input: a hash operator's partition reader, and
+the second input of a merge. The operator now offers that reservation to its input, and the spool reads wide rows into
+it. The range shuffle also counted a wide row for its bounds, which are read before the writer starts.
+
+| 54 queries at once on two 256 MB workers, compared with DuckDB | Match | Refused | Failed after the start |
+|---|---|---|---|
+| The input in the operator's idle memory | 44 | 0 | 10 |
+| That, the bounds, and admission by footers | 51 | 2 | 1 |
+
+Of these, 44 have three 8 MiB values per row, four have 1,000 columns of 24 KB, and six have five 8 MiB values. The
+workers peaked at 233 MB. The failure is `max` of five such columns: a group's size is not known from a footer.
+Admission uses the mean over the whole scan, because Arrow writes unused dictionary values, which could make one
+short row group look too wide.
+
+Not built: replacing each large value by its prefix and its rank among the task's values. That preserves order and
+equality, so these operators would need one row. The shuffle would still need two or three, so it gains at most two values.

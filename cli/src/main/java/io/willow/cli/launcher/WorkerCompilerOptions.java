@@ -68,6 +68,16 @@ record WorkerCompilerOptions(long limitBytes, int cores) {
         "-XX:Tier4MinInvocationThreshold=" + 200 / thresholdDivisor,
         "-XX:Tier4CompileThreshold=" + 300_000 / thresholdDivisor,
         "-XX:Tier4BackEdgeThreshold=" + 600_000 / thresholdDivisor,
+        // Kernels are short and called often, so calls trigger their compilation. Loops would
+        // compile
+        // each a second time, for on-stack replacement, which now only a long loop gets.
+        "-XX:Tier0InvokeNotifyFreqLog=4",
+        "-XX:Tier3MinInvocationThreshold=10",
+        "-XX:Tier2InvokeNotifyFreqLog=8",
+        "-XX:Tier3InvokeNotifyFreqLog=8",
+        "-XX:Tier0BackedgeNotifyFreqLog=18",
+        "-XX:Tier2BackedgeNotifyFreqLog=26",
+        "-XX:Tier3BackedgeNotifyFreqLog=26",
         "-XX:InlineSmallCode=800",
         "-XX:CompileCommand=quiet");
 

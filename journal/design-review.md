@@ -170,8 +170,8 @@ sizing and skew splitting, and the verdicts of `bench/faults`. It did not read t
 The marker also tells the next export that it may replace the files. The first design had a race, which the old
 code shared: a paused exporter that resumed and rolled back deleted its successor's files of the same names. A
 successor now deletes all staged files first, and an exporter whose staged file is missing touches nothing.
-`ExportDirectoryTest` suspends an export before each of its storage calls. Two exports that really run at once can
-still fail or mix, and the fence on S3 needs a server that lists uploads by prefix, as SeaweedFS does.
+`ExportDirectoryTest` suspends an export before each of its storage calls. Two exports that really run at once could
+still mix (fixed in fault-testing.md). The fence on S3 needs a server that lists uploads by prefix, as SeaweedFS does.
 
 In three trials all coordinators were killed after 8 to 14 of 600 files had appeared. DuckDB failed on the directory,
 and after the restart the waiting client completed the export with the right rows.

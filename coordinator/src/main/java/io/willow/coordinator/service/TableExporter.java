@@ -1,5 +1,7 @@
 package io.willow.coordinator.service;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.api.ApiException;
 import io.willow.api.ExportRequest;
 import io.willow.columnar.WillowException;
@@ -69,6 +71,8 @@ final class TableExporter {
     } catch (DirectoryNotEmptyException e) {
       throw new ApiException(
           ApiException.Kind.CONFLICT, "The export directory " + e.getFile() + " is not empty", e);
+    } catch (ExportDirectory.ConcurrentExportException e) {
+      throw new ApiException(ApiException.Kind.CONFLICT, requireNonNull(e.getMessage()), e);
     } catch (IOException | UncheckedIOException e) {
       throw new ApiException(
           ApiException.Kind.INTERNAL,

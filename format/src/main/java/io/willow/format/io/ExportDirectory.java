@@ -18,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Publishes a set of Parquet files so that no reader takes a subset of them for the table.
@@ -27,8 +28,20 @@ import java.util.regex.Pattern;
  * makes a Parquet reader fail. If the process dies, the marker stays and the next export replaces
  * the files. That export first deletes all staged files, which fences a process that was only
  * paused.
+ *
+ * <p>An export lists the directory after it has published its marker and after it has deleted it,
+ * and fails if another export has changed anything. At most one of them therefore succeeds.
  */
 public final class ExportDirectory implements Closeable {
+  /** Another export to the same directory has started or published files meanwhile. */
+  public static final class ConcurrentExportException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    ConcurrentExportException(String directory, @Nullable IOException cause) {
+      super("Another export or process has written to " + directory + " during this export", cause);
+    }
+  }
+
   /** Sorts after the data files, so a deletion in name order removes the marker last. */
   private static final String MARKER_PREFIX = "/part-incomplete-";
 
@@ -41,6 +54,7 @@ public final class ExportDirectory implements Closeable {
   private final String markerLocation;
   private final List<DataFile> interruptedFiles;
   private final NavigableMap<String, StagedFile> stagedFiles = new ConcurrentSkipListMap<>();
+  private @Nullable StagedFile stagedMarker;
   private boolean needsRollback;
 
   /**
@@ -53,16 +67,17 @@ public final class ExportDirectory implements Closeable {
     this.store = store;
     directory = store.normalizeLocation(location);
     markerLocation = directory + MARKER_PREFIX + UUID.randomUUID() + ".parquet";
-    boolean isEmpty = listInterruptedFiles().isEmpty();
+    List<String> fencedMarkers = selectMarkers(listInterruptedFiles());
     try {
       store.deleteStagedFiles(directory);
     } catch (WillowException e) {
       // Listing S3 uploads needs a permission of its own, which only a replacement must have.
-      if (!isEmpty || e.code() != ErrorCode.PERMISSION_DENIED) {
+      if (!fencedMarkers.isEmpty() || e.code() != ErrorCode.PERMISSION_DENIED) {
         throw e;
       }
     }
     interruptedFiles = listInterruptedFiles();
+    checkExclusive(fencedMarkers.containsAll(selectMarkers(interruptedFiles)));
   }
 
   /** Writes file {@code index} of {@code fileCount} without publishing it. Thread-safe. */
@@ -70,7 +85,18 @@ public final class ExportDirectory implements Closeable {
       throws IOException {
     int digitCount = Math.max(5, Integer.toString(fileCount).length());
     String location = directory + ("/part-%0" + digitCount + "d.parquet").formatted(index);
+    stageMarker();
     stagedFiles.put(location, store.stageFile(location, content, length));
+  }
+
+  /** The marker is staged first, so an export that is fenced while it stages publishes nothing. */
+  private synchronized StagedFile stageMarker() throws IOException {
+    if (stagedMarker == null) {
+      stagedMarker =
+          store.stageFile(
+              markerLocation, new ByteArrayInputStream(MARKER_CONTENT), MARKER_CONTENT.length);
+    }
+    return stagedMarker;
   }
 
   public void discardStagedFiles() throws IOException {
@@ -83,51 +109,75 @@ public final class ExportDirectory implements Closeable {
   /**
    * Durably publishes the staged files.
    *
-   * @throws DirectoryNotEmptyException if another process has added a file meanwhile
+   * @throws ConcurrentExportException if another process has changed the directory meanwhile
    */
   public void publishFiles() throws IOException {
-    stagedFiles.put(
-        markerLocation,
-        store.stageFile(
-            markerLocation, new ByteArrayInputStream(MARKER_CONTENT), MARKER_CONTENT.length));
-    // While this process was paused, its client may have repeated the export through another.
-    if (!Set.copyOf(interruptedFiles).containsAll(listFiles())) {
-      throw new DirectoryNotEmptyException(directory);
-    }
     try {
-      publishLastFile(); // The marker.
+      acquireDirectory();
       needsRollback = true;
       store.syncDirectory(directory);
-      deleteFiles(interruptedFiles);
-      while (!stagedFiles.isEmpty()) {
-        publishLastFile();
-      }
+      replaceFiles();
+      store.syncDirectory(directory);
+      needsRollback = false;
+      releaseDirectory();
     } catch (NoSuchFileException e) {
       needsRollback = false; // This export is fenced: the directory belongs to a later one.
-      throw e;
+      throw new ConcurrentExportException(directory, e);
     }
-    store.syncDirectory(directory);
-    needsRollback = false;
+  }
+
+  private void acquireDirectory() throws IOException {
+    // Without this first check, the marker would briefly make a complete export unreadable.
+    checkExclusive(isDirectoryUnchanged());
+    stageMarker().publish();
+    stagedMarker = null;
+    if (!isDirectoryUnchanged()) {
+      store.deleteFile(markerLocation);
+      throw new ConcurrentExportException(directory, null);
+    }
+  }
+
+  private void replaceFiles() throws IOException {
+    // A fence stops a publication but not a deletion, so files are overwritten where possible.
+    Set<String> overwritten = stagedFiles.tailMap(stagedFiles.firstKey(), false).keySet();
+    deleteFiles(
+        interruptedFiles.stream().filter(file -> !overwritten.contains(file.location())).toList());
+    // In descending order, the presence of the first file implies that of all others.
+    while (!stagedFiles.isEmpty()) {
+      stagedFiles.lastEntry().getValue().publish();
+      stagedFiles.pollLastEntry();
+    }
+  }
+
+  /** Until the marker is gone, another export may take this one for interrupted and replace it. */
+  private void releaseDirectory() throws IOException {
+    List<DataFile> files = listFiles();
+    checkExclusive(selectMarkers(files).equals(List.of(markerLocation)));
     store.deleteFile(markerLocation);
+    checkExclusive(listFiles().equals(excludeOwnMarker(files)));
     store.syncDirectory(directory);
   }
 
-  /** In descending order, the presence of the first file implies that of all others. */
-  private void publishLastFile() throws IOException {
-    stagedFiles.lastEntry().getValue().publish();
-    stagedFiles.pollLastEntry();
+  private boolean isDirectoryUnchanged() throws IOException {
+    return excludeOwnMarker(listFiles()).equals(interruptedFiles);
+  }
+
+  private void checkExclusive(boolean isExclusive) throws ConcurrentExportException {
+    if (!isExclusive) {
+      throw new ConcurrentExportException(directory, null);
+    }
   }
 
   /** Deletes this export's files unless all have been published. */
   @Override
   public void close() throws IOException {
     discardStagedFiles();
+    if (stagedMarker != null) {
+      stagedMarker.discard();
+    }
     if (needsRollback) {
       List<DataFile> files = listInterruptedFiles();
-      if (files.stream()
-          .filter(this::isMarker)
-          .map(DataFile::location)
-          .allMatch(markerLocation::equals)) {
+      if (selectMarkers(files).equals(List.of(markerLocation))) {
         deleteFiles(files);
       }
     }
@@ -150,6 +200,14 @@ public final class ExportDirectory implements Closeable {
       throw new DirectoryNotEmptyException(directory);
     }
     return files;
+  }
+
+  private List<DataFile> excludeOwnMarker(List<DataFile> files) {
+    return files.stream().filter(file -> !file.location().equals(markerLocation)).toList();
+  }
+
+  private List<String> selectMarkers(List<DataFile> files) {
+    return files.stream().filter(this::isMarker).map(DataFile::location).toList();
   }
 
   private boolean isMarker(DataFile file) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ExportDirectoryTest {
   private static final List<String> FIRST_CONTENTS = List.of("a", "b", "c", "d");
   private static final List<String> SECOND_CONTENTS = List.of("x", "y");
+  private static final int SEED_COUNT = Integer.getInteger("willow.export.seeds", 50);
 
   @TempDir Path root;
 
@@ -60,6 +62,56 @@ class ExportDirectoryTest {
       assertThat(readFiles(directory)).as("call %d", callIndex).isEqualTo(expected.get());
     }
     assertThat(partialStateCount).hasValueGreaterThan(FIRST_CONTENTS.size());
+  }
+
+  /** Each seed is one interleaving of the two exports' storage calls. */
+  @Test
+  void simultaneousExportsNeverMixOrBothSucceed() throws IOException {
+    int successCount = 0;
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Path directory = Files.createDirectory(root.resolve("export-" + seed));
+
+      successCount += checkInterleavedExports(directory, SECOND_CONTENTS, seed);
+    }
+    assertThat(successCount).isGreaterThan(SEED_COUNT / 2);
+  }
+
+  @Test
+  void simultaneousRepetitionsDoNotDeleteEachOthersFiles() throws IOException {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Path directory = Files.createDirectory(root.resolve("export-" + seed));
+      Files.writeString(directory.resolve("part-incomplete-1.parquet"), "marker");
+      Files.writeString(directory.resolve("part-00003.parquet"), "interrupted");
+
+      checkInterleavedExports(directory, List.of("w", "x", "y", "z"), seed);
+    }
+  }
+
+  /** Exports {@code otherContents} beside the first contents. Returns how many succeeded. */
+  private int checkInterleavedExports(Path directory, List<String> otherContents, int seed)
+      throws IOException {
+    Interleaving interleaving = new Interleaving(seed);
+    FileStore store =
+        interceptCalls(FileStore.class, ExternalStorage.ofDirectory(root), interleaving::yieldTurn);
+    List<List<String>> acknowledged = new ArrayList<>();
+    Consumer<List<String>> export =
+        contents -> {
+          if (catchIOException(() -> exportFiles(store, directory, contents)) == null) {
+            acknowledged.add(contents);
+          }
+        };
+
+    interleaving.runActions(
+        () -> export.accept(FIRST_CONTENTS), () -> export.accept(otherContents));
+
+    List<String> actual = readFiles(directory);
+    if (!acknowledged.isEmpty()) {
+      assertThat(acknowledged).as("seed %d", seed).containsExactly(actual);
+    } else if (ExternalStorage.ofDirectory(root).listFiles(directory.toString()).stream()
+        .noneMatch(file -> file.location().contains("part-incomplete-"))) {
+      assertThat(actual).as("seed %d", seed).isIn(List.of(), FIRST_CONTENTS, otherContents);
+    }
+    return acknowledged.size();
   }
 
   @Test

@@ -215,3 +215,28 @@ The longest methods had 124, 108, 92 and 81 lines. The first and third are table
 others were split (`DistinctExpansion`, `FromBinder.joinInputs`), as were `AggregateRewriter`, `JobDriver`
 (`JobPreparation`) and `RaftNode` (`RatisSettings`). Of nine identical passages, one was test set-up and is shared; the
 others that were opened are accessors. Three library versions were declared twice. One method was unused.
+
+## Review of placement and the simulator
+
+A model that had written neither read the `scheduler` module, the worker's admission and `willow simulate`. The first
+four findings were reproduced by tests that failed before the change. The others come from reading or profiling.
+
+| Kind | Finding | Change |
+|---|---|---|
+| Wrong ranges | Splitting a partition computed `part * mapCount` in 32 bits. Above 46,340 map tasks, the parts did not cover the maps | 64 bits |
+| Placement | The queue was predicted as CPU time per core, so one long task made a worker with 47 idle cores look busier than a full one | With a core idle, a neighbor counts only while the two overlap |
+| Weak baseline | Without predictions, integer division made every task count below the core count look like zero | Floating point |
+| Delay | If the four sampled workers were too small for a task, it waited 250 ms and sampled again | Up to 64 draws for four eligible workers |
+| Wrong prediction | A coordinator keeps the stages of 2,000 ended jobs. `run --report-stages` asked at the end, and `simulate` silently left out the other jobs | Stages are read as each job ends, and missing ones cause a warning |
+| Wrong prediction | The simulator bypassed `AdaptiveSlicing`: it split no hot join key and ignored streamed inputs. It saw a hot key only if that enlarged a task, and a critical path only one job deep | Driver and simulator call `sliceStage`; reports have each shuffle's largest partition |
+| Wrong prediction | A reducer paid for its segments twice, and a cost omitted from `--costs` was zero | Fixed costs are subtracted first; omitted costs keep their defaults |
+| Unfair comparison | Placement and the tasks' demands shared one random generator, so each policy got other tasks | One generator per stage |
+| Copies | The simulator had its own slot count, quantum and scratch region count, the last one wrong for small pools | It builds the worker's `MemoryConfig` |
+| Cost | Admission and every scheduler call walked all tasks under the worker's lock | See [simulator](simulator.md#speed) |
+| Structure | `Model` named both inputs and mutable state, and one class was clock, coordinator and report | `*Model` records, `Simulated*` state |
+
+Open:
+
+- A driver's profile scales a scan's memory with its input, although that memory hardly depends on it.
+- A job has at most 4,096 partitions, so the reducers of a 3 TB sort get 790 MB each instead of 64 MB.
+- The simulated coordinator repeats the driver's order of calls. It has no job affinity, locality or push merging.

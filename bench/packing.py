@@ -14,7 +14,7 @@ from statistics import fmean
 from typing import Any
 
 from compare import check_outputs
-from run_willow import measure_run
+from run_willow import list_memory_violations, measure_run
 from runner import parse_positive_integer
 from willow_cluster import ClusterSettings, WillowCluster
 from workload import list_jobs, list_tables
@@ -72,6 +72,7 @@ def measure_night(cluster: WillowCluster, workload: Path) -> dict[str, Any]:
             fmean(worker["busy_fraction_while_queued"] for worker in report["workers"]), 3
         ),
         prediction_error=compute_prediction_error(report),
+        memory_violations=list_memory_violations(summary, cluster.settings.worker_memory_mib << 20),
     )
     return {**report, "settings": vars(cluster.settings), "summary": summary}
 

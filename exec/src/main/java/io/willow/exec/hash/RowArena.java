@@ -7,6 +7,7 @@ import io.willow.memory.Reservation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * The pinned pages that hold the rows of a hash table.
@@ -126,12 +127,14 @@ public final class RowArena implements AutoCloseable {
     pages.forEach(reservation::unpin);
   }
 
-  /** Pins all pages again, or none if the reservation is refused. */
-  public boolean tryPin() {
+  /** Pins all pages again, or none if the reservation is refused or {@code isRevoked} meanwhile. */
+  public boolean tryPin(BooleanSupplier isRevoked) {
     pages.forEach(Page::prefetch);
     int pinnedCount = 0;
     try {
-      while (pinnedCount < pages.size() && reservation.tryPin(pages.get(pinnedCount))) {
+      while (pinnedCount < pages.size()
+          && !isRevoked.getAsBoolean()
+          && reservation.tryPin(pages.get(pinnedCount))) {
         pinnedCount++;
         pageAddresses[pinnedCount] = getPage(pinnedCount).address();
       }

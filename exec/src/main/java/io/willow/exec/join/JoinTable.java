@@ -336,15 +336,15 @@ final class JoinTable implements AutoCloseable {
     }
   }
 
-  /** Pins an unpinned table again, unless the memory is refused. */
-  boolean tryPin() {
+  /** Pins an unpinned table again, unless the memory is refused or {@code isRevoked} meanwhile. */
+  boolean tryPin(BooleanSupplier isRevoked) {
     Page page = requireNonNull(index);
     if (!reservation.tryEnsureAvailable(arena.getAllocatedBytes() + page.sizeBytes())
         || !reservation.tryPin(page)) {
       return false;
     }
     try {
-      isPinned = arena.tryPin();
+      isPinned = arena.tryPin(isRevoked);
       return isPinned;
     } finally {
       if (!isPinned) {

@@ -81,7 +81,8 @@ public final class SharedJoinTable implements StageResources.Resource {
     }
     boolean isLoaded = false;
     try {
-      isLoaded = table == null ? tryBuild(join, requireNonNull(build)) : table.tryPin();
+      isLoaded =
+          table == null ? tryBuild(join, requireNonNull(build)) : tryReload(table, join.task());
     } finally {
       synchronized (this) {
         state = State.UNLOADED;
@@ -97,6 +98,15 @@ public final class SharedJoinTable implements StageResources.Resource {
       ended.complete(isLoaded);
     }
     return isLoaded ? table : null;
+  }
+
+  /** Reading the pages back can take 100 ms, so each has a safe point. */
+  private boolean tryReload(JoinTable unpinned, TaskContext task) {
+    return unpinned.tryPin(
+        () -> {
+          task.runWithoutPausing(task::safePoint);
+          return isLoadRevoked;
+        });
   }
 
   private boolean tryBuild(JoinContext join, Operator build) {

@@ -86,7 +86,8 @@ The baselines' reservations can leave no room for a shared broadcast table. One 
 
 ## Result
 
-[Performance](../docs/performance.md#packing) has the final runs, at 256 MB. There `equal-share` took 15.7, 15.6
+The final runs, at 256 MB, gave 1.14 to 1.57x `peak` and 1.15 to 1.33x `equal-share`;
+[packing limits](packing-limits.md) continues from there. In tuning, `equal-share` took 15.7, 15.6
 and 16.6 s with 5, 6 and 7 slots, and 15.2 s with 6 slots and partitions at 140%. `peak` took 44.1 s, and 42.0 s at
 160%. That difference is within the noise, so both settings of `peak` are reported.
 

@@ -11,6 +11,9 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
   /** The classes and compiled code of TLS. See journal/resident-size.md. */
   private static final long TLS_OVERHEAD_BYTES = 12 * MEGABYTE;
 
+  /** On starved CPUs, TLS workers exceeded their target by up to 20 MB, and others by 4. */
+  private static final long TLS_SLACK_BYTES = 8 * MEGABYTE;
+
   /** Committed only if several heap budgets are exhausted at once. The pool then shrinks. */
   private static final long EXTRA_HEAP_MEGABYTES = 12;
 
@@ -48,10 +51,13 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
     return (limitBytes - getHeapBytes() - getNativeOverheadBytes()) / MEGABYTE * MEGABYTE;
   }
 
-  /**
-   * Returns the memory that stays unused: the limit of one compilation, the JVM's largest burst.
-   */
+  /** Returns the memory that stays unused, for the JVM's growth until the pool has shrunk. */
   public long getSlackBytes() {
+    return getCompilationLimitBytes() + (usesTls ? TLS_SLACK_BYTES : 0);
+  }
+
+  /** One compilation is the JVM's largest burst. */
+  private long getCompilationLimitBytes() {
     return (isSmall() ? 24 : 64) * MEGABYTE;
   }
 
@@ -102,7 +108,7 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
         "-XX:+SegmentedCodeCache",
         // Growth of the code cache by this percentage triggers a full GC: 120 ms on a 64 GB worker.
         "-XX:SweeperThreshold=" + (isSmall() ? 15 : 90),
-        "-XX:CompileCommand=MemLimit,*.*," + getSlackBytes() / MEGABYTE + "m",
+        "-XX:CompileCommand=MemLimit,*.*," + getCompilationLimitBytes() / MEGABYTE + "m",
         "-XX:TrimNativeHeapInterval=1000",
         "-XX:ActiveProcessorCount=" + cores,
         // Platform poller threads wake a blocked reader directly; the default takes two hops.

@@ -78,7 +78,8 @@ class NightlyClient:
 
     def compute_table_digest(self, job: Job, table: str) -> list[int]:
         if not self.shares_file_system:
-            return self.compute_remote_digest(table)
+            order_digest = [self.compute_remote_order_digest(table)] if find_sort_keys(job.query) else []
+            return self.compute_remote_digest(table) + order_digest
         directory = self.client.retry_while_unavailable(lambda: self.export_table(table))
         with duckdb.connect(config={"threads": 2}) as connection:
             digest = list(astuple(compute_digest(connection, directory)))
@@ -92,11 +93,17 @@ class NightlyClient:
         return digest
 
     def compute_remote_digest(self, table: str) -> list[int]:
-        """Return the row count and the sum of the rows' checksums. Unlike an export, this ignores row order."""
+        """Return the row count and the sum of the rows' checksums."""
         if self.client.send_request(f"tables/{table}")["row_count"] <= MAX_STREAMED_ROW_COUNT:
             return list(self.client.execute_sql(f"SELECT * FROM {table}", reader=digest_lines))
         [digest] = self.client.execute_sql(f"SELECT count(*), sum({ROW_CHECKSUM}) FROM {table}")
         return list(digest)
+
+    def compute_remote_order_digest(self, table: str) -> int:
+        """Hash a sample of the rows, chosen by content, in the order in which a plain scan returns them."""
+        stride = 1 + self.client.send_request(f"tables/{table}")["row_count"] // MAX_STREAMED_ROW_COUNT
+        query = f"SELECT {ROW_CHECKSUM} AS checksum FROM {table} WHERE {ROW_CHECKSUM} % {stride} = 0"
+        return int(self.client.execute_sql(query, reader=lambda response: zlib.crc32(response.read())))
 
     def export_table(self, table: str) -> Path:
         (self.directory / table).mkdir(exist_ok=True)

@@ -193,7 +193,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /health/live:
     get:
-      summary: Succeeds while the process serves requests.
+      summary: Succeeds while the process serves requests. Its `instance_id` changes with each start.
       responses:
         "200":
           description: Success.

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.willow.api.ApiException;
 import io.willow.api.ApiException.Kind;
 import io.willow.api.Json;
+import io.willow.api.Liveness;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -100,14 +101,30 @@ final class FailoverTransport {
   }
 
   private InputStream openResponseWhileLive(URI url, Request request) throws IOException {
-    probeCoordinator(url);
-    return new LivenessMonitor(() -> probeCoordinator(url))
+    String firstAnswer = probeCoordinator(url); // A short request never pays for parsing it.
+    LivenessMonitor.Probe probe =
+        () -> {
+          // A power loss closes no connection, and the next process will never answer the request.
+          if (isRestart(firstAnswer, probeCoordinator(url))) {
+            throw new IOException("the coordinator has restarted");
+          }
+        };
+    return new LivenessMonitor(probe)
         .openStream(() -> openResponse(createConnection(url, request), request));
   }
 
-  private void probeCoordinator(URI url) throws IOException {
+  private static boolean isRestart(String firstAnswer, String answer) {
+    return !answer.equals(firstAnswer)
+        && Json.GSON
+            .fromJson(answer, Liveness.class)
+            .isRestartOf(Json.GSON.fromJson(firstAnswer, Liveness.class));
+  }
+
+  private String probeCoordinator(URI url) throws IOException {
     Request probe = new Request("GET", "/health/live", null, PROBE_TIMEOUT_MILLIS);
-    openResponse(createConnection(url, probe), probe).close();
+    try (InputStream body = openResponse(createConnection(url, probe), probe)) {
+      return new String(body.readAllBytes(), UTF_8);
+    }
   }
 
   private HttpURLConnection createConnection(URI url, Request request) throws IOException {

@@ -1,10 +1,13 @@
 package io.willow.client;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import io.willow.api.Json;
+import io.willow.api.Liveness;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetAddress;
@@ -15,11 +18,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FailoverTransportTest {
   private static final int RESPONSE_BYTE = 7;
 
@@ -31,7 +36,6 @@ class FailoverTransportTest {
   }
 
   @Test
-  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void failsOverWhenTheCoordinatorFreezesDuringARequestWithoutTimeout(@TempDir Path directory)
       throws IOException {
     AtomicBoolean isFrozen = new AtomicBoolean();
@@ -41,18 +45,43 @@ class FailoverTransportTest {
               if (exchange.getRequestMethod().equals("POST")) {
                 isFrozen.set(true);
               } else if (!isFrozen.get()) {
-                sendResponse(exchange);
+                sendLiveness(exchange, 0);
               }
             });
-    String healthyUrl = startServer(FailoverTransportTest::sendResponse);
-    Files.write(directory.resolve(ClusterAddress.URLS_FILE), List.of(freezingUrl, healthyUrl));
+
+    assertFailover(directory, freezingUrl);
+
+    assertThat(isFrozen).isTrue();
+  }
+
+  /** A power loss closes no connection, and the next process answers the probes. */
+  @Test
+  void failsOverWhenAnotherProcessAnswersTheProbes(@TempDir Path directory) throws IOException {
+    AtomicInteger restartCount = new AtomicInteger();
+    String restartingUrl =
+        startServer(
+            exchange -> {
+              if (exchange.getRequestMethod().equals("POST")) {
+                restartCount.incrementAndGet();
+              } else {
+                sendLiveness(exchange, restartCount.get());
+              }
+            });
+
+    assertFailover(directory, restartingUrl);
+
+    assertThat(restartCount).hasPositiveValue();
+  }
+
+  private void assertFailover(Path directory, String failingUrl) throws IOException {
+    String healthyUrl = startServer(exchange -> sendResponse(exchange, new byte[] {RESPONSE_BYTE}));
+    Files.write(directory.resolve(ClusterAddress.URLS_FILE), List.of(failingUrl, healthyUrl));
     Files.writeString(directory.resolve(ClusterAddress.TOKEN_FILE), "token");
 
     int response =
         new FailoverTransport(ClusterAddress.resolve(directory.toString(), null), Duration.ZERO)
             .send(new FailoverTransport.Request("POST", "/", "body", 0), InputStream::read);
 
-    assertThat(isFrozen).isTrue();
     assertThat(response).isEqualTo(RESPONSE_BYTE);
   }
 
@@ -65,10 +94,15 @@ class FailoverTransportTest {
     return "http://127.0.0.1:" + server.getAddress().getPort();
   }
 
-  private static void sendResponse(HttpExchange exchange) throws IOException {
+  private static void sendLiveness(HttpExchange exchange, int restartCount) throws IOException {
+    Liveness liveness = new Liveness("live", "host:1", Integer.toString(restartCount));
+    sendResponse(exchange, Json.GSON.toJson(liveness).getBytes(UTF_8));
+  }
+
+  private static void sendResponse(HttpExchange exchange, byte[] body) throws IOException {
     try (exchange) {
-      exchange.sendResponseHeaders(200, 1);
-      exchange.getResponseBody().write(RESPONSE_BYTE);
+      exchange.sendResponseHeaders(200, body.length);
+      exchange.getResponseBody().write(body);
     }
   }
 }

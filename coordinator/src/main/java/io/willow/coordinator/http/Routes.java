@@ -7,6 +7,7 @@ import io.willow.api.ApiException.Kind;
 import io.willow.api.ClusterStatus;
 import io.willow.api.CoordinatorApi;
 import io.willow.api.ExportRequest;
+import io.willow.api.Liveness;
 import io.willow.api.MemoryBudget;
 import io.willow.api.NodeStatus;
 import io.willow.api.QueryRequest;
@@ -17,6 +18,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -72,7 +74,11 @@ final class Routes {
     addJson("POST /api/v1/imports", (call, _) -> api.importTable(call.readJson(TableSource.class)));
     addAction(
         "POST /api/v1/exports", (call, _) -> api.exportTable(call.readJson(ExportRequest.class)));
-    addJson("GET /health/live", (_, _) -> Map.of("status", "live"));
+    String instanceId = UUID.randomUUID().toString();
+    addJson(
+        "GET /health/live",
+        (call, _) ->
+            new Liveness("live", call.exchange().getLocalAddress().toString(), instanceId));
     addJson("GET /health/ready", (_, _) -> checkReadiness(api.getClusterStatus()));
     addRoute("GET /metrics", (call, _) -> Metrics.sendMetrics(call, api));
     addRoute("GET /", (call, _) -> sendAsset(call, "index.html"));

@@ -50,6 +50,7 @@ final class ExpressionBinder {
 
   final Scope scope;
   final NameResolver names = new NameResolver(this);
+  final HigherOrderFunctions lambdas = new HigherOrderFunctions(this);
   final TimeWindows timeWindows = new TimeWindows(this);
 
   /** Replaced while the body of a macro is bound. */
@@ -61,7 +62,7 @@ final class ExpressionBinder {
   private final Map<Expression, ColumnReference> assignedColumns = new HashMap<>();
   private final Map<ColumnReference, Expression> pendingAssignments = new LinkedHashMap<>();
   private final Map<SqlCall, Expression> boundValues = new HashMap<>();
-  private final HigherOrderFunctions lambdas = new HigherOrderFunctions(this);
+
   private @Nullable WindowBinder windowBinder;
   private @Nullable Function<SqlCall, Expression> aggregateBinder;
   private Relation relation;

@@ -204,6 +204,15 @@ final class HigherOrderFunctions {
     return body;
   }
 
+  /** Binds a node that is outside the enclosing lambdas, whose parameters it must not see. */
+  Expression bindWithoutParameters(SqlNode node) {
+    List<Scope> hiddenScopes = List.copyOf(parameterScopes);
+    parameterScopes.clear();
+    Expression value = binder.bindOperand(node);
+    parameterScopes.addAll(hiddenScopes);
+    return value;
+  }
+
   Expression bindWithParameters(SqlNode node, Scope parameters) {
     parameterScopes.push(parameters);
     Expression value = binder.bindOperand(node);

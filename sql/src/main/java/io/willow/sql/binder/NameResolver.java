@@ -136,7 +136,7 @@ final class NameResolver {
     // Inside an aliased expression, names mean what they mean in the select list.
     boolean previousPreference = prefersAliases;
     prefersAliases = false;
-    Expression value = binder.bindOperand(definition);
+    Expression value = binder.lambdas.bindWithoutParameters(definition);
     prefersAliases = previousPreference;
     aliases.put(names.getFirst(), definition);
     if (names.size() > 1 && !NestedValues.hasField(value.type(), names.get(1))) {

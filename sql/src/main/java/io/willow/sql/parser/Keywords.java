@@ -101,11 +101,12 @@ final class Keywords {
           previous.isAnyOf("=", "<>", "!=", "<", "<=", ">", ">=") && next.isAnyOf("(");
       case "UNKNOWN" -> previous.isAnyOf("IS") || tokens.peekToken(-3).isAnyOf("IS");
       case "RECURSIVE" -> previous.isAnyOf("WITH");
-      case "LIKE", "ILIKE" ->
-          !next.isAnyOf("(") || !previous.isAnyOf("SELECT", "WHERE", "WHEN", "AND", "OR", ",", "(");
+      case "LIKE", "ILIKE" -> !next.isAnyOf("(") || !precedesOperand(previous);
       // The functions of these names have two arguments.
       case "RLIKE", "REGEXP" ->
-          !next.isAnyOf("(") || !tokens.peekToken(tokens.findAtSameDepth(1, ",")).isAnyOf(",");
+          !precedesOperand(previous)
+              && (!next.isAnyOf("(")
+                  || !tokens.peekToken(tokens.findAtSameDepth(1, ",")).isAnyOf(","));
       default -> false;
     };
   }
@@ -115,5 +116,9 @@ final class Keywords {
     return !word.isAnyOf("NULL", "TRUE", "FALSE")
         && previous.isAnyOf("AS", "SELECT", ",", "(")
         && (next.isAnyOf(",", ")", "FROM") || next.kind() == Token.Kind.END);
+  }
+
+  private static boolean precedesOperand(Token previous) {
+    return previous.isAnyOf("SELECT", "WHERE", "WHEN", "AND", "OR", "BY", ",", "(");
   }
 }

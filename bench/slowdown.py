@@ -82,9 +82,11 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nights", type=Path, nargs=2, required=True, metavar="DIR")
     parser.add_argument("--workers", type=parse_positive_integer, default=4)
+    parser.add_argument("--worker-cores", type=parse_positive_integer, default=4)
+    parser.add_argument("--worker-memory-mib", type=parse_positive_integer, default=4096)
     parser.add_argument("--repeats", type=parse_positive_integer, default=3)
     arguments = parser.parse_args()
-    settings = ClusterSettings(arguments.workers, worker_memory_mib=4096, worker_core_count=4)
+    settings = ClusterSettings(arguments.workers, arguments.worker_memory_mib, arguments.worker_cores)
     with (
         tempfile.TemporaryDirectory(prefix="willow-") as directory,
         WillowCluster(

@@ -19,10 +19,10 @@ QUERIES = {
     "wide_join": """SELECT a.id, b.id AS other_id, a.first_value < b.second_value AS is_less
         FROM wide_rows a JOIN wide_rows b ON a.id = b.id + 1""",
     "global_window": """SELECT event_id, rank() OVER (ORDER BY duration_ms) AS duration_rank,
-        sum(score) OVER (ORDER BY duration_ms) AS running_score FROM events""",
+        sum(bytes_sent) OVER (ORDER BY duration_ms) AS running_bytes FROM events""",
     "hot_window": f"""SELECT event_id, row_number() OVER (PARTITION BY event_type {BY_TIME}) AS row_index,
         lag(page_id, 3) OVER (PARTITION BY event_type {BY_TIME}) AS earlier_page_id,
-        sum(score) OVER (PARTITION BY event_type {BY_TIME}) AS running_score FROM events""",
+        sum(bytes_sent) OVER (PARTITION BY event_type {BY_TIME}) AS running_bytes FROM events""",
     "tied_window": """SELECT event_id, row_number() OVER (PARTITION BY is_mobile ORDER BY country_id) AS row_index,
         ntile(7) OVER (PARTITION BY is_mobile ORDER BY country_id) AS bucket FROM events""",
     "hot_percentile": "SELECT is_mobile, percentile(score, 0.9) AS high_score FROM events GROUP BY is_mobile",

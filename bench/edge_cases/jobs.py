@@ -25,6 +25,8 @@ QUERIES = {
         sum(bytes_sent) OVER (PARTITION BY event_type {BY_TIME}) AS running_bytes FROM events""",
     "tied_window": """SELECT event_id, row_number() OVER (PARTITION BY is_mobile ORDER BY country_id) AS row_index,
         ntile(7) OVER (PARTITION BY is_mobile ORDER BY country_id) AS bucket FROM events""",
+    "hidden_hot_window": f"""SELECT event_id, lag(url) OVER by_key AS previous_url, count(*) OVER by_key AS row_count
+        FROM events WINDOW by_key AS (PARTITION BY session_id * CAST(is_mobile AS INT) {BY_TIME})""",
     "hot_percentile": "SELECT is_mobile, percentile(score, 0.9) AS high_score FROM events GROUP BY is_mobile",
     "underestimated_join": """SELECT a.country_id, count(*) AS row_count, sum(b.score) AS score, max(b.url) AS url
         FROM events a JOIN events b ON a.event_id = b.event_id + 1

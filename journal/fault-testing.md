@@ -103,6 +103,44 @@ These variations also ended with no violation:
 | Pushed shuffles: `--workers 6 --worker-cores 1 --set coordinator.push-merge-min-sources=2 --set coordinator.max-task-bytes=4000000` | 2201; 2202 with `--set planner.size-factor=1000` |
 | `--worker-cores 4` on the telemetry workload, plus the `events` table that the clients need | 2203 |
 
+## Third audit
+
+Plans moved into the pool, rows became wider, windows were split, jobs began to switch plans, and small
+workers got the ahead-of-time cache. A model that had written none of this repeated the check. A night
+reaches little of that code, so `generate.py edge_cases` adds jobs that are meant to.
+
+| Further promise | Check |
+|---|---|
+| A plan lost to a full disk or a flipped bit is sent again | Sixteen plans of 40,000 literals at once, with `flip-spilled` and a spill budget of 400 MB. The logs do not say whether a flip hit a plan; by reading, the driver sends it again after every failed attempt |
+| Rows of two large values work on 256 MB | Sort, join and aggregation of 14 MB rows under all faults |
+| Split windows and switched plans give the same rows | Digests, with coordinator faults every 3 s and 88 switches |
+| A full disk delays jobs and fails none | On separate machines: 500 MB left on every host for 40 s, then no space on a coordinator's host for 45 s |
+| Row order under ORDER BY, without a shared file system | A hash of about 250,000 rows of each sorted table, chosen by content, in scan order |
+| An acknowledged export is complete and unmixed | `ExportDirectoryTest` interleaves the storage calls of two exports from a seed |
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| 13 | Two exports to one directory both succeeded, at the first seed | Each checked the directory before it published its marker, and a complete export looked interrupted until its marker was deleted | Each lists the directory after it publishes the marker and after it deletes it. 10,000 interleavings pass |
+| 14 | Separate machines: `willow sql` hung for 300 s after a power loss | A power loss closes no connection. The coordinator was back within 10 s, and its new process answered the client's probes | A probe's answer identifies the process. In one power loss during six results, three old clients hung and three new ones reported it after 10 s |
+
+Finding 14 needs a real power loss and a quick restart: a killed process closes its connections, and a
+longer outage fails enough probes. TCP keepalive would also detect it, but `HttpURLConnection` does not
+expose its socket. The answer includes the coordinator's address, so that another coordinator behind a load
+balancer does not look like a restart.
+
+For finding 13, a lock in the Raft log would not fence a frozen coordinator or another cluster, and not every
+S3 server has conditional writes. Listing needs neither. Its price is that both exports fail if each sees the
+other's marker. Deletions by name remain unfenced, so a repetition now overwrites files where it can.
+File names that are unique to an export would close that gap, but the names are documented.
+
+Runs before the last changes to the code, with no violation except finding 14:
+
+| Commit | Runs |
+|---|---|
+| b522667 | Edge cases: 3101 (all kinds), 3102 (60 `flip-spilled`), 3105 (spill budget). Telemetry: 3103. Night: 3104 |
+| 9253ea6 | Separate machines with a power loss, 20 IOPS and the full disks: finding 14 |
+| Split windows before they were committed | 3110 and 3111, with `--set planner.size-factor=100` and 70 faults |
+
 ## Measuring the cost of a fault
 
 On one machine the survivors would inherit the dead worker's cores, and a kill would look free.

@@ -58,8 +58,31 @@ In all these runs the stubs did not yet answer merge commands, so only map stage
 fell to zero after 145 s. The figures in docs/control-plane.md are from complete jobs. With those, a single coordinator
 stalls for up to 1.6 s when the first jobs reach their second stage. Disabling its periodic collection did not help
 (p99 515 ms instead of 163). Nor was it enough to send no map locations to the readers of a merge: 53 and 260 ms on
-two 8-core VMs. The event loop is the busiest thread in a profile. Whether the burst of push commands or recompilation
-causes the stall is not established.
+two 8-core VMs.
+
+## One coordinator
+
+A profile by second showed the event loop 75 to 85% busy once jobs had reached their second stage, so any burst
+became a queue. Waking a connection's writer for each command took 22% of it. The burst was real too: the first
+jobs finish their map stage together, over 100 a second, and each sends a push command to about 130 workers. No
+safepoint in that period exceeded 3 ms, so the collector was a wrong guess.
+
+The changes are cumulative. Each figure is the p99 of one 100 s run on 16 cores, after its first 20 s.
+
+| Change | Refill p99, ms | Note |
+|---|---|---|
+| None | 74 with a profiler; 3,803 | |
+| Another thread wakes the writers, at most every 250 µs | 34 with a profiler | The loop is 57% busy |
+| Task starts overtake merge events | 8.3 | 12.7 on an 8-core VM |
+| Log entries are compressed off the loop | 8.0 | Removes five stalls of 12 to 30 ms; no gain at p99 |
+| Task starts overtake the release of ended jobs | 4.0, 5.6 | Removes stalls of up to 47 ms. The machine was also quieter |
+
+The machine is a VM, and the result follows the time that its host steals. The last build gave 4.0 and 5.6 ms with
+no stolen time, 9.4 ms with 8%, and 30 ms with 10 to 14%. One run without that reading gave 81 ms. Five coordinators gave
+15 ms with 10%.
+
+Two JVM settings made it worse on an 8-core VM, where the last build gave 17 ms with 4% stolen: two carrier threads gave
+30 ms for 17% less CPU, and disabling uncommon traps as well, to avoid recompilation, 38 ms.
 
 ## Sharding
 

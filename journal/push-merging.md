@@ -27,8 +27,10 @@ The thresholds of 8 readers, 128 MB and 512 KB per fetch are estimates and were 
 | 100 on 2 hosts, alternating while the JVMs warm up | 30 million | 112 x 100 | 17.8, 8.5, 7.6 s | 23.0, 10.0, 8.3 s |
 | 1,005 on 15 hosts, first build | 120 million | 1,008 x 1,005 | 64, 91 s | No reader had finished after 150 s |
 | 1,005 on 15 hosts, 4 cores each, with the fixes below | 120 million | 1,008 x 2,580 | 34, 30 s | Not repeated |
+| 1,000 on 25 hosts, warm JVMs, results checked | 120 million | 1,008 x 863 | 13.3, 15.2 s | 79.8 s |
 
-Pushing is a little faster at 100 workers and several times faster at 1,000, so it is the default from 65
+No attempt was repeated in the last row. Its coordinators were restarted before the pull run, to change the setting.
+Pushing is a little faster at 100 workers and five times as fast at 1,000, so it is the default from 65
 sources. Pulling remains for narrower shuffles, for large fetches and as the fallback.
 
 ## What the first build got wrong

@@ -160,6 +160,11 @@ public final class Connection implements AutoCloseable {
     socket.setOption(StandardSocketOptions.SO_RCVBUF, bytes);
   }
 
+  /** While {@code isEnabled}, writes share packets. Disabling it sends the last partial packet. */
+  public void setPacketCoalescing(boolean isEnabled) throws IOException {
+    socket.setOption(StandardSocketOptions.TCP_NODELAY, !isEnabled);
+  }
+
   public int readInt() throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(Integer.BYTES);
     readFully(buffer);

@@ -31,30 +31,34 @@ public final class ConnectionPool {
   private static final long ABORT_DURATION_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   /**
-   * Self-tuned windows of a hundred fetches overflow a link's queue. See
-   * journal/thousand-workers.md.
+   * Larger windows of a hundred fetches overflow a link's queue. See journal/shuffle-network.md.
    */
-  private static final int SOCKET_BUFFER_BYTES = 128 << 10;
+  private static final int SOCKET_BUFFER_BYTES = 256 << 10;
+
+  private static final int SMALL_SOCKET_BUFFER_BYTES = 128 << 10;
 
   private record IdleConnection(WorkerAddress worker, Connection connection, long sinceNanos) {}
 
   private final Transport transport;
-  private final boolean limitsLocalBuffers;
+  private final boolean usesSmallBuffers;
   private final Set<Lease> leases = ConcurrentHashMap.newKeySet();
+  private final Map<String, Integer> leaseCounts = new ConcurrentHashMap<>();
   private final Map<String, Long> lastAbortNanos = new ConcurrentHashMap<>();
 
   /** Most recently used first. Guarded by this. */
   private final ArrayDeque<IdleConnection> idleConnections = new ArrayDeque<>();
 
-  /** {@code limitsLocalBuffers} also fixes the socket buffers of connections within the host. */
-  public ConnectionPool(Transport transport, boolean limitsLocalBuffers) {
+  /** {@code usesSmallBuffers} halves the socket buffers, and fixes them within the host too. */
+  public ConnectionPool(Transport transport, boolean usesSmallBuffers) {
     this.transport = transport;
-    this.limitsLocalBuffers = limitsLocalBuffers;
+    this.usesSmallBuffers = usesSmallBuffers;
   }
 
   /** Applies the worker's socket buffer budget to a data connection of either direction. */
   public void limitSocketBuffers(Connection connection) throws IOException {
-    if (limitsLocalBuffers || !connection.isWithinHost()) {
+    if (usesSmallBuffers) {
+      connection.setSocketBufferBytes(SMALL_SOCKET_BUFFER_BYTES);
+    } else if (!connection.isWithinHost()) {
       connection.setSocketBufferBytes(SOCKET_BUFFER_BYTES);
     }
   }
@@ -63,11 +67,16 @@ public final class ConnectionPool {
   public Lease newLease(WorkerAddress worker) {
     Lease lease = new Lease(worker);
     leases.add(lease);
+    leaseCounts.merge(worker.id(), 1, Integer::sum);
     Long abortNanos = lastAbortNanos.get(worker.id());
     if (abortNanos != null && System.nanoTime() - abortNanos < ABORT_DURATION_NANOS) {
       lease.close();
     }
     return lease;
+  }
+
+  public int getLeaseCount(String workerId) {
+    return leaseCounts.getOrDefault(workerId, 0);
   }
 
   /** Fails the transfers with {@code workerId} that are in progress or start in the next 2 s. */
@@ -163,7 +172,9 @@ public final class ConnectionPool {
     @Override
     public void close() {
       isClosed = true;
-      leases.remove(this);
+      if (leases.remove(this)) {
+        leaseCounts.computeIfPresent(worker.id(), (_, count) -> count == 1 ? null : count - 1);
+      }
       closeCurrent();
     }
   }

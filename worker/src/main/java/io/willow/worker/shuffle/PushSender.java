@@ -73,7 +73,7 @@ public final class PushSender {
     for (int partition = target.firstPartition(); partition < target.endPartition(); partition++) {
       sender.appendStream(store.openCursor(createFetch(command, target, partition)));
     }
-    sender.flushPending();
+    sender.finishStreams();
     if (ChunkStream.readChunkLength(connection) != 0) {
       throw new IOException(connection.peerName() + " answered a push with data");
     }

@@ -31,6 +31,7 @@ public final class ShuffleReader implements Operator {
   private final ShuffleStore store;
   private final ConnectionPool connections;
   private final RangeChecksum checksum = new RangeChecksum();
+  private final SourceOrder sourceOrder;
 
   public ShuffleReader(
       OperatorContext context,
@@ -47,6 +48,15 @@ public final class ShuffleReader implements Operator {
     this.locations = locations;
     this.store = store;
     this.connections = connections;
+    sourceOrder =
+        new SourceOrder(locations.workers().size(), readerId.taskIndex(), this::countTransfers);
+  }
+
+  private int countTransfers(int workerIndex) {
+    String workerId = locations.workers().get(workerIndex).id();
+    return workerId.equals(store.workerId())
+        ? SourceOrder.LOCAL
+        : connections.getLeaseCount(workerId);
   }
 
   /** May be called again, and then fetches the same rows again. */
@@ -69,13 +79,9 @@ public final class ShuffleReader implements Operator {
         int workerCount = locations.workers().size();
         for (int step = 0; step < workerCount || !streams.isEmpty(); ) {
           for (; step < workerCount && streams.size() < MAX_OPEN_SOURCES; step++) {
-            // Each task starts at another worker, which spreads the load over the sources.
             ShuffleSource source =
                 ShuffleSource.findSource(
-                    readerId.jobId(),
-                    input,
-                    locations,
-                    (readerId.taskIndex() + step) % workerCount);
+                    readerId.jobId(), input, locations, sourceOrder.chooseWorkerIndex(step));
             if (source != null) {
               streams.add(openStream(source, reservation));
             }

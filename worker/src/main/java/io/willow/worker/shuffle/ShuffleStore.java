@@ -203,7 +203,7 @@ public final class ShuffleStore implements AutoCloseable {
     try {
       SliceSender sender = new SliceSender(connection);
       sender.appendStream(cursor);
-      sender.flushPending();
+      sender.finishStreams();
     } catch (InputLostException | SpillDiskFullException e) {
       // A chunk cannot be abandoned. The reader resumes on a new connection, and learns the cause.
       throw new IOException(e);

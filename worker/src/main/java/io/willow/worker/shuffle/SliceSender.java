@@ -15,12 +15,13 @@ final class SliceSender {
 
   private final Connection connection;
   private final ByteBuffer pending = ByteBuffer.allocate(BUFFER_BYTES);
+  private boolean isCoalescing;
 
   SliceSender(Connection connection) {
     this.connection = connection;
   }
 
-  /** Sends one chunk stream, whose end stays buffered until {@link #flushPending}. */
+  /** Sends one chunk stream, whose end stays buffered until {@link #finishStreams}. */
   void appendStream(SliceCursor cursor) throws IOException {
     for (int chunkBytes; (chunkBytes = cursor.fillLookahead()) > 0; ) {
       pending.putInt(chunkBytes);
@@ -43,6 +44,10 @@ final class SliceSender {
   private int offerBytes(long address, int length) throws IOException {
     ByteBuffer source = NativeMemory.asByteBuffer(address, length);
     if (length > pending.remaining()) {
+      if (!isCoalescing && !connection.isWithinHost()) {
+        isCoalescing = true;
+        connection.setPacketCoalescing(true);
+      }
       connection.tryWrite(pending.flip(), source);
       pending.compact();
     }
@@ -50,7 +55,14 @@ final class SliceSender {
     return source.position();
   }
 
-  void flushPending() throws IOException {
+  void finishStreams() throws IOException {
+    flushPending();
+    if (isCoalescing) {
+      connection.setPacketCoalescing(false);
+    }
+  }
+
+  private void flushPending() throws IOException {
     connection.writeFully(pending.flip());
     pending.clear();
   }

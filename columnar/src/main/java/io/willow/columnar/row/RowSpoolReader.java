@@ -36,6 +36,11 @@ public final class RowSpoolReader implements RowCursor {
 
   private long knownRowAddress;
 
+  /** The first row of the last read in this page. A moving frame is read again from there. */
+  private long readStartIndex;
+
+  private long readStartAddress;
+
   RowSpoolReader(RowSpool spool, Reservation reservation, boolean consuming) {
     this.spool = spool;
     this.layout = spool.getLayout();
@@ -79,6 +84,8 @@ public final class RowSpoolReader implements RowCursor {
       return 0;
     }
     long row = getRow(position);
+    readStartIndex = position;
+    readStartAddress = row;
     int count = (int) Math.min(maxRows, pageEndIndex - position);
     if (!layout.isFixedWidth() && page != null) {
       // Each row's address depends on the previous row, so its cache misses could not overlap.
@@ -108,8 +115,9 @@ public final class RowSpoolReader implements RowCursor {
       return pageAddress + (rowIndex - pageStartIndex) * layout.getFixedBytes();
     }
     if (rowIndex < knownRowIndex) {
-      knownRowIndex = pageStartIndex;
-      knownRowAddress = pageAddress;
+      boolean followsReadStart = rowIndex >= readStartIndex;
+      knownRowIndex = followsReadStart ? readStartIndex : pageStartIndex;
+      knownRowAddress = followsReadStart ? readStartAddress : pageAddress;
     }
     for (; knownRowIndex < rowIndex; knownRowIndex++) {
       knownRowAddress += layout.getRowBytes(knownRowAddress);
@@ -150,6 +158,7 @@ public final class RowSpoolReader implements RowCursor {
     pageAddress = next.address();
     pageStartIndex = spool.getFirstRowIndex(pageIndex);
     pageEndIndex = spool.getFirstRowIndex(pageIndex + 1);
+    readStartIndex = Long.MAX_VALUE;
     knownRowIndex = pageStartIndex;
     knownRowAddress = pageAddress;
   }

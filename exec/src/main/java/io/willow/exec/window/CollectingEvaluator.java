@@ -4,6 +4,7 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
 import io.willow.columnar.NestedEncoding;
+import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowBuffer;
@@ -21,13 +22,13 @@ import io.willow.plan.Expression;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An aggregate whose state holds all of its values. A list copies its frame, a set is maintained as
- * the frame moves, and any other function aggregates each distinct frame from its rows.
+ * An aggregate whose state holds all of its values. A list or string copies its frame, a set is
+ * maintained as the frame moves, and any other function aggregates each distinct frame from its
+ * rows.
  */
 final class CollectingEvaluator implements WindowEvaluator {
   private final TaskContext task;
@@ -39,6 +40,7 @@ final class CollectingEvaluator implements WindowEvaluator {
   private final RowLayout resultLayout;
   private final RowBuffer resultBuffer;
   private final boolean copiesFrame;
+  private final boolean joinsStrings;
   private final @Nullable FrameSet set;
   private long resultRow;
   private long resultStart;
@@ -48,15 +50,11 @@ final class CollectingEvaluator implements WindowEvaluator {
       WindowStorage storage, AggregateCall call, int inputColumnCount, FrameLocator frames) {
     boolean maintainsSet =
         call.function() == AggregateFunction.COLLECT_SET && !frames.isWholePartition();
-    AggregateCall orderedCall =
-        maintainsSet
-                || (call.orderings().isEmpty()
-                    && Set.of(AggregateFunction.COLLECT_LIST, AggregateFunction.STRING_AGG)
-                        .contains(call.function()))
-            ? orderByColumn(call, inputColumnCount)
-            : call;
+    this.joinsStrings =
+        call.function() == AggregateFunction.STRING_AGG && call.orderings().isEmpty();
     this.copiesFrame =
         call.function() == AggregateFunction.COLLECT_LIST && call.orderings().isEmpty();
+    AggregateCall orderedCall = maintainsSet ? orderByColumn(call, inputColumnCount) : call;
     this.set = maintainsSet ? new FrameSet(storage, call.type().elementType()) : null;
     this.task = storage.getTask();
     this.scratch = storage.getScratch();
@@ -125,7 +123,9 @@ final class CollectingEvaluator implements WindowEvaluator {
   private void computeResult(long start, long end) {
     long mark = scratch.mark();
     Vector result =
-        copiesFrame || set != null ? collectArray(start, end) : aggregateFrame(start, end);
+        joinsStrings
+            ? joinStrings(start, end)
+            : copiesFrame || set != null ? collectArray(start, end) : aggregateFrame(start, end);
     resultRow =
         resultBuffer.storeFirstRow(resultLayout, new Batch(new Vector[] {result}, 1), scratch);
     resultStart = start;
@@ -157,6 +157,32 @@ final class CollectingEvaluator implements WindowEvaluator {
       }
     }
     Accumulators.checkCollectedBytes(writer.length());
+  }
+
+  /** Each value but the first is preceded by its row's separator. */
+  private Vector joinStrings(long start, long end) {
+    Vector result = Vector.allocateNullable(resultLayout.getTypes().getFirst(), 1, scratch);
+    Validity.setNull(result.validity(), 0);
+    ByteWriter writer = new ByteWriter(scratch);
+    readBlocks(
+        start,
+        end,
+        block -> {
+          for (int index = 0; index < block.rowCount(); index++) {
+            int row = block.rowAt(index);
+            if (block.column(0).isNull(row)) {
+              continue;
+            }
+            if (!result.isNull(0) && block.columnCount() > 1 && !block.column(1).isNull(row)) {
+              writer.writeView(block.column(1).valueAddress(row));
+            }
+            writer.writeView(block.column(0).valueAddress(row));
+            Validity.setValid(result.validity(), 0);
+          }
+          Accumulators.checkCollectedBytes(writer.length());
+        });
+    writer.finish(result.valueAddress(0));
+    return result;
   }
 
   private Vector aggregateFrame(long start, long end) {

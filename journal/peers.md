@@ -43,4 +43,4 @@ above, and Comet one executor of 1,500 + 2,600. Comet retried 5 to 24 tasks per 
 
 Willow's floor is its three coordinators, not its workers. In 1 GB all 60 outputs were correct, but the run took
 14 minutes with start-up, export and check, against 3 minutes on an earlier commit. The load average passed 30, which
-suggests that the cgroup was evicting code pages; that was not confirmed.
+suggests that the cgroup was evicting code pages; [the export was the cause](resident-size.md#the-whole-cluster-in-1-gb).

@@ -46,6 +46,9 @@ much. Without it the same workload stayed at 230 MB when the overhead was 147 MB
 This is feedback with slack, not a proof. The JVM can still break the limit by allocating more than 24 MB before the
 pool has shrunk, or by exceeding 152 MB while a task pins the whole guarantee.
 
+Among 1,000 workers with TLS on starved CPUs, one reached 252 MB, so TLS adds 8 MB of slack. With 24 such workers on 6 cores,
+the highest peak fell from 233 to 227 MB; that setting did not reproduce the 252.
+
 ## What could exhaust the heap
 
 An exhausted heap ends the worker. We tried 21 inputs that were meant to, on 4 cores with 96 slots.
@@ -72,6 +75,9 @@ pages, so the limit rose from 288,000 to 353,000. Removing it needs page handles
 That workload's live heap once reached 33 MB of an old generation of 39. No histogram caught that moment. The likely
 cause is the spill file's free ranges, at 104 bytes each in two TreeMaps. In chunks of primitives they cost about 35,
 and a histogram every second then saw at most 24 MB.
+
+With the limit lowered to 2,000 pages, the nightly workload at scale 0.08 on two workers reached it 770 times. All 60 jobs
+committed and matched DuckDB.
 
 ## Coordinators
 
@@ -100,7 +106,7 @@ counted running tasks, but every queued task kept its decoded plan, and every st
 The first version lost a plan for good if the disk was full at its arrival. A driver now repeats it after any failed attempt.
 
 The same run took the coordinator to 1.4 GB after marking, of 2 GB, with eight planner threads and ten submissions being
-parsed. Long statements now share a quarter of the heap, at an estimated 128 bytes per character.
+parsed. Long statements now share a quarter of the heap, at an estimated 128 bytes per character. That gave 318 MB in the same time.
 
 ## The whole cluster in 1 GB
 
@@ -108,3 +114,6 @@ Three coordinators and a 256 MB worker ran the night in 142 s, and then took min
 4 MB arrays for each of four files and copied each three times. They were humongous objects, for which G1 expands the heap.
 Exporting 24 MB rows took a coordinator to 667 MB. It now passes on the 32 KB buffers that it receives, and another
 replica continues at the byte that was reached: 221 MB.
+
+In a 1 GB cgroup, one run each on two VMs, the exporting coordinator reached 514 MB before, with 3,500 major faults among
+the four processes in 20 s. Afterwards it reached 254 MB with none of its own, and the export ended within 20 s.

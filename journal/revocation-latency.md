@@ -47,12 +47,40 @@ because a task that lent its core to its victims then queued for a new one. It n
 longest grant of a later 64 GB run took 0.25 s. That run's longest pause, 121 ms, was a full collection that
 code cache growth triggered. With `SweeperThreshold=90` there was none, and the longest pause was 22 ms.
 
+## SQL under budget cuts
+
+`bench/budget_soak.py` with stacked joins on a 6-core VM, about 500 revocations a run. The p99 is then the fifth worst
+case, and identical runs gave 19 and 75 ms, so we counted the cases above each target. Compare only within a group.
+
+| Group | Variant | Safe point above 5 ms | First freed above 50 ms |
+|---|---|---|---|
+| One 4-core worker | Before | 39, 50 | 5, 15 |
+| | zstd pages above 1 MB are decoded block by block, straight into their buffer. Kept | 23 | 7 |
+| | Large blocks take their page faults outside the pool's lock. Kept | 32 | 2 |
+| | Both | 20, 25 | 6, 3 |
+| | Both, and the wait for a local shuffle page is a safe point | 23, 17 | 1, 4 |
+| The same, a later build | Both | 15, 13 | 7, 5 |
+| | Large blocks are faulted in only by their use, which hides JVM growth | 13, 8, 18 | 6, 5, 5 |
+| | Reloading a broadcast table has safe points. Kept, since it removes steps of up to 120 ms | 26, 39, 28 | 5, 4, 3 |
+| Three 2-core workers | All that was kept | 41, 31 | 25, 20 |
+| | A task that must leave a shared table keeps its core for 5 ms | 27, 44 | 30, 26 |
+| | A join above another does not reload its table within a batch | 23, 26 | 7, 10 |
+
+The third row of the second group was worse in allocations that the change does not touch; we do not know why.
+
+**Wrong guess:** that shared tables were freed late because their readers lost their cores. The traces fit another cause: the
+upper of two stacked joins requests memory for its table within a batch, the victim is the lower join's table, and that
+batch pins it until the request times out after 50 ms. Avoiding the reload removed two thirds of the cases, but left the worst
+worker's p99 at 59 to 67 ms against 63 to 75, and spilled 2 to 9% more. It was not kept.
+
 ## What remains
 
 - `hot_key` with 48 tasks misses the safe point target: 7.9 and 6.8 ms in two runs of over 300 revocations. In the
   second, six of the seven cases above 4 ms ended at the first safe point after an aggregation allocated a large
   slot page. The likely cause is that a small, fragmented pool releases and faults in memory within that call.
-- A Parquet page of up to 16 MB is decompressed in one call of 10 to 30 ms. Streaming it is half as fast.
+- Half of the slow safe points follow the allocation of 4 to 16 MB in a fragmented pool, for a Parquet page or a join index.
+  Releasing the fragments alone takes up to 27 ms. Evicting or moving one contiguous range instead is the next thing to try.
+- A Snappy or LZ4 page of up to 16 MB is decompressed in one call.
 - A read of a spilled page is not a safe point in joins and merges. At 100 MiB/s it can take 40 to 70 ms.
 - A sort frees nothing during its first pass over the buffer, which for 16 million rows exceeds the 500 ms
   timeout. Abandoning that pass would repeat work, and sorting in small runs would slow every sort that fits.

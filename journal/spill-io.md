@@ -100,3 +100,26 @@ At scale 1 with pools of a tenth of the peak, workers use 517 CPU seconds agains
 
 The target at a tenth was 1.3 times the ample makespan. The result at scale 1 is on that line: three pairs gave
 1.33, 1.17 and 1.32. It is bound by this CPU time, with the cores 90 to 93% busy, and no longer by the disk.
+
+## A full file system
+
+One night at scale 2 on four 256 MB workers had not finished after 400 s. The tests had filled only a spill *budget*.
+Here the workers, coordinators and tables shared one file system on an 8-core VM, and the outputs take 9 GB.
+
+| Free at the start | Build | Result |
+|---|---|---|
+| 18 GB | Before | 177 s, no retries |
+| 14 GB | Before | 244 s and 1,155 retries. An idle worker still had a spill file of 829 MB afterwards |
+| 11.5 GB | Before | Deadlock after 50 of 60 jobs; nothing ran until we stopped it at 800 s |
+| 11.8 GB | After | 59 jobs in about 210 s. The last did not fit the remaining 3.3 GB, waited, and committed once we freed 1.2 GB. All 60 match DuckDB |
+
+The changes were not run apart.
+
+| Cause | Change |
+|---|---|
+| A write without a replica target never starts. Four jobs waited for one while holding their shuffle output, and since no task failed, none was suspended | Such a wait counts as a full disk. The coordinator's simulation deadlocks without it |
+| Only the tail of an idle spill file was truncated, so a suspension freed nothing for tables or other workers | Free ranges become holes once they exceed the usable space. We did not punch them always, because a write to a hole must allocate blocks |
+| A suspended job forgot its finished table files, which stay until it ends, and wrote them again | It keeps them. Deleting them instead would let a stale driver delete files that its successor commits |
+| Log writes failed, and a Raft segment could have been next | Workers leave 32 MB |
+
+Each worker reports the whole free space of a file system that it shares, so the wait reason overstates it there.

@@ -77,6 +77,32 @@ version limits only those that exceed the pool or have been short.
 Attempt 4 gained 1 to 4% on one workload and nothing on the other. Its risk is a night whose filter is far less
 selective than the last one's: the partition count cannot rise afterwards. It is the best candidate for more work.
 
+## Tuning the baselines
+
+Single runs on 1 x 8 cores, each after a learning run, as slots / partition size. Each row is one machine.
+
+| Memory, scale | Policy | Makespan, s |
+|---|---|---|
+| 256 MB, 0.35 | `peak` | 16 / 100%: **69.1**; 8 / 60, 100, 160%: 82.8, 74.2, 78.5 |
+| 256 MB, 0.5 | `peak` | 32 / 60, 100%: 105.2, 110.7 |
+| 256 MB, 0.35 | `equal-share` | 5 / 140%: 51.6; 6 / 100%: **50.5**; 6 / 140%: 53.6; 7 / 100%: 70.1 |
+| 512 MB, 0.5 | `peak` | 32 / 60, 100, 160%: 59.8, **56.9**, 63.4; 12 / 100%: 63.0 |
+| | `equal-share` | 7, 8, 10 / 100%: 46.6, 47.6, **42.4**; 8, 10 / 60%: 45.4, 44.3; 12 / 50%: 44.7 |
+| 512 MB, 0.35 | `peak` | 32 / 60, 100%: 42.7, **38.6**; 16 / 100%: 41.5 |
+| | `equal-share` | 10 / 60, 100%: 31.4, **30.6** |
+| 1 GB, 0.5 | `peak` | 32 / 35, 60, 100%: 53.4, **46.8**, 48.7; 12 / 100%: 54.4 |
+| | `equal-share` | 8 / 100%: 40.2; 10 / 60%: 38.8; 12 / 35, 50%: 42.7, 39.7; 16 / 35%: **36.2**; 24 / 25%: 43.3 |
+
+Both baselines can reserve the memory that a shared broadcast table needs, and that join then spills 3 GB.
+`planner.size-factor=4` avoids the broadcast. At 512 MB it took `peak` from 69.5 to 65.5 s and `equal-share` from
+50.4 to 49.3 s; at 256 MB, from 54.8 to 54.5 s and from 46.6 to 42.4 s. So the baselines get it at those sizes.
+
+## Slots
+
+At scale 0.5 on 1 x 8 x 512, `elastic` took 41.3, 39.9, 38.8, 39.5 and 39.9 s with 8, 12, 16, 32 and 64 slots (means
+of three). After two of the three rounds I had begun to halve the default of 4 per core; the third reversed the
+order. On 2 x 4 x 2 GB, 6, 8, 12 and 16 slots took 14.8, 14.8, 13.6 and 13.8 s. The default stays.
+
 ## What remains
 
 - A core counts as busy while a task holds it. With 96% busy by that measure, the kernel saw 11% idle (1 x 8 x 512).

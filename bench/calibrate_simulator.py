@@ -21,13 +21,13 @@ Run = dict[str, Any]
 INITIAL_COSTS = {
     "task_nanos": 3e6,
     "segment_nanos": 1e5,
-    "disk_nanos_per_byte": 8.0,
+    "disk_nanos_per_byte": 4.0,
     "network_nanos_per_byte": 2.0,
     "state_spill_nanos_per_byte": 3.0,
     "scan_shortage_slowdown": 0.75,
-    "table_spill_fraction": 0.6,
-    "disk_wait_factor": 1.0,
-    "small_page_slowdown": 0.1,
+    "table_spill_fraction": 1.0,
+    "disk_wait_factor": 2.0,
+    "small_worker_slowdown": 0.2,
 }
 GENERATION_COUNT = 6
 CANDIDATE_COUNT = 48

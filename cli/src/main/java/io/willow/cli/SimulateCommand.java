@@ -134,7 +134,9 @@ final class SimulateCommand implements Callable<Integer> {
   }
 
   private ClusterModel createCluster(CostModel costModel) {
-    long poolBytes = new WorkerJvmOptions(ByteSizes.parseSize(workerMemory), cores).getPoolBytes();
+    WorkerJvmOptions jvm = new WorkerJvmOptions(ByteSizes.parseSize(workerMemory), cores);
+    // A busy worker's JVM takes back part of the largest pool.
+    long poolBytes = jvm.getPoolBytes() - jvm.getSlackBytes() / 2;
     return new ClusterModel(
         workerCount,
         MemoryConfig.builder(poolBytes, Path.of(""))

@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulationInput {
   private static final long ASSUMED_SCAN_TASK_BYTES = 128L << 20;
   private static final long ASSUMED_MINIMUM_BYTES = 2L << 20;
+  private static final long MIN_TEXT_ROW_BYTES = 256;
   private static final double MIN_MEMORY_SPREAD = 0.1;
   private static final double MAX_MEMORY_SPREAD = 0.5;
 
@@ -129,7 +130,8 @@ final class SimulationInput {
             usage.inputBytes() / taskCount,
             segmentCount,
             meanDemand,
-            writesTable ? stage.outputBytes() / taskCount : 0),
+            writesTable ? stage.outputBytes() / taskCount : 0,
+            usage.encodedOutputBytes() > MIN_TEXT_ROW_BYTES * stage.outputRows()),
         Math.clamp(memorySkew / inputSkew - 1, MIN_MEMORY_SPREAD, MAX_MEMORY_SPREAD),
         usage.minimumTaskBytes());
   }

@@ -15,4 +15,11 @@ public record TaskObservation(
     long activeNanos,
     MemoryCurve memory,
     boolean wasShort,
-    long outputBytes) {}
+    long outputBytes) {
+  /** Returns the peak to learn. A reducer that had to shrink would have held its whole input. */
+  public static long estimateNeededBytes(TaskSlice slice, long peakBytes, boolean wasShort) {
+    return wasShort && slice instanceof TaskSlice.Partitions
+        ? Math.max(peakBytes, slice.inputBytes())
+        : peakBytes;
+  }
+}

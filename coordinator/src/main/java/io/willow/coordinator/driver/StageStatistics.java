@@ -50,11 +50,7 @@ final class StageStatistics {
     var task = result.statistics();
     long taskActiveNanos = task.cpuNanos() + task.diskWaitNanos() + task.inputWaitNanos();
     boolean wasShort = task.shrinkCount() > 0;
-    // A reducer that had to shrink would have held about its whole input.
-    long peakBytes =
-        wasShort && slice instanceof TaskSlice.Partitions
-            ? Math.max(task.peakBytes(), slice.inputBytes())
-            : task.peakBytes();
+    long peakBytes = TaskObservation.estimateNeededBytes(slice, task.peakBytes(), wasShort);
     profile =
         profile.addTask(
             new TaskObservation(

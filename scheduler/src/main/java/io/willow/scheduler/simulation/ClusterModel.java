@@ -13,7 +13,7 @@ public record ClusterModel(
     Bandwidths bandwidths,
     Prediction prediction,
     CostModel costs) {
-  private static final int SMALL_PAGE_BYTES = 64 << 10;
+  private static final double SMALL_POOL_BYTES_PER_CORE = 16 << 20;
 
   /** What placement and admission know about a task. */
   public enum Prediction {
@@ -58,6 +58,10 @@ public record ClusterModel(
   }
 
   double getCpuFactor() {
-    return worker.pageBytes() <= SMALL_PAGE_BYTES ? 1 + costs.smallPageSlowdown() : 1;
+    return 1
+        + costs.smallWorkerSlowdown()
+            * SMALL_POOL_BYTES_PER_CORE
+            * worker.cores()
+            / worker.poolBytes();
   }
 }

@@ -12,8 +12,8 @@ package io.willow.scheduler.simulation;
  * @param tableSpillFraction the part of its input that a task spills for each broadcast table that
  *     does not fit
  * @param diskWaitFactor the time that a task waits for the disk, relative to the transfer time
- * @param smallPageSlowdown of a worker with small pages, which also has a small heap and compiles
- *     late
+ * @param smallWorkerSlowdown with 16 MB of pool per core, from smaller buffers and more garbage
+ *     collections. It is inversely proportional to that size
  */
 public record CostModel(
     double taskNanos,
@@ -24,9 +24,9 @@ public record CostModel(
     double scanShortageSlowdown,
     double tableSpillFraction,
     double diskWaitFactor,
-    double smallPageSlowdown) {
+    double smallWorkerSlowdown) {
   public static final CostModel DEFAULT =
-      new CostModel(11e6, 68_000, 5.2, 4.2, 1.9, 0.72, 0.57, 1.2, 0.17);
+      new CostModel(6_900_000, 110_000, 3.2, 2.4, 1.8, 1.0, 0.83, 4.3, 0.2);
 
   /** Returns the part of a task's CPU time that does not depend on the size of its input. */
   double computeFixedNanos(int segmentCount) {

@@ -18,7 +18,7 @@ public final class NightSimulation {
   /** The time in which a coordinator handles one worker's messages. */
   private static final long STEP_NANOS_PER_WORKER = 50_000;
 
-  private static final int MIN_PARALLEL_WORKER_COUNT = 32;
+  private static final int MIN_PARALLEL_WORKER_COUNT = 64;
   private static final int LAST_JOB_COUNT = 3;
 
   private final ClusterModel cluster;
@@ -27,25 +27,36 @@ public final class NightSimulation {
   private final BacklogMeter backlog;
   private long nowNanos;
 
-  private NightSimulation(ClusterModel cluster, SplittableRandom random) {
+  private NightSimulation(ClusterModel cluster, List<JobModel> jobs, long seed) {
     this.cluster = cluster;
     workers =
         IntStream.range(0, cluster.workerCount())
             .mapToObj(index -> new SimulatedWorker("worker-" + index, cluster))
             .toList();
-    coordinator = new SimulatedCoordinator(cluster, workers, random, () -> nowNanos);
+    coordinator =
+        new SimulatedCoordinator(cluster, workers, new SplittableRandom(seed), () -> nowNanos);
+    coordinator.submitJobs(jobs);
     backlog = new BacklogMeter(workers);
   }
 
   /** All jobs are submitted at time 0. */
   public static SimulationResult simulateNight(
       ClusterModel cluster, List<JobModel> jobs, long seed) {
-    NightSimulation simulation = new NightSimulation(cluster, new SplittableRandom(seed));
-    simulation.coordinator.submitJobs(jobs);
-    while (simulation.coordinator.getFinishedJobs().size() < jobs.size()) {
-      simulation.runStep();
+    NightSimulation night = new NightSimulation(cluster, jobs, seed);
+    if (cluster.createPredictor().usesStagePeak()) {
+      // This baseline reserves the peaks that it observed on the same cluster, under pressure.
+      NightSimulation previousNight = new NightSimulation(cluster, jobs, seed + 1);
+      previousNight.runJobs(jobs.size());
+      night.coordinator.learnProfiles(previousNight.coordinator);
     }
-    return simulation.createResult();
+    night.runJobs(jobs.size());
+    return night.createResult();
+  }
+
+  private void runJobs(int jobCount) {
+    while (coordinator.getFinishedJobs().size() < jobCount) {
+      runStep();
+    }
   }
 
   private void runStep() {

@@ -72,6 +72,10 @@ final class SimulatedCoordinator {
     jobs.forEach(this::queueIfReady);
   }
 
+  void learnProfiles(SimulatedCoordinator previousNight) {
+    jobs.forEach(job -> job.learnProfiles(previousNight.jobs.get(job.index)));
+  }
+
   private StageSizing createSizing(int jobCount) {
     return new StageSizing(capacity.getJobShare(jobCount));
   }

@@ -64,6 +64,12 @@ final class SimulatedJob {
         Math.max(downstreamBytes, 1 + dependent.scanBytes + dependent.downstreamBytes);
   }
 
+  void learnProfiles(SimulatedJob previousRun) {
+    for (int stageIndex = 0; stageIndex < stages.size(); stageIndex++) {
+      stages.get(stageIndex).history = previousRun.stages.get(stageIndex).profile;
+    }
+  }
+
   void choosePartitionCount(StageSizing sizing) {
     partitionCount = sizing.choosePartitionCount(scanBytes);
   }

@@ -28,7 +28,7 @@ final class SimulatedStage {
   final List<SimulatedStage> producers;
 
   /** What the previous night showed: the same stage, with other draws for its tasks. */
-  final StageProfile history;
+  StageProfile history;
 
   /** Workers add to it concurrently. It is read only between their steps. */
   final AtomicLong spilledOutputBytes = new AtomicLong();

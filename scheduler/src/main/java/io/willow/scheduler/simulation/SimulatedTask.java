@@ -18,6 +18,9 @@ final class SimulatedTask implements TaskDriver {
   /** An operator that runs out of memory spills at least this fraction of its state. */
   private static final double MIN_SPILLED_FRACTION = 0.5;
 
+  /** Assumed, because a run with ample memory does not compress its shuffles. */
+  private static final int TEXT_COMPRESSION_RATIO = 4;
+
   private final SimulatedWorker worker;
   private final TaskScheduler scheduler;
   private final ScheduledTask scheduled;
@@ -25,7 +28,9 @@ final class SimulatedTask implements TaskDriver {
   private final TaskDemand demand;
   private final List<SimulatedTable> tables;
   private final Consumer<TaskObservation> completionListener;
+  private final long outputBytes;
   private int phase;
+  private long peakUsedBytes;
   private long usedBytes;
   private boolean awaitsGrant;
   private int dispatchCount;
@@ -44,6 +49,8 @@ final class SimulatedTask implements TaskDriver {
     this.scheduler = worker.scheduler;
     this.work = work;
     this.demand = work.demand();
+    boolean compresses = work.stage().model.meanTask().hasTextOutput() && worker.isSpillLikely();
+    this.outputBytes = demand.outputBytes() / (compresses ? TEXT_COMPRESSION_RATIO : 1);
     this.tables = worker.openTables(work.stage());
     this.completionListener = completionListener;
     this.scheduled = scheduler.createTask(spec, this);
@@ -133,6 +140,7 @@ final class SimulatedTask implements TaskDriver {
     long bytes = Math.min(neededBytes, availableBytes);
     worker.stateBytes += bytes - usedBytes;
     usedBytes = bytes;
+    peakUsedBytes = Math.max(peakUsedBytes, bytes);
     long unusedBytes = Math.min(getGrantedBytes() - bytes, scheduled.revocableBytes());
     if (unusedBytes > 0) {
       scheduler.release(scheduled, unusedBytes);
@@ -145,18 +153,17 @@ final class SimulatedTask implements TaskDriver {
     double newFraction = spilledFraction - chargedFraction;
     chargedFraction = spilledFraction;
     // A scan that is short of memory writes short runs, which it has to merge.
-    long stateBytes =
-        (long) (newFraction * (work.isScan() ? demand.outputBytes() : demand.getPeakBytes()));
+    long stateBytes = (long) (newFraction * (work.isScan() ? outputBytes : demand.getPeakBytes()));
     for (SimulatedTable table : tables) {
       if (!table.tryLoad(
           Math.max(getGrantedBytes() - usedBytes, work.stage().model.minimumBytes()))) {
         stateBytes += (long) (costs.tableSpillFraction() * work.slice().inputBytes() / PHASE_COUNT);
       }
     }
-    long spilledBytes =
-        stateBytes + worker.storeOutput(work.stage(), demand.outputBytes() / PHASE_COUNT);
+    long evictedBytes = worker.storeOutput(work.stage(), outputBytes / PHASE_COUNT);
+    long spilledBytes = stateBytes + evictedBytes;
     worker.spilledBytes += spilledBytes;
-    long diskBytes = spilledBytes + stateBytes + work.transfers().diskBytes() / PHASE_COUNT;
+    long awaitedBytes = 2 * stateBytes + work.transfers().diskBytes() / PHASE_COUNT;
     long networkBytes = work.transfers().networkBytes() / PHASE_COUNT;
     double slowdown = work.isScan() ? newFraction * costs.scanShortageSlowdown() : 0;
     long busyNanos =
@@ -167,12 +174,13 @@ final class SimulatedTask implements TaskDriver {
                 + networkBytes * costs.networkNanosPerByte());
     long transferNanos =
         Math.max(
-            worker.disk.transferBytes(diskBytes),
+            worker.disk.transferBytes(awaitedBytes + evictedBytes),
             Math.max(
                 worker.input.transferBytes(work.transfers().inputBytes() / PHASE_COUNT),
                 worker.network.transferBytes(networkBytes)));
+    // Output is written back asynchronously, so only the other transfers delay the task.
     long latencyNanos =
-        (long) (costs.diskWaitFactor() * worker.disk.computeTransferNanos(diskBytes));
+        (long) (costs.diskWaitFactor() * worker.disk.computeTransferNanos(awaitedBytes));
     worker.events.scheduleEvent(
         busyNanos, () -> awaitTransfers(Math.max(latencyNanos, transferNanos - busyNanos)));
   }
@@ -197,9 +205,13 @@ final class SimulatedTask implements TaskDriver {
             work.slice().inputBytes(),
             cpuNanos,
             activeNanos,
-            demand.memory(),
+            demand
+                .memory()
+                .scaleToPeak(
+                    TaskObservation.estimateNeededBytes(
+                        work.slice(), peakUsedBytes, spilledFraction > 0)),
             spilledFraction > 0,
-            demand.outputBytes()));
+            outputBytes));
   }
 
   private long getGrantedBytes() {

@@ -101,6 +101,10 @@ final class SimulatedWorker {
         spilledBytes == 0 ? 0 : diskBytesPerSecond);
   }
 
+  boolean isSpillLikely() {
+    return spilledBytes > 0 || stateBytes + residentOutputBytes > grantableBytes / 2;
+  }
+
   long getBusyCoreNanos() {
     return scheduler.getTaskStatistics(0).busyCoreNanos();
   }

@@ -36,9 +36,14 @@ public record StageModel(
    *
    * @param segmentCount the number of map tasks from which it read
    * @param tableBytes the size of the table files that it wrote
+   * @param hasTextOutput whether its shuffle output consists of long strings
    */
   public record MeasuredTask(
-      long inputBytes, int segmentCount, TaskDemand demand, long tableBytes) {}
+      long inputBytes,
+      int segmentCount,
+      TaskDemand demand,
+      long tableBytes,
+      boolean hasTextOutput) {}
 
   /** Cuts the stage as a driver would. {@code mapCounts} maps a stage index to its task count. */
   List<TaskSlice> createSlices(

@@ -16,22 +16,10 @@ class NightSimulationTest {
   private static final long MEGABYTE = 1 << 20;
   private static final DataScale TENFOLD = new DataScale(10, Long.MAX_VALUE);
 
-  /** 200 CPU seconds that write 4,000 MB of shuffle output. */
-  private static final StageModel SCAN =
-      new StageModel(
-          200 * 128 * MEGABYTE,
-          List.of(),
-          new StageModel.MeasuredTask(
-              128 * MEGABYTE,
-              0,
-              new TaskDemand(SECOND, MemoryCurve.ofConstant(MEGABYTE), 1, 20 * MEGABYTE),
-              0),
-          0.15,
-          MEGABYTE);
-
   private MemoryPolicy policy = MemoryPolicy.ELASTIC;
   private Divisibility divisibility = Divisibility.NONE;
   private CostModel costs = new CostModel(0, 0, 0, 0, 20, 1, 1, 0, 0);
+  private boolean hasTextOutput;
   private int workerCount = 2;
   private long poolBytes = 1_100 * MEGABYTE;
   private long networkBytesPerSecond = 1_000 * MEGABYTE;
@@ -93,6 +81,13 @@ class NightSimulationTest {
   }
 
   @Test
+  void textOutputIsCompressedOnceItIsLikelyToSpill() {
+    long uncompressedBytes = simulateJob(DataScale.MEASURED).spilledBytes();
+    hasTextOutput = true;
+    assertThat(simulateJob(DataScale.MEASURED).spilledBytes()).isLessThan(uncompressedBytes / 2);
+  }
+
+  @Test
   void slowNetworkBoundsTheShuffle() {
     networkBytesPerSecond = MEGABYTE;
     SimulationResult result = simulateJob(DataScale.MEASURED);
@@ -105,6 +100,21 @@ class NightSimulationTest {
     poolBytes = 16_000 * MEGABYTE;
   }
 
+  /** 200 CPU seconds that write 4,000 MB of shuffle output. */
+  private StageModel createScan() {
+    return new StageModel(
+        200 * 128 * MEGABYTE,
+        List.of(),
+        new StageModel.MeasuredTask(
+            128 * MEGABYTE,
+            0,
+            new TaskDemand(SECOND, MemoryCurve.ofConstant(MEGABYTE), 1, 20 * MEGABYTE),
+            0,
+            hasTextOutput),
+        0.15,
+        MEGABYTE);
+  }
+
   /** The reducers take 400 CPU seconds; one needs 400 MB and the others about 50 MB. */
   private JobModel createJob(DataScale scale, Integer... predecessorIndexes) {
     StageModel reduce =
@@ -113,10 +123,10 @@ class NightSimulationTest {
             List.of(
                 new ExchangeModel.Shuffle(0, 400 * 64 * MEGABYTE, 449 * MEGABYTE, divisibility)),
             new StageModel.MeasuredTask(
-                64 * MEGABYTE, 200, new TaskDemand(SECOND, 50 * MEGABYTE), 0),
+                64 * MEGABYTE, 200, new TaskDemand(SECOND, 50 * MEGABYTE), 0, false),
             0.15,
             MEGABYTE);
-    return new JobModel("job", List.of(predecessorIndexes), List.of(SCAN, reduce), scale);
+    return new JobModel("job", List.of(predecessorIndexes), List.of(createScan(), reduce), scale);
   }
 
   private SimulationResult simulateJob(DataScale scale) {

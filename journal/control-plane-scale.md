@@ -78,8 +78,8 @@ The changes are cumulative. Each figure is the p99 of one 100 s run on 16 cores,
 | Task starts overtake the release of ended jobs | 4.0, 5.6 | Removes stalls of up to 47 ms. The machine was also quieter |
 
 The machine is a VM, and the result follows the time that its host steals. The last build gave 4.0 and 5.6 ms with
-no stolen time, 9.4 ms with 8%, and 30 ms with 10 to 14%. One run without that reading gave 81 ms. Five coordinators gave
-15 ms with 10%.
+no stolen time, 6.1 ms with 3%, 9.4 ms with 8%, and 30 ms with 10 to 14%. One run without that reading gave 81 ms. Five coordinators gave
+6.4 ms with 3% and 15 ms with 10%.
 
 Two JVM settings made it worse on an 8-core VM, where the last build gave 17 ms with 4% stolen: two carrier threads gave
 30 ms for 17% less CPU, and disabling uncommon traps as well, to avoid recompilation, 38 ms.

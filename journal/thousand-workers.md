@@ -99,6 +99,25 @@ Smaller pools and budgets were wrong guesses: they make tasks shrink. A pause ne
 target concurrency, two of which are short at once. I chose the last configuration from the sample of 20, with too
 little margin. Larger data did not fit the VMs' 22 GB of free disk.
 
+More hosts give more disk for about the same core-hours. These later runs used six jobs per worker too. Builds, slots
+and TLS differ between the rows, so they do not isolate one cause.
+
+| Scale | Workers per host | Cores | Slots | TLS | Workers that spilled and paused |
+|---|---|---|---|---|---|
+| 0.2 | 67 | 4 | 12 | No | 19 of 67 |
+| 0.3 | 67 | 4 | 12 | No | 33 of 67 |
+| 0.3 | 40 | 4 | 16 | Yes | 38 of 40 |
+| 0.3 | 40 | 8 | 16 | Yes | 40 of 40, but 251 MiB resident |
+| 0.3 | 40 | 4 | 16 | Yes | 708 of 1,000 |
+
+Nearly all pauses come in the second half of a run, when the large jobs remain. The run of 1,000 had no retry.
+
+## Reading a job's status
+
+The status of a running job asks its workers why tasks wait, and took 526 ms because some overloaded worker always
+missed the 500 ms timeout. It now waits 100 ms and uses each late worker's previous reply, for up to 5 s. For 21 jobs
+on the busy cluster of 1,000 the median was 123 ms and the maximum 319 ms.
+
 ## A saturated link
 
 Two hosts, each capped at 49 MB/s, shuffle 470 MB each way, which takes at least 9.6 s.

@@ -77,6 +77,13 @@ public final class Batch {
     return new Batch(newColumns, rowCount, selection);
   }
 
+  /** Returns the same rows with further columns. */
+  public Batch appendColumns(Vector... additions) {
+    Vector[] extended = Arrays.copyOf(columns, columns.length + additions.length);
+    System.arraycopy(additions, 0, extended, columns.length, additions.length);
+    return withColumns(extended);
+  }
+
   /** Returns the same columns with the selection replaced; it lists vector rows. */
   public Batch withSelection(long newSelection, int newRowCount) {
     return new Batch(columns, newRowCount, newSelection);

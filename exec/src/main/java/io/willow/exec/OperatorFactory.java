@@ -9,6 +9,7 @@ import io.willow.exec.scan.ScanOperator;
 import io.willow.exec.sort.KeySampleOperator;
 import io.willow.exec.sort.PartitionTopNOperator;
 import io.willow.exec.sort.RankLimit;
+import io.willow.exec.sort.SegmentOperator;
 import io.willow.exec.sort.SortOperator;
 import io.willow.exec.sort.TopNOperator;
 import io.willow.exec.stream.ExpandOperator;
@@ -18,6 +19,7 @@ import io.willow.exec.stream.LimitOperator;
 import io.willow.exec.stream.ProjectOperator;
 import io.willow.exec.stream.UnionOperator;
 import io.willow.exec.stream.ValuesOperator;
+import io.willow.exec.window.SortedLookupOperator;
 import io.willow.exec.window.WindowOperator;
 import io.willow.plan.PlanNode;
 import java.util.IdentityHashMap;
@@ -101,6 +103,15 @@ public final class OperatorFactory {
               sample.input().types(),
               sample.keys(),
               sample.partial());
+      case PlanNode.Segment segment ->
+          new SegmentOperator(
+              context,
+              createOperator(segment.input()),
+              createOperator(segment.quantiles()),
+              segment);
+      case PlanNode.SortedLookup lookup ->
+          new SortedLookupOperator(
+              context, createOperator(lookup.input()), createOperator(lookup.table()), lookup);
       case PlanNode.Window window -> new WindowOperator(context, createInput(window), window);
     };
   }

@@ -56,6 +56,9 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes, long maxValueBytes
           PlanNode.Union _ ->
           0;
       case PlanNode.Aggregate aggregate -> hash.getAggregationBytes(aggregate.step());
+      case PlanNode.Segment _ -> SortMinimums.RANGE_PARTITIONER_BYTES;
+      case PlanNode.SortedLookup lookup ->
+          new WindowMinimums(pageBytes, maxRowBytes, maxValueBytes).getLookupBytes(lookup);
       case PlanNode.BloomBuild build -> (long) build.wordCount() * Long.BYTES;
       case PlanNode.BloomFilter filter -> (long) filter.wordCount() * Long.BYTES;
       case PlanNode.Join _ -> hash.getJoinBytes();

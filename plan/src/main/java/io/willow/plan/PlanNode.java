@@ -56,6 +56,15 @@ public sealed interface PlanNode {
       case BloomFilter node ->
           new BloomFilter(
               rewrite.apply(node.input), node.key, rewrite.apply(node.words), node.wordCount);
+      case Segment node ->
+          new Segment(
+              rewrite.apply(node.input),
+              node.keys,
+              node.partitionKeyCount,
+              rewrite.apply(node.quantiles),
+              node.rangeCount);
+      case SortedLookup node ->
+          new SortedLookup(rewrite.apply(node.input), node.key, rewrite.apply(node.table));
       case Union node -> new Union(node.inputs.stream().map(rewrite).toList());
     };
   }
@@ -248,6 +257,49 @@ public sealed interface PlanNode {
     @Override
     public List<DataType> types() {
       return Stream.concat(input.types().stream(), calls.stream().map(WindowCall::type)).toList();
+    }
+  }
+
+  /**
+   * Appends a segment number. The bounds of {@code rangeCount} key ranges cut large window
+   * partitions into segments, whose positive numbers ascend in key order. Any other partition has
+   * segment 0.
+   *
+   * @param keys {@code partitionKeyCount} partition keys, then order keys
+   * @param quantiles the output of a final {@link KeySample}
+   */
+  record Segment(
+      PlanNode input,
+      List<SortColumn> keys,
+      int partitionKeyCount,
+      PlanNode quantiles,
+      int rangeCount)
+      implements PlanNode {
+    @Override
+    public List<PlanNode> inputs() {
+      return List.of(input, quantiles);
+    }
+
+    @Override
+    public List<DataType> types() {
+      return Stream.concat(input.types().stream(), Stream.of(DataType.BIGINT)).toList();
+    }
+  }
+
+  /**
+   * A left join that keeps the order of {@code input}, whose BIGINT column {@code key} ascends once
+   * it has reached the table's least key. The first column of {@code table} is its unique,
+   * ascending key, and the others are appended.
+   */
+  record SortedLookup(PlanNode input, int key, PlanNode table) implements PlanNode {
+    @Override
+    public List<PlanNode> inputs() {
+      return List.of(input, table);
+    }
+
+    @Override
+    public List<DataType> types() {
+      return Stream.concat(input.types().stream(), table.types().stream().skip(1)).toList();
     }
   }
 

@@ -93,6 +93,9 @@ public final class PlanPrinter {
                               ? call.function().name()
                               : formatAggregate(call.aggregate()))
                   .toList();
+      case PlanNode.Segment segment ->
+          formatKeys(segment.keys()) + " ranges=" + segment.rangeCount();
+      case PlanNode.SortedLookup lookup -> "#" + lookup.key();
       case PlanNode.Explode explode -> "#" + explode.column() + (explode.outer() ? " outer" : "");
       case PlanNode.Limit limit -> limit.limit() + " offset=" + limit.offset();
       case PlanNode.Union _ -> "";

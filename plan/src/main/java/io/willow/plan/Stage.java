@@ -11,12 +11,20 @@ import java.util.stream.Stream;
  * count, and each partition goes to exactly one task. A stage has at least one task, and exactly
  * one if it has neither a scan nor a partitioned exchange.
  *
- * @param id the index in {@link JobPlan#stages}
+ * @param id unique in the job, and greater than the ids of the stage's producers
  */
 public record Stage(int id, PlanNode root, StageOutput output) {
   /** Returns the nodes of class {@code type} in preorder. */
   public <T extends PlanNode> List<T> findNodes(Class<T> type) {
     return streamNodes(root).filter(type::isInstance).map(type::cast).toList();
+  }
+
+  /** Returns the exchanges of the operator tree, and then that of the range bounds, if any. */
+  public List<PlanNode.Exchange> listExchanges() {
+    return Stream.concat(
+            findNodes(PlanNode.Exchange.class).stream(),
+            output instanceof StageOutput.Range range ? Stream.of(range.bounds()) : Stream.empty())
+        .toList();
   }
 
   private static Stream<PlanNode> streamNodes(PlanNode node) {

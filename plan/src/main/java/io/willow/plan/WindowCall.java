@@ -40,6 +40,10 @@ public record WindowCall(
     return new WindowCall(function, List.of(), 0, null, false, WHOLE_PARTITION, DataType.BIGINT);
   }
 
+  public WindowCall withFrame(Frame newFrame) {
+    return new WindowCall(function, arguments, offset, aggregate, ignoreNulls, newFrame, type);
+  }
+
   /** Returns whether this call is computed as its rows arrive, with a small constant state. */
   public boolean isStreaming() {
     return switch (function) {

@@ -32,6 +32,11 @@ public record WindowMinimums(int pageBytes, long maxRowBytes, long maxValueBytes
     return bytes + node.calls().stream().mapToLong(this::getCallBytes).sum();
   }
 
+  /** Covers a cursor over the table's keys and one over its rows. */
+  public long getLookupBytes(PlanNode.SortedLookup node) {
+    return pageBytes + getPageBytes(node.table().types());
+  }
+
   private long getCallBytes(WindowCall call) {
     if (call.isStreaming()) {
       return Page.MIN_BYTES;

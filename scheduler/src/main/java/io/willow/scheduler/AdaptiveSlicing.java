@@ -7,12 +7,22 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.stream.IntStream;
 
 /** Uses exact shuffle sizes to switch a join to a broadcast, or to split its hot partitions. */
 public final class AdaptiveSlicing {
   private static final long MAX_BROADCAST_BYTES = 8L << 20;
   private static final int MIN_BROADCAST_RATIO = 16;
+
+  /** Splitting a window partition repeats the shuffle, and sorts its rows two or three times. */
+  private static final int MIN_STRAGGLER_RATIO = 4;
+
+  /** Such a task may outlast the other jobs, which then leave it the whole cluster. */
+  private static final long LONG_TASK_BYTES = 1L << 30;
+
+  /** One core sorts this much, or builds its join table, in about a second. */
+  public static final long MIN_FALLBACK_BYTES = 128L << 20;
 
   /** How a stage's result stays the same if the rows of one exchange are divided arbitrarily. */
   public enum Divisibility {
@@ -85,6 +95,32 @@ public final class AdaptiveSlicing {
               : List.of(slice));
     }
     return slices;
+  }
+
+  /**
+   * Returns the size of an indivisible partition that would far outlast the rest of its stage, or
+   * 0.
+   */
+  public static long findStragglerBytes(
+      List<Input> inputs, int jobCoreCount, int clusterCoreCount) {
+    long bytes = findStragglerBytes(inputs, clusterCoreCount);
+    return bytes > LONG_TASK_BYTES ? bytes : findStragglerBytes(inputs, jobCoreCount);
+  }
+
+  private static long findStragglerBytes(List<Input> inputs, int coreCount) {
+    return inputs.stream()
+        .filter(input -> input.divisibility == Divisibility.NONE)
+        .map(input -> Arrays.stream(input.partitionBytes).summaryStatistics())
+        .filter(
+            sizes ->
+                sizes.getMax()
+                        * (sizes.getCount() == 1
+                            ? coreCount
+                            : Math.min(coreCount, sizes.getCount()))
+                    >= MIN_STRAGGLER_RATIO * sizes.getSum())
+        .mapToLong(LongSummaryStatistics::getMax)
+        .max()
+        .orElse(0);
   }
 
   private static List<TaskSlice> splitIfHot(

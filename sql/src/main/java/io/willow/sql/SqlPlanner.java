@@ -16,7 +16,6 @@ import io.willow.plan.Expression.Literal;
 import io.willow.plan.IntervalUnit;
 import io.willow.plan.JobPlan;
 import io.willow.plan.ScalarFunction;
-import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
 import io.willow.sql.binder.BoundQuery;
 import io.willow.sql.binder.NamedColumn;
@@ -119,9 +118,8 @@ public final class SqlPlanner {
   private JobPlan planResult(BoundQuery query) {
     Expression row =
         createCall(ScalarFunction.JSON_ROW, Lists.map(query.columns(), NamedColumn::value));
-    return new JobPlan(
-        planStages(query.relation(), List.of(row), query.order(), new StageOutput.Result()),
-        getSchema(query));
+    return planJob(
+        query.relation(), List.of(row), query.order(), new StageOutput.Result(), getSchema(query));
   }
 
   private PlannedStatement planCreateTable(Statement.CreateTable create) {
@@ -226,25 +224,25 @@ public final class SqlPlanner {
               Lists.map(partitionIndexes, index -> SortKey.createAscending(columns.get(index))),
               order.isEmpty() ? List.of(SortKey.createAscending(columns.getFirst())) : order);
     }
-    return new JobPlan(
-        planStages(
-            Project.appendColumns(query.relation(), casts),
-            List.copyOf(columns),
-            order,
-            new StageOutput.Table(schema, partitionIndexes)),
+    return planJob(
+        Project.appendColumns(query.relation(), casts),
+        List.copyOf(columns),
+        order,
+        new StageOutput.Table(schema, partitionIndexes),
         schema);
   }
 
-  private List<Stage> planStages(
-      Relation relation, List<Expression> values, List<SortKey> order, StageOutput output) {
+  private JobPlan planJob(
+      Relation relation,
+      List<Expression> values,
+      List<SortKey> order,
+      StageOutput output,
+      Schema schema) {
     Estimator estimator = new Estimator(context);
-    return PhysicalPlanner.planStages(
-        new Optimizer(allocator, estimator).optimize(relation, findColumns(values.stream())),
-        values,
-        order,
-        output,
-        allocator,
-        estimator);
+    return new PhysicalPlanner(allocator, estimator, values, order, output)
+        .planJob(
+            new Optimizer(allocator, estimator).optimize(relation, findColumns(values.stream())),
+            schema);
   }
 
   private static Schema getSchema(BoundQuery query) {

@@ -133,7 +133,7 @@ public final class JobDriver {
 
   private void onPrepared(PreparedJob preparedJob) {
     waitReason = null;
-    String refusal = preparation.findRefusal(preparedJob);
+    String refusal = preparation.findRefusal(preparedJob.stages());
     if (refusal != null) {
       proposeEnd(
           new JobOutcome(JobState.REFUSED, ErrorCode.LIMIT_EXCEEDED, refusal, getCounters()),
@@ -141,14 +141,12 @@ public final class JobDriver {
           List.of());
       return;
     }
-    StageGraph graph = new StageGraph(preparedJob.stages());
+    StageGraph graph = new StageGraph(preparedJob);
     // A different fingerprint means that attached files changed: the job then starts afresh.
     if (assignment.planFingerprint() == preparedJob.fingerprint()) {
-      assignment.layouts().forEach((stageId, layout) -> graph.getStage(stageId).setLayout(layout));
+      graph.restoreLayouts(assignment.layouts());
     }
-    graph
-        .getStages()
-        .forEach(stage -> stage.predictWork(context.predictor(), context.state().profiles()));
+    graph.predictWork(context.predictor(), context.state().profiles());
     rank = JobRank.of(run.submittedAtMillis(), run.spec().priority(), graph.getRemainingWork());
     JobExecution execution =
         new JobExecution(
@@ -243,11 +241,31 @@ public final class JobDriver {
     runnableStages = capacity.workerCount() == 0 ? List.of() : current.graph().findRunnableStages();
     for (StageExecution stage : runnableStages) {
       if (!stage.hasLayout()) {
+        if (trySwitchPlan(current, stage, capacity)) {
+          advance(current);
+          return;
+        }
         fixLayout(current, stage, capacity);
       }
     }
     runnableStages =
         runnableStages.stream().filter(current.execution().getMerges()::prepareInputs).toList();
+  }
+
+  private boolean trySwitchPlan(Prepared current, StageExecution stage, ClusterCapacity capacity) {
+    PreparedJob.Fallback fallback =
+        current
+            .graph()
+            .findFallback(stage, capacity.coreCount(), context.workers().getCapacity().coreCount())
+            .orElse(null);
+    if (fallback == null || preparation.findRefusal(fallback.stages()) != null) {
+      return false;
+    }
+    LOG.info(
+        "Job {} switches plans: stage {} has a {}", job.id(), stage.plan.id(), fallback.trigger());
+    current.graph().switchPlan(fallback).forEach(current.execution()::releaseStage);
+    current.graph().predictWork(context.predictor(), context.state().profiles());
+    return true;
   }
 
   private void fixLayout(Prepared current, StageExecution stage, ClusterCapacity capacity) {
@@ -442,10 +460,7 @@ public final class JobDriver {
     if (prepared == null) {
       return new JobProgress(job.id(), 0, getCounters(), waitReason, List.of(), List.of());
     }
-    List<StageStatus> stages =
-        includeStages
-            ? prepared.graph().getStages().stream().map(StageExecution::getStatus).toList()
-            : List.of();
+    List<StageStatus> stages = includeStages ? prepared.graph().listStatuses() : List.of();
     return new JobProgress(
         job.id(),
         prepared.graph().getProgress(),

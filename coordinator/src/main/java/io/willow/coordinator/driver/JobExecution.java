@@ -120,7 +120,7 @@ final class JobExecution {
         startedTaskCount,
         taskRetryCount,
         speculativeTaskCount,
-        graph.getStages().stream().mapToLong(stage -> stage.statistics.spilledBytes).sum());
+        graph.streamAllStages().mapToLong(stage -> stage.statistics.spilledBytes).sum());
   }
 
   /** Starts the stage's next pending task, or delays it if no worker can run it now. */

@@ -11,6 +11,7 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
@@ -78,9 +79,9 @@ final class JobPreparation {
   }
 
   /** Returns why no worker can run the job, or null if one can. */
-  @Nullable String findRefusal(PreparedJob preparedJob) {
+  @Nullable String findRefusal(List<PreparedStage> stages) {
     Collection<WorkerInfo> workers = context.state().members().getWorkers();
-    for (PreparedStage stage : preparedJob.stages()) {
+    for (PreparedStage stage : stages) {
       if (!workers.isEmpty() && workers.stream().noneMatch(stage::fitsWorker)) {
         WorkerInfo largest =
             Collections.max(workers, Comparator.comparingLong(WorkerInfo::maxMinimumBytes));

@@ -3,6 +3,7 @@ package io.willow.coordinator.driver;
 import io.willow.columnar.Schema;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.plan.FallbackTrigger;
 import java.util.List;
 
 /**
@@ -14,7 +15,18 @@ import java.util.List;
  * @param result what a client receives, if the job is a query
  */
 public record PreparedJob(
-    long fingerprint, List<PreparedStage> stages, CatalogChange change, Result result) {
+    long fingerprint,
+    List<PreparedStage> stages,
+    List<Fallback> fallbacks,
+    CatalogChange change,
+    Result result) {
+  /** The job's stages once {@code trigger} is observed with more than {@code thresholdBytes}. */
+  public record Fallback(FallbackTrigger trigger, long thresholdBytes, List<PreparedStage> stages) {
+    boolean hasStage(int stageId) {
+      return stages.stream().anyMatch(stage -> stage.id() == stageId);
+    }
+  }
+
   /** The kinds of query result. */
   public sealed interface Result {}
 
@@ -34,11 +46,11 @@ public record PreparedJob(
 
   /** Returns a query that runs no task. */
   public static PreparedJob ofResult(Result result) {
-    return new PreparedJob(0, List.of(), new CatalogChange.None(), result);
+    return new PreparedJob(0, List.of(), List.of(), new CatalogChange.None(), result);
   }
 
   /** Returns a job that runs no task. */
   public static PreparedJob ofChange(CatalogChange change) {
-    return new PreparedJob(0, List.of(), change, new NoResult());
+    return new PreparedJob(0, List.of(), List.of(), change, new NoResult());
   }
 }

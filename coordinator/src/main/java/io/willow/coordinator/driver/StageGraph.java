@@ -2,8 +2,12 @@ package io.willow.coordinator.driver;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.api.StageStatus;
+import io.willow.coordinator.state.StageLayout;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.scheduler.AdaptiveSlicing;
+import io.willow.scheduler.DemandPredictor;
+import io.willow.scheduler.ProfileStore;
 import io.willow.scheduler.StageProfile;
 import io.willow.scheduler.StageShape;
 import io.willow.scheduler.StageSizing;
@@ -11,11 +15,14 @@ import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,18 +31,86 @@ import org.jspecify.annotations.Nullable;
  */
 final class StageGraph {
   private final SequencedMap<Integer, StageExecution> stages = new LinkedHashMap<>();
+  private final List<StageExecution> replacedStages = new ArrayList<>();
   private final long scanBytes;
+  private List<PreparedJob.Fallback> fallbacks;
 
-  StageGraph(List<PreparedStage> plans) {
+  StageGraph(PreparedJob job) {
+    setStages(job.stages());
+    fallbacks = job.fallbacks();
+    scanBytes = job.stages().stream().flatMapToLong(PreparedStage::getSplitBytes).sum();
+  }
+
+  private void setStages(List<PreparedStage> plans) {
+    Map<Integer, StageExecution> previous = new LinkedHashMap<>(stages);
+    stages.clear();
     for (PreparedStage plan : plans) {
-      StageExecution stage =
-          new StageExecution(
-              plan,
-              plan.exchanges().stream().map(exchange -> getStage(exchange.stageId())).toList());
-      stage.producers.forEach(producer -> producer.consumers.add(stage));
+      StageExecution stage = previous.remove(plan.id());
+      if (stage == null) {
+        stage =
+            new StageExecution(
+                plan,
+                plan.exchanges().stream().map(exchange -> getStage(exchange.stageId())).toList());
+      }
+      stage.consumers.clear();
+      for (StageExecution producer : stage.producers) {
+        producer.consumers.add(stage);
+      }
       stages.put(plan.id(), stage);
     }
-    scanBytes = plans.stream().flatMapToLong(PreparedStage::getSplitBytes).sum();
+    replacedStages.addAll(previous.values());
+  }
+
+  /** Keeps the stages that the plans share, and returns the others. A job switches only once. */
+  List<StageExecution> switchPlan(PreparedJob.Fallback fallback) {
+    fallbacks = List.of();
+    setStages(fallback.stages());
+    return replacedStages;
+  }
+
+  /** A layout of a stage that only a fallback has shows that an earlier driver switched to it. */
+  void restoreLayouts(Map<Integer, StageLayout> layouts) {
+    List<Integer> fallbackIds =
+        layouts.keySet().stream().filter(id -> !stages.containsKey(id)).toList();
+    if (!fallbackIds.isEmpty()) {
+      fallbacks.stream()
+          .filter(fallback -> fallbackIds.stream().allMatch(fallback::hasStage))
+          .findFirst()
+          .ifPresent(this::switchPlan);
+    }
+    streamAllStages()
+        .forEach(
+            stage -> Optional.ofNullable(layouts.get(stage.plan.id())).ifPresent(stage::setLayout));
+  }
+
+  /** Includes the stages that a fallback replaced. */
+  Stream<StageExecution> streamAllStages() {
+    return Stream.concat(replacedStages.stream(), stages.values().stream());
+  }
+
+  List<StageStatus> listStatuses() {
+    return streamAllStages()
+        .filter(stage -> stage.hasLayout() || stages.containsKey(stage.plan.id()))
+        .map(StageExecution::getStatus)
+        .sorted(Comparator.comparingInt(StageStatus::id))
+        .toList();
+  }
+
+  /** Returns a plan without {@code stage}, if the sizes of its complete inputs call for one. */
+  Optional<PreparedJob.Fallback> findFallback(
+      StageExecution stage, int jobCoreCount, int clusterCoreCount) {
+    return fallbacks.stream()
+        .filter(fallback -> !fallback.hasStage(stage.plan.id()))
+        .filter(
+            fallback ->
+                fallback.thresholdBytes()
+                    < switch (fallback.trigger()) {
+                      case HOT_PARTITION ->
+                          AdaptiveSlicing.findStragglerBytes(
+                              listPartitionedInputs(stage), jobCoreCount, clusterCoreCount);
+                      case LARGE_BROADCAST -> findLargestBroadcastBytes(stage);
+                    })
+        .findFirst();
   }
 
   Collection<StageExecution> getStages() {
@@ -102,7 +177,7 @@ final class StageGraph {
 
   /** All exchanges of a job have one partition count, which keeps join inputs co-partitioned. */
   private int choosePartitionCount(StageSizing sizing) {
-    return stages.values().stream()
+    return streamAllStages()
         .filter(stage -> isPartitioned(stage) && stage.hasLayout())
         .mapToInt(StageExecution::getPartitionCount)
         .findFirst()
@@ -132,6 +207,10 @@ final class StageGraph {
                     stage.producers.get(index).getTasks().size(),
                     stage.producers.get(index).statistics.partitionBytes))
         .toList();
+  }
+
+  void predictWork(DemandPredictor predictor, ProfileStore profiles) {
+    stages.values().forEach(stage -> stage.predictWork(predictor, profiles));
   }
 
   WorkEstimate getRemainingWork() {

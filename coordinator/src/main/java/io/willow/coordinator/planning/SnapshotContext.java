@@ -58,6 +58,10 @@ final class SnapshotContext implements PlanningContext {
     this.sizeFactor = sizeFactor;
   }
 
+  long getSizeFactor() {
+    return sizeFactor;
+  }
+
   /** Makes the files at {@code path} available to this job as the table {@code name}. */
   TableListing attachFiles(String name, String path, Map<String, String> options) {
     try {

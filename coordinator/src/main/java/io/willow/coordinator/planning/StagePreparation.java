@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,17 +39,28 @@ final class StagePreparation {
 
   static PreparedJob prepareJob(
       JobPlan plan, SnapshotContext context, CatalogChange change, PreparedJob.Result result) {
-    List<PreparedStage> stages =
-        plan.stages().stream().map(stage -> prepareStage(stage, context)).toList();
+    Map<Integer, PreparedStage> stagesById = new TreeMap<>();
+    Function<Stage, PreparedStage> prepareOnce =
+        stage -> stagesById.computeIfAbsent(stage.id(), _ -> prepareStage(stage, context));
+    List<PreparedStage> stages = plan.stages().stream().map(prepareOnce).toList();
+    List<PreparedJob.Fallback> fallbacks =
+        plan.fallbacks().entrySet().stream()
+            .map(
+                entry ->
+                    new PreparedJob.Fallback(
+                        entry.getKey(),
+                        AdaptiveSlicing.MIN_FALLBACK_BYTES / context.getSizeFactor(),
+                        entry.getValue().stream().map(prepareOnce).toList()))
+            .toList();
     long fingerprint =
         Fingerprints.computeFingerprint(
-            stages.stream()
+            stagesById.values().stream()
                 .flatMap(
                     stage ->
                         Stream.concat(
                             Stream.of(stage.encodedStage()),
                             stage.scans().stream().map(SCAN_CODEC::encode))));
-    return new PreparedJob(fingerprint, stages, change, result);
+    return new PreparedJob(fingerprint, stages, fallbacks, change, result);
   }
 
   private static PreparedStage prepareStage(Stage stage, SnapshotContext context) {
@@ -56,10 +68,6 @@ final class StagePreparation {
     for (PlanNode.Scan scan : stage.findNodes(PlanNode.Scan.class)) {
       List<ScanSplit> splits = context.planSplits(scan);
       scans.add(new PreparedStage.Scan(scan.id(), scan.sampled() ? sampleSplits(splits) : splits));
-    }
-    List<PlanNode.Exchange> exchanges = new ArrayList<>(stage.findNodes(PlanNode.Exchange.class));
-    if (stage.output() instanceof StageOutput.Range range) {
-      exchanges.add(range.bounds());
     }
     PreparedStage.Output output =
         switch (stage.output()) {
@@ -77,7 +85,7 @@ final class StagePreparation {
         PlanPrinter.formatStage(stage),
         output,
         scans,
-        exchanges.stream()
+        stage.listExchanges().stream()
             .map(
                 exchange ->
                     new PreparedStage.Exchange(

@@ -90,7 +90,7 @@ final class ModelJobs {
         getOperation(job) == Operation.APPEND && request.tables().containsKey(job.spec().target())
             ? new CatalogChange.Append()
             : new CatalogChange.Put(new TableDefinition.Stored(Schema.of(), List.of()));
-    return new PreparedJob(job.id(), stages, change, new PreparedJob.NoResult());
+    return new PreparedJob(job.id(), stages, List.of(), change, new PreparedJob.NoResult());
   }
 
   private static ScanSplit createSplit(String location) {

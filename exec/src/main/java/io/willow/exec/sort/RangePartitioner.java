@@ -27,6 +27,11 @@ import java.util.List;
 public final class RangePartitioner implements AutoCloseable {
   private static final int PREFIX_BITS = 62;
 
+  /** Receives the key rows of {@code count} rows of a batch, from index {@code start} on. */
+  private interface KeyBlockConsumer {
+    void accept(long rows, int start, int count);
+  }
+
   private final SampledKeys keys;
   private final RowLayout layout;
   private final RowOrder order;
@@ -82,6 +87,44 @@ public final class RangePartitioner implements AutoCloseable {
 
   /** Writes the partition of each selected row of {@code batch} to an int32 array. */
   public void partition(Batch batch, long partitions) {
+    forEachKeyBlock(
+        batch, (rows, start, count) -> partitionRows(rows, count, partitions + 4L * start));
+  }
+
+  /**
+   * Writes each row's {@linkplain io.willow.plan.PlanNode.Segment segment} to an int64 array. A
+   * range has up to two segments: the rows that share their first {@code prefixKeyCount} keys with
+   * its lower bound, and with its upper bound.
+   */
+  void assignSegments(Batch batch, int prefixKeyCount, long segments) {
+    RowOrder prefixOrder =
+        RowOrder.createKeyOrder(layout, keys.getProjectedKeys().subList(0, prefixKeyCount));
+    forEachKeyBlock(
+        batch,
+        (rows, start, count) -> {
+          long ranges = scratch.allocate(4L * count);
+          partitionRows(rows, count, ranges);
+          for (int index = 0; index < count; index++) {
+            LongArrays.set(
+                segments,
+                start + index,
+                findSegment(
+                    prefixOrder, LongArrays.get(rows, index), Selection.get(ranges, index)));
+          }
+        });
+  }
+
+  private int findSegment(RowOrder prefixOrder, long row, int range) {
+    if (range > 0 && prefixOrder.compare(LongArrays.get(page.address(), range - 1), row) == 0) {
+      return 2 * range;
+    }
+    return range < boundCount
+            && prefixOrder.compare(LongArrays.get(page.address(), range), row) == 0
+        ? 2 * range + 1
+        : 0;
+  }
+
+  private void forEachKeyBlock(Batch batch, KeyBlockConsumer consumer) {
     int maxRows = Math.clamp(scratch.capacityBytes() / 8 / maxKeyBytes, 1, Batch.MAX_ROWS);
     for (int start = 0; start < batch.rowCount(); start += maxRows) {
       long mark = scratch.mark();
@@ -91,7 +134,7 @@ public final class RangePartitioner implements AutoCloseable {
         block = SampledKeys.truncateStrings(block, SampledKeys.MAX_STRING_BYTES + 1, scratch);
       }
       long rows = RowScatter.scatterToScratch(layout, block, scratch);
-      partitionRows(rows, block.rowCount(), partitions + 4L * start);
+      consumer.accept(rows, start, block.rowCount());
       scratch.release(mark);
     }
   }

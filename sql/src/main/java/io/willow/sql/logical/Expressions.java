@@ -76,6 +76,12 @@ public final class Expressions {
     return ConstantFolder.foldCall(new Call(function, castArguments, binding.returnType()));
   }
 
+  /** Keeps the operands' type, where SQL's rules would widen it. */
+  public static Expression createOperation(
+      ScalarFunction function, Expression left, Expression right) {
+    return new Call(function, List.of(left, right), left.type());
+  }
+
   /** Creates a call of a function that has no signature. */
   public static Expression createTypedCall(
       ScalarFunction function, List<Expression> arguments, DataType type) {

@@ -8,6 +8,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.ScalarFunction;
+import io.willow.plan.WindowCall;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,16 @@ public record Measure(
     List<AggregateCall.Ordering> orderings) {
   public static Measure create(AggregateFunction function, ColumnReference... arguments) {
     return new Measure(function, List.of(arguments), null, false, List.of());
+  }
+
+  /** The inverse of {@link #toCall}. */
+  public static Measure fromCall(AggregateCall call, List<ColumnReference> layout) {
+    return new Measure(
+        call.function(),
+        Lists.map(call.arguments(), argument -> layout.get(argument.index())),
+        call.filterColumn() == AggregateCall.NO_FILTER ? null : layout.get(call.filterColumn()),
+        false,
+        call.orderings());
   }
 
   public Measure withFilter(@Nullable ColumnReference condition) {
@@ -65,6 +76,18 @@ public record Measure(
         Lists.map(arguments, column -> new ColumnReference(layout.indexOf(column), column.type())),
         filter == null ? AggregateCall.NO_FILTER : layout.indexOf(filter),
         orderings);
+  }
+
+  /** Returns the window call whose operands are {@link #streamColumns}. */
+  public WindowCall toWindowCall(WindowCall.Frame frame) {
+    return new WindowCall(
+        WindowCall.Function.AGGREGATE,
+        List.of(),
+        0,
+        toCall(streamColumns().toList()),
+        false,
+        frame,
+        getType());
   }
 
   /** Replaces the NULL that an outer join gives for a missing group by the result over no rows. */

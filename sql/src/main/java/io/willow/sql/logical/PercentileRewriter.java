@@ -147,14 +147,7 @@ public final class PercentileRewriter {
                 input,
                 aggregate.keys(),
                 order,
-                new WindowCall(
-                    WindowCall.Function.AGGREGATE,
-                    List.of(),
-                    0,
-                    total.toCall(List.of(weight)),
-                    false,
-                    ROWS_UP_TO_CURRENT,
-                    DataType.BIGINT),
+                total.toWindowCall(ROWS_UP_TO_CURRENT),
                 List.of(weight),
                 rank);
     input = Window.createPartitionAggregate(input, aggregate.keys(), order, total, valueCount);

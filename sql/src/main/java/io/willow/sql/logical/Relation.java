@@ -53,6 +53,8 @@ public sealed interface Relation {
               node.call,
               node.operands,
               node.output);
+      case Segment node ->
+          new Segment(rewrite.apply(node.input), node.partitionKeys, node.orderKeys, node.output);
       case Limit node -> new Limit(rewrite.apply(node.input), node.keys, node.limit, node.offset);
       case Explode node ->
           new Explode(rewrite.apply(node.input), node.collection, node.outer, node.outputs);
@@ -249,6 +251,22 @@ public sealed interface Relation {
       List<ColumnReference> operands,
       ColumnReference output)
       implements Unary {
+    public List<SortKey> listSortKeys() {
+      return Lists.concat(Lists.map(partitionKeys, SortKey::createAscending), orderKeys);
+    }
+
+    /** Returns another call over the same input and keys. */
+    public Window withCall(
+        WindowCall newCall, List<ColumnReference> newOperands, ColumnAllocator allocator) {
+      return new Window(
+          input,
+          partitionKeys,
+          orderKeys,
+          newCall,
+          newOperands,
+          allocator.createColumn(newCall.type()));
+    }
+
     /** Aggregates each whole partition. */
     public static Window createPartitionAggregate(
         Relation input,
@@ -256,17 +274,13 @@ public sealed interface Relation {
         List<SortKey> orderKeys,
         Measure measure,
         ColumnReference output) {
-      List<ColumnReference> operands = measure.streamColumns().toList();
-      WindowCall call =
-          new WindowCall(
-              WindowCall.Function.AGGREGATE,
-              List.of(),
-              0,
-              measure.toCall(operands),
-              false,
-              WindowCall.WHOLE_PARTITION,
-              output.type());
-      return new Window(input, partitionKeys, orderKeys, call, operands, output);
+      return new Window(
+          input,
+          partitionKeys,
+          orderKeys,
+          measure.toWindowCall(WindowCall.WHOLE_PARTITION),
+          measure.streamColumns().toList(),
+          output);
     }
 
     public static Window createRowNumber(
@@ -299,6 +313,26 @@ public sealed interface Relation {
     public Stream<ColumnReference> streamExpressions() {
       return Stream.of(partitionKeys, Lists.map(orderKeys, SortKey::column), operands)
           .flatMap(List::stream);
+    }
+  }
+
+  /**
+   * Appends the number of each row's {@linkplain PlanNode.Segment segment} of its window partition.
+   */
+  record Segment(
+      Relation input,
+      List<ColumnReference> partitionKeys,
+      List<SortKey> orderKeys,
+      ColumnReference output)
+      implements Unary {
+    @Override
+    public List<ColumnReference> columns() {
+      return Lists.concat(input.columns(), List.of(output));
+    }
+
+    @Override
+    public Stream<ColumnReference> streamExpressions() {
+      return Stream.concat(partitionKeys.stream(), orderKeys.stream().map(SortKey::column));
     }
   }
 

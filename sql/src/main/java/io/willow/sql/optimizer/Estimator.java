@@ -61,17 +61,24 @@ public final class Estimator {
   }
 
   /** Estimates the rows without trusting that joins, key filters and grouping remove any. */
-  public double estimateUnreducedRows(Relation relation) {
+  public double estimateUnreducedRows(Relation relation, boolean trustsScanFilters) {
     double rowCount = estimateRows(relation);
     return switch (relation) {
-      case Filter(Relation.Scan _, _), Relation.Limit _ -> rowCount;
+      case Filter(Relation.Scan _, _) when trustsScanFilters -> rowCount;
+      case Relation.Limit _ -> rowCount;
       case Aggregate aggregate when aggregate.keys().isEmpty() -> rowCount;
-      case Relation.KeyFilter filter -> estimateUnreducedRows(filter.input());
+      case Relation.KeyFilter filter -> estimateUnreducedRows(filter.input(), trustsScanFilters);
       default ->
           relation.inputs().stream()
-              .mapToDouble(this::estimateUnreducedRows)
+              .mapToDouble(input -> estimateUnreducedRows(input, trustsScanFilters))
               .reduce(rowCount, Math::max);
     };
+  }
+
+  public static long findLargestTableRows(Relation relation) {
+    return relation instanceof Relation.Scan scan
+        ? scan.table().rowCount()
+        : relation.inputs().stream().mapToLong(Estimator::findLargestTableRows).max().orElse(0);
   }
 
   public double estimateDistinctCount(Relation relation, List<? extends Expression> keys) {
@@ -137,7 +144,7 @@ public final class Estimator {
           inputs.getFirst().withRowCount(inputRows * ELEMENTS_PER_COLLECTION);
       case Relation.Limit limit ->
           inputs.getFirst().withRowCount(Math.min(inputRows, (double) limit.limit()));
-      case Relation.Window _ -> inputs.getFirst();
+      case Relation.Window _, Relation.Segment _ -> inputs.getFirst();
       case Relation.Union _ ->
           new RelationEstimate(
               inputRows,

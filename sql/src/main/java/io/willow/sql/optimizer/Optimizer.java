@@ -109,7 +109,11 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
       case Relation.Explode _, Relation.Expand _ ->
           pushThrough(relation, relation.inputs().getFirst().columns(), predicates);
       case Relation.Union union -> union.mapInputs(input -> pushPredicates(input, predicates));
-      case Relation.Scan _, Relation.Values _, Relation.Limit _, Relation.KeyFilter _ ->
+      case Relation.Scan _,
+          Relation.Values _,
+          Relation.Limit _,
+          Relation.KeyFilter _,
+          Relation.Segment _ ->
           pushThrough(relation, List.of(), predicates);
       case Join join -> pushIntoJoin(join, predicates);
     };

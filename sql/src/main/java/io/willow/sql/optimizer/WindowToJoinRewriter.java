@@ -10,7 +10,6 @@ import io.willow.plan.JoinType;
 import io.willow.plan.WindowCall;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Equality;
-import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.PercentileRewriter;
 import io.willow.sql.logical.Relation;
@@ -44,15 +43,7 @@ record WindowToJoinRewriter(ColumnAllocator allocator, Estimator estimator) {
         || call.function() == AggregateFunction.STRING_AGG) {
       return relation;
     }
-    Measure measure =
-        new Measure(
-            call.function(),
-            Lists.map(call.arguments(), argument -> window.operands().get(argument.index())),
-            call.filterColumn() == AggregateCall.NO_FILTER
-                ? null
-                : window.operands().get(call.filterColumn()),
-            false,
-            call.orderings());
+    Measure measure = Measure.fromCall(call, window.operands());
     Relation source = skipTotals(window.input(), findColumns(window.streamExpressions()));
     double rowCount = estimator.estimateRows(window.input());
     if (PercentileRewriter.isPercentile(measure)

@@ -8,10 +8,12 @@ import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.PlanNode;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SortKey;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /** The operator tree of an unfinished stage. {@code order} is the row order within each task. */
@@ -59,6 +61,32 @@ record Fragment(
     return Collections.indexOfSubList(order, keys) == 0 && !order.isEmpty()
         ? this
         : withNode(new PlanNode.Sort(node, getSortColumns(keys)), keys);
+  }
+
+  /** Adds calls that have equal keys, by which the rows are sorted. */
+  Fragment addWindows(List<Relation.Window> calls) {
+    if (calls.isEmpty()) {
+      return this;
+    }
+    Relation.Window first = calls.getFirst();
+    return appendColumns(
+        new PlanNode.Window(
+            node,
+            getIndexes(first.partitionKeys()),
+            getSortColumns(first.orderKeys()),
+            Lists.map(calls, call -> call.call().mapColumns(getIndexes(call.operands())::get))),
+        Lists.map(calls, Relation.Window::output));
+  }
+
+  /** Adds a node that appends {@code additions} to each row and keeps the order. */
+  Fragment appendColumns(PlanNode parent, List<ColumnReference> additions) {
+    return new Fragment(parent, Lists.concat(columns, additions), distribution, order);
+  }
+
+  Fragment appendColumns(Map<ColumnReference, Expression> additions) {
+    return addProjection(
+        Lists.concat(columns, additions.keySet()),
+        Lists.<Expression>concat(columns, additions.values()));
   }
 
   Fragment retainColumns(Set<ColumnReference> required) {

@@ -26,7 +26,11 @@ record FragmentPlanner(
     Estimator estimator,
     StageBuilder stages,
     TieBreakColumns tieBreaks,
-    boolean samplesScans) {
+    boolean samplesScans,
+    boolean distrustsEstimates) {
+  FragmentPlanner withSampledScans() {
+    return new FragmentPlanner(allocator, estimator, stages, tieBreaks, true, distrustsEstimates);
+  }
 
   /** Returns a fragment with those columns of {@code relation} that are in {@code required}. */
   Fragment planRelation(Relation relation, Set<ColumnReference> required) {
@@ -56,6 +60,9 @@ record FragmentPlanner(
           case Join join -> new JoinPlanner(this, join, required).planJoin();
           case Relation.Window window ->
               new WindowPlanner(this, window).planFilteredWindow(List.of(), required);
+          case Relation.Segment segment ->
+              new RangePlanner(this, segment.input())
+                  .partitionBySegment(planInput(segment, required), segment);
           case Relation.Limit limit -> planLimit(limit, required, false);
           case Relation.Explode explode -> {
             Fragment input = planInput(explode, required);

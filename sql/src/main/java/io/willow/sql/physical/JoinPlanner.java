@@ -31,6 +31,7 @@ final class JoinPlanner {
   private static final double MIN_FILTERED_NULL_FRACTION = 0.002;
 
   private final StageBuilder stages;
+  private final boolean distrustsEstimates;
   private final Join join;
   private final Set<ColumnReference> required;
   private final List<Equality> equalities = new ArrayList<>();
@@ -56,6 +57,7 @@ final class JoinPlanner {
 
   JoinPlanner(FragmentPlanner planner, Join join, Set<ColumnReference> required) {
     this.stages = planner.stages();
+    this.distrustsEstimates = planner.distrustsEstimates();
     this.join = join;
     this.required = Set.copyOf(Lists.filter(join.columns(), required::contains));
     for (Expression conjunct : join.conjuncts()) {
@@ -97,7 +99,9 @@ final class JoinPlanner {
         keys,
         nullFilters,
         bytes,
-        bytes * estimator.estimateUnreducedRows(relation) / estimator.estimateRows(relation));
+        bytes
+            * estimator.estimateUnreducedRows(relation, !distrustsEstimates)
+            / estimator.estimateRows(relation));
   }
 
   Fragment planJoin() {
@@ -134,7 +138,8 @@ final class JoinPlanner {
     if (type.allowsBroadcast()
         && (equalities.isEmpty()
             || (BroadcastPolicy.shouldBroadcast(build.estimatedBytes, avoidedShuffleBytes)
-                && BroadcastPolicy.isRiskBounded(build.unreducedBytes, probe.estimatedBytes)))) {
+                && BroadcastPolicy.isRiskBounded(
+                    build.unreducedBytes, distrustsEstimates ? 0 : probe.estimatedBytes)))) {
       return createBroadcastJoin(type, probe, build);
     }
     List<Integer> keyIndexes =

@@ -6,6 +6,7 @@ import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
 import io.willow.sql.logical.Lists;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +18,22 @@ final class StageBuilder {
   private final List<Stage> stages = new ArrayList<>();
   private final Map<Stage, Integer> stageIds = new HashMap<>();
 
+  /** Returns the last stage of a plan, preceded by all that it depends on. */
   List<Stage> finishPlan(Fragment fragment, StageOutput output) {
-    addStage(fragment.node(), output);
-    return List.copyOf(stages);
+    BitSet ids = new BitSet();
+    ids.set(addStage(fragment.node(), output));
+    for (int id = ids.length() - 1; id >= 0; id = ids.previousSetBit(id - 1)) {
+      stages.get(id).listExchanges().forEach(exchange -> ids.set(exchange.stageId()));
+    }
+    return ids.stream().mapToObj(stages::get).toList();
+  }
+
+  /** Returns a builder that reuses the stages of this one. */
+  StageBuilder createCopy() {
+    StageBuilder copy = new StageBuilder();
+    copy.stages.addAll(stages);
+    copy.stageIds.putAll(stageIds);
+    return copy;
   }
 
   Fragment gatherRows(Fragment fragment) {

@@ -8,7 +8,6 @@ import io.willow.plan.PlanNode;
 import io.willow.plan.WindowCall;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
-import io.willow.sql.logical.SortKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -33,7 +32,7 @@ record WindowPlanner(FragmentPlanner planner, Relation.Window window) {
   Fragment planFilteredWindow(List<Expression> conjuncts, Set<ColumnReference> required) {
     RankLimit limit =
         conjuncts.stream()
-            .flatMap(conjunct -> Stream.ofNullable(findRankLimit(conjunct)))
+            .flatMap(conjunct -> Stream.ofNullable(findRankLimit(window, conjunct)))
             .findFirst()
             .orElse(null);
     List<Expression> residuals =
@@ -61,7 +60,13 @@ record WindowPlanner(FragmentPlanner planner, Relation.Window window) {
                     sort,
                     FragmentPlanner.addColumns(
                         read, calls.stream().flatMap(Relation::streamExpressions))));
-    return (calls.isEmpty() ? sorted : addWindow(sorted, calls)).addFilter(residuals);
+    if (calls.isEmpty()) {
+      return sorted.addFilter(residuals);
+    }
+    return (WindowSplitter.isSplit(window)
+            ? new SplitWindowPlanner(planner, window).addCalls(sorted, calls)
+            : sorted.addWindows(calls))
+        .addFilter(residuals);
   }
 
   /**
@@ -94,44 +99,29 @@ record WindowPlanner(FragmentPlanner planner, Relation.Window window) {
     if (limit != null) {
       return addRankLimit(input, limit, false);
     }
-    return input.columns().isEmpty() ? input : input.addSort(getSortKeys());
-  }
-
-  private Fragment addWindow(Fragment input, List<Relation.Window> calls) {
-    PlanNode node =
-        new PlanNode.Window(
-            input.node(),
-            input.getIndexes(window.partitionKeys()),
-            input.getSortColumns(window.orderKeys()),
-            Lists.map(
-                calls, call -> call.call().mapColumns(input.getIndexes(call.operands())::get)));
-    return new Fragment(
-        node,
-        Lists.concat(input.columns(), Lists.map(calls, Relation.Window::output)),
-        input.distribution(),
-        input.order());
-  }
-
-  private List<SortKey> getSortKeys() {
-    return Lists.concat(
-        Lists.map(window.partitionKeys(), SortKey::createAscending), window.orderKeys());
+    return input.columns().isEmpty() ? input : input.addSort(window.listSortKeys());
   }
 
   private Fragment addRankLimit(Fragment input, RankLimit limit, boolean partial) {
     return input.withNode(
         new PlanNode.PartitionTopN(
             input.node(),
-            input.getSortColumns(getSortKeys()),
+            input.getSortColumns(window.listSortKeys()),
             window.partitionKeys().size(),
             window.call().function(),
             limit.maxRank,
             partial),
-        partial ? List.of() : getSortKeys());
+        partial ? List.of() : window.listSortKeys());
   }
 
-  private @Nullable RankLimit findRankLimit(Expression conjunct) {
+  static boolean hasRankLimit(Relation relation) {
+    return relation instanceof Relation.Filter(Relation.Window ranking, List<Expression> conjuncts)
+        && conjuncts.stream().anyMatch(conjunct -> findRankLimit(ranking, conjunct) != null);
+  }
+
+  private static @Nullable RankLimit findRankLimit(Relation.Window window, Expression conjunct) {
     if (RANKINGS.contains(window.call().function())
-        && !getSortKeys().isEmpty()
+        && !window.listSortKeys().isEmpty()
         && conjunct instanceof Call call
         && call.arguments().size() == 2
         && call.arguments().getFirst().equals(window.output())

@@ -1,0 +1,145 @@
+package io.willow.sql.physical;
+
+import static io.willow.sql.logical.Expressions.createLong;
+import static io.willow.sql.logical.Expressions.findColumns;
+
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.sort.SortColumn;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.PlanNode;
+import io.willow.plan.StageOutput;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Filter;
+import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.logical.SortKey;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Divides the rows of {@code relation} by the quantiles of a sample of their keys. */
+record RangePlanner(FragmentPlanner planner, Relation relation) {
+  static final int MAX_RANGE_KEYS = 8;
+  private static final int MIN_SAMPLE_COLUMNS = 3;
+  private static final double MAX_SAMPLED_ROW_COUNT_CHANGE = 0.3;
+
+  /** Segments are hashed to tasks, so each task needs several for an even load. */
+  private static final int MIN_SEGMENT_RANGES = 256;
+
+  private static final int MAX_SEGMENT_RANGES = 4096;
+  private static final int ROWS_PER_SEGMENT_RANGE = 250_000;
+
+  private record SampledRows(Fragment rows, PlanNode.Exchange quantiles) {}
+
+  Fragment partitionByRange(Fragment fragment, List<SortKey> order) {
+    List<SortKey> keys = order.stream().limit(MAX_RANGE_KEYS).toList();
+    SampledRows sampled = sampleKeys(fragment, keys);
+    return planner
+        .stages()
+        .exchangeRows(
+            sampled.rows,
+            new StageOutput.Range(sampled.rows.getSortColumns(keys), sampled.quantiles),
+            Distribution.PARTITIONS);
+  }
+
+  Fragment partitionBySegment(Fragment input, Relation.Segment segment) {
+    // Any columns can divide a partition that has no order.
+    List<SortKey> order =
+        segment.orderKeys().isEmpty()
+            ? input.columns().stream()
+                .filter(column -> !column.type().isNested())
+                .map(SortKey::createAscending)
+                .toList()
+            : segment.orderKeys();
+    List<SortKey> keys =
+        Stream.concat(
+                segment.partitionKeys().stream().map(SortKey::createAscending), order.stream())
+            .distinct()
+            .limit(MAX_RANGE_KEYS)
+            .toList();
+    if (keys.isEmpty()) {
+      return planner
+          .stages()
+          .partitionRows(
+              input.appendColumns(Map.of(segment.output(), createLong(0))),
+              List.of(segment.output()));
+    }
+    SampledRows sampled = sampleKeys(input, keys);
+    Fragment rows = sampled.rows;
+    int rangeCount =
+        Math.clamp(
+            (long) planner.estimator().estimateRows(relation) / ROWS_PER_SEGMENT_RANGE,
+            MIN_SEGMENT_RANGES,
+            MAX_SEGMENT_RANGES);
+    return planner
+        .stages()
+        .partitionRows(
+            new Fragment(
+                new PlanNode.Segment(
+                    rows.node(),
+                    rows.getSortColumns(keys),
+                    segment.partitionKeys().size(),
+                    sampled.quantiles,
+                    rangeCount),
+                Lists.concat(rows.columns(), List.of(segment.output())),
+                rows.distribution()),
+            Lists.concat(List.of(segment.output()), segment.partitionKeys()));
+  }
+
+  private SampledRows sampleKeys(Fragment fragment, List<SortKey> keys) {
+    StageBuilder stages = planner.stages();
+    // The sample holds distinct rows, so further columns give frequent keys their weight.
+    Set<ColumnReference> sampleColumns = findColumns(keys.stream().map(SortKey::column));
+    // A scan is cheap to sample separately; any other input is materialized and read twice.
+    Relation scan = findSampledScan(relation, sampleColumns);
+    for (ColumnReference column :
+        Lists.filter(fragment.columns(), (scan == null ? relation : scan).columns()::contains)) {
+      if (sampleColumns.size() < MIN_SAMPLE_COLUMNS
+          && column.type().physicalType() != PhysicalType.VIEW) {
+        sampleColumns.add(column);
+      }
+    }
+    Fragment source =
+        scan != null ? fragment : stages.partitionRows(fragment, List.copyOf(sampleColumns));
+    Fragment sample =
+        scan != null
+            ? planner.withSampledScans().planRelation(scan, sampleColumns)
+            : source.retainColumns(sampleColumns);
+    List<SortColumn> sampleKeys = sample.getSortColumns(keys);
+    Fragment gathered =
+        stages.gatherRows(
+            sample.withNode(new PlanNode.KeySample(sample.node(), sampleKeys, true), List.of()));
+    return new SampledRows(
+        source, stages.broadcastRows(new PlanNode.KeySample(gathered.node(), sampleKeys, false)));
+  }
+
+  /**
+   * Returns a scan pipeline in which {@code keys} are distributed about as in {@code node}, if
+   * there is one. Poor bounds only unbalance the partitions.
+   */
+  private @Nullable Relation findSampledScan(Relation node, Set<ColumnReference> keys) {
+    if (isScanPipeline(node)) {
+      return node;
+    }
+    if (node instanceof Project || node instanceof Relation.Window || node instanceof Join) {
+      for (Relation input : node.inputs()) {
+        double rowRatio =
+            planner.estimator().estimateRows(node) / planner.estimator().estimateRows(input);
+        if (input.columns().containsAll(keys)
+            && Math.abs(rowRatio - 1) <= MAX_SAMPLED_ROW_COUNT_CHANGE) {
+          return findSampledScan(input, keys);
+        }
+      }
+    }
+    return null;
+  }
+
+  private static boolean isScanPipeline(Relation relation) {
+    return relation instanceof Relation.Scan
+        || ((relation instanceof Filter || relation instanceof Project)
+            && isScanPipeline(relation.inputs().getFirst()));
+  }
+}

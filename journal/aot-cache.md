@@ -56,5 +56,26 @@ accessors inline applies to C1 too, whose code then took 19 s of a nightly run i
 
 ## Cost
 
-Training takes about 30 s, once per build and JDK, and writes 90 MB. A worker maps 34 MB of it, so workers below
-1 GB run without. Willow writes no dictionary-encoded or PLAIN integers, so those decoders are not trained.
+Training takes about 30 s, once per build and JDK, and writes 90 MB.
+Willow writes no dictionary-encoded or PLAIN integers, so those decoders are not trained.
+
+## Small workers
+
+**Wrong guess: 34 MB of cache take a third of a small pool.** For that reason workers below 1 GB first ran without it.
+But the cache replaces 27 MB of class metadata and symbols, and some profiling code. Mapped without relocation, beside a
+fixed pool, a 256 MB worker peaked at 214 MB against 216 MB without it.
+
+Nightly workload at scale 1, 4 workers x 4 cores x 256 MB, idle 16-core machine, alternating runs, outputs not checked.
+The coordinators gained their cache in the same commit.
+
+| | Makespan, s | CPU, s | Spilled, GB |
+|---|---|---|---|
+| Without (`0ca904b`) | 48.1, 46.2, 46.1 | 682, 661, 662 | 16.6 to 17.1 |
+| With (`550ff54`) | 43.7, 43.0, 42.0 | 634, 607, 601 | 16.7 to 17.4 |
+
+Not kept, on 8-core VMs at scale 0.5:
+
+| Option | Result |
+|---|---|
+| Training with a 48 MB pool, to cover spilling | 300 MB workers: telemetry 17.3 and 16.8 s against 17.9 and 18.1, nightly 45.2 and 34.1 s against 43.0 and 33.1 |
+| Initializing every class at start, tried after all | 36.3 s against 37.9 s in one pair, with the same total compiler time |

@@ -100,3 +100,34 @@ A pause idles every core of its worker. Nightly at scale 0.5, one worker with 8 
 
 Workers with 8 cores and 8 GB or more use the parallel collector and 8 MB per core. That is at most 1.6% of the makespan
 at 8 cores, which is less than the noise.
+
+## Kernels that call their accessors
+
+The rest of this entry is from 8-core VMs at scale 0.5, in CPU seconds of alternating runs.
+
+In one profile of an 8-core worker, shuffle encoding took 31 s instead of 17, and `NativeMemory.getLong` had frames of its
+own. C2 had inlined the kernels into `BlockEncoder.encodeBlock`, but not their accessors, presumably for lack of inlining
+budget. `KernelCompileCommands` now lists all 518 methods with a counted loop as `dontinline`, and encoding took 18 s.
+
+The list at first made compiling slower, by 3 to 6 s. With a `CompileThresholdScaling` command present, which TLS needs,
+the JVM searches all commands at each decision to compile. Only workers that encrypt now get it, and they still pay that.
+
+| Nightly, one worker with 8 cores | Makespan, s | Compilers |
+|---|---|---|
+| Without the list | 37.8, 37.8, 38.7 | 15.0, 14.4, 15.5 |
+| With it | 42.1, 35.0, 39.3 | 14.2, 12.3, 13.9 |
+
+The slow compilation did not recur in those three runs. So the list removes a risk, and shows no gain in the usual case.
+
+## On-stack replacement
+
+A kernel's loop reached its threshold before its calls did, so many kernels were compiled twice: a worker had 533
+on-stack replacements in the telemetry workload. Loops now notify the compilation policy far less often, and calls more.
+
+| Telemetry, 2 workers x 4 cores | Makespan, s | Compilers | C1 code |
+|---|---|---|---|
+| Before | 14.1, 13.9 | 12.7, 13.0 | 11.9, 10.3 |
+| **Late on-stack replacement** | 12.9, 12.5 | 10.8, 10.2 | 9.2, 8.7 |
+| None, which would leave a loop over an 8 MB value interpreted | 13.0, 12.9 | 10.6, 10.4 | 8.8, 8.0 |
+
+On an 8-core worker in the nightly workload it gains nothing: C1 code takes what the compilers save.

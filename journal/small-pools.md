@@ -82,3 +82,19 @@ stage at scale 2. A Bloom filter over the spilled build partitions is the next t
 | A third of the share for the aggregation | 6.13, 6.25, 5.78 | 6.04, 6.10, 6.10 | Rejected |
 
 The nightly figures in docs/memory.md are from f6a6df8 (scale 1) and 8121106 (scale 0.5).
+
+## Thread switches
+
+With the [ahead-of-time cache](aot-cache.md), small workers use 341 CPU seconds against 275 with ample memory. Parking and
+waking threads is about 20 of the difference, spill I/O 9, the shuffle writer 7 and the pool 6. A profile of context
+switches has no dominant source: a third are preemptions, and a sixth are carrier threads that run out of work.
+
+| Change, 256 MB workers | Without, s | With, s | |
+|---|---|---|---|
+| Spinning before blocking on the pool's or the scheduler's lock | 51.6, 47.2 | 46.8, 46.5 | Kept: 6 to 8% fewer switches |
+| 5 carrier threads instead of 8 | 44.9 | 44.5 | Rejected |
+| Each worker pinned to its own cores | 44.9 | 46.0 | Rejected |
+| A 12 MB young generation, and tenuring after one collection | 48.8 | 49.2 | Rejected |
+
+The checksums and bounds of shuffle blocks were 29% of the heap allocation. They now allocate nothing; that was not timed
+by itself.

@@ -15,11 +15,11 @@ settings. The comparison ignores row order, letter case, spaces and digits after
 
 | Queries that Spark answers | Before | After |
 |---|---|---|
-| Same as recorded | 5,370 | 5,696 |
+| Same as recorded | 5,370 | 5,698 |
 | Same as Spark in UTC | 113 | 115 |
-| Different | 86 | 47 |
+| Different | 86 | 46 |
 | Internal error | 2 | 0 |
-| Refused | 1,260 | 1,197 |
+| Refused | 1,260 | 1,196 |
 
 The totals differ because more setup statements work. All differences were read. The remaining ones are
 in docs/sql.md and docs/functions.md:
@@ -30,7 +30,7 @@ in docs/sql.md and docs/functions.md:
 | 9 | `CHAR(n)` is not padded |
 | 10 | Spark departs from the standard: no total row for an empty input (7), false for an unknown `IN` (1), and a correlated `ORDER BY ... LIMIT` that skips the leading NULL (2) |
 | 6 | `date - date` is a number |
-| 7 | Patterns on invalid UTF-8 (3), `a + b` beside `b + a` in grouping sets, `typeof` of an interval, Java 17's float digits, `*` in a view |
+| 6 | Patterns on invalid UTF-8 (2), `a + b` beside `b + a` in grouping sets, `typeof` of an interval, Java 17's float digits, `*` in a view |
 
 ## What found the bugs
 
@@ -44,7 +44,7 @@ All queries outside Spark's files are model-written or generated.
 | Idioms of jobs, written after reading the binder | 171 queries, 30 scripts | The worst ones: [mixed rows](row-alignment.md), struct fields swapped by `INSERT BY NAME`, `sequence` of timestamps, `PIVOT` counts, `lag` defaults, `NaN` in JSON |
 | Generated calls with mixed argument types | 3,000 | Types of `pmod` and of unary plus |
 | Generated queries whose aliases hide columns | 2,000 | None, after the fixes. Five differences are quirks of Spark's `ROLLUP` |
-| Sessions, funnels, deduplication, pivots and JSON over up to 8 million events, on 256 MB workers | 14 | None, after the fixes |
+| Sessions, funnels, deduplication, pivots and JSON over up to 8 million events, on 256 MB workers | 18 | None, after the fixes |
 
 ## Refusals
 

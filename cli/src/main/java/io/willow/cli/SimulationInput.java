@@ -133,7 +133,12 @@ final class SimulationInput {
             writesTable ? stage.outputBytes() / taskCount : 0,
             usage.encodedOutputBytes() > MIN_TEXT_ROW_BYTES * stage.outputRows()),
         Math.clamp(memorySkew / inputSkew - 1, MIN_MEMORY_SPREAD, MAX_MEMORY_SPREAD),
-        usage.minimumTaskBytes());
+        usage.minimumTaskBytes(),
+        hasOperator(stage, "Window"));
+  }
+
+  private static boolean hasOperator(StageStatus stage, String name) {
+    return stage.plan().lines().anyMatch(line -> line.strip().startsWith(name));
   }
 
   /** Returns the input of the largest task, relative to the mean. */
@@ -180,7 +185,7 @@ final class SimulationInput {
 
   /** Derives what a report of release 0.1.0 does not contain. */
   private static StageUsage estimateUsage(StageStatus stage, List<StageStatus> producers) {
-    boolean isScan = stage.plan().lines().anyMatch(line -> line.strip().startsWith("Scan"));
+    boolean isScan = hasOperator(stage, "Scan");
     long inputBytes =
         isScan
             ? ASSUMED_SCAN_TASK_BYTES * stage.finishedTaskCount()

@@ -144,7 +144,7 @@ final class SimulatedCoordinator {
   }
 
   private void advanceJob(SimulatedJob job) {
-    job.advanceStages(createSizing(runningJobCount));
+    job.advanceStages(capacity.getJobShare(runningJobCount), capacity.coreCount());
     if (!job.isComplete()) {
       updateQueue(job);
       return;

@@ -1,11 +1,14 @@
 package io.willow.scheduler.simulation;
 
+import io.willow.scheduler.AdaptiveSlicing;
+import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.JobRank;
 import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.TaskObservation;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +49,7 @@ final class SimulatedJob {
               stage.exchanges().stream()
                   .map(exchange -> stages.get(exchange.stageIndex()))
                   .toList(),
-              createSlices(stage, previousSizing),
+              createSlices(stage, model.scale(), previousSizing),
               cluster,
               random.split()));
     }
@@ -74,9 +77,33 @@ final class SimulatedJob {
     partitionCount = sizing.choosePartitionCount(scanBytes);
   }
 
-  private List<TaskSlice> createSlices(StageModel stage, StageSizing sizing) {
-    return stage.createSlices(
-        model.scale(), sizing, partitionCount, stageIndex -> stages.get(stageIndex).getTaskCount());
+  private List<AdaptiveSlicing.Input> createInputs(StageModel stage, DataScale scale) {
+    return stage.createInputs(
+        scale, partitionCount, stageIndex -> stages.get(stageIndex).getTaskCount());
+  }
+
+  private List<TaskSlice> createSlices(StageModel stage, DataScale scale, StageSizing sizing) {
+    return stage.createSlices(scale, createInputs(stage, scale), sizing);
+  }
+
+  /** Decides the tasks of {@code stage}, unless it switches to a plan that repeats its inputs. */
+  private void startStage(SimulatedStage stage, ClusterCapacity share, int clusterCoreCount) {
+    StageSizing sizing = new StageSizing(share);
+    DataScale scale =
+        stage.usesFallbackPlan ? new DataScale(model.scale().factor(), 0) : model.scale();
+    if (stage.model.hasWindow()
+        && !stage.usesFallbackPlan
+        && AdaptiveSlicing.findStragglerBytes(
+                createInputs(stage.model, scale), share.coreCount(), clusterCoreCount)
+            > AdaptiveSlicing.MIN_FALLBACK_BYTES) {
+      stage.usesFallbackPlan = true;
+      for (SimulatedStage producer : new LinkedHashSet<>(stage.producers)) {
+        producer.discardOutput();
+        startStage(producer, share, clusterCoreCount);
+      }
+    } else {
+      stage.setLayout(createSlices(stage.model, scale, sizing));
+    }
   }
 
   WorkEstimate getRemainingWork(int coreCount) {
@@ -88,10 +115,10 @@ final class SimulatedJob {
   }
 
   /** Decides the tasks of each stage whose inputs are complete, and frees consumed output. */
-  void advanceStages(StageSizing sizing) {
+  void advanceStages(ClusterCapacity share, int clusterCoreCount) {
     for (SimulatedStage stage : stages) {
       if (!stage.hasLayout() && stage.producers.stream().allMatch(SimulatedStage::isComplete)) {
-        stage.setLayout(createSlices(stage.model, sizing));
+        startStage(stage, share, clusterCoreCount);
       }
       if (stage.isComplete()
           && stages.stream()
@@ -120,7 +147,7 @@ final class SimulatedJob {
   }
 
   boolean isComplete() {
-    return stages.getLast().isComplete();
+    return stages.stream().allMatch(SimulatedStage::isComplete);
   }
 
   SimulationResult.Job createResult(double completionSeconds) {

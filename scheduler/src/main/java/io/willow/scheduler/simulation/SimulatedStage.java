@@ -22,6 +22,9 @@ final class SimulatedStage {
   /** The CPU times of tasks with equal input differ by up to this fraction. */
   private static final double CPU_SPREAD = 0.15;
 
+  /** One evenly partitioned stage stands for the three that split a window. An estimate. */
+  private static final double FALLBACK_CPU_FACTOR = 1.6;
+
   final StageModel model;
 
   /** The producer of each of the model's exchanges. */
@@ -35,6 +38,7 @@ final class SimulatedStage {
 
   StageProfile profile = StageProfile.EMPTY;
   long meanInputBytes;
+  boolean usesFallbackPlan;
   private final ClusterModel cluster;
   private final RandomGenerator random;
   private final WorkEstimate predictedWork;
@@ -121,7 +125,8 @@ final class SimulatedStage {
     return model
         .computeDemand(slice, countSegments(slice), cluster)
         .scaleBy(
-            1 + CPU_SPREAD * random.nextDouble(-1, 1),
+            (usesFallbackPlan ? FALLBACK_CPU_FACTOR : 1)
+                * (1 + CPU_SPREAD * random.nextDouble(-1, 1)),
             1 + model.memorySpread() * random.nextDouble(-1, 1));
   }
 
@@ -172,6 +177,13 @@ final class SimulatedStage {
     if (isComplete()) {
       workers.forEach(worker -> worker.closeTables(this));
     }
+  }
+
+  /** Prepares a complete stage for running again. */
+  void discardOutput() {
+    releaseOutput();
+    profile = StageProfile.EMPTY;
+    spilledOutputBytes.set(0);
   }
 
   void releaseOutput() {

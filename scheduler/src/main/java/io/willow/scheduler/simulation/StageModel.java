@@ -18,13 +18,15 @@ import java.util.function.IntUnaryOperator;
  * @param meanTask the mean over its tasks
  * @param memorySpread the fraction by which the memory of tasks with equal input differed at most
  * @param minimumBytes the minimum reservation of each task
+ * @param hasWindow whether it computes a window, whose hot partition a fallback plan can split
  */
 public record StageModel(
     long scanBytes,
     List<ExchangeModel> exchanges,
     MeasuredTask meanTask,
     double memorySpread,
-    long minimumBytes) {
+    long minimumBytes,
+    boolean hasWindow) {
   private static final long SPLIT_BYTES = 4L << 20;
   private static final int MAX_SPLIT_COUNT = 100_000;
 
@@ -45,17 +47,15 @@ public record StageModel(
       long tableBytes,
       boolean hasTextOutput) {}
 
-  /** Cuts the stage as a driver would. {@code mapCounts} maps a stage index to its task count. */
-  List<TaskSlice> createSlices(
-      DataScale scale, StageSizing sizing, int partitionCount, IntUnaryOperator mapCounts) {
+  /** Returns the partitioned inputs. {@code mapCounts} maps a stage index to its task count. */
+  List<AdaptiveSlicing.Input> createInputs(
+      DataScale scale, int partitionCount, IntUnaryOperator mapCounts) {
     List<AdaptiveSlicing.Input> inputs = new ArrayList<>();
-    long broadcastBytes = 0;
     for (int index = 0; index < exchanges.size(); index++) {
       ExchangeModel exchange = exchanges.get(index);
       int mapCount = mapCounts.applyAsInt(exchange.stageIndex());
       switch (exchange) {
-        case ExchangeModel.Broadcast table ->
-            broadcastBytes = Math.max(broadcastBytes, table.bytes());
+        case ExchangeModel.Broadcast _ -> {}
         case ExchangeModel.Gather gather ->
             inputs.add(
                 new AdaptiveSlicing.Input(
@@ -68,6 +68,18 @@ public record StageModel(
         }
       }
     }
+    return inputs;
+  }
+
+  /** Cuts the stage as a driver would. */
+  List<TaskSlice> createSlices(
+      DataScale scale, List<AdaptiveSlicing.Input> inputs, StageSizing sizing) {
+    long broadcastBytes =
+        exchanges.stream()
+            .filter(ExchangeModel.Broadcast.class::isInstance)
+            .mapToLong(ExchangeModel::bytes)
+            .max()
+            .orElse(0);
     long bytes = scale.scaleBytes(scanBytes);
     int splitCount = (int) Math.min(Math.ceilDiv(bytes, SPLIT_BYTES), MAX_SPLIT_COUNT);
     return AdaptiveSlicing.sliceStage(

@@ -20,6 +20,7 @@ class NightSimulationTest {
   private Divisibility divisibility = Divisibility.NONE;
   private CostModel costs = new CostModel(0, 0, 0, 0, 20, 1, 1, 0, 0);
   private boolean hasTextOutput;
+  private boolean hasWindow;
   private int workerCount = 2;
   private long poolBytes = 1_100 * MEGABYTE;
   private long networkBytesPerSecond = 1_000 * MEGABYTE;
@@ -71,6 +72,16 @@ class NightSimulationTest {
   }
 
   @Test
+  void hotWindowPartitionIsSplitAfterASecondScan() {
+    useLargeCluster();
+    SimulationResult unsplit = simulateJob(TENFOLD);
+    hasWindow = true;
+    SimulationResult split = simulateJob(TENFOLD);
+    assertThat(split.scannedBytes()).isEqualTo(2 * unsplit.scannedBytes());
+    assertThat(split.makespanSeconds()).isLessThan(unsplit.makespanSeconds() / 2);
+  }
+
+  @Test
   void workersThatRunInParallelGiveTheSameResultEachTime() {
     workerCount = 200;
     poolBytes = 128 * MEGABYTE;
@@ -112,7 +123,8 @@ class NightSimulationTest {
             0,
             hasTextOutput),
         0.15,
-        MEGABYTE);
+        MEGABYTE,
+        false);
   }
 
   /** The reducers take 400 CPU seconds; one needs 400 MB and the others about 50 MB. */
@@ -125,7 +137,8 @@ class NightSimulationTest {
             new StageModel.MeasuredTask(
                 64 * MEGABYTE, 200, new TaskDemand(SECOND, 50 * MEGABYTE), 0, false),
             0.15,
-            MEGABYTE);
+            MEGABYTE,
+            hasWindow);
     return new JobModel("job", List.of(predecessorIndexes), List.of(createScan(), reduce), scale);
   }
 

@@ -104,7 +104,7 @@ public final class ControlPlane {
             new BackgroundQueue(loop),
             state,
             new Proposer(self.sessionId(), loop, environment.log()),
-            new WorkerRegistry(loop, environment.random(), state.members(), router),
+            new WorkerRegistry(loop, environment.random(), state.getMembers(), router),
             sizingOptions,
             pushMergePolicy,
             predictor);
@@ -138,7 +138,7 @@ public final class ControlPlane {
 
   private void runTick() {
     // A delayed entry of this coordinator's previous process can replace the registration.
-    if (!isRegistering && !self.equals(context.state().members().findCoordinator(self.id()))) {
+    if (!isRegistering && !self.equals(context.state().getMembers().findCoordinator(self.id()))) {
       isRegistering = true;
       context
           .proposer()
@@ -199,7 +199,7 @@ public final class ControlPlane {
     leader = null;
     context
         .state()
-        .members()
+        .getMembers()
         .getWorkers()
         .forEach(worker -> context.workers().refreshWorker(worker.id()));
     drivers.reconcileAllJobs();
@@ -213,7 +213,7 @@ public final class ControlPlane {
 
   public WorkerSession onWorkerConnected(WorkerEvent.Register register, WorkerChannel channel) {
     WorkerInfo info = register.worker();
-    if (!info.equals(context.state().members().findWorker(info.id()))) {
+    if (!info.equals(context.state().getMembers().findWorker(info.id()))) {
       context.proposer().propose(new Command.RegisterWorker(info));
     }
     WorkerSession worker = context.workers().openSession(info, channel);
@@ -242,7 +242,7 @@ public final class ControlPlane {
       case WorkerEvent.BlockReplicated replicated ->
           runIfLeader(role -> role.repairer().onBlockReplicated(replicated));
       case WorkerEvent.BlockCorrupt corrupt -> {
-        drivers.onJobEvent(corrupt.blockId().jobId(), worker, event);
+        drivers.onJobEvent(corrupt.blockId().getJobId(), worker, event);
         runIfLeader(role -> role.inventory().onBlockCorrupt(worker, corrupt.blockId()));
       }
       case WorkerEvent.TaskList tasks -> environment.observer().onTaskList(worker, tasks);
@@ -253,7 +253,7 @@ public final class ControlPlane {
   private void releaseEndedJobs(WorkerSession worker, Map<Long, Long> jobEpochs) {
     jobEpochs.forEach(
         (jobId, epoch) -> {
-          if (context.state().jobs().hasEnded(jobId)) {
+          if (context.state().getJobs().hasEnded(jobId)) {
             worker.send(new WorkerCommand.EndJob(jobId, epoch));
           }
         });

@@ -22,11 +22,11 @@ public record OperatorContext(TaskContext task, long maxRowBytes, long maxValueB
     this(task, maxRowBytes, maxRowBytes);
   }
 
-  public Scratch scratch() {
+  public Scratch getScratch() {
     return task.scratch();
   }
 
-  public int pageBytes() {
+  public int getPageBytes() {
     return task.pageBytes();
   }
 }

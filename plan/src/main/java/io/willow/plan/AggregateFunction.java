@@ -62,7 +62,7 @@ public enum AggregateFunction {
   }
 
   /** Returns the lower-case names under which SQL calls this function. */
-  public List<String> sqlNames() {
+  public List<String> getSqlNames() {
     if (this == RANKED_PERCENTILE || this == RANKED_PERCENTILE_APPROX) {
       return List.of();
     }

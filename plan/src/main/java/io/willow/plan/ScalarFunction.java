@@ -343,11 +343,11 @@ public enum ScalarFunction {
   }
 
   /** Returns the lower-case names under which SQL calls this function. */
-  public List<String> sqlNames() {
+  public List<String> getSqlNames() {
     return sqlNames;
   }
 
-  public List<Signature> signatures() {
+  public List<Signature> getSignatures() {
     return signatures;
   }
 

@@ -40,7 +40,7 @@ public record BlockId(TaskAttemptId writer, int fileIndex) {
     return LOCATION_PREFIX + this;
   }
 
-  public long jobId() {
+  public long getJobId() {
     return writer.jobId();
   }
 

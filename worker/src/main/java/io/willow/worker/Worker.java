@@ -108,7 +108,7 @@ public final class Worker implements AutoCloseable {
                 environment.shuffle(), environment.blocks(), connections, maxConnections));
     info =
         new WorkerInfo(
-            new WorkerAddress(config.nodeId(), config.host(), dataServer.port()),
+            new WorkerAddress(config.nodeId(), config.host(), dataServer.getPort()),
             new SecureRandom().nextLong(),
             config.failureDomain(),
             ProcessHandle.current().pid(),

@@ -54,7 +54,7 @@ public final class DataNode implements AutoCloseable {
               acceptedConnections.add(connection);
               service.serve(connection);
             });
-    address = new WorkerAddress(id, "127.0.0.1", server.port());
+    address = new WorkerAddress(id, "127.0.0.1", server.getPort());
   }
 
   /** Closes the port and all connections, as a crash would. */

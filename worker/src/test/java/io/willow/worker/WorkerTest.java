@@ -149,7 +149,7 @@ class WorkerTest {
                 "268435456",
                 "coordinators",
                 "a@%s:%d:0:0,b@%s:%d:0:0"
-                    .formatted(HOST, first.server.port(), HOST, second.server.port())));
+                    .formatted(HOST, first.server.getPort(), HOST, second.server.getPort())));
     worker =
         new Worker(
             config, MemoryConfig.builder(107 << 20, directory.resolve("spill")).cores(4).build());

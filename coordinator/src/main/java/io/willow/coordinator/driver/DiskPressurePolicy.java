@@ -113,9 +113,9 @@ final class DiskPressurePolicy {
   }
 
   private long countEndedJobs() {
-    return context.state().jobs().getNextJobId()
+    return context.state().getJobs().getNextJobId()
         - 1
-        - context.state().jobs().getUnfinishedJobCount();
+        - context.state().getJobs().getUnfinishedJobCount();
   }
 
   private static String describeShortfall(Suspension suspension, long freeBytes) {
@@ -131,7 +131,7 @@ final class DiskPressurePolicy {
   }
 
   private boolean isOldest(JobDriver driver) {
-    return context.state().jobs().isOldestRunningJob(driver.getJobId());
+    return context.state().getJobs().isOldestRunningJob(driver.getJobId());
   }
 
   private boolean isMostlyFree() {

@@ -72,7 +72,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   /** Starts, replaces or stops the job's local driver to match the replicated state. */
   public void reconcileJob(long jobId) {
-    Job job = context.state().jobs().findJob(jobId);
+    Job job = context.state().getJobs().findJob(jobId);
     Job.Execution execution = job == null ? null : job.execution();
     if (execution == null) {
       Stream.ofNullable(replacedDrivers.remove(jobId))
@@ -90,7 +90,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
       JobDriver driver = new JobDriver(context, preparer, job, this::onDriverChanged);
       drivers.put(jobId, driver);
       if (execution.layouts().isEmpty()
-          && context.state().jobs().getRun(job).spec().priority() <= 0) {
+          && context.state().getJobs().getRun(job).spec().priority() <= 0) {
         deferredDrivers.add(driver);
         preparationRound.request();
       } else {
@@ -103,7 +103,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
   public void reconcileAllJobs() {
     List.copyOf(drivers.keySet()).forEach(this::reconcileJob);
     List.copyOf(replacedDrivers.keySet()).forEach(this::reconcileJob);
-    context.state().jobs().getJobs().forEach(job -> reconcileJob(job.id()));
+    context.state().getJobs().getJobs().forEach(job -> reconcileJob(job.id()));
   }
 
   private void closeDriver(JobDriver driver, boolean hasJobEnded) {

@@ -37,7 +37,7 @@ final class JobAffinity {
     int groupCount = context.workers().getTopology().getGroupCount();
     return groupCount > 1
         && priority <= 0
-        && context.state().jobs().getRunningJobCount() >= MIN_JOBS_PER_GROUP * groupCount
+        && context.state().getJobs().getRunningJobCount() >= MIN_JOBS_PER_GROUP * groupCount
         && scanBytes
             <= MAX_SCAN_BYTES_PER_CORE * context.workers().getCapacity().coreCount() / groupCount;
   }

@@ -56,7 +56,7 @@ public final class JobDriver {
   }
 
   private record Prepared(PreparedJob job, JobExecution execution, RetryPolicy retryPolicy) {
-    StageGraph graph() {
+    StageGraph getGraph() {
       return execution.getGraph();
     }
   }
@@ -80,7 +80,7 @@ public final class JobDriver {
     this.job = job;
     this.changeListener = changeListener;
     assignment = requireNonNull(job.execution());
-    run = context.state().jobs().getRun(job);
+    run = context.state().getJobs().getRun(job);
   }
 
   long getJobId() {
@@ -101,7 +101,7 @@ public final class JobDriver {
     if (phase == Phase.RUNNING) {
       WorkEstimate work =
           requireNonNull(prepared)
-              .graph()
+              .getGraph()
               .getRemainingWork()
               .addDependents(
                   job.spec().downstreamBytes(), context.workers().getCapacity().coreCount());
@@ -146,7 +146,7 @@ public final class JobDriver {
     if (assignment.planFingerprint() == preparedJob.fingerprint()) {
       graph.restoreLayouts(assignment.layouts());
     }
-    graph.predictWork(context.predictor(), context.state().profiles());
+    graph.predictWork(context.predictor(), context.state().getProfiles());
     rank = JobRank.of(run.submittedAtMillis(), run.spec().priority(), graph.getRemainingWork());
     JobExecution execution =
         new JobExecution(
@@ -195,7 +195,7 @@ public final class JobDriver {
             "Adopted job {} in epoch {} with {} finished tasks",
             job.id(),
             assignment.epoch(),
-            requireNonNull(prepared).graph().getStages().stream()
+            requireNonNull(prepared).getGraph().getStages().stream()
                 .mapToInt(StageExecution::getOutputCount)
                 .sum());
       }
@@ -232,13 +232,14 @@ public final class JobDriver {
     if (phase != Phase.RUNNING) {
       return;
     }
-    if (current.graph().isComplete() && !isQuery()) {
+    if (current.getGraph().isComplete() && !isQuery()) {
       proposeCommit(current);
       return;
     }
     ClusterCapacity capacity =
-        context.workers().getCapacity().getJobShare(context.state().jobs().getRunningJobCount());
-    runnableStages = capacity.workerCount() == 0 ? List.of() : current.graph().findRunnableStages();
+        context.workers().getCapacity().getJobShare(context.state().getJobs().getRunningJobCount());
+    runnableStages =
+        capacity.workerCount() == 0 ? List.of() : current.getGraph().findRunnableStages();
     for (StageExecution stage : runnableStages) {
       if (!stage.hasLayout()) {
         if (trySwitchPlan(current, stage, capacity)) {
@@ -255,7 +256,7 @@ public final class JobDriver {
   private boolean trySwitchPlan(Prepared current, StageExecution stage, ClusterCapacity capacity) {
     PreparedJob.Fallback fallback =
         current
-            .graph()
+            .getGraph()
             .findFallback(stage, capacity.coreCount(), context.workers().getCapacity().coreCount())
             .orElse(null);
     if (fallback == null || preparation.findRefusal(fallback.stages()) != null) {
@@ -263,8 +264,8 @@ public final class JobDriver {
     }
     LOG.info(
         "Job {} switches plans: stage {} has a {}", job.id(), stage.plan.id(), fallback.trigger());
-    current.graph().switchPlan(fallback).forEach(current.execution()::releaseStage);
-    current.graph().predictWork(context.predictor(), context.state().profiles());
+    current.getGraph().switchPlan(fallback).forEach(current.execution()::releaseStage);
+    current.getGraph().predictWork(context.predictor(), context.state().getProfiles());
     return true;
   }
 
@@ -272,7 +273,7 @@ public final class JobDriver {
     stage.setLayout(
         new StageLayout(
             assignment.epoch(),
-            current.graph().chooseShape(stage, context.sizingOptions().createSizing(capacity))));
+            current.getGraph().chooseShape(stage, context.sizingOptions().createSizing(capacity))));
     stage.mayBePushed =
         context
             .pushMergePolicy()
@@ -290,9 +291,10 @@ public final class JobDriver {
     context
         .proposer()
         .propose(
-            new Command.SaveProfiles(current.graph().collectProfiles(job.spec().getProfileKey())));
+            new Command.SaveProfiles(
+                current.getGraph().collectProfiles(job.spec().getProfileKey())));
     List<WrittenBlock> blocks =
-        current.graph().getFinalOutputs().stream()
+        current.getGraph().getFinalOutputs().stream()
             .flatMap(output -> output.blocks().stream())
             .toList();
     proposeEnd(
@@ -397,7 +399,7 @@ public final class JobDriver {
   }
 
   int getFailureCount(TaskAttemptId attemptId) {
-    Task task = prepared == null ? null : prepared.graph().findTask(attemptId);
+    Task task = prepared == null ? null : prepared.getGraph().findTask(attemptId);
     return task == null ? 0 : task.failureCount;
   }
 
@@ -408,7 +410,7 @@ public final class JobDriver {
           phase = Phase.SUSPENDED;
           current.execution().releaseIntermediateData();
         });
-    return requireNonNull(prepared).graph().getStages().stream()
+    return requireNonNull(prepared).getGraph().getStages().stream()
         .mapToLong(stage -> stage.statistics.encodedBytes)
         .sum();
   }
@@ -424,12 +426,12 @@ public final class JobDriver {
 
   /** Returns a query's result, or null while any part of it is missing. */
   public @Nullable QueryOutput findQueryOutput() {
-    if (phase != Phase.RUNNING || prepared == null || !prepared.graph().isComplete()) {
+    if (phase != Phase.RUNNING || prepared == null || !prepared.getGraph().isComplete()) {
       return null;
     }
     return new QueryOutput(
         prepared.job().result(),
-        prepared.graph().getFinalOutputs().stream()
+        prepared.getGraph().getFinalOutputs().stream()
             .map(
                 output ->
                     new QueryOutput.Part(
@@ -460,14 +462,14 @@ public final class JobDriver {
     if (prepared == null) {
       return new JobProgress(job.id(), 0, getCounters(), waitReason, List.of(), List.of());
     }
-    List<StageStatus> stages = includeStages ? prepared.graph().listStatuses() : List.of();
+    List<StageStatus> stages = includeStages ? prepared.getGraph().listStatuses() : List.of();
     return new JobProgress(
         job.id(),
-        prepared.graph().getProgress(),
+        prepared.getGraph().getProgress(),
         getCounters(),
         findWaitReason(prepared.execution()),
         stages,
-        includeStages ? prepared.graph().listBusyWorkerIds() : List.of());
+        includeStages ? prepared.getGraph().listBusyWorkerIds() : List.of());
   }
 
   private @Nullable String findWaitReason(JobExecution execution) {

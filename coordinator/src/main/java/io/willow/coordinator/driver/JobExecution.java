@@ -167,7 +167,7 @@ final class JobExecution {
     WorkerSession worker = getSession(slots);
     List<WorkerAddress> replicaCandidates = List.of();
     if (stage.plan.output() == PreparedStage.Output.TABLE
-        && context.state().members().getCommitCopyCount() > 1) {
+        && context.state().getMembers().getCommitCopyCount() > 1) {
       replicaCandidates =
           context
               .workers()
@@ -215,7 +215,7 @@ final class JobExecution {
         .predictor()
         .predictDemand(
             stage.statistics.profile,
-            context.state().profiles().getProfile(stage.profileKey),
+            context.state().getProfiles().getProfile(stage.profileKey),
             task.slice);
   }
 
@@ -309,7 +309,7 @@ final class JobExecution {
     if (attempt != null && !attempt.isAdopted()) {
       return attempt.startedAtMillis();
     }
-    long admittedAtMillis = context.state().jobs().getJob(jobId).startedAtMillis();
+    long admittedAtMillis = context.state().getJobs().getJob(jobId).startedAtMillis();
     return context.loop().getElapsedMillis()
         - (context.loop().getWallClockMillis() - admittedAtMillis);
   }
@@ -324,7 +324,7 @@ final class JobExecution {
             .map(worker -> worker.getInfo().failureDomain())
             .distinct()
             .count();
-    return domainCount >= context.state().members().getCommitCopyCount();
+    return domainCount >= context.state().getMembers().getCommitCopyCount();
   }
 
   /**
@@ -349,7 +349,7 @@ final class JobExecution {
 
   /** Frees the stage's attempts and outputs. They are recomputed if a consumer needs them again. */
   void releaseStage(StageExecution stage) {
-    forgetTasks(stage, _ -> true, _ -> true);
+    removeAttemptsAndOutputs(stage, _ -> true, _ -> true);
     stage.getTasks().forEach(task -> task.failureCount = 0);
     merges.releaseStage(stage.plan.id());
     links.releaseStage(stage.plan.id());
@@ -397,14 +397,14 @@ final class JobExecution {
     links.removeWorker(worker);
     replicaWorkerIds.remove(worker.getId());
     for (StageExecution stage : graph.getStages()) {
-      forgetTasks(
+      removeAttemptsAndOutputs(
           stage,
           attempt -> attempt.worker().equals(worker),
           output -> output.dependsOn(worker.getId()));
     }
   }
 
-  private void forgetTasks(
+  private void removeAttemptsAndOutputs(
       StageExecution stage,
       Predicate<Task.Attempt> attemptFilter,
       Predicate<Task.Output> outputFilter) {
@@ -485,7 +485,7 @@ final class JobExecution {
 
   /** Returns all task slots. Workers keep the job's state for its next driver unless it ended. */
   void close(boolean hasJobEnded) {
-    graph.getStages().forEach(stage -> forgetTasks(stage, _ -> true, _ -> false));
+    graph.getStages().forEach(stage -> removeAttemptsAndOutputs(stage, _ -> true, _ -> false));
     if (hasJobEnded) {
       // One log entry may end many jobs, each with hundreds of workers.
       context.background().addAction(links::endJob);

@@ -44,8 +44,9 @@ final class JobPreparation {
     requireNonNull(job.execution())
         .snapshot()
         .forEach(
-            (name, versionId) -> tables.put(name, context.state().catalog().getVersion(versionId)));
-    Run run = context.state().jobs().getRun(job);
+            (name, versionId) ->
+                tables.put(name, context.state().getCatalog().getVersion(versionId)));
+    Run run = context.state().getJobs().getRun(job);
     var _ =
         preparer
             .prepareJob(new JobPreparer.Request(job, run.spec(), tables))
@@ -80,7 +81,7 @@ final class JobPreparation {
 
   /** Returns why no worker can run the job, or null if one can. */
   @Nullable String findRefusal(List<PreparedStage> stages) {
-    Collection<WorkerInfo> workers = context.state().members().getWorkers();
+    Collection<WorkerInfo> workers = context.state().getMembers().getWorkers();
     for (PreparedStage stage : stages) {
       if (!workers.isEmpty() && workers.stream().noneMatch(stage::fitsWorker)) {
         WorkerInfo largest =

@@ -45,12 +45,12 @@ public final class BlockInventory {
   public BlockInventory(ControlContext context, RandomGenerator random) {
     this.context = context;
     this.random = random;
-    catalog = context.state().catalog();
+    catalog = context.state().getCatalog();
     context.workers().listAvailable().forEach(this::onWorkerAvailable);
   }
 
   public void onWorkerAvailable(WorkerSession worker) {
-    firstTrustedJobIds.put(worker.getId(), context.state().jobs().getNextJobId());
+    firstTrustedJobIds.put(worker.getId(), context.state().getJobs().getNextJobId());
     requestListing(worker);
   }
 
@@ -68,7 +68,7 @@ public final class BlockInventory {
   /** A copy that was synced before its worker last connected may have been lost with the disk. */
   public void onReplicasChanged(BlockId blockId) {
     for (String workerId : catalog.getReplicas(blockId)) {
-      if (blockId.jobId() < firstTrustedJobIds.getOrDefault(workerId, 0L)) {
+      if (blockId.getJobId() < firstTrustedJobIds.getOrDefault(workerId, 0L)) {
         dueTimes.merge(workerId, context.loop().getElapsedMillis() + 1_000, Math::min);
       }
     }
@@ -76,7 +76,7 @@ public final class BlockInventory {
 
   public void onBlockCorrupt(WorkerSession worker, BlockId blockId) {
     // A commit that is already proposed may still name this copy; a listing then follows it.
-    firstTrustedJobIds.merge(worker.getId(), blockId.jobId() + 1, Math::max);
+    firstTrustedJobIds.merge(worker.getId(), blockId.getJobId() + 1, Math::max);
     context
         .proposer()
         .propose(new Command.UpdateReplicas(worker.getId(), List.of(), List.of(blockId)));
@@ -102,7 +102,7 @@ public final class BlockInventory {
         if (!catalog.getReplicas(blockId).contains(worker.getId())) {
           found.add(blockId);
         }
-      } else if (context.state().jobs().hasEnded(blockId.jobId())) {
+      } else if (context.state().getJobs().hasEnded(blockId.getJobId())) {
         // Only the commit of its own job can first reference a block, so this verdict is final
         // even if this coordinator's state is out of date.
         addGarbage(worker.getId(), blockId);

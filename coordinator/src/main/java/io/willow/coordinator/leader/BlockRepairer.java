@@ -54,8 +54,8 @@ public final class BlockRepairer {
 
   public BlockRepairer(ControlContext context) {
     this.context = context;
-    catalog = context.state().catalog();
-    members = context.state().members();
+    catalog = context.state().getCatalog();
+    members = context.state().getMembers();
     repairRound = new CoalescedAction(context.loop(), this::startCopies);
     members.getWorkers().forEach(worker -> onWorkerUnavailable(worker.id()));
   }
@@ -63,14 +63,14 @@ public final class BlockRepairer {
   /** Returns whether the block has too few copies on available workers that are not draining. */
   public static boolean isUnderReplicated(ControlContext context, BlockId blockId) {
     return findDomains(context, blockId, context.workers()::isAvailable).size()
-        < context.state().members().getTargetCopyCount();
+        < context.state().getMembers().getTargetCopyCount();
   }
 
   private static Set<String> findDomains(
       ControlContext context, BlockId blockId, Predicate<String> isCounted) {
-    Members members = context.state().members();
+    Members members = context.state().getMembers();
     Set<String> domains = new HashSet<>();
-    for (String workerId : context.state().catalog().getReplicas(blockId)) {
+    for (String workerId : context.state().getCatalog().getReplicas(blockId)) {
       WorkerInfo worker = members.findWorker(workerId);
       if (worker != null && !members.isDraining(workerId) && isCounted.test(workerId)) {
         domains.add(worker.failureDomain());

@@ -64,7 +64,7 @@ public final class JobDispatcher {
     this.log = log;
     this.reachability = reachability;
     this.unshardedJobCount = unshardedJobCount;
-    jobs = context.state().jobs();
+    jobs = context.state().getJobs();
     admissionRound = new CoalescedAction(context.loop(), this::admitJobs);
     jobs.getJobs().forEach(this::onJobChanged);
   }
@@ -85,7 +85,7 @@ public final class JobDispatcher {
     } else if (jobs.isReady(job)) {
       long inputBytes =
           job.spec().inputs().stream()
-              .map(context.state().catalog()::findTable)
+              .map(context.state().getCatalog()::findTable)
               .filter(Objects::nonNull)
               .mapToLong(TableVersion::getSizeBytes)
               .sum();
@@ -93,7 +93,7 @@ public final class JobDispatcher {
           context
               .predictor()
               .predictWork(
-                  context.state().profiles().getProfile(job.spec().getProfileKey()), inputBytes)
+                  context.state().getProfiles().getProfile(job.spec().getProfileKey()), inputBytes)
               .addDependents(
                   job.spec().downstreamBytes(), context.workers().getCapacity().coreCount());
       JobRank rank = JobRank.of(run.submittedAtMillis(), run.spec().priority(), work);
@@ -140,7 +140,7 @@ public final class JobDispatcher {
 
   private List<Long> listLiveSessions() {
     List<Long> sessions = new ArrayList<>(List.of(context.sessionId()));
-    for (Members.Coordinator coordinator : context.state().members().getCoordinators()) {
+    for (Members.Coordinator coordinator : context.state().getMembers().getCoordinators()) {
       if (log.isResponsive(coordinator.id())) {
         sessions.add(coordinator.sessionId());
       }

@@ -41,7 +41,8 @@ public final class WorkerReachability {
     }
     scheduleReport();
     int workerCount = context.workers().countResponsiveWorkers();
-    if (context.state().jobs().getUnfinishedJobCount() > 0 && 2 * workerCount <= countMembers()) {
+    if (context.state().getJobs().getUnfinishedJobCount() > 0
+        && 2 * workerCount <= countMembers()) {
       reportAtMillis = Long.MAX_VALUE;
       context
           .proposer()
@@ -92,6 +93,6 @@ public final class WorkerReachability {
   }
 
   private int countMembers() {
-    return context.state().members().getActiveWorkerCount();
+    return context.state().getMembers().getActiveWorkerCount();
   }
 }

@@ -144,7 +144,7 @@ public final class JobOrdering {
       return new Node(
           sourceName,
           new JobSpec.Invalid(job.sql(), String.valueOf(e.getMessage())),
-          new StatementSummary(guessTarget(sourceName, job.statement()), List.of(), false, false));
+          new StatementSummary(inferTarget(sourceName, job.statement()), List.of(), false, false));
     }
   }
 
@@ -153,7 +153,7 @@ public final class JobOrdering {
           "(?i)\\b(?:table|view|into|overwrite)\\s+(?:table\\s+)?(?:if\\s+(?:not\\s+)?exists\\s+)?((?:`[^`]*+`|[\\p{L}\\w.\"])++)");
 
   /** Finds the target of a statement that does not parse, so that its dependents are skipped. */
-  private static String guessTarget(String sourceName, String statement) {
+  private static String inferTarget(String sourceName, String statement) {
     Matcher matcher = TARGET.matcher(statement.replaceAll("--.*|(?s:/\\*.*?(?:\\*/|\\z))", " "));
     return (matcher.find() ? matcher.group(1).replaceAll("[`\"]", "") : sourceName)
         .toLowerCase(Locale.ROOT);

@@ -28,7 +28,7 @@ public record ControlContext(
 
   /** Returns the available workers that have a copy of the block. */
   public List<WorkerSession> findReplicas(BlockId blockId) {
-    return state.catalog().getReplicas(blockId).stream()
+    return state.getCatalog().getReplicas(blockId).stream()
         .map(workers::findAvailable)
         .filter(Objects::nonNull)
         .toList();
@@ -37,7 +37,8 @@ public record ControlContext(
   /** Throws if waiting for the block is futile, because not even a worker that is down has it. */
   public void checkBlockExists(BlockId blockId) {
     // A copy whose report was lost enters the catalog only when its worker is listed again.
-    if (state.catalog().getReplicas(blockId).isEmpty() && workers.isCompleteFor(LISTING_MILLIS)) {
+    if (state.getCatalog().getReplicas(blockId).isEmpty()
+        && workers.isCompleteFor(LISTING_MILLIS)) {
       throw new WillowException(
           ErrorCode.CORRUPT_FILE,
           "Every copy of the stored file " + blockId + " is lost or corrupt");

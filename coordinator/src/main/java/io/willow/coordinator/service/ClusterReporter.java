@@ -61,7 +61,7 @@ public final class ClusterReporter {
               .forEach(
                   address ->
                       nodes.add(describeCoordinator(control, address, replies.get(address.id()))));
-          context.state().members().getWorkers().stream()
+          context.state().getMembers().getWorkers().stream()
               .sorted(
                   Comparator.<WorkerInfo>comparingInt(worker -> worker.id().length())
                       .thenComparing(WorkerInfo::id))
@@ -72,7 +72,9 @@ public final class ClusterReporter {
 
   /** Counts in batches, between which the event loop starts tasks. */
   private long countUnderReplicatedBlocks() {
-    return access.call(control -> List.copyOf(control.getState().catalog().getBlockIds())).stream()
+    return access
+        .call(control -> List.copyOf(control.getState().getCatalog().getBlockIds()))
+        .stream()
         .gather(Gatherers.windowFixed(BLOCKS_PER_BATCH))
         .mapToLong(
             batch ->
@@ -81,7 +83,7 @@ public final class ClusterReporter {
                         batch.stream()
                             .filter(
                                 blockId ->
-                                    control.getState().catalog().isReferenced(blockId)
+                                    control.getState().getCatalog().isReferenced(blockId)
                                         && BlockRepairer.isUnderReplicated(
                                             control.getContext(), blockId))
                             .count()))
@@ -91,7 +93,7 @@ public final class ClusterReporter {
   private NodeStatus describeCoordinator(
       ControlPlane control, CoordinatorAddress address, PeerReply.@Nullable Readiness readiness) {
     String leaderId = control.findLeaderId();
-    Members.Coordinator process = control.getState().members().findCoordinator(address.id());
+    Members.Coordinator process = control.getState().getMembers().findCoordinator(address.id());
     boolean isUp = readiness != null && readiness.waitReason() == null;
     return new NodeStatus(
         address.id(),
@@ -130,12 +132,12 @@ public final class ClusterReporter {
       ControlContext context, WorkerInfo info, WorkerEvent.Heartbeat heartbeat) {
     var memory = heartbeat.memory();
     var tasks = memory.tasks();
-    boolean isDraining = context.state().members().isDraining(info.id());
+    boolean isDraining = context.state().getMembers().isDraining(info.id());
     // Shuffle output is not waited for: it is recomputed if the worker stops before it was read.
     boolean isDrained =
         isDraining
             && tasks.admittedCount() + tasks.queuedCount() == 0
-            && context.state().catalog().getBlocksOnWorker(info.id()).stream()
+            && context.state().getCatalog().getBlocksOnWorker(info.id()).stream()
                 .noneMatch(blockId -> BlockRepairer.isUnderReplicated(context, blockId));
     return new WorkerLoad(
         info.cores(),

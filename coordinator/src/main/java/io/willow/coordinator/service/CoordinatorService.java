@@ -102,7 +102,8 @@ public final class CoordinatorService implements CoordinatorApi {
   }
 
   private void checkWorkerExists(String workerId) {
-    if (access.readLatest(control -> control.getState().members().findWorker(workerId) == null)) {
+    if (access.readLatest(
+        control -> control.getState().getMembers().findWorker(workerId) == null)) {
       throw new ApiException(ApiException.Kind.NOT_FOUND, "No worker has the id " + workerId);
     }
   }
@@ -130,11 +131,13 @@ public final class CoordinatorService implements CoordinatorApi {
   @Override
   public JobStatus cancelJob(String idOrName) {
     long jobId =
-        access.readLatest(control -> JobReporter.findJob(control.getState().jobs(), idOrName)).id();
+        access
+            .readLatest(control -> JobReporter.findJob(control.getState().getJobs(), idOrName))
+            .id();
     access.commit(new Command.CancelJob(jobId, "Cancelled by request"));
     return access.call(
         control ->
-            JobReporter.createStatus(control, control.getState().jobs().getJob(jobId), null));
+            JobReporter.createStatus(control, control.getState().getJobs().getJob(jobId), null));
   }
 
   @Override
@@ -144,7 +147,7 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public List<TableInfo> listTables() {
-    return access.readLatest(control -> control.getState().catalog().listTables()).stream()
+    return access.readLatest(control -> control.getState().getCatalog().listTables()).stream()
         .map(table -> describeTable(table, List.of()))
         .toList();
   }
@@ -159,7 +162,7 @@ public final class CoordinatorService implements CoordinatorApi {
         .readLatest(
             control ->
                 Optional.ofNullable(
-                    control.getState().catalog().findTable(name.toLowerCase(Locale.ROOT))))
+                    control.getState().getCatalog().findTable(name.toLowerCase(Locale.ROOT))))
         .orElseThrow(
             () ->
                 new ApiException(ApiException.Kind.NOT_FOUND, "Table " + name + " does not exist"));

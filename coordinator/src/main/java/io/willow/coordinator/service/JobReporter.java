@@ -39,7 +39,7 @@ final class JobReporter {
   }
 
   RunReport getRun(String runId, long waitMillis) {
-    if (access.call(control -> control.getState().jobs().findRun(runId) == null)) {
+    if (access.call(control -> control.getState().getJobs().findRun(runId) == null)) {
       access.commit(new Command.Barrier());
     }
     if (!access.waitUntil(control -> requireRun(control, runId).isFinished(), waitMillis)) {
@@ -51,7 +51,7 @@ final class JobReporter {
   }
 
   private static Run requireRun(ControlPlane control, String runId) {
-    Run run = control.getState().jobs().findRun(runId);
+    Run run = control.getState().getJobs().findRun(runId);
     if (run == null) {
       throw new ApiException(
           ApiException.Kind.NOT_FOUND,
@@ -61,7 +61,7 @@ final class JobReporter {
   }
 
   private RunReport createReport(ControlPlane control, Run run, Map<Long, JobProgress> progress) {
-    List<Job> jobs = run.getJobIds().mapToObj(control.getState().jobs()::getJob).toList();
+    List<Job> jobs = run.getJobIds().mapToObj(control.getState().getJobs()::getJob).toList();
     long endMillis =
         run.isFinished() ? run.endedAtMillis() : control.getContext().loop().getWallClockMillis();
     WorkerTelemetry.RunUsage usage = telemetry.getUsage(run.spec().id());
@@ -84,14 +84,14 @@ final class JobReporter {
     Map<Long, JobProgress> progress = collectProgress();
     return access.readLatest(
         control ->
-            control.getState().jobs().getJobs().stream()
+            control.getState().getJobs().getJobs().stream()
                 .limit(Math.max(0, limit))
                 .map(job -> createStatus(control, job, progress.get(job.id())))
                 .toList());
   }
 
   JobDetail getJob(String idOrName) {
-    Job job = access.readLatest(control -> findJob(control.getState().jobs(), idOrName));
+    Job job = access.readLatest(control -> findJob(control.getState().getJobs(), idOrName));
     JobProgress progress =
         access
             .call(control -> Optional.ofNullable(control.getDrivers().findProgress(job.id())))
@@ -123,7 +123,7 @@ final class JobReporter {
     access
         .call(control -> control.getDrivers().listProgress())
         .forEach(job -> progress.put(job.jobId(), job));
-    if (access.call(control -> control.getState().jobs().getUnfinishedJobCount())
+    if (access.call(control -> control.getState().getJobs().getUnfinishedJobCount())
         > progress.size()) {
       requestProgress(new PeerRequest.ListProgress())
           .forEach(job -> progress.putIfAbsent(job.jobId(), job));
@@ -138,7 +138,7 @@ final class JobReporter {
 
   static JobStatus createStatus(ControlPlane control, Job job, @Nullable JobProgress progress) {
     JobOutcome outcome = job.outcome();
-    Run run = control.getState().jobs().getRun(job);
+    Run run = control.getState().getJobs().getRun(job);
     long endMillis =
         outcome != null ? job.endedAtMillis() : control.getContext().loop().getWallClockMillis();
     double fraction = progress == null ? 0 : progress.fraction();
@@ -169,7 +169,7 @@ final class JobReporter {
       }
       return progress == null ? null : progress.waitReason();
     }
-    Job blocker = control.getState().jobs().findBlocker(job);
+    Job blocker = control.getState().getJobs().findBlocker(job);
     if (blocker != null) {
       return "Waiting for job " + blocker.id() + " (" + blocker.spec().name() + ")";
     }

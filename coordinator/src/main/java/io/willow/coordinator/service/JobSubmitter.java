@@ -74,7 +74,7 @@ final class JobSubmitter {
               control ->
                   ordering.createSpecs(
                       name -> {
-                        TableVersion table = control.getState().catalog().findTable(name);
+                        TableVersion table = control.getState().getCatalog().findTable(name);
                         return table == null ? 0 : table.getSizeBytes();
                       }));
         });
@@ -93,14 +93,14 @@ final class JobSubmitter {
     long jobId = submitJobs(spec, 1, () -> List.of(views.expandInputs(job)));
     JobOutcome outcome =
         access.waitForValue(
-            control -> Optional.ofNullable(control.getState().jobs().getJob(jobId).outcome()));
+            control -> Optional.ofNullable(control.getState().getJobs().getJob(jobId).outcome()));
     if (outcome.state() != JobState.COMMITTED) {
       throw toException(outcome);
     }
   }
 
   boolean isSubmitted(String runId) {
-    return access.call(control -> control.getState().jobs().findRun(runId) != null);
+    return access.call(control -> control.getState().getJobs().findRun(runId) != null);
   }
 
   /** Starts a job that this coordinator drives and whose result it streams; returns its id. */
@@ -125,7 +125,7 @@ final class JobSubmitter {
         .propose(
             new Command.Barrier(),
             () -> {
-              Run run = context.state().jobs().findRun(runId);
+              Run run = context.state().getJobs().findRun(runId);
               if (run != null) {
                 context
                     .proposer()
@@ -144,7 +144,7 @@ final class JobSubmitter {
               .formatted(MAX_ID_LENGTH, spec.id().length()));
     }
     Function<ControlPlane, Optional<Run>> lookup =
-        control -> findRun(control.getState().jobs(), spec, jobCount);
+        control -> findRun(control.getState().getJobs(), spec, jobCount);
     return access
         .call(lookup)
         // A coordinator that is catching up may still hold a run that has expired.

@@ -31,7 +31,7 @@ final class QuerySession implements AutoCloseable {
   QueryOutput awaitOutput() {
     return access.waitForValue(
         control -> {
-          JobOutcome outcome = control.getState().jobs().getJob(jobId).outcome();
+          JobOutcome outcome = control.getState().getJobs().getJob(jobId).outcome();
           if (outcome != null) {
             throw JobSubmitter.toException(outcome);
           }

@@ -65,13 +65,13 @@ final class ViewResolver {
 
   private static Definitions findDefinitions(ClusterState state, String name) {
     List<PendingWrite> writes = new ArrayList<>();
-    for (Job job : state.jobs().listUnfinishedWriters(name)) {
+    for (Job job : state.getJobs().listUnfinishedWriters(name)) {
       if (job.spec().statement() instanceof JobSpec.Sql(String text)) {
         writes.add(
             new PendingWrite(
-                text, state.jobs().getRun(job).spec().parameters(), job.spec().inputs()));
+                text, state.getJobs().getRun(job).spec().parameters(), job.spec().inputs()));
       }
     }
-    return new Definitions(name, state.catalog().getViewInputs(name), writes);
+    return new Definitions(name, state.getCatalog().getViewInputs(name), writes);
   }
 }

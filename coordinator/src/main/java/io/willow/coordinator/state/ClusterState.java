@@ -36,19 +36,19 @@ public final class ClusterState {
     jobs = new JobTable(catalog, listener);
   }
 
-  public Members members() {
+  public Members getMembers() {
     return members;
   }
 
-  public Catalog catalog() {
+  public Catalog getCatalog() {
     return catalog;
   }
 
-  public ProfileStore profiles() {
+  public ProfileStore getProfiles() {
     return profiles;
   }
 
-  public JobTable jobs() {
+  public JobTable getJobs() {
     return jobs;
   }
 

@@ -100,7 +100,7 @@ class ClusterSimulationTest {
     cluster.time.runFor(2_000);
     cluster.submitRun(REPLACE_TABLE);
     cluster.waitForJobs();
-    assertThat(cluster.checker.state.jobs().getJob(3).getState()).isEqualTo(JobState.COMMITTED);
+    assertThat(cluster.checker.state.getJobs().getJob(3).getState()).isEqualTo(JobState.COMMITTED);
   }
 
   @ParameterizedTest
@@ -139,13 +139,13 @@ class ClusterSimulationTest {
         for (int event = 0; event < step; event++) {
           cluster.time.runNextEvent();
         }
-        stepsAfterCommit += cluster.checker.state.jobs().hasEnded(2) ? 1 : 0;
+        stepsAfterCommit += cluster.checker.state.getJobs().hasEnded(2) ? 1 : 0;
         selector.apply(cluster).forEach(node -> node.crash(3_000));
 
-        assertThat(cluster.checker.state.catalog().findTable("a").id()).isIn(1L, 2L);
+        assertThat(cluster.checker.state.getCatalog().findTable("a").id()).isIn(1L, 2L);
         cluster.checker.checkDurability();
         cluster.waitForJobs();
-        assertThat(cluster.checker.state.catalog().findTable("a").id()).isEqualTo(2);
+        assertThat(cluster.checker.state.getCatalog().findTable("a").id()).isEqualTo(2);
       }
     }
   }
@@ -173,7 +173,7 @@ class ClusterSimulationTest {
     cluster.submitRun(REPLACE_TABLE);
     cluster.waitForJobs();
 
-    assertThat(cluster.checker.state.catalog().findTable("a").id()).isEqualTo(3);
+    assertThat(cluster.checker.state.getCatalog().findTable("a").id()).isEqualTo(3);
   }
 
   @Test
@@ -184,7 +184,7 @@ class ClusterSimulationTest {
     cluster.workers.forEach(worker -> worker.slowdownFactor = 100_000);
     cluster.time.runFor(90_000);
 
-    assertThat(cluster.checker.state.jobs().getJob(2).execution().epoch()).isEqualTo(1);
+    assertThat(cluster.checker.state.getJobs().getJob(2).execution().epoch()).isEqualTo(1);
   }
 
   @ParameterizedTest
@@ -195,7 +195,7 @@ class ClusterSimulationTest {
     cluster.consensus.leader.remainingListingErrorCount = errorCount;
     cluster.waitForJobs();
 
-    assertThat(cluster.checker.state.jobs().getJob(2).getState()).isEqualTo(expected);
+    assertThat(cluster.checker.state.getJobs().getJob(2).getState()).isEqualTo(expected);
   }
 
   @Test
@@ -204,13 +204,14 @@ class ClusterSimulationTest {
       SimulatedCluster cluster = startReplacement();
       while (cluster.workers.stream()
           .flatMap(worker -> worker.disk.keySet().stream())
-          .noneMatch(block -> block.jobId() == 2)) {
+          .noneMatch(block -> block.getJobId() == 2)) {
         cluster.time.runNextEvent();
       }
       cluster.workers.get(victim).crash(60_000);
       cluster.waitForJobs();
 
-      assertThat(cluster.checker.state.jobs().getJob(2).getState()).isEqualTo(JobState.COMMITTED);
+      assertThat(cluster.checker.state.getJobs().getJob(2).getState())
+          .isEqualTo(JobState.COMMITTED);
     }
   }
 
@@ -223,7 +224,7 @@ class ClusterSimulationTest {
       copies =
           cluster.workers.stream()
               .flatMap(worker -> worker.disk.keySet().stream())
-              .filter(block -> block.jobId() == 2)
+              .filter(block -> block.getJobId() == 2)
               .toList();
     }
     for (SimulatedWorker worker : cluster.workers) {
@@ -232,14 +233,15 @@ class ClusterSimulationTest {
     cluster.waitForJobs();
 
     cluster.checker.checkDurability();
-    assertThat(cluster.checker.state.catalog().findTable("a").id()).isEqualTo(2);
-    assertThat(cluster.checker.state.catalog().getBlockIds()).doesNotContainAnyElementsOf(copies);
+    assertThat(cluster.checker.state.getCatalog().findTable("a").id()).isEqualTo(2);
+    assertThat(cluster.checker.state.getCatalog().getBlockIds())
+        .doesNotContainAnyElementsOf(copies);
   }
 
   @Test
   void copyThatIsErasedBeforeItsTaskIsReportedDoesNotCount() {
     SimulatedCluster cluster = startReplacement();
-    while (cluster.checker.lastBlockId.jobId() != 2) {
+    while (cluster.checker.lastBlockId.getJobId() != 2) {
       cluster.time.runNextEvent();
     }
     BlockId blockId = cluster.checker.lastBlockId;
@@ -250,7 +252,7 @@ class ClusterSimulationTest {
     replica.disk.clear();
     cluster.waitForJobs();
 
-    assertThat(cluster.checker.state.catalog().getBlockIds()).doesNotContain(blockId);
+    assertThat(cluster.checker.state.getCatalog().getBlockIds()).doesNotContain(blockId);
   }
 
   @Test
@@ -260,14 +262,14 @@ class ClusterSimulationTest {
     cluster.workers.getFirst().process.freeze(30_000);
     cluster.workers.getLast().process.freeze(30_000);
     cluster.waitForJobs();
-    TableVersion committed = cluster.checker.state.catalog().findTable("a");
+    TableVersion committed = cluster.checker.state.getCatalog().findTable("a");
     assertThat(cluster.workers.getFirst().process.isRunning()).isFalse();
-    assertThat(cluster.checker.state.jobs().getJob(2).outcome().counters().taskRetryCount())
+    assertThat(cluster.checker.state.getJobs().getJob(2).outcome().counters().taskRetryCount())
         .isPositive();
 
     cluster.time.runFor(31_000);
     cluster.checkConvergence();
-    assertThat(cluster.checker.state.catalog().findTable("a")).isEqualTo(committed);
+    assertThat(cluster.checker.state.getCatalog().findTable("a")).isEqualTo(committed);
   }
 
   @Test
@@ -306,7 +308,8 @@ class ClusterSimulationTest {
     cluster.workers.getFirst().slowdownFactor = 100_000;
     cluster.waitForJobs();
 
-    assertThat(cluster.checker.state.jobs().getJob(2).outcome().counters().speculativeTaskCount())
+    assertThat(
+            cluster.checker.state.getJobs().getJob(2).outcome().counters().speculativeTaskCount())
         .isPositive();
   }
 
@@ -334,7 +337,7 @@ class ClusterSimulationTest {
       cluster.workers.forEach(worker -> worker.spillBudgetBytes = 16 * SimulatedWorker.ROW_BYTES);
       cluster.submitRun(createIndependentJobs(9));
       cluster.waitForJobs();
-      assertThat(cluster.checker.state.catalog().listTables()).hasSize(9);
+      assertThat(cluster.checker.state.getCatalog().listTables()).hasSize(9);
     }
   }
 
@@ -346,7 +349,7 @@ class ClusterSimulationTest {
       cluster.workers.forEach(worker -> worker.diskBytes = 48 * SimulatedWorker.ROW_BYTES);
       cluster.submitRun(createIndependentJobs(20));
       cluster.waitForJobs();
-      assertThat(cluster.checker.state.catalog().listTables()).hasSize(20);
+      assertThat(cluster.checker.state.getCatalog().listTables()).hasSize(20);
     }
   }
 
@@ -369,7 +372,7 @@ class ClusterSimulationTest {
     cluster.time.runFor(5_000);
     cluster.consensus.leader.crash(1_000);
     cluster.checkConvergence();
-    assertThat(cluster.checker.state.catalog().listTables()).hasSize(200);
+    assertThat(cluster.checker.state.getCatalog().listTables()).hasSize(200);
   }
 
   /** Commits a table with job 1 and submits job 2, which replaces it. */

@@ -53,14 +53,14 @@ final class InvariantChecker implements StateListener {
 
   void checkDeletable(BlockId blockId) {
     check(
-        state.jobs().hasEnded(blockId.jobId()) && !state.catalog().isReferenced(blockId),
+        state.getJobs().hasEnded(blockId.getJobId()) && !state.getCatalog().isReferenced(blockId),
         "a live block was deleted",
         blockId);
   }
 
   void applyEntry(LogEntry entry) {
     state.applyEntry(entry);
-    for (TableVersion table : state.catalog().listTables()) {
+    for (TableVersion table : state.getCatalog().listTables()) {
       check(
           committedRows.containsKey(table.id()),
           "a job that did not commit changed a table",
@@ -77,7 +77,7 @@ final class InvariantChecker implements StateListener {
     check(endedJobIds.add(job.id()), "job ended twice", job);
     check(allowsFailedJobs || job.getState() != JobState.FAILED, "a fault failed a job", job);
     if (job.getState() == JobState.COMMITTED) {
-      TableVersion table = state.catalog().findTable(job.spec().target());
+      TableVersion table = state.getCatalog().findTable(job.spec().target());
       committedRows.put(job.id(), table == null ? null : readRows(table));
     }
   }
@@ -93,14 +93,14 @@ final class InvariantChecker implements StateListener {
   }
 
   void checkDurability() {
-    for (BlockId blockId : state.catalog().getBlockIds()) {
+    for (BlockId blockId : state.getCatalog().getBlockIds()) {
       check(countCopies(blockId) > 0, "a committed block has no copy", blockId);
     }
   }
 
   boolean isFullyReplicated() {
-    return state.catalog().getBlockIds().stream()
-        .allMatch(blockId -> countCopies(blockId) >= state.members().getTargetCopyCount());
+    return state.getCatalog().getBlockIds().stream()
+        .allMatch(blockId -> countCopies(blockId) >= state.getMembers().getTargetCopyCount());
   }
 
   private long countCopies(BlockId blockId) {
@@ -117,7 +117,7 @@ final class InvariantChecker implements StateListener {
     Map<String, List<Long>> tables = new HashMap<>();
     committedRows.forEach(
         (jobId, rows) -> {
-          Job job = state.jobs().getJob(jobId);
+          Job job = state.getJobs().getJob(jobId);
           ModelJobs.evaluateJob(job, tables);
           check(
               Objects.equals(rows, tables.get(job.spec().target())),

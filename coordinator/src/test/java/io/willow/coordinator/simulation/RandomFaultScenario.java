@@ -105,7 +105,7 @@ final class RandomFaultScenario {
   /** Restores an old or empty disk. P3 covers one loss at a time, so repair must have finished. */
   private void loseDisk(SimulatedWorker worker, long downtimeMillis) {
     if (cluster.checker.isFullyReplicated()
-        && jobsAtLastDiskLoss.stream().allMatch(cluster.checker.state.jobs()::hasEnded)) {
+        && jobsAtLastDiskLoss.stream().allMatch(cluster.checker.state.getJobs()::hasEnded)) {
       jobsAtLastDiskLoss = listRunningJobs();
       worker.crash(downtimeMillis);
       worker.disk.clear();
@@ -114,7 +114,7 @@ final class RandomFaultScenario {
   }
 
   private List<Long> listRunningJobs() {
-    return cluster.checker.state.jobs().getJobs().stream()
+    return cluster.checker.state.getJobs().getJobs().stream()
         .filter(job -> job.execution() != null)
         .map(Job::id)
         .toList();

@@ -69,7 +69,7 @@ final class SimulatedCluster {
     nodes.addAll(workers);
     nodes.forEach(SimulatedNode::startIfDown);
     waitUntil(
-        () -> checker.state.members().getWorkers().size() == workers.size(),
+        () -> checker.state.getMembers().getWorkers().size() == workers.size(),
         "workers did not join");
   }
 
@@ -133,10 +133,11 @@ final class SimulatedCluster {
 
   void waitForJobs() {
     waitUntil(
-        () -> unacknowledgedRunIds.isEmpty() && checker.state.jobs().getUnfinishedJobCount() == 0,
+        () ->
+            unacknowledgedRunIds.isEmpty() && checker.state.getJobs().getUnfinishedJobCount() == 0,
         "jobs did not end");
     check(
-        checker.state.jobs().getJobs().size() == submittedJobCount,
+        checker.state.getJobs().getJobs().size() == submittedJobCount,
         "the job count differs from the submitted count",
         submittedJobCount);
     checker.checkSerialEquivalence();
@@ -155,7 +156,7 @@ final class SimulatedCluster {
             workers.stream()
                 .allMatch(
                     worker ->
-                        checker.state.catalog().getBlockIds().containsAll(worker.disk.keySet())),
+                        checker.state.getCatalog().getBlockIds().containsAll(worker.disk.keySet())),
         "garbage was not collected");
     waitUntil(
         () ->
@@ -179,6 +180,6 @@ final class SimulatedCluster {
     check(
         time.runUntil(condition, SETTLE_TIMEOUT_MILLIS),
         violation,
-        checker.state.jobs().getJobs().stream().filter(job -> job.outcome() == null).toList());
+        checker.state.getJobs().getJobs().stream().filter(job -> job.outcome() == null).toList());
   }
 }

@@ -154,7 +154,7 @@ final class SimulatedWorker extends SimulatedNode {
       }
       case WorkerCommand.ListBlocks list -> {
         if (cluster.bug == ProtocolBug.COLLECT_FILES_OF_RUNNING_JOBS) {
-          disk.keySet().retainAll(cluster.checker.state.catalog().getBlockIds());
+          disk.keySet().retainAll(cluster.checker.state.getCatalog().getBlockIds());
         }
         channel.send(new WorkerEvent.BlockList(list.requestId(), List.copyOf(disk.keySet()), true));
       }
@@ -232,7 +232,7 @@ final class SimulatedWorker extends SimulatedNode {
     if (!job.stages.containsKey(attempt.stageId())) {
       // Another coordinator can release an ended job before its driver learns of the end.
       InvariantChecker.check(
-          cluster.checker.state.jobs().hasEnded(attempt.jobId()),
+          cluster.checker.state.getJobs().hasEnded(attempt.jobId()),
           "a task of a running job has no stage definition",
           attempt);
       return;

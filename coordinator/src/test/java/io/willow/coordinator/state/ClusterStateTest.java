@@ -38,7 +38,9 @@ class ClusterStateTest {
     state.applyEntry(
         new LogEntry(1, sequence, 0, List.of(new Command.CancelJob(1, "duplicate sequence"))));
 
-    assertThat(state.jobs().getJobs()).extracting(Job::getState).containsExactly(JobState.QUEUED);
+    assertThat(state.getJobs().getJobs())
+        .extracting(Job::getState)
+        .containsExactly(JobState.QUEUED);
   }
 
   @Test
@@ -46,11 +48,11 @@ class ClusterStateTest {
     long jobId = startJob(createJob("a"));
     apply(new Command.AssignDriver(jobId, 2, 2));
     commit(jobId, 1, CREATE, "x");
-    assertThat(state.jobs().getJob(jobId).getState()).isEqualTo(JobState.RUNNING);
+    assertThat(state.getJobs().getJob(jobId).getState()).isEqualTo(JobState.RUNNING);
 
     apply(new Command.CancelJob(jobId, "cancelled"));
     commit(jobId, 2, CREATE, "x");
-    assertThat(state.catalog().findTable("a")).isNull();
+    assertThat(state.getCatalog().findTable("a")).isNull();
   }
 
   @Test
@@ -58,11 +60,11 @@ class ClusterStateTest {
     commit(startJob(createJob("a")), 1, CREATE, "x");
     long readerId = startJob(createJob("b", "a"));
     commit(startJob(createJob("a")), 1, new CatalogChange.Drop());
-    assertThat(state.catalog().findTable("a")).isNull();
+    assertThat(state.getCatalog().findTable("a")).isNull();
     assertThat(unreferencedBlocks).isEmpty();
 
     commit(readerId, 1, CREATE);
-    assertThat(unreferencedBlocks).extracting(BlockId::jobId).containsExactly(1L);
+    assertThat(unreferencedBlocks).extracting(BlockId::getJobId).containsExactly(1L);
   }
 
   @Test
@@ -72,8 +74,8 @@ class ClusterStateTest {
     commit(startJob(createJob("a")), 1, new CatalogChange.OverwriteWrittenPartitions(), "y");
     commit(startJob(createJob("a")), 1, new CatalogChange.Overwrite(Map.of("day", "z")));
 
-    assertThat(state.catalog().findTable("a").blocks())
-        .extracting(block -> block.partitionValues().get("day") + block.id().jobId())
+    assertThat(state.getCatalog().findTable("a").blocks())
+        .extracting(block -> block.partitionValues().get("day") + block.id().getJobId())
         .containsExactly("x1", "x2", "y3");
   }
 
@@ -91,14 +93,14 @@ class ClusterStateTest {
     long rerunId = submitJob(createJob("a"));
     apply(new Command.CancelJob(1, "cancelled"));
 
-    assertThat(LongStream.rangeClosed(1, 5).mapToObj(id -> state.jobs().getJob(id).getState()))
+    assertThat(LongStream.rangeClosed(1, 5).mapToObj(id -> state.getJobs().getJob(id).getState()))
         .containsExactly(
             JobState.CANCELLED,
             JobState.SKIPPED,
             JobState.SKIPPED,
             JobState.QUEUED,
             JobState.SKIPPED);
-    assertThat(state.jobs().isReady(state.jobs().getJob(rerunId))).isTrue();
+    assertThat(state.getJobs().isReady(state.getJobs().getJob(rerunId))).isTrue();
   }
 
   @Test
@@ -110,7 +112,8 @@ class ClusterStateTest {
     long writerId = submitJob(createJob("a"));
     long readerId = submitJob(createJob("b", "v"));
 
-    assertThat(state.jobs().findBlocker(state.jobs().getJob(readerId)).id()).isEqualTo(writerId);
+    assertThat(state.getJobs().findBlocker(state.getJobs().getJob(readerId)).id())
+        .isEqualTo(writerId);
   }
 
   @Test
@@ -120,10 +123,10 @@ class ClusterStateTest {
     }
     apply(new Command.SubmitRun(createRun("run-1"), List.of(createJob("a"))));
 
-    assertThat(state.jobs().getJobs()).hasSize(25_000);
-    assertThat(state.jobs().getUnfinishedJobCount()).isZero();
-    assertThat(state.jobs().hasEnded(1)).isTrue();
-    assertThat(state.catalog().getBlockIds()).hasSize(1);
+    assertThat(state.getJobs().getJobs()).hasSize(25_000);
+    assertThat(state.getJobs().getUnfinishedJobCount()).isZero();
+    assertThat(state.getJobs().hasEnded(1)).isTrue();
+    assertThat(state.getCatalog().getBlockIds()).hasSize(1);
   }
 
   @Test
@@ -139,7 +142,7 @@ class ClusterStateTest {
   }
 
   private long submitJob(JobSpec job) {
-    long jobId = state.jobs().getNextJobId();
+    long jobId = state.getJobs().getNextJobId();
     apply(new Command.SubmitRun(createRun("run-" + jobId), List.of(job)));
     return jobId;
   }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Accumulator {
   /** Returns the size of one state, which needs no alignment. */
-  int stateBytes();
+  int getStateBytes();
 
   /**
    * Adds each selected row of {@code arguments} to its state.

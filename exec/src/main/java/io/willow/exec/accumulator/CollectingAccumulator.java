@@ -49,7 +49,7 @@ final class CollectingAccumulator implements Accumulator {
   }
 
   @Override
-  public int stateBytes() {
+  public int getStateBytes() {
     return TOTAL_OFFSET + Integer.BYTES;
   }
 

@@ -34,7 +34,7 @@ class CountAccumulator implements Accumulator {
   }
 
   @Override
-  public int stateBytes() {
+  public int getStateBytes() {
     return Long.BYTES;
   }
 

@@ -67,8 +67,8 @@ abstract class CountedAccumulator implements Accumulator {
   }
 
   @Override
-  public int stateBytes() {
-    return Long.BYTES + inner.stateBytes();
+  public int getStateBytes() {
+    return Long.BYTES + inner.getStateBytes();
   }
 
   @Override

@@ -31,7 +31,7 @@ final class DecimalSumAccumulator implements SumAccumulator {
   }
 
   @Override
-  public int stateBytes() {
+  public int getStateBytes() {
     return TAG_OFFSET + 8;
   }
 

@@ -29,8 +29,8 @@ final class ExtremumByAccumulator implements Accumulator {
   }
 
   @Override
-  public int stateBytes() {
-    return pairs.stateBytes();
+  public int getStateBytes() {
+    return pairs.getStateBytes();
   }
 
   @Override

@@ -28,7 +28,7 @@ final class FloatSumAccumulator implements SumAccumulator {
   }
 
   @Override
-  public int stateBytes() {
+  public int getStateBytes() {
     return STATE_BYTES;
   }
 

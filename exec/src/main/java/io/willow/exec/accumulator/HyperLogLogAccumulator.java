@@ -33,7 +33,7 @@ final class HyperLogLogAccumulator implements Accumulator {
   }
 
   @Override
-  public int stateBytes() {
+  public int getStateBytes() {
     return REGISTER_COUNT;
   }
 

@@ -40,7 +40,7 @@ final class IntegerSumAccumulator implements SumAccumulator {
   }
 
   @Override
-  public int stateBytes() {
+  public int getStateBytes() {
     return 16;
   }
 

@@ -44,7 +44,7 @@ final class MomentsAccumulator implements Accumulator {
   }
 
   @Override
-  public int stateBytes() {
+  public int getStateBytes() {
     return (isBivariate ? XY : XX) + SUM_BYTES;
   }
 
@@ -87,7 +87,7 @@ final class MomentsAccumulator implements Accumulator {
       long state = states.getAddress(row);
       long view = intermediates.column(0).valueAddress(row);
       long bytes = StringView.dataAddress(view);
-      if (StringView.length(view) == stateBytes()) {
+      if (StringView.length(view) == getStateBytes()) {
         mergeState(state, bytes);
       } else if (StringView.length(view) > 0) {
         addRow(state, bytes, bytes + Double.BYTES);
@@ -97,7 +97,7 @@ final class MomentsAccumulator implements Accumulator {
 
   private void mergeState(long state, long other) {
     putLong(state, getLong(state) + getLong(other));
-    for (int offset = X; offset < stateBytes(); offset += SUM_BYTES) {
+    for (int offset = X; offset < getStateBytes(); offset += SUM_BYTES) {
       BinnedSum.merge(state + offset, BIN_COUNT, other + offset);
     }
   }
@@ -110,7 +110,7 @@ final class MomentsAccumulator implements Accumulator {
   @Override
   public Vector[] emitIntermediate(States states, int count) {
     return new Vector[] {
-      states.toBinary(count, stateBytes(), state -> getLong(state) == 0, scratch)
+      states.toBinary(count, getStateBytes(), state -> getLong(state) == 0, scratch)
     };
   }
 
@@ -138,7 +138,7 @@ final class MomentsAccumulator implements Accumulator {
     if (degreesOfFreedom <= 0) {
       return null;
     }
-    for (int offset = X; offset < stateBytes(); offset += SUM_BYTES) {
+    for (int offset = X; offset < getStateBytes(); offset += SUM_BYTES) {
       if (!BinnedSum.isFinite(state + offset)) {
         return Double.NaN;
       }

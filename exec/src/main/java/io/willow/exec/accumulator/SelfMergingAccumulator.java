@@ -29,7 +29,7 @@ abstract class SelfMergingAccumulator implements Accumulator {
   abstract void writeValue(long state, Vector result, int row);
 
   @Override
-  public final int stateBytes() {
+  public final int getStateBytes() {
     return flagOffset + 1;
   }
 

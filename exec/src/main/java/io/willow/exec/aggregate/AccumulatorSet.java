@@ -51,7 +51,7 @@ final class AccumulatorSet {
       int[] intermediates =
           IntStream.range(column, column + call.getIntermediateTypes().size()).toArray();
       members.add(new Member(call, accumulator, offset, arguments, intermediates));
-      offset += accumulator.stateBytes();
+      offset += accumulator.getStateBytes();
       column += intermediates.length;
     }
     this.stateBytes = offset;
@@ -134,7 +134,7 @@ final class AccumulatorSet {
     Batch arguments = selectArguments(member, input);
     if (arguments.rowCount() == 0 || minByMax.containsKey(member)) {
       Vector[] empty =
-          accumulator.emitIntermediate(States.allocate(1, accumulator.stateBytes(), scratch), 1);
+          accumulator.emitIntermediate(States.allocate(1, accumulator.getStateBytes(), scratch), 1);
       Arrays.setAll(empty, column -> empty[column].repeatRow(0, scratch));
       return empty;
     }
@@ -145,7 +145,7 @@ final class AccumulatorSet {
     if (converted != null) {
       return converted;
     }
-    States states = States.allocate(input.rowLimit(), accumulator.stateBytes(), scratch);
+    States states = States.allocate(input.rowLimit(), accumulator.getStateBytes(), scratch);
     accumulator.update(arguments, states);
     return accumulator.emitIntermediate(states, input.rowLimit());
   }

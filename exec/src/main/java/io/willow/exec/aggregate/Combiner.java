@@ -70,14 +70,14 @@ final class Combiner implements Revocable, AutoCloseable {
       BatchSink overflow,
       OperatorContext context) {
     this.context = context;
-    this.scratch = context.scratch();
+    this.scratch = context.getScratch();
     this.reservation = reservation;
     this.overflow = overflow;
     this.isPartial = aggregation.isPartial();
 
     this.isInputIntermediate = aggregation.isInputIntermediate();
     this.keyColumns = aggregation.keyColumns().stream().mapToInt(Integer::intValue).toArray();
-    this.heap = new PagedStateHeap(reservation, context.pageBytes());
+    this.heap = new PagedStateHeap(reservation, context.getPageBytes());
     this.accumulators = new AccumulatorSet(aggregation, heap, scratch);
     this.converters = new AccumulatorSet(aggregation, StateHeap.NONE, scratch);
     this.layout = new RowLayout(aggregation.keyTypes(), accumulators.getStateBytes());
@@ -195,7 +195,7 @@ final class Combiner implements Revocable, AutoCloseable {
     if (!isPartial && table.getGroupCount() <= 1) {
       throw new MinimumTooSmallException(
           Math.max(
-              heap.getRefusedBytes(), 2 * Math.max(context.maxRowBytes(), context.pageBytes())));
+              heap.getRefusedBytes(), 2 * Math.max(context.maxRowBytes(), context.getPageBytes())));
     }
   }
 

@@ -62,9 +62,9 @@ final class GroupTable implements AutoCloseable {
     this.layout = layout;
     this.reservation = reservation;
     this.task = context.task();
-    this.scratch = context.scratch();
-    this.initialSlotBytes = Math.min(INITIAL_SLOT_BYTES, context.pageBytes() / 2);
-    this.arena = new RowArena(reservation, context.pageBytes());
+    this.scratch = context.getScratch();
+    this.initialSlotBytes = Math.min(INITIAL_SLOT_BYTES, context.getPageBytes() / 2);
+    this.arena = new RowArena(reservation, context.getPageBytes());
     this.matcher =
         new KeyMatcher(layout, IntStream.range(0, layout.getColumnCount()).toArray(), scratch);
   }

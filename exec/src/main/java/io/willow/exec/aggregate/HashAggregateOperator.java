@@ -36,7 +36,7 @@ public final class HashAggregateOperator implements Operator {
         node.keys().containsAll(clustered)
             ? clustered.stream().mapToInt(Integer::intValue).toArray()
             : new int[0];
-    this.minimums = new HashMinimums(context.pageBytes(), context.maxRowBytes());
+    this.minimums = new HashMinimums(context.getPageBytes(), context.maxRowBytes());
   }
 
   @Override
@@ -80,13 +80,13 @@ public final class HashAggregateOperator implements Operator {
 
   /** Returns the position after the last change of the cluster columns' hash, or 0. */
   private int findLastCluster(Batch batch) {
-    long mark = context.scratch().mark();
-    long hashes = KeyHashes.compute(batch.project(clusterColumns), context.scratch()).values();
+    long mark = context.getScratch().mark();
+    long hashes = KeyHashes.compute(batch.project(clusterColumns), context.getScratch()).values();
     int start = batch.rowCount() - 1;
     while (start > 0 && Selection.get(hashes, start - 1) == Selection.get(hashes, start)) {
       start--;
     }
-    context.scratch().release(mark);
+    context.getScratch().release(mark);
     return start;
   }
 

@@ -68,9 +68,10 @@ final class SpillingAggregator implements AutoCloseable {
     OperatorContext context = memory.context();
     if (level == KeyHashes.LEVEL_COUNT) {
       // The groups have equal hashes, so they are few and wide.
-      throw new MinimumTooSmallException(2 * Math.max(context.maxRowBytes(), context.pageBytes()));
+      throw new MinimumTooSmallException(
+          2 * Math.max(context.maxRowBytes(), context.getPageBytes()));
     }
-    Scratch scratch = context.scratch();
+    Scratch scratch = context.getScratch();
     long mark = scratch.mark();
     Vector[] keys = Arrays.copyOf(intermediates.columns(), aggregation.keyTypes().size());
     partitions.append(

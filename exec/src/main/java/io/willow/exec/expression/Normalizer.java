@@ -37,7 +37,7 @@ final class Normalizer {
     for (Expression argument : call.arguments()) {
       arguments.add(normalize(argument));
     }
-    return call.function().signatures().isEmpty() || call.function() == ScalarFunction.MAKE_ARRAY
+    return call.function().getSignatures().isEmpty() || call.function() == ScalarFunction.MAKE_ARRAY
         ? callTyped(call.function(), call.type(), arguments)
         : cast(call(call.function(), arguments), call.type());
   }
@@ -64,7 +64,7 @@ final class Normalizer {
     }
     List<Expression> operands = new ArrayList<>(arguments);
     if (function == ScalarFunction.CASE && operands.size() % 2 == 0) {
-      operands.add(literal(type, null));
+      operands.add(createLiteral(type, null));
     }
     IntFunction<DataType> parameterTypes =
         index -> {
@@ -102,7 +102,7 @@ final class Normalizer {
     if (value.type().equals(type)) {
       return value;
     }
-    return isNullLiteral(value) ? literal(type, null) : fold(function, type, List.of(value));
+    return isNullLiteral(value) ? createLiteral(type, null) : fold(function, type, List.of(value));
   }
 
   private Expression fold(ScalarFunction function, DataType type, List<Expression> arguments) {
@@ -125,7 +125,8 @@ final class Normalizer {
     return switch (function) {
       case IF -> choose(first, arguments.get(1), last);
       case NVL2 -> choose(call(ScalarFunction.IS_NOT_NULL, first), arguments.get(1), last);
-      case NULLIF -> choose(call(ScalarFunction.EQUAL, first, last), literal(type, null), first);
+      case NULLIF ->
+          choose(call(ScalarFunction.EQUAL, first, last), createLiteral(type, null), first);
       case NANVL -> choose(call(ScalarFunction.IS_NAN, first), last, first);
       case IS_NULL -> call(ScalarFunction.NOT, call(ScalarFunction.IS_NOT_NULL, first));
       case IN -> expandIn(arguments);
@@ -170,7 +171,7 @@ final class Normalizer {
 
   private Expression expandPositiveModulo(DataType type, Expression dividend, Expression divisor) {
     Expression remainder = callTyped(ScalarFunction.MODULO, type, List.of(dividend, divisor));
-    Expression zero = cast(literal(INTEGER, 0), type);
+    Expression zero = cast(createLiteral(INTEGER, 0), type);
     return choose(
         call(
             ScalarFunction.AND,
@@ -196,7 +197,7 @@ final class Normalizer {
           callTyped(
               ScalarFunction.ADD,
               INTEGER,
-              List.of(call(ScalarFunction.WEEKDAY, value), literal(INTEGER, 1)));
+              List.of(call(ScalarFunction.WEEKDAY, value), createLiteral(INTEGER, 1)));
       case "DAYOFYEAR", "DOY" -> call(ScalarFunction.DAY_OF_YEAR, value);
       case "HOUR", "HOURS", "H", "HR", "HRS" -> call(ScalarFunction.HOUR, value);
       case "MINUTE", "MINUTES", "M", "MIN", "MINS" -> call(ScalarFunction.MINUTE, value);
@@ -206,7 +207,7 @@ final class Normalizer {
     };
   }
 
-  private static Literal literal(DataType type, @Nullable Object value) {
+  private static Literal createLiteral(DataType type, @Nullable Object value) {
     return new Literal(value, type);
   }
 

@@ -29,7 +29,7 @@ final class ArrayFunctions {
           isMap(bound) ? null : call -> extractElement(call, resolvePosition(call), false);
       case TRY_ELEMENT_AT ->
           isMap(bound) ? null : call -> extractElement(call, resolvePosition(call), true);
-      case SIZE -> call -> call.setInteger(countElements(call) / call.type(0).children().size());
+      case SIZE -> call -> call.setInteger(countElements(call) / call.getType(0).children().size());
       case ARRAY_CONTAINS ->
           call -> {
             Elements elements = call.getElements(0);
@@ -54,7 +54,7 @@ final class ArrayFunctions {
       case ARRAY_UNION ->
           edit(
               (call, elements) -> {
-                elements.addAll(call.type(1), call.data(1), call.length(1));
+                elements.addAll(call.getType(1), call.getData(1), call.getLength(1));
                 elements.removeDuplicates();
               });
       case ARRAY_INTERSECT ->
@@ -84,7 +84,7 @@ final class ArrayFunctions {
   }
 
   private static boolean isMap(BoundCall bound) {
-    return bound.argumentType(0).kind() == TypeKind.MAP;
+    return bound.getArgumentType(0).kind() == TypeKind.MAP;
   }
 
   /** Returns a function whose result is its first argument after {@code editor} has changed it. */
@@ -92,7 +92,7 @@ final class ArrayFunctions {
     return call -> {
       Elements elements = call.getElements(0);
       editor.accept(call, elements);
-      elements.writeAll(call.writer());
+      elements.writeAll(call.getWriter());
       call.setWritten();
     };
   }
@@ -103,21 +103,21 @@ final class ArrayFunctions {
   }
 
   static void encodeArguments(Invocation call) {
-    for (int index = 0; index < call.argumentCount(); index++) {
-      NestedEncoding.writeElement(call.argument(index), call.row(), call.writer());
+    for (int index = 0; index < call.getArgumentCount(); index++) {
+      NestedEncoding.writeElement(call.getArgument(index), call.getRow(), call.getWriter());
     }
   }
 
   /** Returns a test for the indexes of {@code elements} that equal argument 1. */
   static IntPredicate matchArgument(Invocation call, Elements elements) {
-    ByteWriter encoded = call.buffer().next().writer();
+    ByteWriter encoded = call.getBuffer().next().getWriter();
     encoded.truncate(0);
-    NestedEncoding.writeElement(call.type(1), call.address(1), encoded);
+    NestedEncoding.writeElement(call.getType(1), call.getAddress(1), encoded);
     return index -> elements.compare(index, encoded.address(), encoded.length()) == 0;
   }
 
   private static int countElements(Invocation call) {
-    return Elements.countElements(call.type(0), call.data(0), call.length(0));
+    return Elements.countElements(call.getType(0), call.getData(0), call.getLength(0));
   }
 
   /** Converts argument 1, which counts from 1 or from the end if negative, to an index. */
@@ -130,12 +130,12 @@ final class ArrayFunctions {
   }
 
   private static void extractElement(Invocation call, int index, boolean nullIfAbsent) {
-    long position = call.data(0);
-    long end = position + call.length(0);
+    long position = call.getData(0);
+    long end = position + call.getLength(0);
     for (int skipped = 0; skipped < index && position < end; skipped++) {
       position =
           NestedEncoding.skipElement(
-              NestedEncoding.getElementType(call.type(0), skipped), position);
+              NestedEncoding.getElementType(call.getType(0), skipped), position);
     }
     if (index >= 0 && position < end) {
       call.setToElement(position);
@@ -180,26 +180,27 @@ final class ArrayFunctions {
     for (int index = 1; index < elements.size(); index++) {
       best = Integer.signum(elements.compare(index, best)) == sign ? index : best;
     }
-    call.setToElement(elements.address(best));
+    call.setToElement(elements.getAddress(best));
   }
 
   private static void joinStrings(Invocation call) {
-    ElementCursor cursor = new ElementCursor(call.type(0), call.address(0), call.buffer().next());
+    ElementCursor cursor =
+        new ElementCursor(call.getType(0), call.getAddress(0), call.getBuffer().next());
     while (cursor.advance()) {
-      if (!cursor.isNull() || call.argumentCount() > 2) {
-        call.writer().writeView(cursor.isNull() ? call.address(2) : cursor.value());
-        call.writer().writeView(call.address(1));
+      if (!cursor.isNull() || call.getArgumentCount() > 2) {
+        call.getWriter().writeView(cursor.isNull() ? call.getAddress(2) : cursor.getValue());
+        call.getWriter().writeView(call.getAddress(1));
       }
     }
-    StringFunctions.setWithoutLastSeparator(call, call.length(1));
+    StringFunctions.setWithoutLastSeparator(call, call.getLength(1));
   }
 
   private static void appendElement(Invocation call) {
     if (call.isNull(0)) {
       call.setNull();
     } else {
-      call.writer().writeView(call.address(0));
-      NestedEncoding.writeElement(call.argument(1), call.row(), call.writer());
+      call.getWriter().writeView(call.getAddress(0));
+      NestedEncoding.writeElement(call.getArgument(1), call.getRow(), call.getWriter());
       call.setWritten();
     }
   }
@@ -226,28 +227,28 @@ final class ArrayFunctions {
 
   private static void retainFlagged(Invocation call, Elements elements) {
     Elements flags = call.getElements(1);
-    int elementsPerFlag = call.type(0).children().size();
+    int elementsPerFlag = call.getType(0).children().size();
     elements.retain(
         index ->
             index / elementsPerFlag < flags.size()
                 && !flags.isNull(index / elementsPerFlag)
-                && NativeMemory.getByte(flags.address(index / elementsPerFlag) + 1) != 0);
+                && NativeMemory.getByte(flags.getAddress(index / elementsPerFlag) + 1) != 0);
   }
 
   private static void zipToStructs(Invocation call) {
     List<Elements> arrays =
-        IntStream.range(0, call.argumentCount()).mapToObj(call::getElements).toList();
+        IntStream.range(0, call.getArgumentCount()).mapToObj(call::getElements).toList();
     int size = arrays.stream().mapToInt(Elements::size).max().orElse(0);
     for (int index = 0; index < size; index++) {
-      call.writer().writeByte(NestedEncoding.PRESENT);
+      call.getWriter().writeByte(NestedEncoding.PRESENT);
       for (Elements array : arrays) {
         if (index < array.size()) {
-          array.write(index, call.writer());
+          array.write(index, call.getWriter());
         } else {
-          call.writer().writeByte(NestedEncoding.NULL);
+          call.getWriter().writeByte(NestedEncoding.NULL);
         }
       }
-      call.writer().writeByte(NestedEncoding.END);
+      call.getWriter().writeByte(NestedEncoding.END);
     }
     call.setWritten();
   }
@@ -258,7 +259,7 @@ final class ArrayFunctions {
       return;
     }
     for (int remaining = call.getInt(1); remaining > 0; remaining--) {
-      NestedEncoding.writeElement(call.argument(0), call.row(), call.writer());
+      NestedEncoding.writeElement(call.getArgument(0), call.getRow(), call.getWriter());
     }
     call.setWritten();
   }
@@ -266,19 +267,20 @@ final class ArrayFunctions {
   private static void reverse(Invocation call) {
     Elements elements = call.getElements(0);
     for (int index = elements.size() - 1; index >= 0; index--) {
-      elements.write(index, call.writer());
+      elements.write(index, call.getWriter());
     }
     call.setWritten();
   }
 
   private static void flatten(Invocation call) {
-    ElementCursor cursor = new ElementCursor(call.type(0), call.address(0), call.buffer().next());
+    ElementCursor cursor =
+        new ElementCursor(call.getType(0), call.getAddress(0), call.getBuffer().next());
     while (cursor.advance()) {
       if (cursor.isNull()) {
         call.setNull();
         return;
       }
-      call.writer().writeView(cursor.value());
+      call.getWriter().writeView(cursor.getValue());
     }
     call.setWritten();
   }
@@ -286,20 +288,20 @@ final class ArrayFunctions {
   private static void generateSequence(Invocation call) {
     long start = call.getLong(0);
     long distance = Math.subtractExact(call.getLong(1), start);
-    long step = call.argumentCount() > 2 ? call.getLong(2) : Long.signum(distance);
+    long step = call.getArgumentCount() > 2 ? call.getLong(2) : Long.signum(distance);
     if (distance != 0 && Long.signum(distance) != Long.signum(step)) {
       throw new IllegalArgumentException("The step does not lead from the start to the stop");
     }
     long stepCount = distance == 0 ? 0 : Math.divideExact(distance, step);
-    DataType type = call.resultType().elementType();
+    DataType type = call.getResultType().elementType();
     int maxCount = ByteWriter.MAX_VALUE_BYTES / (1 + type.physicalType().byteWidth());
     if (stepCount >= maxCount) {
       throw new IllegalArgumentException("The result exceeds " + maxCount + " elements");
     }
-    long slot = call.buffer().slot();
+    long slot = call.getBuffer().getSlot();
     for (long index = 0; index <= stepCount; index++) {
       Numbers.tryWriteInteger(type, slot, start + index * step);
-      NestedEncoding.writeElement(type, slot, call.writer());
+      NestedEncoding.writeElement(type, slot, call.getWriter());
     }
     call.setWritten();
   }

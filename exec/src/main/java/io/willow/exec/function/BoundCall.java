@@ -7,7 +7,7 @@ import java.util.List;
 /** A function with its argument types after implicit casts, and its result type. */
 public record BoundCall(
     ScalarFunction function, List<DataType> argumentTypes, DataType resultType) {
-  DataType argumentType(int index) {
+  DataType getArgumentType(int index) {
     return argumentTypes.get(index);
   }
 }

@@ -50,7 +50,7 @@ public final class Casts {
   }
 
   static Kernel create(BoundCall cast) {
-    DataType source = cast.argumentType(0);
+    DataType source = cast.getArgumentType(0);
     DataType target = cast.resultType();
     TypeCoercion.checkCast(source, target);
     Kernel loop = findLoop(source, target);
@@ -60,9 +60,10 @@ public final class Casts {
     Conversion conversion = createConversion(source, target);
     return (RowFunction)
         call -> {
-          if (!conversion.tryConvert(call.address(0), call.resultAddress(), call.buffer())) {
+          if (!conversion.tryConvert(
+              call.getAddress(0), call.getResultAddress(), call.getBuffer())) {
             if (cast.function() == ScalarFunction.CAST) {
-              throw newCastError(source, target, call.row());
+              throw newCastError(source, target, call.getRow());
             }
             call.setNull();
           }
@@ -101,8 +102,8 @@ public final class Casts {
     }
     if (target.kind() == TypeKind.VARCHAR) {
       return (input, output, buffer) -> {
-        ValueText.write(source, input, buffer.writer(), buffer.next());
-        buffer.writer().finish(output);
+        ValueText.write(source, input, buffer.getWriter(), buffer.next());
+        buffer.getWriter().finish(output);
         return true;
       };
     }
@@ -211,15 +212,17 @@ public final class Casts {
           cursor.advance(); ) {
         int child = cursor.index() % conversions.length;
         if (cursor.isNull()) {
-          buffer.writer().writeByte(NestedEncoding.NULL);
-        } else if (conversions[child].tryConvert(cursor.value(), converted.slot(), converted)) {
-          NestedEncoding.writeElement(target.childType(child), converted.slot(), buffer.writer());
+          buffer.getWriter().writeByte(NestedEncoding.NULL);
+        } else if (conversions[child].tryConvert(
+            cursor.getValue(), converted.getSlot(), converted)) {
+          NestedEncoding.writeElement(
+              target.childType(child), converted.getSlot(), buffer.getWriter());
         } else {
 
           return false;
         }
       }
-      buffer.writer().finish(output);
+      buffer.getWriter().finish(output);
       return true;
     };
   }

@@ -160,14 +160,14 @@ final class DateFunctions {
     if (direction == 0 || Long.compare(start, stop) == direction) {
       throw new IllegalArgumentException("The step does not lead from the start to the stop");
     }
-    long slot = call.buffer().slot();
+    long slot = call.getBuffer().getSlot();
     for (long index = 1, value = start; Long.compare(value, stop) != direction; index++) {
       if (index > MAX_SEQUENCE_LENGTH) {
         throw new IllegalArgumentException(
             "The result exceeds " + MAX_SEQUENCE_LENGTH + " elements");
       }
       NativeMemory.putLong(slot, value);
-      NestedEncoding.writeElement(DataType.TIMESTAMP, slot, call.writer());
+      NestedEncoding.writeElement(DataType.TIMESTAMP, slot, call.getWriter());
       value =
           Math.addExact(
               DateUnit.MONTH.add(start, Math.multiplyExact(index, months)),

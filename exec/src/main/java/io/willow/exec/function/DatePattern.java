@@ -61,7 +61,7 @@ final class DatePattern {
   }
 
   void setFormattedResult(long epochMicros, Invocation call) {
-    if (digits != null && digits.tryFormat(epochMicros, call.writer())) {
+    if (digits != null && digits.tryFormat(epochMicros, call.getWriter())) {
       call.setWritten();
     } else {
       call.setString(format(epochMicros));
@@ -75,7 +75,7 @@ final class DatePattern {
   /** Returns epoch microseconds. Absent fields default to those of 1970-01-01 00:00:00 UTC. */
   long parseArgument(Invocation call) {
     if (digits != null
-        && digits.tryParse(call.data(0), call.length(0)) instanceof LocalDateTime time) {
+        && digits.tryParse(call.getData(0), call.getLength(0)) instanceof LocalDateTime time) {
       return Values.toEpochMicros(time);
     }
     return parseText(call.getString(0));

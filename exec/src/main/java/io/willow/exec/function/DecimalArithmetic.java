@@ -35,8 +35,8 @@ final class DecimalArithmetic implements Kernel {
   private DecimalArithmetic(BoundCall call) {
     nullOnOverflow = call.function() == ScalarFunction.TRY_DIVIDE;
     operator = nullOnOverflow ? ScalarFunction.DIVIDE : call.function();
-    leftScale = call.argumentType(0).scale();
-    rightScale = call.argumentType(1).scale();
+    leftScale = call.getArgumentType(0).scale();
+    rightScale = call.getArgumentType(1).scale();
     resultType = call.resultType();
     if (operator == ScalarFunction.MULTIPLY) {
       leftExponent = 0;
@@ -57,7 +57,7 @@ final class DecimalArithmetic implements Kernel {
 
   static Kernel create(BoundCall call) {
     DecimalArithmetic kernel = new DecimalArithmetic(call);
-    return kernel.isIntegerArithmetic(call.argumentType(0), call.argumentType(1))
+    return kernel.isIntegerArithmetic(call.getArgumentType(0), call.getArgumentType(1))
         ? new PrimitiveArithmetic(call.function())
         : kernel;
   }
@@ -198,7 +198,7 @@ final class DecimalArithmetic implements Kernel {
   private BigDecimal computeUnbounded(int row) {
     if (right.isZero()
         && (operator == ScalarFunction.DIVIDE || operator == ScalarFunction.MODULO)) {
-      throw RowException.divisionByZero(row);
+      throw RowException.newDivisionByZero(row);
     }
     BigDecimal leftValue = new BigDecimal(left.toBigInteger(), leftScale);
     BigDecimal rightValue = new BigDecimal(right.toBigInteger(), rightScale);

@@ -29,7 +29,7 @@ final class ElementCursor {
     }
     index++;
     isNull = NestedEncoding.isNull(position);
-    position = isNull ? position + 1 : buffer.decode(type(), position);
+    position = isNull ? position + 1 : buffer.decode(getType(), position);
     return true;
   }
 
@@ -37,7 +37,7 @@ final class ElementCursor {
     return index;
   }
 
-  DataType type() {
+  DataType getType() {
     return NestedEncoding.getElementType(parentType, index);
   }
 
@@ -50,7 +50,7 @@ final class ElementCursor {
   }
 
   /** Returns the address of the non-null element, in vector layout. */
-  long value() {
-    return buffer.slot();
+  long getValue() {
+    return buffer.getSlot();
   }
 }

@@ -69,25 +69,25 @@ final class Elements {
     return size;
   }
 
-  long address(int index) {
+  long getAddress(int index) {
     return NativeMemory.getLong(getEntry(index));
   }
 
-  int length(int index) {
+  int getLength(int index) {
     return NativeMemory.getInt(getEntry(index) + 8);
   }
 
   boolean isNull(int index) {
-    return NestedEncoding.isNull(address(index));
+    return NestedEncoding.isNull(getAddress(index));
   }
 
   /** Compares an element with the encoded element at {@code other}. NULL is the smallest. */
   int compare(int index, long other, int otherLength) {
-    return NativeMemory.compare(address(index), length(index), other, otherLength);
+    return NativeMemory.compare(getAddress(index), getLength(index), other, otherLength);
   }
 
   int compare(int leftIndex, int rightIndex) {
-    return compare(leftIndex, address(rightIndex), length(rightIndex));
+    return compare(leftIndex, getAddress(rightIndex), getLength(rightIndex));
   }
 
   private int compareInsertionOrder(int leftIndex, int rightIndex) {
@@ -146,7 +146,7 @@ final class Elements {
     int high = size;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      int order = compare(middle, other.address(index), other.length(index));
+      int order = compare(middle, other.getAddress(index), other.getLength(index));
       if (order == 0) {
         return true;
       }
@@ -196,7 +196,7 @@ final class Elements {
   }
 
   void write(int index, ByteWriter writer) {
-    writer.writeBytes(address(index), length(index));
+    writer.writeBytes(getAddress(index), getLength(index));
   }
 
   void writeAll(ByteWriter writer) {

@@ -48,16 +48,16 @@ final class EncodingFunctions {
                 call.setDouble(
                     (double)
                             (SparkHash.XXHASH64.hashBytes(
-                                    call.writer().address(), call.writer().length(), 0)
+                                    call.getWriter().address(), call.getWriter().length(), 0)
                                 >>> 11)
                         * 0x1p-53);
-                call.writer().truncate(0);
+                call.getWriter().truncate(0);
               });
       case SEEDED_UUID -> RowFunction.nullAware(EncodingFunctions::deriveUuid);
       case MURMUR3 -> SparkHash.MURMUR3;
       case XXHASH64 -> SparkHash.XXHASH64;
       case HEX ->
-          bound.argumentType(0).isInteger()
+          bound.getArgumentType(0).isInteger()
               ? call -> call.setString(Long.toHexString(call.getLong(0)).toUpperCase(Locale.ROOT))
               : call -> setHex(call, getInput(call), HexFormat.of().withUpperCase());
       case CONV ->
@@ -78,7 +78,7 @@ final class EncodingFunctions {
       case ENCODE -> {
         ParsedArgument<Charset> charset = new ParsedArgument<>(1, Charset::forName);
         yield call -> {
-          call.writer().writeBytes(call.getString(0).getBytes(charset.get(call)));
+          call.getWriter().writeBytes(call.getString(0).getBytes(charset.get(call)));
           call.setWritten();
         };
       }
@@ -117,16 +117,18 @@ final class EncodingFunctions {
 
   private static void deriveUuid(Invocation call) {
     ArrayFunctions.encodeArguments(call);
-    long high = SparkHash.XXHASH64.hashBytes(call.writer().address(), call.writer().length(), 1);
-    long low = SparkHash.XXHASH64.hashBytes(call.writer().address(), call.writer().length(), 2);
-    call.writer().truncate(0);
+    long high =
+        SparkHash.XXHASH64.hashBytes(call.getWriter().address(), call.getWriter().length(), 1);
+    long low =
+        SparkHash.XXHASH64.hashBytes(call.getWriter().address(), call.getWriter().length(), 2);
+    call.getWriter().truncate(0);
     // Version 4, variant 2.
     call.setString(new UUID((high & ~0xF000L) | 0x4000, (low >>> 2) | Long.MIN_VALUE).toString());
   }
 
   private static void transferBase64(Invocation call, boolean encodes) {
-    InputStream source = new OffHeapInput(call.data(0), call.length(0));
-    OutputStream target = new OffHeapOutput(call.writer());
+    InputStream source = new OffHeapInput(call.getData(0), call.getLength(0));
+    OutputStream target = new OffHeapOutput(call.getWriter());
     try (OutputStream output = encodes ? Base64.getMimeEncoder().wrap(target) : target) {
       (encodes ? source : Base64.getMimeDecoder().wrap(source)).transferTo(output);
     } catch (IOException e) {
@@ -136,7 +138,7 @@ final class EncodingFunctions {
   }
 
   private static ByteBuffer getInput(Invocation call) {
-    return NativeMemory.asByteBuffer(call.data(0), call.length(0));
+    return NativeMemory.asByteBuffer(call.getData(0), call.getLength(0));
   }
 
   private static RowFunction createSha2(int bitCount) {
@@ -161,7 +163,7 @@ final class EncodingFunctions {
   }
 
   private static void setHex(Invocation call, ByteBuffer bytes, HexFormat format) {
-    long target = call.writer().reserve(2L * bytes.limit());
+    long target = call.getWriter().reserve(2L * bytes.limit());
     for (int index = 0; index < bytes.limit(); index++) {
       byte value = bytes.get(index);
       NativeMemory.putShort(
@@ -193,8 +195,8 @@ final class EncodingFunctions {
   }
 
   private static void decodeHex(Invocation call) {
-    long data = call.data(0);
-    int length = call.length(0);
+    long data = call.getData(0);
+    int length = call.getLength(0);
     int digits = 0;
     for (int offset = 0; offset < length; offset++) {
       int character = NativeMemory.getByte(data + offset);
@@ -205,7 +207,7 @@ final class EncodingFunctions {
       digits = (digits << 4) | HexFormat.fromHexDigit(character);
       // Digits pair up from the end, so an odd count implies a leading zero.
       if ((length - offset) % 2 == 1) {
-        call.writer().writeByte(digits);
+        call.getWriter().writeByte(digits);
       }
     }
     call.setWritten();
@@ -215,7 +217,7 @@ final class EncodingFunctions {
     URI url = URI.create(call.getString(0));
     String part = call.getString(1);
     String query = url.getRawQuery();
-    if (call.argumentCount() > 2) {
+    if (call.getArgumentCount() > 2) {
       return part.equals("QUERY") && query != null ? findParameter(query, call.getString(2)) : null;
     }
     return switch (part) {

@@ -46,7 +46,7 @@ public final class Functions {
       case YEAR, QUARTER, MONTH, DAY, WEEKDAY, DAY_OF_WEEK, HOUR, MINUTE, SECOND ->
           UnaryKernel.valueOf(call.function().name());
       case LENGTH, OCTET_LENGTH ->
-          call.argumentType(0).equals(DataType.BINARY)
+          call.getArgumentType(0).equals(DataType.BINARY)
               ? UnaryKernel.BYTE_COUNT
               : UnaryKernel.CHARACTER_COUNT;
       case TIMESTAMP_ADD -> new TimestampAddition();
@@ -73,7 +73,7 @@ public final class Functions {
 
   private static void chooseExtreme(Invocation call, int sign) {
     int best = -1;
-    for (int index = 0; index < call.argumentCount(); index++) {
+    for (int index = 0; index < call.getArgumentCount(); index++) {
       if (!call.isNull(index)
           && (best < 0 || Integer.signum(compareArguments(call, index, best)) == sign)) {
         best = index;
@@ -88,6 +88,6 @@ public final class Functions {
 
   private static int compareArguments(Invocation call, int left, int right) {
     return Comparison.compareValues(
-        call.argument(left).physicalType(), call.address(left), call.address(right));
+        call.getArgument(left).physicalType(), call.getAddress(left), call.getAddress(right));
   }
 }

@@ -46,19 +46,19 @@ final class Invocation implements AutoCloseable {
     row = newRow;
   }
 
-  int row() {
+  int getRow() {
     return row;
   }
 
-  int argumentCount() {
+  int getArgumentCount() {
     return arguments.length;
   }
 
-  Vector argument(int index) {
+  Vector getArgument(int index) {
     return arguments[index];
   }
 
-  DataType type(int index) {
+  DataType getType(int index) {
     return arguments[index].type();
   }
 
@@ -67,7 +67,7 @@ final class Invocation implements AutoCloseable {
   }
 
   /** Returns the address of an argument's value; for a VIEW type, the address of its view. */
-  long address(int index) {
+  long getAddress(int index) {
     return arguments[index].valueAddress(row);
   }
 
@@ -85,7 +85,7 @@ final class Invocation implements AutoCloseable {
 
   /** Reads an argument of physical type INT32 or INT64. */
   long getLong(int index) {
-    return Numbers.readInteger(arguments[index].physicalType(), address(index));
+    return Numbers.readInteger(arguments[index].physicalType(), getAddress(index));
   }
 
   double getDouble(int index) {
@@ -93,13 +93,13 @@ final class Invocation implements AutoCloseable {
   }
 
   /** Returns the address of a VIEW argument's bytes. */
-  long data(int index) {
-    return StringView.dataAddress(address(index));
+  long getData(int index) {
+    return StringView.dataAddress(getAddress(index));
   }
 
   /** Returns the number of a VIEW argument's bytes. */
-  int length(int index) {
-    return StringView.length(address(index));
+  int getLength(int index) {
+    return StringView.length(getAddress(index));
   }
 
   /** Must precede temporary heap objects of {@code bytes}. The lease lasts until the batch ends. */
@@ -117,14 +117,16 @@ final class Invocation implements AutoCloseable {
   /** Returns a non-null argument as an object of {@link Values}. */
   Object getObject(int index) {
     if (arguments[index].physicalType() == PhysicalType.VIEW) {
-      if (length(index) > MAX_STRING_BYTES) {
+      if (getLength(index) > MAX_STRING_BYTES) {
         throw new RowException(
             ErrorCode.LIMIT_EXCEEDED, row, "An argument exceeds " + MAX_STRING_BYTES + " bytes");
       }
       reserveHeap(
-          length(index) > MAX_SMALL_VALUE_BYTES ? (long) STRING_HEAP_FACTOR * length(index) : 0);
+          getLength(index) > MAX_SMALL_VALUE_BYTES
+              ? (long) STRING_HEAP_FACTOR * getLength(index)
+              : 0);
     }
-    return Values.read(type(index), address(index));
+    return Values.read(getType(index), getAddress(index));
   }
 
   String getString(int index) {
@@ -132,28 +134,28 @@ final class Invocation implements AutoCloseable {
   }
 
   byte[] getBytes(int index) {
-    if (length(index) > HeapLease.CAPACITY_BYTES) {
+    if (getLength(index) > HeapLease.CAPACITY_BYTES) {
       throw new RowException(
           ErrorCode.LIMIT_EXCEEDED,
           row,
           "An argument exceeds %d bytes, the limit for this --worker-memory,"
               .formatted(HeapLease.CAPACITY_BYTES));
     }
-    reserveHeap(length(index));
-    return StringView.toBytes(address(index));
+    reserveHeap(getLength(index));
+    return StringView.toBytes(getAddress(index));
   }
 
   /** Returns the elements of a nested argument. The next call for {@code index} reuses the list. */
   Elements getElements(int index) {
     Elements list = getEmptyElements(index);
-    list.addAll(type(index), data(index), length(index));
+    list.addAll(getType(index), getData(index), getLength(index));
     return list;
   }
 
-  /** Returns the elements that were written to {@link #writer} so far. */
+  /** Returns the elements that were written to {@link #getWriter} so far. */
   Elements getWrittenElements() {
     Elements list = getEmptyElements(arguments.length);
-    list.addAll(result.type(), writer().address(), writer().length());
+    list.addAll(result.type(), getWriter().address(), getWriter().length());
     return list;
   }
 
@@ -167,71 +169,71 @@ final class Invocation implements AutoCloseable {
     return list;
   }
 
-  DataType resultType() {
+  DataType getResultType() {
     return result.type();
   }
 
-  long resultAddress() {
+  long getResultAddress() {
     return result.valueAddress(row);
   }
 
   /** Returns the buffer whose writer builds the result; its successors are free for other uses. */
-  ValueBuffer buffer() {
+  ValueBuffer getBuffer() {
     return buffer;
   }
 
   /** Returns the writer for a VIEW result, which {@link #setWritten} completes. */
-  ByteWriter writer() {
-    return buffer.writer();
+  ByteWriter getWriter() {
+    return buffer.getWriter();
   }
 
   void setWritten() {
-    writer().finish(resultAddress());
+    getWriter().finish(getResultAddress());
   }
 
-  /** Sets the result to NULL and discards any bytes in {@link #writer}. */
+  /** Sets the result to NULL and discards any bytes in {@link #getWriter}. */
   void setNull() {
     buffer.discardUnfinished();
     Validity.setNull(result.validity(), row);
   }
 
   void setBoolean(boolean value) {
-    NativeMemory.putByte(resultAddress(), (byte) (value ? 1 : 0));
+    NativeMemory.putByte(getResultAddress(), (byte) (value ? 1 : 0));
   }
 
   /** Sets a result of physical type INT32 or INT64, checking the range of its SQL type. */
   void setInteger(long value) {
-    if (!Numbers.tryWriteInteger(result.type(), resultAddress(), value)) {
+    if (!Numbers.tryWriteInteger(result.type(), getResultAddress(), value)) {
       throw RowException.overflow(row, result.type());
     }
   }
 
   /** Sets a FLOAT or DOUBLE result. */
   void setDouble(double value) {
-    Numbers.writeFloatingPoint(result.type(), resultAddress(), value);
+    Numbers.writeFloatingPoint(result.type(), getResultAddress(), value);
   }
 
   /** Sets the result to bytes {@code start} to {@code end} of an argument, without a copy. */
   void setSlice(int index, int start, int end) {
-    StringView.set(resultAddress(), data(index) + start, end - start);
+    StringView.set(getResultAddress(), getData(index) + start, end - start);
   }
 
   void setString(@Nullable String text) {
     if (text == null) {
       setNull();
     } else {
-      writer().writeUtf8(text);
+      getWriter().writeUtf8(text);
       setWritten();
     }
   }
 
   /** Sets the result to a non-null argument of the same physical type. */
   void setToArgument(int index) {
-    NativeMemory.copy(address(index), resultAddress(), result.physicalType().byteWidth());
+    NativeMemory.copy(getAddress(index), getResultAddress(), result.physicalType().byteWidth());
   }
 
   /** Sets the result to the encoded element at address {@code element}. */
   void setToElement(long element) {
-    NestedEncoding.readElement(element, result, row, writer());
+    NestedEncoding.readElement(element, result, row, getWriter());
   }
 }

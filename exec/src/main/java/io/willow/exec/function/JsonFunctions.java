@@ -81,7 +81,7 @@ final class JsonFunctions {
             2, pattern -> DatePattern.forFormatting(pattern.isEmpty() ? "yyyy-MM-dd" : pattern));
     return call -> {
       new JsonWriter(call.getBoolean(3, true), timestampPattern.get(call), datePattern.get(call))
-          .write(call.type(0), call.address(0), call.writer(), call.buffer().next());
+          .write(call.getType(0), call.getAddress(0), call.getWriter(), call.getBuffer().next());
       call.setWritten();
     };
   }
@@ -94,14 +94,14 @@ final class JsonFunctions {
       JsonFactory factory, DocumentReader reader, RowFunction ifMalformed) {
     return call -> {
       try (JsonParser parser =
-          factory.createParser(new OffHeapInput(call.data(0), call.length(0)))) {
+          factory.createParser(new OffHeapInput(call.getData(0), call.getLength(0)))) {
         if (parser.nextToken() == null) {
           call.setNull();
         } else {
           reader.read(call, parser);
         }
       } catch (StreamConstraintsException e) {
-        throw new RowException(ErrorCode.LIMIT_EXCEEDED, call.row(), e.getOriginalMessage());
+        throw new RowException(ErrorCode.LIMIT_EXCEEDED, call.getRow(), e.getOriginalMessage());
       } catch (IOException e) {
         ifMalformed.compute(call);
       }
@@ -125,11 +125,11 @@ final class JsonFunctions {
       call.setNull();
       return;
     }
-    ValueBuffer key = call.buffer().next();
+    ValueBuffer key = call.getBuffer().next();
     while (parser.nextToken() != JsonToken.END_OBJECT) {
-      key.writer().writeUtf8(parser.currentName());
-      key.writer().finish(key.slot());
-      NestedEncoding.writeElement(DataType.VARCHAR, key.slot(), call.writer());
+      key.getWriter().writeUtf8(parser.currentName());
+      key.getWriter().finish(key.getSlot());
+      NestedEncoding.writeElement(DataType.VARCHAR, key.getSlot(), call.getWriter());
       parser.nextToken();
       parser.skipChildren();
     }

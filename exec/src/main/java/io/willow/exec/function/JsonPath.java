@@ -54,7 +54,7 @@ final class JsonPath {
 
   /** Sets the result to the only match, to a JSON array of several matches, or to NULL. */
   void extract(JsonParser parser, Invocation call) throws IOException {
-    ByteWriter writer = call.writer();
+    ByteWriter writer = call.getWriter();
     int matchCount = isWellFormed ? writeMatches(parser, 0, writer) : 0;
     if (matchCount == 0) {
       call.setNull();

@@ -37,34 +37,34 @@ final class JsonReader {
   private boolean hasMismatch;
 
   void readDocument(Invocation call, JsonParser parser) throws IOException {
-    boolean hasPatterns = call.argumentCount() > 1;
-    timestampPattern = hasPatterns && call.length(1) > 0 ? timestampArgument.get(call) : null;
-    datePattern = hasPatterns && call.length(2) > 0 ? dateArgument.get(call) : null;
-    documentView = call.address(0);
+    boolean hasPatterns = call.getArgumentCount() > 1;
+    timestampPattern = hasPatterns && call.getLength(1) > 0 ? timestampArgument.get(call) : null;
+    datePattern = hasPatterns && call.getLength(2) > 0 ? dateArgument.get(call) : null;
+    documentView = call.getAddress(0);
     hasMismatch = false;
-    DataType type = call.resultType();
+    DataType type = call.getResultType();
     if (type.kind() == TypeKind.ARRAY
         && type.elementType().kind() == TypeKind.STRUCT
         && parser.isExpectedStartObjectToken()) {
-      appendElement(parser, type.elementType(), call.buffer());
+      appendElement(parser, type.elementType(), call.getBuffer());
       call.setWritten();
-    } else if (!tryRead(parser, type, call.resultAddress(), call.buffer())) {
+    } else if (!tryRead(parser, type, call.getResultAddress(), call.getBuffer())) {
       setMalformedResult(call);
     }
   }
 
   /** As in Spark, a malformed document gives a struct of NULLs, or NULL for another type. */
   static void setMalformedResult(Invocation call) {
-    if (call.resultType().kind() != TypeKind.STRUCT) {
+    if (call.getResultType().kind() != TypeKind.STRUCT) {
       call.setNull();
       return;
     }
-    call.buffer().discardUnfinished();
-    for (Field field : call.resultType().children()) {
+    call.getBuffer().discardUnfinished();
+    for (Field field : call.getResultType().children()) {
       if (field.equals(CORRUPT_RECORD)) {
-        NestedEncoding.writeElement(DataType.VARCHAR, call.address(0), call.writer());
+        NestedEncoding.writeElement(DataType.VARCHAR, call.getAddress(0), call.getWriter());
       } else {
-        call.writer().writeByte(NestedEncoding.NULL);
+        call.getWriter().writeByte(NestedEncoding.NULL);
       }
     }
     call.setWritten();
@@ -87,22 +87,22 @@ final class JsonReader {
           allFit &= appendElement(parser, NestedEncoding.getElementType(type, index), buffer);
         }
         if (!allFit) {
-          buffer.writer().truncate(0);
+          buffer.getWriter().truncate(0);
           return false;
         }
       }
       case STRUCT -> appendFields(parser, type, buffer);
-      case BINARY -> parser.readBinaryValue(new OffHeapOutput(buffer.writer()));
+      case BINARY -> parser.readBinaryValue(new OffHeapOutput(buffer.getWriter()));
       default -> {
         if (parser.currentToken().isStructStart()
             || (type.kind() == TypeKind.VARCHAR && parser.hasToken(JsonToken.VALUE_NUMBER_FLOAT))) {
-          JsonPath.copyValue(parser, buffer.writer());
+          JsonPath.copyValue(parser, buffer.getWriter());
         } else {
-          JsonStrings.readText(parser, buffer.writer()::writeUtf8);
+          JsonStrings.readText(parser, buffer.getWriter()::writeUtf8);
         }
       }
     }
-    buffer.writer().finish(target);
+    buffer.getWriter().finish(target);
     return type.isNested()
         || type.kind() == TypeKind.VARCHAR
         || type.kind() == TypeKind.BINARY
@@ -152,11 +152,11 @@ final class JsonReader {
   private boolean appendElement(JsonParser parser, DataType type, ValueBuffer parent)
       throws IOException {
     ValueBuffer buffer = parent.next();
-    if (tryRead(parser, type, buffer.slot(), buffer)) {
-      NestedEncoding.writeElement(type, buffer.slot(), parent.writer());
+    if (tryRead(parser, type, buffer.getSlot(), buffer)) {
+      NestedEncoding.writeElement(type, buffer.getSlot(), parent.getWriter());
       return true;
     }
-    parent.writer().writeByte(NestedEncoding.NULL);
+    parent.getWriter().writeByte(NestedEncoding.NULL);
     boolean isNull = parser.skipChildren().hasToken(JsonToken.VALUE_NULL);
     hasMismatch |= !isNull;
     return isNull;
@@ -165,7 +165,7 @@ final class JsonReader {
   /** Encodes the fields in document order, then copies them in the order of {@code type}. */
   private void appendFields(JsonParser parser, DataType type, ValueBuffer buffer)
       throws IOException {
-    ByteWriter unordered = buffer.next().writer();
+    ByteWriter unordered = buffer.next().getWriter();
     int[] starts = new int[type.children().size()];
     int[] lengths = new int[starts.length];
     while (parser.nextToken() != JsonToken.END_OBJECT) {
@@ -187,11 +187,11 @@ final class JsonReader {
       if (hasMismatch
           && parser.getParsingContext().inRoot()
           && type.children().get(field).equals(CORRUPT_RECORD)) {
-        NestedEncoding.writeElement(DataType.VARCHAR, documentView, buffer.writer());
+        NestedEncoding.writeElement(DataType.VARCHAR, documentView, buffer.getWriter());
       } else if (lengths[field] == 0) {
-        buffer.writer().writeByte(NestedEncoding.NULL);
+        buffer.getWriter().writeByte(NestedEncoding.NULL);
       } else {
-        buffer.writer().writeBytes(unordered.address() + starts[field], lengths[field]);
+        buffer.getWriter().writeBytes(unordered.address() + starts[field], lengths[field]);
       }
     }
     unordered.truncate(0);

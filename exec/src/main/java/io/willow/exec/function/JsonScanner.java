@@ -37,11 +37,11 @@ final class JsonScanner {
 
   /** Sets the result from argument 0, or returns false if that needs the full parser. */
   boolean tryExtract(Invocation call) {
-    long data = call.data(0);
+    long data = call.getData(0);
     position = data;
-    end = data + call.length(0);
+    end = data + call.getLength(0);
     matchStart = 0;
-    if (call.length(0) > MAX_DOCUMENT_BYTES || peekToken() != '{' || !scanValue(0, 0)) {
+    if (call.getLength(0) > MAX_DOCUMENT_BYTES || peekToken() != '{' || !scanValue(0, 0)) {
       return false;
     }
     if (matchStart == 0) {

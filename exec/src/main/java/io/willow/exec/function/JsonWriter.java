@@ -29,16 +29,17 @@ record JsonWriter(
 
   /** Sets the result to a JSON array of the arguments. */
   static void writeRow(Invocation call) {
-    ByteWriter writer = call.writer();
+    ByteWriter writer = call.getWriter();
     writer.writeByte('[');
-    for (int index = 0; index < call.argumentCount(); index++) {
+    for (int index = 0; index < call.getArgumentCount(); index++) {
       if (index > 0) {
         writer.writeByte(',');
       }
       if (call.isNull(index)) {
         writer.writeUtf8("null");
       } else {
-        RESULT_WRITER.write(call.type(index), call.address(index), writer, call.buffer().next());
+        RESULT_WRITER.write(
+            call.getType(index), call.getAddress(index), writer, call.getBuffer().next());
       }
     }
     writer.writeByte(']');
@@ -74,7 +75,7 @@ record JsonWriter(
           datePattern.format(
               Math.multiplyExact(Dates.MICROS_PER_DAY, NativeMemory.getInt(address))));
     } else {
-      ByteWriter text = buffer.writer();
+      ByteWriter text = buffer.getWriter();
       ValueText.write(type, address, text, buffer.next());
       writeEscaped(text.address(), text.length(), writer);
       text.truncate(0);
@@ -99,9 +100,9 @@ record JsonWriter(
       if (cursor.isNull()) {
         writer.writeUtf8("null");
       } else if (type.kind() == TypeKind.MAP && !cursor.isMapValue()) {
-        writeString(cursor.type(), cursor.value(), writer, buffer.next());
+        writeString(cursor.getType(), cursor.getValue(), writer, buffer.next());
       } else {
-        write(cursor.type(), cursor.value(), writer, buffer.next());
+        write(cursor.getType(), cursor.getValue(), writer, buffer.next());
       }
     }
     writer.writeByte(type.kind() == TypeKind.ARRAY ? ']' : '}');

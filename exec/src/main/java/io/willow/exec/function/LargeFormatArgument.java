@@ -21,7 +21,7 @@ record LargeFormatArgument(Invocation call, int index) implements Formattable {
       TextChunks.writeConverted(call, index, conversion);
       return;
     }
-    byte[] prefix = NativeMemory.toByteArray(call.data(index), Invocation.MAX_SMALL_VALUE_BYTES);
+    byte[] prefix = NativeMemory.toByteArray(call.getData(index), Invocation.MAX_SMALL_VALUE_BYTES);
     String text = conversion.apply(new String(prefix, UTF_8).substring(0, precision));
     String padding = " ".repeat(Math.max(0, width - text.length()));
     formatter.format(

@@ -45,7 +45,7 @@ final class MapFunctions {
     if (keyIndex < 0) {
       call.setNull();
     } else {
-      call.setToElement(elements.address(keyIndex + 1));
+      call.setToElement(elements.getAddress(keyIndex + 1));
     }
   }
 
@@ -53,8 +53,8 @@ final class MapFunctions {
     Elements keys = call.getElements(0);
     Elements values = getValues(call, keys);
     for (int index = 0; index < keys.size(); index++) {
-      keys.write(index, call.writer());
-      values.write(index, call.writer());
+      keys.write(index, call.getWriter());
+      values.write(index, call.getWriter());
     }
     setWrittenMap(call);
   }
@@ -71,8 +71,8 @@ final class MapFunctions {
     }
     keys.removeDuplicates();
     for (int index = 0; index < keys.size(); index++) {
-      keys.write(index, call.writer());
-      values.write(keys.getInsertionIndex(index), call.writer());
+      keys.write(index, call.getWriter());
+      values.write(keys.getInsertionIndex(index), call.getWriter());
     }
     setWrittenMap(call);
   }

@@ -75,7 +75,7 @@ final class MathFunctions {
   private static RowFunction mapDouble(DoubleUnaryOperator operator) {
     return call ->
         call.setDouble(
-            operator.applyAsDouble(Numbers.readFloatingPoint(call.type(0), call.address(0))));
+            operator.applyAsDouble(Numbers.readFloatingPoint(call.getType(0), call.getAddress(0))));
   }
 
   /** Like {@link #mapDouble}, but yields NULL for values up to {@code bound}. */
@@ -110,12 +110,12 @@ final class MathFunctions {
     }
     Int128 value = new Int128();
     return call -> {
-      Numbers.readExact(call.argument(0).physicalType(), call.address(0), value);
+      Numbers.readExact(call.getArgument(0).physicalType(), call.getAddress(0), value);
       if (value.isNegative() || !onlyIfNegative) {
         value.negate();
       }
-      if (!Numbers.tryWriteExact(type, call.resultAddress(), value)) {
-        throw RowException.overflow(call.row(), type);
+      if (!Numbers.tryWriteExact(type, call.getResultAddress(), value)) {
+        throw RowException.overflow(call.getRow(), type);
       }
     };
   }

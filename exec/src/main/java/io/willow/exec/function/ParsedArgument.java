@@ -25,7 +25,7 @@ final class ParsedArgument<T> {
   }
 
   T get(Invocation call) {
-    Vector vector = index < call.argumentCount() ? call.argument(index) : null;
+    Vector vector = index < call.getArgumentCount() ? call.getArgument(index) : null;
     if (parsed != null && vector == lastConstant) {
       return parsed;
     }

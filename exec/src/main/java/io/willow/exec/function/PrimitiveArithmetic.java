@@ -29,7 +29,7 @@ record PrimitiveArithmetic(ScalarFunction operator) implements Kernel {
       boolean zeroOperand =
           SelectKernels.readKey(right.physicalType(), right.valueAddress(row)) == 0;
       throw zeroOperand
-          ? RowException.divisionByZero(row)
+          ? RowException.newDivisionByZero(row)
           : RowException.overflow(row, result.type());
     }
   }

@@ -34,7 +34,7 @@ final class RegexFunctions {
               (call, matcher) ->
                   call.setInteger(
                       matcher.find()
-                          ? 1L + Utf8.countCharacters(call.data(0), matcher.start())
+                          ? 1L + Utf8.countCharacters(call.getData(0), matcher.start())
                           : 0));
       case REGEXP_COUNT -> withMatcher(RegexFunctions::countMatches);
       case REGEXP_REPLACE -> withMatcher(RegexFunctions::replaceAll);
@@ -111,14 +111,14 @@ final class RegexFunctions {
       writeReplacement(call, matcher);
       offset = matcher.end();
     }
-    writeSlice(call, offset, call.length(0));
+    writeSlice(call, offset, call.getLength(0));
     call.setWritten();
   }
 
   /** In the replacement, {@code $n} is a group and a backslash quotes the next character. */
   private static void writeReplacement(Invocation call, Utf8Matcher matcher) {
-    long position = call.data(2);
-    long end = position + call.length(2);
+    long position = call.getData(2);
+    long end = position + call.getLength(2);
     while (position < end) {
       int character = NativeMemory.getByte(position++);
       if (character == '$' && readDigit(position, end) >= 0) {
@@ -131,7 +131,8 @@ final class RegexFunctions {
       } else if (character == '$' || (character == '\\' && position == end)) {
         throw new IllegalArgumentException("Unescaped " + (char) character + " in the replacement");
       } else {
-        call.writer().writeByte(character == '\\' ? NativeMemory.getByte(position++) : character);
+        call.getWriter()
+            .writeByte(character == '\\' ? NativeMemory.getByte(position++) : character);
       }
     }
   }
@@ -165,14 +166,14 @@ final class RegexFunctions {
   private static void splitByLiteral(Invocation call, byte[] delimiter) {
     int offset = 0;
     for (int partCount = 1; partCount != call.getInt(2, -1); partCount++) {
-      int end = Utf8.indexOf(call.data(0), call.length(0), offset, delimiter);
+      int end = Utf8.indexOf(call.getData(0), call.getLength(0), offset, delimiter);
       if (end < 0) {
         break;
       }
       writeElement(call, offset, end);
       offset = end + delimiter.length;
     }
-    writeElement(call, offset, call.length(0));
+    writeElement(call, offset, call.getLength(0));
     call.setWritten();
   }
 
@@ -182,14 +183,14 @@ final class RegexFunctions {
     int partCount = 1;
     while (partCount != limit && matcher.find()) {
       // The empty pattern splits into characters, without an empty part at either end.
-      boolean isEmptyEnd = call.length(1) == 0 && matcher.start() == call.length(0);
+      boolean isEmptyEnd = call.getLength(1) == 0 && matcher.start() == call.getLength(0);
       if (matcher.end() > 0 && !isEmptyEnd) {
         writeElement(call, offset, matcher.start());
         offset = matcher.end();
         partCount++;
       }
     }
-    writeElement(call, offset, call.length(0));
+    writeElement(call, offset, call.getLength(0));
     call.setWritten();
   }
 
@@ -201,7 +202,7 @@ final class RegexFunctions {
       writeEntry(call, text, offset, entryDelimiter.start(), keyDelimiter);
       offset = entryDelimiter.end();
     }
-    writeEntry(call, text, offset, call.length(0), keyDelimiter);
+    writeEntry(call, text, offset, call.getLength(0), keyDelimiter);
     MapFunctions.setWrittenMap(call);
   }
 
@@ -214,18 +215,18 @@ final class RegexFunctions {
       writeElement(call, start + matcher.end(), end);
     } else {
       writeElement(call, start, end);
-      call.writer().writeByte(NestedEncoding.NULL);
+      call.getWriter().writeByte(NestedEncoding.NULL);
     }
   }
 
   /** A group that took no part in the match has the empty range from -1 to -1. */
   private static void writeSlice(Invocation call, int start, int end) {
-    call.writer().writeBytes(call.data(0) + start, end - start);
+    call.getWriter().writeBytes(call.getData(0) + start, end - start);
   }
 
   private static void writeElement(Invocation call, int start, int end) {
-    long view = call.buffer().slot();
-    StringView.set(view, call.data(0) + start, end - start);
-    NestedEncoding.writeElement(DataType.VARCHAR, view, call.writer());
+    long view = call.getBuffer().getSlot();
+    StringView.set(view, call.getData(0) + start, end - start);
+    NestedEncoding.writeElement(DataType.VARCHAR, view, call.getWriter());
   }
 }

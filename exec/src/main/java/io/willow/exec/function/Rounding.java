@@ -25,23 +25,23 @@ final class Rounding implements RowFunction {
 
   @Override
   public void compute(Invocation call) {
-    DataType type = call.type(0);
+    DataType type = call.getType(0);
     int digits = Math.clamp(call.getInt(1, 0), -MAX_DIGITS, MAX_DIGITS);
     boolean fits;
     if (type.isFloatingPoint()) {
-      double rounded = roundDouble(Numbers.readFloatingPoint(type, call.address(0)), digits);
-      fits = Casts.tryWriteDouble(call.resultType(), call.resultAddress(), rounded);
+      double rounded = roundDouble(Numbers.readFloatingPoint(type, call.getAddress(0)), digits);
+      fits = Casts.tryWriteDouble(call.getResultType(), call.getResultAddress(), rounded);
     } else {
-      Numbers.readExact(call.argument(0).physicalType(), call.address(0), value);
+      Numbers.readExact(call.getArgument(0).physicalType(), call.getAddress(0), value);
       if (digits < type.scale()) {
         roundOffDigits(type.scale() - digits);
       }
       fits =
-          Decimals.tryRescale(value, call.resultType().scale() - Math.min(digits, type.scale()))
-              && Numbers.tryWriteExact(call.resultType(), call.resultAddress(), value);
+          Decimals.tryRescale(value, call.getResultType().scale() - Math.min(digits, type.scale()))
+              && Numbers.tryWriteExact(call.getResultType(), call.getResultAddress(), value);
     }
     if (!fits) {
-      throw RowException.overflow(call.row(), call.resultType());
+      throw RowException.overflow(call.getRow(), call.getResultType());
     }
   }
 

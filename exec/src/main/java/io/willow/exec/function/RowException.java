@@ -28,7 +28,7 @@ public final class RowException extends RuntimeException {
         ErrorCode.ARITHMETIC_OVERFLOW, row, "Arithmetic overflow of " + resultType);
   }
 
-  static RowException divisionByZero(int row) {
+  static RowException newDivisionByZero(int row) {
     return new RowException(ErrorCode.DIVISION_BY_ZERO, row, "Division by zero");
   }
 

@@ -24,10 +24,10 @@ interface RowFunction extends Kernel {
         compute(call);
       }
     } catch (ArithmeticException e) {
-      throw RowException.overflow(call.row(), result.type());
+      throw RowException.overflow(call.getRow(), result.type());
     } catch (DateTimeException | IllegalArgumentException e) {
       throw new RowException(
-          ErrorCode.INVALID_ARGUMENT, call.row(), String.valueOf(e.getMessage()));
+          ErrorCode.INVALID_ARGUMENT, call.getRow(), String.valueOf(e.getMessage()));
     }
   }
 

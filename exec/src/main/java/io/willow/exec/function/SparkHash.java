@@ -45,11 +45,11 @@ enum SparkHash implements RowFunction.NullAware {
   @Override
   public void compute(Invocation call) {
     long hash = INITIAL_SEED;
-    for (int index = 0; index < call.argumentCount(); index++) {
+    for (int index = 0; index < call.getArgumentCount(); index++) {
       hash =
           call.isNull(index)
               ? hash
-              : hashValue(call.type(index), call.address(index), hash, call.buffer());
+              : hashValue(call.getType(index), call.getAddress(index), hash, call.getBuffer());
     }
     call.setInteger(hash);
   }
@@ -65,8 +65,8 @@ enum SparkHash implements RowFunction.NullAware {
           hashWord(Double.doubleToLongBits(NativeMemory.getDouble(address) + 0d), 8, seed, buffer);
       case INT128 -> {
         byte[] bytes = Decimals.read(type, address).unscaledValue().toByteArray();
-        NativeMemory.copyFromArray(bytes, 0, buffer.slot(), bytes.length);
-        yield hashBytes(buffer.slot(), bytes.length, seed);
+        NativeMemory.copyFromArray(bytes, 0, buffer.getSlot(), bytes.length);
+        yield hashBytes(buffer.getSlot(), bytes.length, seed);
       }
       case VIEW ->
           type.isNested()
@@ -76,14 +76,14 @@ enum SparkHash implements RowFunction.NullAware {
   }
 
   private long hashWord(long word, int byteCount, long seed, ValueBuffer buffer) {
-    NativeMemory.putLong(buffer.slot(), word);
-    return hashBytes(buffer.slot(), byteCount, seed);
+    NativeMemory.putLong(buffer.getSlot(), word);
+    return hashBytes(buffer.getSlot(), byteCount, seed);
   }
 
   private long hashElements(ElementCursor cursor, long seed, ValueBuffer buffer) {
     long hash = seed;
     while (cursor.advance()) {
-      hash = cursor.isNull() ? hash : hashValue(cursor.type(), cursor.value(), hash, buffer);
+      hash = cursor.isNull() ? hash : hashValue(cursor.getType(), cursor.getValue(), hash, buffer);
     }
     return hash;
   }

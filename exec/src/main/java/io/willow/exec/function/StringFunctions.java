@@ -45,7 +45,7 @@ final class StringFunctions {
       case REPEAT -> StringFunctions::repeat;
       case SPACE ->
           call -> {
-            writeSpaces(call.writer(), Math.max(call.getInt(0), 0));
+            writeSpaces(call.getWriter(), Math.max(call.getInt(0), 0));
             call.setWritten();
           };
       case REVERSE -> bound.resultType().isNested() ? null : StringFunctions::reverse;
@@ -55,22 +55,22 @@ final class StringFunctions {
                   call.getLong(0) < 0 ? "" : Character.toString((int) (call.getLong(0) & 0xFF)));
       case LEVENSHTEIN -> StringFunctions::computeEditDistance;
       case FORMAT_NUMBER ->
-          bound.argumentType(1).isInteger() ? createNumberFormat() : createNumberPatternFormat();
+          bound.getArgumentType(1).isInteger() ? createNumberFormat() : createNumberPatternFormat();
       case FORMAT_STRING -> createFormat();
       default -> Substrings.create(bound);
     };
   }
 
   private static void changeCase(Invocation call, boolean toUpper) {
-    long data = call.data(0);
-    int length = call.length(0);
+    long data = call.getData(0);
+    int length = call.getLength(0);
     if (!Utf8.isAscii(data, length)) {
       mapChunks(
           call,
           (text, _) -> toUpper ? text.toUpperCase(Locale.ROOT) : text.toLowerCase(Locale.ROOT));
       return;
     }
-    long target = call.writer().reserve(length);
+    long target = call.getWriter().reserve(length);
     int firstLetter = toUpper ? 'a' : 'A';
     int offset = 0;
     for (; offset + 8 <= length; offset += 8) {
@@ -93,13 +93,13 @@ final class StringFunctions {
 
   /** Maps a string piecewise, to bound heap use. The flag says whether the piece starts a word. */
   private static void mapChunks(Invocation call, BiFunction<String, Boolean, String> mapper) {
-    long data = call.data(0);
-    int length = call.length(0);
+    long data = call.getData(0);
+    int length = call.getLength(0);
     int start = 0;
     while (start < length) {
       int end = Utf8.findNextCharacter(data, length, Math.min(start + CHUNK_BYTES, length - 1));
       boolean startsWord = start == 0 || NativeMemory.getByte(data + start - 1) == ' ';
-      call.writer()
+      call.getWriter()
           .writeUtf8(mapper.apply(ValueText.decode(data + start, end - start), startsWord));
       start = end;
     }
@@ -122,8 +122,8 @@ final class StringFunctions {
   }
 
   static void writeArguments(Invocation call) {
-    for (int index = 0; index < call.argumentCount(); index++) {
-      call.writer().writeView(call.address(index));
+    for (int index = 0; index < call.getArgumentCount(); index++) {
+      call.getWriter().writeView(call.getAddress(index));
     }
   }
 
@@ -132,54 +132,56 @@ final class StringFunctions {
       call.setNull();
       return;
     }
-    for (int index = 1; index < call.argumentCount(); index++) {
+    for (int index = 1; index < call.getArgumentCount(); index++) {
       if (call.isNull(index)) {
         continue;
       }
-      if (call.type(index).isNested()) {
+      if (call.getType(index).isNested()) {
         ElementCursor cursor =
-            new ElementCursor(call.type(index), call.address(index), call.buffer().next());
+            new ElementCursor(call.getType(index), call.getAddress(index), call.getBuffer().next());
         while (cursor.advance()) {
           if (!cursor.isNull()) {
-            writeWithSeparator(call, cursor.type(), cursor.value());
+            writeWithSeparator(call, cursor.getType(), cursor.getValue());
           }
         }
       } else {
-        writeWithSeparator(call, call.type(index), call.address(index));
+        writeWithSeparator(call, call.getType(index), call.getAddress(index));
       }
     }
-    setWithoutLastSeparator(call, call.length(0));
+    setWithoutLastSeparator(call, call.getLength(0));
   }
 
   private static void writeWithSeparator(Invocation call, DataType type, long address) {
-    ValueText.write(type, address, call.writer(), call.buffer().next().next());
-    call.writer().writeView(call.address(0));
+    ValueText.write(type, address, call.getWriter(), call.getBuffer().next().next());
+    call.getWriter().writeView(call.getAddress(0));
   }
 
   static void setWithoutLastSeparator(Invocation call, int separatorLength) {
-    call.writer().truncate(Math.max(call.writer().length() - separatorLength, 0));
+    call.getWriter().truncate(Math.max(call.getWriter().length() - separatorLength, 0));
     call.setWritten();
   }
 
   private static void pad(Invocation call, boolean leading) {
-    long missingCount = (long) call.getInt(1) - Utf8.countCharacters(call.data(0), call.length(0));
-    boolean withSpaces = call.argumentCount() == 2;
-    int padCount = withSpaces ? 1 : Utf8.countCharacters(call.data(2), call.length(2));
+    long missingCount =
+        (long) call.getInt(1) - Utf8.countCharacters(call.getData(0), call.getLength(0));
+    boolean withSpaces = call.getArgumentCount() == 2;
+    int padCount = withSpaces ? 1 : Utf8.countCharacters(call.getData(2), call.getLength(2));
     if (missingCount <= 0 || padCount == 0) {
-      call.setSlice(0, 0, Utf8.skipCharacters(call.data(0), call.length(0), 0, call.getInt(1)));
+      call.setSlice(
+          0, 0, Utf8.skipCharacters(call.getData(0), call.getLength(0), 0, call.getInt(1)));
       return;
     }
-    ByteWriter writer = call.writer();
-    writer.writeBytes(call.data(0), leading ? 0 : call.length(0));
+    ByteWriter writer = call.getWriter();
+    writer.writeBytes(call.getData(0), leading ? 0 : call.getLength(0));
     if (withSpaces) {
       writeSpaces(writer, missingCount);
     } else {
-      writeRepeated(writer, call.data(2), call.length(2), missingCount / padCount);
+      writeRepeated(writer, call.getData(2), call.getLength(2), missingCount / padCount);
       writer.writeBytes(
-          call.data(2),
-          Utf8.skipCharacters(call.data(2), call.length(2), 0, missingCount % padCount));
+          call.getData(2),
+          Utf8.skipCharacters(call.getData(2), call.getLength(2), 0, missingCount % padCount));
     }
-    writer.writeBytes(call.data(0), leading ? call.length(0) : 0);
+    writer.writeBytes(call.getData(0), leading ? call.getLength(0) : 0);
     call.setWritten();
   }
 
@@ -188,7 +190,8 @@ final class StringFunctions {
   }
 
   private static void repeat(Invocation call) {
-    writeRepeated(call.writer(), call.data(0), call.length(0), Math.max(call.getInt(1), 0));
+    writeRepeated(
+        call.getWriter(), call.getData(0), call.getLength(0), Math.max(call.getInt(1), 0));
     call.setWritten();
   }
 
@@ -200,35 +203,35 @@ final class StringFunctions {
   }
 
   private static void replace(Invocation call) {
-    int match = call.length(1) == 0 ? -1 : Substrings.findNeedle(call, 0);
+    int match = call.getLength(1) == 0 ? -1 : Substrings.findNeedle(call, 0);
     if (match < 0) {
       call.setToArgument(0);
       return;
     }
     int offset = 0;
     for (; match >= 0; match = Substrings.findNeedle(call, offset)) {
-      call.writer().writeBytes(call.data(0) + offset, match - offset);
-      if (call.argumentCount() > 2) {
-        call.writer().writeView(call.address(2));
+      call.getWriter().writeBytes(call.getData(0) + offset, match - offset);
+      if (call.getArgumentCount() > 2) {
+        call.getWriter().writeView(call.getAddress(2));
       }
-      offset = match + call.length(1);
+      offset = match + call.getLength(1);
     }
-    call.writer().writeBytes(call.data(0) + offset, call.length(0) - offset);
+    call.getWriter().writeBytes(call.getData(0) + offset, call.getLength(0) - offset);
     call.setWritten();
   }
 
   private static void overlay(Invocation call) {
-    long data = call.data(0);
-    int length = call.length(0);
+    long data = call.getData(0);
+    int length = call.getLength(0);
     long keptCount = call.getInt(2) - 1L;
     int replacedCount = call.getInt(3, -1);
     if (replacedCount < 0) {
-      replacedCount = Utf8.countCharacters(call.data(1), call.length(1));
+      replacedCount = Utf8.countCharacters(call.getData(1), call.getLength(1));
     }
     int suffixStart = Utf8.skipCharacters(data, length, 0, keptCount + replacedCount);
-    call.writer().writeBytes(data, Utf8.skipCharacters(data, length, 0, keptCount));
-    call.writer().writeView(call.address(1));
-    call.writer().writeBytes(data + suffixStart, length - suffixStart);
+    call.getWriter().writeBytes(data, Utf8.skipCharacters(data, length, 0, keptCount));
+    call.getWriter().writeView(call.getAddress(1));
+    call.getWriter().writeBytes(data + suffixStart, length - suffixStart);
     call.setWritten();
   }
 
@@ -250,16 +253,16 @@ final class StringFunctions {
 
   private static void translate(
       Invocation call, Map<Integer, Integer> sourceIndexes, int[] targets) {
-    long data = call.data(0);
-    int length = call.length(0);
+    long data = call.getData(0);
+    int length = call.getLength(0);
     int offset = 0;
     while (offset < length) {
       int byteCount = Utf8.findNextCharacter(data, length, offset) - offset;
       Integer index = sourceIndexes.get(Utf8.readCodePoint(data + offset, byteCount));
       if (index == null) {
-        call.writer().writeBytes(data + offset, byteCount);
+        call.getWriter().writeBytes(data + offset, byteCount);
       } else if (index < targets.length) {
-        Utf8.writeCodePoint(targets[index], call.writer());
+        Utf8.writeCodePoint(targets[index], call.getWriter());
       }
       offset += byteCount;
     }
@@ -267,18 +270,18 @@ final class StringFunctions {
   }
 
   private static void reverse(Invocation call) {
-    long data = call.data(0);
-    int end = call.length(0);
+    long data = call.getData(0);
+    int end = call.getLength(0);
     while (end > 0) {
       int start = Utf8.findPreviousCharacter(data, end);
-      call.writer().writeBytes(data + start, end - start);
+      call.getWriter().writeBytes(data + start, end - start);
       end = start;
     }
     call.setWritten();
   }
 
   private static void computeEditDistance(Invocation call) {
-    if (Math.max(call.length(0), call.length(1)) > MAX_EDIT_DISTANCE_BYTES) {
+    if (Math.max(call.getLength(0), call.getLength(1)) > MAX_EDIT_DISTANCE_BYTES) {
       throw new IllegalArgumentException(
           "An argument exceeds " + MAX_EDIT_DISTANCE_BYTES + " bytes");
     }
@@ -341,16 +344,16 @@ final class StringFunctions {
   }
 
   private static void formatArguments(Invocation call, String format) {
-    @Nullable Object[] values = new Object[call.argumentCount() - 1];
-    for (int index = 1; index < call.argumentCount(); index++) {
+    @Nullable Object[] values = new Object[call.getArgumentCount() - 1];
+    for (int index = 1; index < call.getArgumentCount(); index++) {
       if (!call.isNull(index)) {
         boolean isLarge =
-            call.type(index).kind() == TypeKind.VARCHAR
-                && call.length(index) > Invocation.MAX_SMALL_VALUE_BYTES;
+            call.getType(index).kind() == TypeKind.VARCHAR
+                && call.getLength(index) > Invocation.MAX_SMALL_VALUE_BYTES;
         values[index - 1] = isLarge ? new LargeFormatArgument(call, index) : call.getObject(index);
       }
     }
-    new Formatter(new OffHeapText(call.writer()), Locale.US).format(format, values).flush();
+    new Formatter(new OffHeapText(call.getWriter()), Locale.US).format(format, values).flush();
     call.setWritten();
   }
 }

@@ -19,12 +19,13 @@ final class Substrings {
       case SUBSTRING_INDEX -> Substrings::sliceAtDelimiter;
       case SPLIT_PART -> Substrings::slicePart;
       case TRIM -> call -> trim(call, 0, true, true);
-      case LTRIM -> call -> trim(call, call.argumentCount() - 1, true, false);
-      case RTRIM -> call -> trim(call, call.argumentCount() - 1, false, true);
+      case LTRIM -> call -> trim(call, call.getArgumentCount() - 1, true, false);
+      case RTRIM -> call -> trim(call, call.getArgumentCount() - 1, false, true);
       case POSITION -> call -> call.setInteger(locate(call, 1, 0, call.getInt(2, 1)));
       case INSTR -> call -> call.setInteger(locate(call, 0, 1, 1));
       case STARTS_WITH -> call -> call.setBoolean(hasNeedleAt(call, 0));
-      case ENDS_WITH -> call -> call.setBoolean(hasNeedleAt(call, call.length(0) - call.length(1)));
+      case ENDS_WITH ->
+          call -> call.setBoolean(hasNeedleAt(call, call.getLength(0) - call.getLength(1)));
       case CONTAINS -> call -> call.setBoolean(findNeedle(call, 0) >= 0);
       case ASCII -> Substrings::readFirstCodePoint;
       case LIKE -> createLike();
@@ -45,27 +46,28 @@ final class Substrings {
                   1, pattern -> new LikePattern(pattern, escape.codePointAt(0)));
             });
     return call ->
-        call.setBoolean(patterns.get(call).get(call).matches(call.data(0), call.length(0)));
+        call.setBoolean(patterns.get(call).get(call).matches(call.getData(0), call.getLength(0)));
   }
 
   /** Returns the first offset of argument 1 in argument 0 from {@code start} on, or -1. */
   static int findNeedle(Invocation call, int start) {
-    return Utf8.indexOf(call.data(0), call.length(0), start, call.data(1), call.length(1));
+    return Utf8.indexOf(
+        call.getData(0), call.getLength(0), start, call.getData(1), call.getLength(1));
   }
 
   private static int findLastNeedle(Invocation call, int maxOffset) {
-    return Utf8.lastIndexOf(call.data(0), maxOffset, call.data(1), call.length(1));
+    return Utf8.lastIndexOf(call.getData(0), maxOffset, call.getData(1), call.getLength(1));
   }
 
   private static boolean hasNeedleAt(Invocation call, int offset) {
-    return call.length(1) <= call.length(0)
-        && NativeMemory.equals(call.data(0) + offset, call.data(1), call.length(1));
+    return call.getLength(1) <= call.getLength(0)
+        && NativeMemory.equals(call.getData(0) + offset, call.getData(1), call.getLength(1));
   }
 
   /** A negative {@code position} counts from the end, and 0 means 1. */
   private static void sliceCharacters(Invocation call, long position, int count, boolean isBinary) {
-    long data = call.data(0);
-    int length = call.length(0);
+    long data = call.getData(0);
+    int length = call.getLength(0);
     long first = Math.max(position - 1, 0);
     if (position < 0) {
       first = position + (isBinary ? length : Utf8.countCharacters(data, length));
@@ -83,8 +85,8 @@ final class Substrings {
   /** Occurrences of the delimiter may overlap. */
   private static void sliceAtDelimiter(Invocation call) {
     int count = call.getInt(2);
-    int length = call.length(0);
-    if (count == 0 || call.length(1) == 0) {
+    int length = call.getLength(0);
+    if (count == 0 || call.getLength(1) == 0) {
       call.setSlice(0, 0, 0);
     } else if (count > 0) {
       int match = findNeedle(call, 0);
@@ -93,11 +95,11 @@ final class Substrings {
       }
       call.setSlice(0, 0, match < 0 ? length : match);
     } else {
-      int match = findLastNeedle(call, length - call.length(1));
+      int match = findLastNeedle(call, length - call.getLength(1));
       for (; count < -1 && match >= 0; count++) {
         match = findLastNeedle(call, match - 1);
       }
-      call.setSlice(0, match < 0 ? 0 : match + call.length(1), length);
+      call.setSlice(0, match < 0 ? 0 : match + call.getLength(1), length);
     }
   }
 
@@ -120,19 +122,19 @@ final class Substrings {
       call.setSlice(0, 0, 0);
     } else {
       int next = findNextPart(call, start);
-      call.setSlice(0, start, next < 0 ? call.length(0) : next - call.length(1));
+      call.setSlice(0, start, next < 0 ? call.getLength(0) : next - call.getLength(1));
     }
   }
 
   private static int findNextPart(Invocation call, int start) {
-    int match = call.length(1) == 0 ? -1 : findNeedle(call, start);
-    return match < 0 ? -1 : match + call.length(1);
+    int match = call.getLength(1) == 0 ? -1 : findNeedle(call, start);
+    return match < 0 ? -1 : match + call.getLength(1);
   }
 
   private static void trim(Invocation call, int textIndex, boolean leading, boolean trailing) {
-    long data = call.data(textIndex);
+    long data = call.getData(textIndex);
     int start = 0;
-    int end = call.length(textIndex);
+    int end = call.getLength(textIndex);
     while (trailing && end > 0) {
       int previous = Utf8.findPreviousCharacter(data, end);
       if (!isTrimmed(call, 1 - textIndex, data + previous, end - previous)) {
@@ -152,27 +154,32 @@ final class Substrings {
 
   private static boolean isTrimmed(
       Invocation call, int charactersIndex, long character, int byteCount) {
-    return call.argumentCount() == 1
+    return call.getArgumentCount() == 1
         ? NativeMemory.getByte(character) == ' '
         : Utf8.indexOf(
-                call.data(charactersIndex), call.length(charactersIndex), 0, character, byteCount)
+                call.getData(charactersIndex),
+                call.getLength(charactersIndex),
+                0,
+                character,
+                byteCount)
             >= 0;
   }
 
   private static int locate(Invocation call, int textIndex, int needleIndex, int position) {
-    if (position < 1 || call.length(needleIndex) == 0) {
+    if (position < 1 || call.getLength(needleIndex) == 0) {
       return position < 1 ? 0 : 1;
     }
-    long data = call.data(textIndex);
-    int length = call.length(textIndex);
+    long data = call.getData(textIndex);
+    int length = call.getLength(textIndex);
     int start = Utf8.skipCharacters(data, length, 0, position - 1);
-    int match = Utf8.indexOf(data, length, start, call.data(needleIndex), call.length(needleIndex));
+    int match =
+        Utf8.indexOf(data, length, start, call.getData(needleIndex), call.getLength(needleIndex));
     return match < 0 ? 0 : Utf8.countCharacters(data, match) + 1;
   }
 
   private static void readFirstCodePoint(Invocation call) {
-    long data = call.data(0);
-    int length = call.length(0);
+    long data = call.getData(0);
+    int length = call.getLength(0);
     call.setInteger(
         length == 0 ? 0 : Utf8.readCodePoint(data, Utf8.findNextCharacter(data, length, 0)));
   }

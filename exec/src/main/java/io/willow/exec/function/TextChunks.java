@@ -22,15 +22,15 @@ final class TextChunks {
   /** Writes the conversion of each chunk. One may start at each address that {@code isBoundary}. */
   static void writeConverted(
       Invocation call, int index, LongPredicate isBoundary, UnaryOperator<String> conversion) {
-    long limit = call.data(index) + call.length(index);
-    for (long start = call.data(index); start < limit; ) {
+    long limit = call.getData(index) + call.getLength(index);
+    for (long start = call.getData(index); start < limit; ) {
       long end = Math.min(limit, start + Invocation.MAX_SMALL_VALUE_BYTES);
       long maxEnd = Math.min(limit, end + MAX_CHARACTER_BYTES);
       while (end < maxEnd && !isBoundary.test(end)) {
         end++;
       }
       String chunk = new String(NativeMemory.toByteArray(start, (int) (end - start)), UTF_8);
-      call.writer().writeUtf8(conversion.apply(chunk));
+      call.getWriter().writeUtf8(conversion.apply(chunk));
       start = end;
     }
   }

@@ -21,15 +21,17 @@ final class ValueBuffer {
   }
 
   /** Returns the address of the value, in vector layout. */
-  long slot() {
+  long getSlot() {
     return slot;
   }
 
-  ByteWriter writer() {
+  ByteWriter getWriter() {
     return writer;
   }
 
-  /** Decodes a non-null element into {@link #slot} and returns the address of the next element. */
+  /**
+   * Decodes a non-null element into {@link #getSlot} and returns the address of the next element.
+   */
   long decode(DataType type, long element) {
     return NestedEncoding.readElement(type, element, slot, writer);
   }

@@ -48,8 +48,8 @@ final class ValueText {
           : quote + decode(StringView.dataAddress(address), MAX_DESCRIPTION_BYTES) + "..." + quote;
     }
     ValueBuffer buffer = new ValueBuffer(scratch);
-    write(vector.type(), address, buffer.writer(), buffer.next());
-    return quote + decode(buffer.writer().address(), buffer.writer().length()) + quote;
+    write(vector.type(), address, buffer.getWriter(), buffer.next());
+    return quote + decode(buffer.getWriter().address(), buffer.getWriter().length()) + quote;
   }
 
   /** Decodes {@code length} bytes of UTF-8. */
@@ -114,7 +114,7 @@ final class ValueText {
       if (cursor.isNull()) {
         writer.writeUtf8("null");
       } else {
-        write(cursor.type(), cursor.value(), writer, buffer.next());
+        write(cursor.getType(), cursor.getValue(), writer, buffer.next());
       }
     }
     writer.writeByte(type.kind() == TypeKind.ARRAY ? ']' : '}');

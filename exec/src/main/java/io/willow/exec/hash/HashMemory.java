@@ -39,12 +39,12 @@ public record HashMemory(
   }
 
   static HashMinimums getMinimums(OperatorContext context) {
-    return new HashMinimums(context.pageBytes(), context.maxRowBytes());
+    return new HashMinimums(context.getPageBytes(), context.maxRowBytes());
   }
 
   /** Returns an empty, unpinned spool on the writer reservation. */
   public RowSpool createSpool(RowLayout layout) {
-    return RowSpool.createUnpinned(layout, writer, context.pageBytes());
+    return RowSpool.createUnpinned(layout, writer, context.getPageBytes());
   }
 
   /** Returns an operator that produces the rows of {@code spool}, freeing pages as it goes. */
@@ -55,7 +55,7 @@ public record HashMemory(
             spool.getLayout(),
             (rows, count) ->
                 sink.push(
-                    RowGather.gatherBatch(spool.getLayout(), rows, count, context.scratch())));
+                    RowGather.gatherBatch(spool.getLayout(), rows, count, context.getScratch())));
   }
 
   /** Passes all rows of {@code cursor} to {@code sink}, with safe points, and closes it. */
@@ -69,7 +69,7 @@ public record HashMemory(
 
   /** Passes the next rows of {@code cursor} to {@code sink}. Returns false at the end. */
   public boolean scanBlock(RowCursor cursor, RowLayout layout, RowSink sink) {
-    Scratch scratch = context.scratch();
+    Scratch scratch = context.getScratch();
     long mark = scratch.mark();
     int maxCount = RowGather.getMaxBatchRows(layout, scratch);
     long rows = LongArrays.allocate(maxCount, scratch);

@@ -38,7 +38,7 @@ public final class SpillPartitions implements AutoCloseable {
     this.layout = layout;
     this.level = level;
     this.memory = memory;
-    this.scratch = memory.context().scratch();
+    this.scratch = memory.context().getScratch();
     this.smallPageBytes = HashMemory.getMinimums(memory.context()).getPartitionPageBytes();
     Arrays.setAll(spools, _ -> createSpool());
   }
@@ -73,7 +73,7 @@ public final class SpillPartitions implements AutoCloseable {
   private void resizePages() {
     Reservation writer = memory.writer();
 
-    int pageBytes = memory.context().pageBytes();
+    int pageBytes = memory.context().getPageBytes();
     RowSpool[] largestFirst = spools.clone();
     Arrays.sort(largestFirst, Comparator.comparingLong(RowSpool::getAllocatedBytes).reversed());
     long neededBytes = (long) COUNT * smallPageBytes;

@@ -35,10 +35,10 @@ final class BlockJoin implements TableLease, AutoCloseable {
     this.join = join;
     this.schema = join.schema();
     this.memory = join.memory();
-    this.scratch = join.scratch();
+    this.scratch = join.getScratch();
     this.probe = probe;
     this.table = join.createTable();
-    this.probeFlags = new PagedFlags(memory.writer(), memory.context().pageBytes());
+    this.probeFlags = new PagedFlags(memory.writer(), memory.context().getPageBytes());
   }
 
   static void run(JoinContext join, RowSpool build, RowSpool probe) {
@@ -66,7 +66,7 @@ final class BlockJoin implements TableLease, AutoCloseable {
 
   private void loadBlock(RowSpoolReader reader, long maxBlockBytes) {
     while (!isRevoked && tryLoadRows(reader, maxBlockBytes)) {
-      join.task().safePoint();
+      join.getTask().safePoint();
     }
     reader.close();
   }
@@ -75,7 +75,7 @@ final class BlockJoin implements TableLease, AutoCloseable {
   private boolean tryLoadRows(RowSpoolReader reader, long maxBlockBytes) {
     RowLayout layout = schema.getBuildLayout();
     long mark = scratch.mark();
-    int pageBytes = memory.context().pageBytes();
+    int pageBytes = memory.context().getPageBytes();
     int maxCount = Math.min(RowGather.getMaxBatchRows(layout, scratch), pageBytes / 16);
     long rows = LongArrays.allocate(maxCount, scratch);
     long position = reader.getPosition();
@@ -104,7 +104,7 @@ final class BlockJoin implements TableLease, AutoCloseable {
 
   /** Returns how many leading rows, at least one, fit in one page of the table. */
   private int countRowsOnOnePage(long rows, int count) {
-    long freeBytes = memory.context().pageBytes();
+    long freeBytes = memory.context().getPageBytes();
     for (int i = 0; i < count; i++) {
       freeBytes -=
           schema.getTableLayout().getHeaderBytes()
@@ -155,7 +155,7 @@ final class BlockJoin implements TableLease, AutoCloseable {
             probeFlags.write(position, flagCount, flags);
           };
       while (!isRevoked && memory.scanBlock(reader, layout, sink)) {
-        join.task().safePoint();
+        join.getTask().safePoint();
       }
       return reader.getPosition();
     } finally {

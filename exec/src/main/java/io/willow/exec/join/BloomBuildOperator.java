@@ -11,7 +11,7 @@ public record BloomBuildOperator(OperatorContext context, Operator input, int wo
     implements Operator {
   @Override
   public void produce(BatchSink sink) {
-    Scratch scratch = context.scratch();
+    Scratch scratch = context.getScratch();
     try (BloomWords filter = new BloomWords(context, wordCount)) {
       input.produce(filter::addKeys);
       for (int start = 0; start < wordCount; start += Batch.MAX_ROWS) {

@@ -22,7 +22,7 @@ public record BloomFilterOperator(
 
   @Override
   public void produce(BatchSink sink) {
-    Scratch scratch = context.scratch();
+    Scratch scratch = context.getScratch();
     try (BloomWords filter = new BloomWords(context, wordCount)) {
       words.produce(filter::addWords);
       input.addRuntimeFilter(

@@ -23,7 +23,7 @@ final class BloomWords implements AutoCloseable {
 
   BloomWords(OperatorContext context, int wordCount) {
     long sizeBytes = (long) wordCount * Long.BYTES;
-    this.scratch = context.scratch();
+    this.scratch = context.getScratch();
     this.reservation = context.task().newReservation("Bloom filter", sizeBytes);
     this.page = reservation.allocate(sizeBytes);
     this.words = page.address();

@@ -54,7 +54,7 @@ final class BroadcastJoin implements TableLease, AutoCloseable {
       table = shared.tryAttach(join, build);
     }
     if (table == null) {
-      shared.awaitLoad(join.task());
+      shared.awaitLoad(join.getTask());
       table = shared.tryAttach(join, null);
     }
     return table != null;
@@ -71,7 +71,7 @@ final class BroadcastJoin implements TableLease, AutoCloseable {
       table = shared.tryAttach(join, null);
     }
     if (table == null) {
-      spool.append(batch, join.scratch());
+      spool.append(batch, join.getScratch());
       return;
     }
     isBusy = true;

@@ -60,7 +60,7 @@ public record HashJoinOperator(
 
   /** Adds the match flags, and finishes the rows with NULL keys, which never need to be stored. */
   private static void prepareBuildRows(JoinContext join, Batch batch, BatchSink table) {
-    Scratch scratch = join.scratch();
+    Scratch scratch = join.getScratch();
     JoinSchema schema = join.schema();
     long mark = scratch.mark();
     Batch matchable = schema.selectMatchable(batch, schema.getBuildKeys(batch), scratch);

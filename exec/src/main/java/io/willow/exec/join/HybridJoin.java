@@ -49,7 +49,7 @@ final class HybridJoin implements TableLease, AutoCloseable {
     this.join = join;
     this.schema = join.schema();
     this.memory = join.memory();
-    this.scratch = join.scratch();
+    this.scratch = join.getScratch();
     this.level = level;
     this.inputBytes = inputBytes;
     this.table = join.createTable();
@@ -156,14 +156,14 @@ final class HybridJoin implements TableLease, AutoCloseable {
   }
 
   private long getTableBudget() {
-    return Math.max(memory.table().reservedBytes(), join.task().estimateGrantableBytes());
+    return Math.max(memory.table().reservedBytes(), join.getTask().estimateGrantableBytes());
   }
 
   /** Estimates the memory for adding {@code build} to the table and indexing it. */
   private long estimateTableBytes(RowSpool build) {
     return build.getAllocatedBytes()
         + schema.getTableLayout().getHeaderBytes() * build.getRowCount()
-        + memory.context().pageBytes()
+        + memory.context().getPageBytes()
         + JoinTable.getIndexBytes(table.getRowCount() + build.getRowCount());
   }
 

@@ -15,21 +15,21 @@ import org.jspecify.annotations.Nullable;
 record JoinContext(JoinSchema schema, JoinOutput output, Prober prober, HashMemory memory) {
   static JoinContext create(PlanNode.Join node, HashMemory memory, BatchSink sink) {
     JoinSchema schema = new JoinSchema(node);
-    JoinOutput output = new JoinOutput(node, schema, memory.context().scratch(), sink);
+    JoinOutput output = new JoinOutput(node, schema, memory.context().getScratch(), sink);
     return new JoinContext(schema, output, new Prober(node, schema, output, memory), memory);
   }
 
-  Scratch scratch() {
-    return memory.context().scratch();
+  Scratch getScratch() {
+    return memory.context().getScratch();
   }
 
-  TaskContext task() {
+  TaskContext getTask() {
     return memory.context().task();
   }
 
   /** Returns an empty table on the task's own reservation. */
   JoinTable createTable() {
-    return new JoinTable(schema, memory.table(), memory.context().pageBytes());
+    return new JoinTable(schema, memory.table(), memory.context().getPageBytes());
   }
 
   /** Returns whether the task's table holds revocable memory. */
@@ -57,7 +57,7 @@ record JoinContext(JoinSchema schema, JoinOutput output, Prober prober, HashMemo
     if (table == null) {
       return keys;
     }
-    JoinTable.Chains chains = table.findChains(keys, scratch());
+    JoinTable.Chains chains = table.findChains(keys, getScratch());
     return keys.withSelection(chains.keyRows(), chains.count());
   }
 }

@@ -145,7 +145,7 @@ final class JoinTable implements AutoCloseable {
     if (!isCompact) {
       columns.createDictionaries();
     }
-    Scratch scratch = memory.context().scratch();
+    Scratch scratch = memory.context().getScratch();
     ArenaCursor cursor = new ArenaCursor(arena, layout, null);
     while (memory.scanBlock(
         cursor, layout, (rows, count) -> indexRows(rows, count, cursor.getFirstId(), scratch))) {
@@ -357,7 +357,7 @@ final class JoinTable implements AutoCloseable {
   void drain(HashMemory memory, BatchSink sink) {
     freeIndex();
     arena.seal();
-    Scratch scratch = memory.context().scratch();
+    Scratch scratch = memory.context().getScratch();
     ArenaCursor cursor = new ArenaCursor(arena, layout, isPinned ? null : reservation);
     memory.scan(
         cursor,

@@ -51,7 +51,7 @@ final class Prober {
     this.schema = schema;
     this.output = output;
     this.memory = memory;
-    this.scratch = memory.context().scratch();
+    this.scratch = memory.context().getScratch();
     this.matcher = new KeyMatcher(schema.getTableLayout(), schema.getBuildKeyColumns(), scratch);
     this.residual = node.residual() == null ? null : new Residual(node.residual(), scratch);
     // Which pairs are skipped depends on the order of the rows, so it must not decide on an error.

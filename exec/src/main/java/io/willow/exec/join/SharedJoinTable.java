@@ -82,7 +82,7 @@ public final class SharedJoinTable implements StageResources.Resource {
     boolean isLoaded = false;
     try {
       isLoaded =
-          table == null ? tryBuild(join, requireNonNull(build)) : tryReload(table, join.task());
+          table == null ? tryBuild(join, requireNonNull(build)) : tryReload(table, join.getTask());
     } finally {
       synchronized (this) {
         state = State.UNLOADED;
@@ -110,10 +110,10 @@ public final class SharedJoinTable implements StageResources.Resource {
   }
 
   private boolean tryBuild(JoinContext join, Operator build) {
-    JoinTable built = new JoinTable(join.schema(), reservation, join.task().pageBytes());
-    try (Reservation builder = join.task().newReservation("broadcast join builder", 0)) {
+    JoinTable built = new JoinTable(join.schema(), reservation, join.getTask().pageBytes());
+    try (Reservation builder = join.getTask().newReservation("broadcast join builder", 0)) {
       setBuildingTask(builder);
-      join.task().runWithoutPausing(() -> fillTable(built, join, build, builder));
+      join.getTask().runWithoutPausing(() -> fillTable(built, join, build, builder));
       table = built;
       return true;
     } catch (BuildRefusedException e) {
@@ -137,7 +137,7 @@ public final class SharedJoinTable implements StageResources.Resource {
         });
     build.produce(
         batch -> {
-          if (isLoadRevoked || built.tryAppend(batch, join.scratch()) < batch.rowCount()) {
+          if (isLoadRevoked || built.tryAppend(batch, join.getScratch()) < batch.rowCount()) {
             throw new BuildRefusedException();
           }
         });

@@ -27,7 +27,7 @@ public final class ScanOperator implements Operator {
     this.node = node;
     this.splits = splits;
     this.opener = opener;
-    this.filter = new ScanPredicate(node.filters(), context.scratch());
+    this.filter = new ScanPredicate(node.filters(), context.getScratch());
   }
 
   @Override

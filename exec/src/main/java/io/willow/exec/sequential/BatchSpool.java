@@ -100,7 +100,7 @@ final class BatchSpool implements AutoCloseable {
    */
   void pushBatches(TaskContext task, Scratch stringArena, BatchSink sink) {
     Scratch scratch = task.scratch();
-    for (readOffset = 0; readOffset < bytes.length(); task.safePoint()) {
+    for (readOffset = 0; readOffset < bytes.getLength(); task.safePoint()) {
       long mark = scratch.mark();
       long stringMark = stringArena.mark();
       long header = readBytes(HEADER_BYTES, scratch);

@@ -84,7 +84,7 @@ public final class SequentialExecution implements AutoCloseable {
                   factory.replaceNode(input, new SpoolOperator(spool, context.task())));
           factory
               .createOperator(node)
-              .produce(batch -> output.appendBatch(batch, context.scratch()));
+              .produce(batch -> output.appendBatch(batch, context.getScratch()));
           return output;
         });
     inputs.values().forEach(BatchSpool::close);

@@ -86,9 +86,9 @@ public final class ExternalSorter implements AutoCloseable {
       RowLayout layout,
       List<SortColumn> keys,
       @Nullable RankFilter rankFilter) {
-    SortMinimums minimums = new SortMinimums(context.pageBytes(), context.maxRowBytes());
+    SortMinimums minimums = new SortMinimums(context.getPageBytes(), context.maxRowBytes());
     this.task = context.task();
-    this.scratch = context.scratch();
+    this.scratch = context.getScratch();
     this.layout = layout;
     this.order = RowOrder.createTotalOrder(layout, keys);
     this.encoder = new KeyPrefixEncoder(order);

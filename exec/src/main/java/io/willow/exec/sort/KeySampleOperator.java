@@ -75,7 +75,7 @@ public final class KeySampleOperator implements Operator {
         new RowLayout(Stream.concat(types.stream(), Stream.of(DataType.BIGINT)).toList());
     List<SortColumn> hashKey = List.of(SortColumn.ascending(types.size()));
     RankLimit rankLimit = new RankLimit(RankLimit.Kind.DISTINCT, 0, SAMPLE_ROWS);
-    Scratch scratch = context.scratch();
+    Scratch scratch = context.getScratch();
     try (TopNSorter sorter = new TopNSorter(context, layout, hashKey, rankLimit)) {
       input.produce(
           batch -> {
@@ -90,8 +90,8 @@ public final class KeySampleOperator implements Operator {
   }
 
   private Batch appendHash(Batch batch) {
-    Vector hashes = Vector.allocate(DataType.BIGINT, batch.rowCount(), context.scratch());
-    Hashing.hashColumns(batch, inputColumns, hashes.values(), context.scratch());
+    Vector hashes = Vector.allocate(DataType.BIGINT, batch.rowCount(), context.getScratch());
+    Hashing.hashColumns(batch, inputColumns, hashes.values(), context.getScratch());
     Vector[] columns = Arrays.copyOf(batch.columns(), inputColumns.length + 1);
     columns[inputColumns.length] = hashes;
     return batch.withColumns(columns);
@@ -99,7 +99,7 @@ public final class KeySampleOperator implements Operator {
 
   /** Emits the quantiles that lie among the next {@code count} sorted rows. */
   private void emitQuantiles(long rows, int count, BatchSink sink) {
-    Scratch scratch = context.scratch();
+    Scratch scratch = context.getScratch();
     int maxRows = RowGather.getMaxBatchRows(keys.getLayout(), scratch);
     int endQuantile = (int) Math.ceilDiv((sortedRowCount + count) * QUANTILE_COUNT, sampleRowCount);
     while (nextQuantile < endQuantile) {

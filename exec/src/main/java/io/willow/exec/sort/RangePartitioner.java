@@ -52,7 +52,7 @@ public final class RangePartitioner implements AutoCloseable {
     this.layout = keys.getLayout();
     this.order = RowOrder.createKeyOrder(layout, keys.getProjectedKeys());
     this.encoder = new KeyPrefixEncoder(order);
-    this.scratch = context.scratch();
+    this.scratch = context.getScratch();
     long stringCount =
         layout.getTypes().stream().filter(type -> type.physicalType() == PhysicalType.VIEW).count();
     this.maxKeyBytes =

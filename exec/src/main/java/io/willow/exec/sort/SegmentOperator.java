@@ -16,7 +16,7 @@ public record SegmentOperator(
     implements Operator {
   @Override
   public void produce(BatchSink sink) {
-    Scratch scratch = context.scratch();
+    Scratch scratch = context.getScratch();
     try (RangePartitioner partitioner =
         RangePartitioner.create(
             context, quantiles, node.input().types(), node.keys(), node.rangeCount())) {

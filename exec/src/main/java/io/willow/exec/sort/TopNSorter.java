@@ -45,10 +45,10 @@ final class TopNSorter implements AutoCloseable {
   TopNSorter(
       OperatorContext context, RowLayout layout, List<SortColumn> keys, RankLimit rankLimit) {
     long filterBytes =
-        new SortMinimums(context.pageBytes(), context.maxRowBytes())
+        new SortMinimums(context.getPageBytes(), context.maxRowBytes())
             .getRankFilterBytes(layout.getTypes(), keys);
     this.layout = layout;
-    this.scratch = context.scratch();
+    this.scratch = context.getScratch();
     this.rankFilter =
         new RankFilter(
             layout, keys, rankLimit, context.task().newReservation("rank filter", filterBytes));

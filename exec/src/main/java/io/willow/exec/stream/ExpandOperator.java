@@ -14,7 +14,7 @@ public record ExpandOperator(
     implements Operator {
   @Override
   public void produce(BatchSink sink) {
-    Scratch scratch = context.scratch();
+    Scratch scratch = context.getScratch();
     List<ExpressionEvaluator> evaluators =
         projections.stream()
             .map(projection -> new ExpressionEvaluator(projection, scratch))

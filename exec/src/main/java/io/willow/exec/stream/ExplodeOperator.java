@@ -12,7 +12,7 @@ public record ExplodeOperator(OperatorContext context, Operator input, int colum
     implements Operator {
   @Override
   public void produce(BatchSink sink) {
-    Scratch scratch = context.scratch();
+    Scratch scratch = context.getScratch();
     input.produce(
         batch -> {
           Exploder exploder = new Exploder(batch, batch.column(column), outer);

@@ -22,7 +22,7 @@ public record FilterOperator(OperatorContext context, Operator input, Expression
 
   @Override
   public void produce(BatchSink sink) {
-    Scratch scratch = context.scratch();
+    Scratch scratch = context.getScratch();
     PredicateEvaluator evaluator = new PredicateEvaluator(predicate, scratch);
     input.produce(
         batch -> {

@@ -30,7 +30,7 @@ public final class LimitOperator implements Operator {
 
   @Override
   public void produce(BatchSink sink) {
-    long mark = context.scratch().mark();
+    long mark = context.getScratch().mark();
     try {
       if (rowsToPass > 0) {
         input.produce(batch -> passRows(batch, sink));
@@ -40,7 +40,7 @@ public final class LimitOperator implements Operator {
         // It belongs to a limit further downstream.
         throw e;
       }
-      context.scratch().release(mark);
+      context.getScratch().release(mark);
     }
   }
 

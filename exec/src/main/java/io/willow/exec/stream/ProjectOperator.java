@@ -35,7 +35,7 @@ public final class ProjectOperator implements Operator {
 
   @Override
   public void produce(BatchSink sink) {
-    ExpressionEvaluator evaluator = new ExpressionEvaluator(expressions, context.scratch());
+    ExpressionEvaluator evaluator = new ExpressionEvaluator(expressions, context.getScratch());
     input.produce(batch -> projectBatch(evaluator, batch, sink));
   }
 
@@ -51,7 +51,7 @@ public final class ProjectOperator implements Operator {
   }
 
   private void projectBatch(ExpressionEvaluator evaluator, Batch batch, BatchSink sink) {
-    Scratch scratch = context.scratch();
+    Scratch scratch = context.getScratch();
     int offset = 0;
     while (offset < batch.rowCount()) {
       if (offset > 0) {
@@ -73,7 +73,7 @@ public final class ProjectOperator implements Operator {
    * Returns null, after lowering {@link #maxSliceRows}, if {@code slice} needs too much scratch.
    */
   private @Nullable Batch tryEvaluate(ExpressionEvaluator evaluator, Batch slice) {
-    Scratch scratch = context.scratch();
+    Scratch scratch = context.getScratch();
     long availableBytes = scratch.availableBytes();
     // Result vectors are as long as the highest row number, which compacting lowers.
     boolean compacts = slice.rowLimit() > maxSliceRows;

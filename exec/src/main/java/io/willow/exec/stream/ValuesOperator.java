@@ -21,11 +21,11 @@ public record ValuesOperator(
     int offset = 0;
     while (offset < rows.size()) {
       context.task().safePoint();
-      long mark = context.scratch().mark();
-      Batch batch = buildBatch(offset, context.scratch());
+      long mark = context.getScratch().mark();
+      Batch batch = buildBatch(offset, context.getScratch());
       sink.push(batch);
       offset += batch.rowCount();
-      context.scratch().release(mark);
+      context.getScratch().release(mark);
     }
   }
 

@@ -89,8 +89,8 @@ final class CollectingEvaluator implements WindowEvaluator {
   public Vector evaluate(WindowBatch batch) {
     long starts = frames.computeStarts(batch);
     long ends = frames.computeEnds(batch, starts);
-    long results = LongArrays.allocate(batch.rowCount(), scratch);
-    for (int row = 0; row < batch.rowCount(); row++) {
+    long results = LongArrays.allocate(batch.getRowCount(), scratch);
+    for (int row = 0; row < batch.getRowCount(); row++) {
       long start = LongArrays.get(starts, row);
       long end = LongArrays.get(ends, row);
       if (batch.firstRowIndex() + row == 0) {
@@ -107,7 +107,7 @@ final class CollectingEvaluator implements WindowEvaluator {
               ? resultLayout.copyToScratch(resultRow, scratch)
               : LongArrays.get(results, row - 1));
     }
-    return RowGather.gatherColumn(resultLayout, 0, results, batch.rowCount(), scratch);
+    return RowGather.gatherColumn(resultLayout, 0, results, batch.getRowCount(), scratch);
   }
 
   @Override
@@ -186,7 +186,7 @@ final class CollectingEvaluator implements WindowEvaluator {
   }
 
   private Vector aggregateFrame(long start, long end) {
-    States state = States.allocate(1, accumulator.stateBytes(), scratch);
+    States state = States.allocate(1, accumulator.getStateBytes(), scratch);
     readBlocks(
         start,
         end,

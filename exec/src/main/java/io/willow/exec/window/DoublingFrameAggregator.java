@@ -29,7 +29,7 @@ final class DoublingFrameAggregator {
     this.input = input;
     this.arguments = arguments;
     this.scratch = scratch;
-    long bytesPerRow = 3L * accumulator.stateBytes() + Scratch.ALIGNMENT;
+    long bytesPerRow = 3L * accumulator.getStateBytes() + Scratch.ALIGNMENT;
     this.maxSpanRows = Math.clamp(scratch.capacityBytes() / 4 / bytesPerRow, 1, Batch.MAX_ROWS);
   }
 
@@ -40,7 +40,7 @@ final class DoublingFrameAggregator {
 
   /** Returns the states of {@code count} frames, given as int64 arrays of row indexes. */
   States aggregateFrames(long starts, long ends, int count) {
-    States results = States.allocate(count, accumulator.stateBytes(), scratch);
+    States results = States.allocate(count, accumulator.getStateBytes(), scratch);
     int first = 0;
     long spanStart = LongArrays.get(starts, 0);
     long spanEnd = spanStart;
@@ -110,7 +110,7 @@ final class DoublingFrameAggregator {
       for (int row = 0; row < rowCount; row++) {
         LongArrays.set(rowIndexes, row, spanStart + row);
       }
-      States states = States.allocate(rowCount, accumulator.stateBytes(), scratch);
+      States states = States.allocate(rowCount, accumulator.getStateBytes(), scratch);
       accumulator.update(input.applyFilter(arguments.copyRows(rowIndexes, rowCount)), states);
       return states;
     }

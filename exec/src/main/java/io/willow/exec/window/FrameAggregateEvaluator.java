@@ -70,7 +70,7 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
     if (batch.firstRowIndex() == 0) {
       middle = -1;
     }
-    int count = batch.rowCount();
+    int count = batch.getRowCount();
     long starts = frames.computeStarts(batch);
     long ends = frames.computeEnds(batch, starts);
     long maxFrameRows = 0;
@@ -89,11 +89,11 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
 
   @Override
   public long getScratchBytesPerRow(long maxPartitionRows) {
-    return 4L * (Scratch.ALIGNMENT + accumulator.stateBytes()) + 2L * arguments.getMaxRowBytes();
+    return 4L * (Scratch.ALIGNMENT + accumulator.getStateBytes()) + 2L * arguments.getMaxRowBytes();
   }
 
   private States aggregateWithStacks(WindowBatch batch, long starts, long ends) {
-    int count = batch.rowCount();
+    int count = batch.getRowCount();
     Batch batchArguments = input.project(batch.rows());
     RowLayout layout = back.getLayout();
     boolean sliding = frames.hasMovingStart();

@@ -74,9 +74,9 @@ final class FrameLocator {
   }
 
   private long computeBounds(BoundFinder finder, WindowBatch batch, long minimums) {
-    long bounds = LongArrays.allocate(batch.rowCount(), scratch);
+    long bounds = LongArrays.allocate(batch.getRowCount(), scratch);
     finder.findBounds(batch, bounds);
-    for (int row = 0; row < batch.rowCount(); row++) {
+    for (int row = 0; row < batch.getRowCount(); row++) {
       long bound = Math.max(LongArrays.get(bounds, row), LongArrays.get(minimums, row));
       LongArrays.set(bounds, row, Math.min(bound, LongArrays.get(batch.partitionEnds(), row)));
     }
@@ -90,7 +90,7 @@ final class FrameLocator {
           NativeMemory.copy(
               isEnd ? batch.peerEnds() : batch.peerStarts(),
               bounds,
-              (long) Long.BYTES * batch.rowCount());
+              (long) Long.BYTES * batch.getRowCount());
     }
     if (!frame.rows() && bound.hasOffset()) {
       SortColumn orderKey = orderKeys.getFirst();
@@ -110,7 +110,7 @@ final class FrameLocator {
           case UNBOUNDED_FOLLOWING -> MAX_ROW_OFFSET;
         };
     return (batch, bounds) ->
-        fillSequence(bounds, batch.rowCount(), batch.firstRowIndex() + offset + (isEnd ? 1 : 0));
+        fillSequence(bounds, batch.getRowCount(), batch.firstRowIndex() + offset + (isEnd ? 1 : 0));
   }
 
   private static void fillSequence(long array, int count, long first) {

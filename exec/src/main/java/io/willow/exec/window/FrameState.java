@@ -47,7 +47,7 @@ sealed interface FrameState {
 
     Direct(WindowStorage storage, Accumulator accumulator) {
       this.accumulator = accumulator;
-      this.layout = new RowLayout(List.of(), accumulator.stateBytes());
+      this.layout = new RowLayout(List.of(), accumulator.getStateBytes());
       this.scratch = storage.getScratch();
       this.row = storage.createBuffer().allocate(layout.getFixedBytes());
     }
@@ -91,7 +91,7 @@ sealed interface FrameState {
       this.scratch = storage.getScratch();
       this.buffer = storage.createBuffer();
       long mark = scratch.mark();
-      States empty = States.allocate(1, accumulator.stateBytes(), scratch);
+      States empty = States.allocate(1, accumulator.getStateBytes(), scratch);
       this.layout = new RowLayout(new Batch(accumulator.emitIntermediate(empty, 1), 1).types());
       scratch.release(mark);
     }
@@ -108,7 +108,7 @@ sealed interface FrameState {
 
     @Override
     public void clear() {
-      storeState(States.allocate(1, accumulator.stateBytes(), scratch));
+      storeState(States.allocate(1, accumulator.getStateBytes(), scratch));
     }
 
     @Override
@@ -123,7 +123,7 @@ sealed interface FrameState {
 
     @Override
     public States loadStates(long rows, int count) {
-      States states = States.allocate(count, accumulator.stateBytes(), scratch);
+      States states = States.allocate(count, accumulator.getStateBytes(), scratch);
       accumulator.merge(RowGather.gatherBatch(layout, rows, count, scratch), states);
       return states;
     }

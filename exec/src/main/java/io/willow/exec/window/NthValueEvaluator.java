@@ -67,7 +67,7 @@ final class NthValueEvaluator implements WindowEvaluator {
 
   @Override
   public Vector evaluate(WindowBatch batch) {
-    int count = batch.rowCount();
+    int count = batch.getRowCount();
     long starts = frames.computeStarts(batch);
     long ends = frames.computeEnds(batch, starts);
     if (nonNullCounts != null) {

@@ -81,8 +81,8 @@ final class PercentileEvaluator implements WindowEvaluator {
     long ends = frames.computeEnds(batch, starts);
     Vector fractions =
         call.arguments().size() == 1 ? null : batch.rows().column(call.arguments().get(1).index());
-    Vector results = Vector.allocateNullable(call.type(), batch.rowCount(), scratch);
-    for (int row = 0; row < batch.rowCount(); row++) {
+    Vector results = Vector.allocateNullable(call.type(), batch.getRowCount(), scratch);
+    for (int row = 0; row < batch.getRowCount(); row++) {
       moveFrame(
           LongArrays.get(starts, row), LongArrays.get(ends, row), batch.firstRowIndex() + row == 0);
       if (selector.getKeyCount() == 0 || (fractions != null && fractions.isNull(row))) {

@@ -42,7 +42,7 @@ final class RangeBoundFinder {
   /** Writes each row's bound to {@code bounds}. */
   void findBounds(WindowBatch batch, long bounds) {
     Batch boundaries = batch.rows().project(boundaryColumn);
-    for (int row = 0; row < batch.rowCount(); row++) {
+    for (int row = 0; row < batch.getRowCount(); row++) {
       long partitionStart = LongArrays.get(batch.partitionStarts(), row);
       long partitionEnd = LongArrays.get(batch.partitionEnds(), row);
       if (batch.firstRowIndex() + row == partitionStart) {

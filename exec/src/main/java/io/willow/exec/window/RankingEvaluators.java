@@ -11,7 +11,7 @@ final class RankingEvaluators {
   private RankingEvaluators() {}
 
   static Vector computeRowNumbers(WindowBatch batch, Scratch scratch) {
-    int count = batch.rowCount();
+    int count = batch.getRowCount();
     long values = LongArrays.allocate(count, scratch);
     long partitionStarts = batch.partitionStarts();
     long firstNumber = batch.firstRowIndex() + 1;
@@ -22,16 +22,16 @@ final class RankingEvaluators {
   }
 
   static Vector computeRanks(WindowBatch batch, Scratch scratch) {
-    long values = LongArrays.allocate(batch.rowCount(), scratch);
-    for (int row = 0; row < batch.rowCount(); row++) {
+    long values = LongArrays.allocate(batch.getRowCount(), scratch);
+    for (int row = 0; row < batch.getRowCount(); row++) {
       LongArrays.set(values, row, getPartitionOffset(batch, batch.peerStarts(), row) + 1);
     }
     return Vector.flat(DataType.BIGINT, values, 0);
   }
 
   static Vector computePercentRanks(WindowBatch batch, Scratch scratch) {
-    Vector result = Vector.allocate(DataType.DOUBLE, batch.rowCount(), scratch);
-    for (int row = 0; row < batch.rowCount(); row++) {
+    Vector result = Vector.allocate(DataType.DOUBLE, batch.getRowCount(), scratch);
+    for (int row = 0; row < batch.getRowCount(); row++) {
       long otherRowCount = Math.max(1, getPartitionOffset(batch, batch.partitionEnds(), row) - 1);
       NativeMemory.putDouble(
           result.valueAddress(row),
@@ -41,8 +41,8 @@ final class RankingEvaluators {
   }
 
   static Vector computeCumulativeDistributions(WindowBatch batch, Scratch scratch) {
-    Vector result = Vector.allocate(DataType.DOUBLE, batch.rowCount(), scratch);
-    for (int row = 0; row < batch.rowCount(); row++) {
+    Vector result = Vector.allocate(DataType.DOUBLE, batch.getRowCount(), scratch);
+    for (int row = 0; row < batch.getRowCount(); row++) {
       long partitionSize = getPartitionOffset(batch, batch.partitionEnds(), row);
       NativeMemory.putDouble(
           result.valueAddress(row),
@@ -54,7 +54,7 @@ final class RankingEvaluators {
   /** Divides each partition into tiles whose sizes differ by at most one, larger tiles first. */
   static Vector computeTiles(WindowBatch batch, long tileCount, Scratch scratch) {
     Vector result = computeRowNumbers(batch, scratch);
-    for (int row = 0; row < batch.rowCount(); row++) {
+    for (int row = 0; row < batch.getRowCount(); row++) {
       long offset = LongArrays.get(result.values(), row) - 1;
       long partitionSize = getPartitionOffset(batch, batch.partitionEnds(), row);
       long smallTileSize = partitionSize / tileCount;
@@ -82,8 +82,8 @@ final class RankingEvaluators {
 
     @Override
     public Vector evaluate(WindowBatch batch) {
-      long values = LongArrays.allocate(batch.rowCount(), scratch);
-      for (int row = 0; row < batch.rowCount(); row++) {
+      long values = LongArrays.allocate(batch.getRowCount(), scratch);
+      for (int row = 0; row < batch.getRowCount(); row++) {
         long rowIndex = batch.firstRowIndex() + row;
         if (rowIndex == LongArrays.get(batch.peerStarts(), row)) {
           rank = rowIndex == LongArrays.get(batch.partitionStarts(), row) ? 1 : rank + 1;

@@ -40,7 +40,7 @@ final class RunningSumEvaluator implements WindowEvaluator {
     if (batch.firstRowIndex() == 0) {
       lastNonNullIndex = -1;
     }
-    int count = batch.rowCount();
+    int count = batch.getRowCount();
     Vector input = Vectors.flatten(batch.rows().column(column), batch.rows(), scratch);
     long values = LongArrays.allocate(count, scratch);
     if (input.physicalType() == PhysicalType.INT32) {
@@ -75,8 +75,8 @@ final class RunningSumEvaluator implements WindowEvaluator {
 
   /** Sets NULL inputs to 0, and returns the validity of the sums. */
   private long replaceNulls(WindowBatch batch, long inputValidity, long values) {
-    long validity = Validity.allocateAllValid(batch.rowCount(), scratch);
-    for (int row = 0; row < batch.rowCount(); row++) {
+    long validity = Validity.allocateAllValid(batch.getRowCount(), scratch);
+    for (int row = 0; row < batch.getRowCount(); row++) {
       if (Validity.isSet(inputValidity, row)) {
         lastNonNullIndex = batch.firstRowIndex() + row;
       } else {
@@ -95,7 +95,7 @@ final class RunningSumEvaluator implements WindowEvaluator {
    * history.
    */
   private long findLeavingValues(WindowBatch batch, long values) {
-    int count = batch.rowCount();
+    int count = batch.getRowCount();
     long historyBytes = frameRows * Long.BYTES;
     long leavingValues = LongArrays.allocate((int) frameRows + count, scratch);
     NativeMemory.copy(history, leavingValues, historyBytes);

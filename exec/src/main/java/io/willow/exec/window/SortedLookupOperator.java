@@ -23,9 +23,9 @@ public record SortedLookupOperator(
   @Override
   public void produce(BatchSink sink) {
     long minimumBytes =
-        new WindowMinimums(context.pageBytes(), context.maxRowBytes(), context.maxValueBytes())
+        new WindowMinimums(context.getPageBytes(), context.maxRowBytes(), context.maxValueBytes())
             .getLookupBytes(node);
-    Scratch scratch = context.scratch();
+    Scratch scratch = context.getScratch();
     try (WindowStorage storage = new WindowStorage(context.task(), minimumBytes)) {
       SpooledTable spooled = new SpooledTable(storage, node.table().types());
       table.produce(spooled::appendRows);

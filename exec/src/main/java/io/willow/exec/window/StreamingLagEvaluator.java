@@ -31,7 +31,7 @@ final class StreamingLagEvaluator implements WindowEvaluator {
 
   @Override
   public Vector evaluate(WindowBatch batch) {
-    int count = batch.rowCount();
+    int count = batch.getRowCount();
     long historyBytes = (long) offset * valueBytes;
     long inputBytes = (long) count * valueBytes;
     Vector input = Vectors.flatten(batch.rows().column(column), batch.rows(), scratch);

@@ -17,7 +17,7 @@ record WindowBatch(
     long partitionEnds,
     long peerStarts,
     long peerEnds) {
-  int rowCount() {
+  int getRowCount() {
     return rows.rowCount();
   }
 }

@@ -12,7 +12,7 @@ public record WindowOperator(OperatorContext context, Operator input, PlanNode.W
   @Override
   public void produce(BatchSink sink) {
     long minimumBytes =
-        new WindowMinimums(context.pageBytes(), context.maxRowBytes(), context.maxValueBytes())
+        new WindowMinimums(context.getPageBytes(), context.maxRowBytes(), context.maxValueBytes())
             .getWindowBytes(node);
     try (WindowStorage storage = new WindowStorage(context.task(), minimumBytes)) {
       WindowProcessor processor = new WindowProcessor(storage, node, sink);

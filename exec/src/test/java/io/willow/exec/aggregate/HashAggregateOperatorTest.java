@@ -110,7 +110,7 @@ class HashAggregateOperatorTest {
     }
     List<AggregateFunction> functions = new ArrayList<>(List.of(AggregateFunction.values()));
     functions.removeIf(
-        function -> function == AggregateFunction.SINGLE_VALUE || function.sqlNames().isEmpty());
+        function -> function == AggregateFunction.SINGLE_VALUE || function.getSqlNames().isEmpty());
     List<AggregateCall> calls = new ArrayList<>();
     for (AggregateFunction function : functions) {
       int[] columns =
@@ -183,7 +183,7 @@ class HashAggregateOperatorTest {
                 input.createSingleStep(
                     // Scratch is in use at the safe points of a rehash, but not between batches.
                     new OperatorContext(
-                        new RevokingTask(plain.task(), _ -> !plain.scratch().isEmpty()),
+                        new RevokingTask(plain.task(), _ -> !plain.getScratch().isEmpty()),
                         plain.maxRowBytes())));
 
     assertSameRows(output, run(TaskHarness.ample(), input::createSingleStep));

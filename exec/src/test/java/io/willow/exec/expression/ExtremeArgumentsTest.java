@@ -58,13 +58,14 @@ class ExtremeArgumentsTest {
 
   static Stream<ScalarFunction> listFunctions() {
     return Stream.of(ScalarFunction.values())
-        .filter(function -> !function.signatures().isEmpty() && function != ScalarFunction.EXTRACT);
+        .filter(
+            function -> !function.getSignatures().isEmpty() && function != ScalarFunction.EXTRACT);
   }
 
   @ParameterizedTest
   @MethodSource("listFunctions")
   void rowsAreIndependentAndFailOnlyWithUserErrors(ScalarFunction function) {
-    for (Signature signature : function.signatures()) {
+    for (Signature signature : function.getSignatures()) {
       int minCount = signature.minArgumentCount();
       for (int count = minCount;
           count <= Math.min(minCount + 2, signature.maxArgumentCount());

@@ -15,11 +15,11 @@ public final class Buffer {
     this.allocator = allocator;
   }
 
-  public long address() {
+  public long getAddress() {
     return address;
   }
 
-  public long capacity() {
+  public long getCapacity() {
     return capacity;
   }
 

@@ -39,17 +39,17 @@ public final class ByteWindow {
   }
 
   /** Returns the address of the next byte. */
-  public long position() {
+  public long getPosition() {
     return position;
   }
 
-  /** Returns the number of bytes that are in memory at {@link #position}. */
-  public long bufferedBytes() {
+  /** Returns the number of bytes that are in memory at {@link #getPosition}. */
+  public long getBufferedBytes() {
     return limit - position;
   }
 
-  public long remainingBytes() {
-    return bufferedBytes() + unreadBytes;
+  public long getRemainingBytes() {
+    return getBufferedBytes() + unreadBytes;
   }
 
   public boolean isFullyBuffered() {
@@ -58,12 +58,12 @@ public final class ByteWindow {
 
   /** Brings the next {@code bytes} into memory, or all that remain. */
   public void fill(long bytes) {
-    long retainedBytes = bufferedBytes();
+    long retainedBytes = getBufferedBytes();
     if (bytes <= retainedBytes || buffer == null || unreadBytes == 0) {
       return;
     }
-    long newBytes = Math.min(remainingBytes(), Math.max(bytes, readAheadBytes));
-    NativeMemory.copy(position, buffer.address(), retainedBytes);
+    long newBytes = Math.min(getRemainingBytes(), Math.max(bytes, readAheadBytes));
+    NativeMemory.copy(position, buffer.getAddress(), retainedBytes);
     position = buffer.ensureCapacity(newBytes, retainedBytes);
     limit = position + newBytes;
     unreadBytes -= newBytes - retainedBytes;
@@ -78,9 +78,9 @@ public final class ByteWindow {
   }
 
   private void checkRemaining(long bytes) {
-    if (bytes < 0 || bytes > remainingBytes()) {
+    if (bytes < 0 || bytes > getRemainingBytes()) {
       throw new MalformedDataException(
-          "expected " + bytes + " more bytes, but " + remainingBytes() + " remain");
+          "expected " + bytes + " more bytes, but " + getRemainingBytes() + " remain");
     }
   }
 
@@ -88,7 +88,7 @@ public final class ByteWindow {
   public long copyTo(Buffer target, long bytes) {
     checkRemaining(bytes);
     readFully(target.ensureCapacity(bytes), bytes);
-    return target.address();
+    return target.getAddress();
   }
 
   /** Like {@link #copyTo}, for memory at {@code address}. */
@@ -96,7 +96,7 @@ public final class ByteWindow {
     checkRemaining(bytes);
     for (long done = 0; done < bytes; ) {
       fill(1);
-      long count = Math.min(bytes - done, bufferedBytes());
+      long count = Math.min(bytes - done, getBufferedBytes());
       NativeMemory.copy(take(count), address + done, count);
       done += count;
     }
@@ -105,8 +105,8 @@ public final class ByteWindow {
   /** Discards the next {@code bytes} without growing the window. */
   public void skip(long bytes) {
     long rest = bytes;
-    while (rest > bufferedBytes()) {
-      rest -= bufferedBytes();
+    while (rest > getBufferedBytes()) {
+      rest -= getBufferedBytes();
       position = limit;
       peek(1);
     }
@@ -151,20 +151,20 @@ public final class ByteWindow {
     return new InputStream() {
       @Override
       public int read() {
-        return remainingBytes() == 0 ? -1 : readUnsignedByte();
+        return getRemainingBytes() == 0 ? -1 : readUnsignedByte();
       }
 
       @Override
       public int read(byte[] target, int offset, int length) {
         fill(1);
-        int count = (int) Math.min(length, bufferedBytes());
+        int count = (int) Math.min(length, getBufferedBytes());
         NativeMemory.copyToArray(take(count), target, offset, count);
         return count == 0 && length > 0 ? -1 : count;
       }
 
       @Override
       public int available() {
-        return (int) remainingBytes();
+        return (int) getRemainingBytes();
       }
     };
   }

@@ -24,7 +24,7 @@ public final class PagedBytes implements AutoCloseable {
     this.pageBytes = pageBytes;
   }
 
-  public long length() {
+  public long getLength() {
     return length;
   }
 

@@ -126,10 +126,10 @@ public final class Decompressor {
     Lz4NativeDecompressor codec = new Lz4NativeDecompressor();
     if (!isHadoopFrame(input)) {
       return decompressBlock(
-          codec, input.position(), (int) input.remainingBytes(), target, capacity);
+          codec, input.getPosition(), (int) input.getRemainingBytes(), target, capacity);
     }
     int done = 0;
-    while (input.remainingBytes() > 0) {
+    while (input.getRemainingBytes() > 0) {
       long frameEnd = (long) done + Integer.reverseBytes(input.readInt());
       while (done < frameEnd) {
         int bytes = Integer.reverseBytes(input.readInt());

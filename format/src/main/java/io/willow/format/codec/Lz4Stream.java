@@ -38,7 +38,7 @@ final class Lz4Stream implements ByteSource {
     this.input = input;
     buffer = workspace.ensureCapacity(BUFFER_BYTES);
     position = buffer;
-    blockEndRemainingBytes = isFramed ? input.remainingBytes() : 0;
+    blockEndRemainingBytes = isFramed ? input.getRemainingBytes() : 0;
   }
 
   @Override
@@ -82,7 +82,7 @@ final class Lz4Stream implements ByteSource {
   }
 
   private void readElement() {
-    if (input.remainingBytes() <= blockEndRemainingBytes) {
+    if (input.getRemainingBytes() <= blockEndRemainingBytes) {
       startBlock();
     }
     if (token == NO_TOKEN) {
@@ -100,14 +100,14 @@ final class Lz4Stream implements ByteSource {
   }
 
   private void startBlock() {
-    if (input.remainingBytes() < blockEndRemainingBytes) {
+    if (input.getRemainingBytes() < blockEndRemainingBytes) {
       throw new MalformedDataException("LZ4: an element exceeds its block");
     }
     if (frameRemainingBytes == 0) {
       frameRemainingBytes = Integer.reverseBytes(input.readInt());
     }
     int blockBytes = Integer.reverseBytes(input.readInt());
-    blockEndRemainingBytes = input.remainingBytes() - blockBytes;
+    blockEndRemainingBytes = input.getRemainingBytes() - blockBytes;
     token = NO_TOKEN;
   }
 

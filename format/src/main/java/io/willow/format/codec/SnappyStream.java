@@ -62,12 +62,13 @@ final class SnappyStream implements ByteSource {
   }
 
   private long toAddress(long offset) {
-    return output.address() + offset - bufferStart;
+    return output.getAddress() + offset - bufferStart;
   }
 
   private void decodeStep() {
     if (!keepsAllHistory && producedBytes - bufferStart > HISTORY_BYTES) {
-      NativeMemory.copy(toAddress(producedBytes - HISTORY_BYTES), output.address(), HISTORY_BYTES);
+      NativeMemory.copy(
+          toAddress(producedBytes - HISTORY_BYTES), output.getAddress(), HISTORY_BYTES);
       bufferStart = producedBytes - HISTORY_BYTES;
     }
     long stepEnd = Math.min(totalBytes, producedBytes + STEP_BYTES);
@@ -75,7 +76,8 @@ final class SnappyStream implements ByteSource {
       input.peek(1);
       if (pendingLiteralBytes > 0) {
         long count =
-            Math.min(Math.min(pendingLiteralBytes, stepEnd - producedBytes), input.bufferedBytes());
+            Math.min(
+                Math.min(pendingLiteralBytes, stepEnd - producedBytes), input.getBufferedBytes());
         NativeMemory.copy(input.take(count), toAddress(producedBytes), count);
         producedBytes += count;
         pendingLiteralBytes -= count;
@@ -88,10 +90,10 @@ final class SnappyStream implements ByteSource {
 
   /** Decodes until the buffered input ends, the output is full or a long literal starts. */
   private void decodeElements(long targetLimit) {
-    long source = input.position();
-    long sourceEnd = source + input.bufferedBytes();
+    long source = input.getPosition();
+    long sourceEnd = source + input.getBufferedBytes();
     long sourceLimit = input.isFullyBuffered() ? sourceEnd : sourceEnd - MARGIN_BYTES;
-    long historyStart = output.address();
+    long historyStart = output.getAddress();
     long target = toAddress(producedBytes);
     while (source < sourceLimit && target < targetLimit) {
       int tag = NativeMemory.getByte(source++) & 0xFF;
@@ -123,7 +125,7 @@ final class SnappyStream implements ByteSource {
       }
       target += length;
     }
-    input.take(source - input.position());
+    input.take(source - input.getPosition());
     producedBytes = bufferStart + target - historyStart;
   }
 

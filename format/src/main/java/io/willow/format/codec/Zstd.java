@@ -62,7 +62,7 @@ public final class Zstd {
   static long decompressBlocks(
       long context, ByteWindow input, long target, long capacity, Runnable blockListener) {
     long outputBytes = 0;
-    while (input.remainingBytes() > 0) {
+    while (input.getRemainingBytes() > 0) {
       call(() -> (long) BEGIN_FRAME.invokeExact(context));
       for (long length; (length = call(() -> (long) GET_NEXT_LENGTH.invokeExact(context))) > 0; ) {
         outputBytes +=

@@ -27,16 +27,17 @@ final class ZstdStream implements ByteSource {
     for (long done = 0; done < length; ) {
       if (context == 0) {
         input.fill(MAX_FRAME_HEADER_BYTES);
-        long bytes = Zstd.estimateStreamWorkspaceBytes(input.position(), input.bufferedBytes());
+        long bytes =
+            Zstd.estimateStreamWorkspaceBytes(input.getPosition(), input.getBufferedBytes());
         long address = workspace.ensureCapacity(POSITIONS_BYTES + bytes);
         context = Zstd.initDecompressor(address + POSITIONS_BYTES, bytes);
       }
       input.fill(1);
-      long positions = workspace.address();
+      long positions = workspace.getAddress();
       NativeMemory.putLong(positions, 0);
       NativeMemory.putLong(positions + Long.BYTES, done);
       if (Zstd.decompressStream(
-          context, input.position(), input.bufferedBytes(), target, length, positions)) {
+          context, input.getPosition(), input.getBufferedBytes(), target, length, positions)) {
         context = 0;
       }
       long consumedBytes = NativeMemory.getLong(positions);

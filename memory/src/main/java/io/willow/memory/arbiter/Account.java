@@ -50,11 +50,11 @@ public class Account implements Comparable<Account> {
     this.revocationTimeoutListener = revocationTimeoutListener;
   }
 
-  public long minimumBytes() {
+  public long getMinimumBytes() {
     return minimumBytes;
   }
 
-  public long revocableBytes() {
+  public long getRevocableBytes() {
     return revocableBytes;
   }
 
@@ -64,7 +64,7 @@ public class Account implements Comparable<Account> {
   }
 
   /** Returns when the latest revocation was requested. */
-  public long revocationStartNanos() {
+  public long getRevocationStartNanos() {
     return revocationStartNanos;
   }
 

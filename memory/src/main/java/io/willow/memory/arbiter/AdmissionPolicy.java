@@ -60,12 +60,12 @@ final class AdmissionPolicy {
    */
   boolean tryAdmit(ScheduledTask task) {
     int admittedCount = tasks.getAdmittedTasks().size();
-    long minimumsBytes = arbiter.minimumBytes() + task.minimumBytes;
+    long minimumsBytes = arbiter.getMinimumBytes() + task.minimumBytes;
     // A reduced budget must not starve a task that fits the pool.
     long limitBytes =
         admittedCount == 0
-            ? Math.clamp(minimumsBytes, arbiter.budgetBytes(), settings.capacityBytes())
-            : arbiter.budgetBytes();
+            ? Math.clamp(minimumsBytes, arbiter.getBudgetBytes(), settings.capacityBytes())
+            : arbiter.getBudgetBytes();
     if ((admittedCount >= settings.taskSlots() && !hasPrecedence(task))
         || minimumsBytes > limitBytes
         || !isWorthStarting(task, minimumsBytes)
@@ -98,7 +98,7 @@ final class AdmissionPolicy {
     if (tasks.isStalledOnInput(INPUT_STALL_NANOS)) {
       return true;
     }
-    if (minimumsBytes > arbiter.budgetBytes() / OPTIONAL_MINIMUMS_DIVISOR) {
+    if (minimumsBytes > arbiter.getBudgetBytes() / OPTIONAL_MINIMUMS_DIVISOR) {
       return false;
     }
     return task.minimumBytes <= arbiter.getUnclaimedBytes() && predictOverflowBytes(task) <= 0;

@@ -234,23 +234,23 @@ final class Arbiter {
     return grantedBytes > minimumBytes;
   }
 
-  long budgetBytes() {
+  long getBudgetBytes() {
     return budgetBytes;
   }
 
-  long grantedBytes() {
+  long getGrantedBytes() {
     return grantedBytes;
   }
 
-  long peakGrantedBytes() {
+  long getPeakGrantedBytes() {
     return peakGrantedBytes;
   }
 
-  long minimumBytes() {
+  long getMinimumBytes() {
     return minimumBytes;
   }
 
-  long refusalCount() {
+  long getRefusalCount() {
     return refusalCount;
   }
 }

@@ -6,7 +6,7 @@ import io.willow.memory.TaskState;
 
 /** A task's account and scheduling state. {@link TaskScheduler} owns all transitions. */
 public final class ScheduledTask extends Account {
-  /** The value of {@link #scratchRegion()} while the task has none. */
+  /** The value of {@link #getScratchRegion()} while the task has none. */
   public static final int NO_REGION = -1;
 
   final TaskSpec spec;
@@ -55,15 +55,15 @@ public final class ScheduledTask extends Account {
     this.stateStartNanos = nowNanos;
   }
 
-  public TaskDriver driver() {
+  public TaskDriver getDriver() {
     return driver;
   }
 
-  public TaskState state() {
+  public TaskState getState() {
     return state;
   }
 
-  public long stateStartNanos() {
+  public long getStateStartNanos() {
     return stateStartNanos;
   }
 
@@ -71,7 +71,7 @@ public final class ScheduledTask extends Account {
     return yieldRequested;
   }
 
-  public int scratchRegion() {
+  public int getScratchRegion() {
     return scratchRegion;
   }
 

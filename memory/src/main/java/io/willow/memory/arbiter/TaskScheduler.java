@@ -59,7 +59,7 @@ public final class TaskScheduler {
     this.clock = clock;
     this.arbiter = new Arbiter(settings, clock);
     this.tasks = new TaskTable(clock);
-    this.forecaster = new Forecaster(settings, arbiter::budgetBytes);
+    this.forecaster = new Forecaster(settings, arbiter::getBudgetBytes);
     this.admission = new AdmissionPolicy(settings, arbiter, tasks, forecaster, clock);
     for (int region = 0; region < settings.scratchRegionCount(); region++) {
       freeScratchRegions.add(region);
@@ -80,7 +80,7 @@ public final class TaskScheduler {
     return new ScheduledTask(
         spec,
         nextSequence++,
-        admission.computeGuaranteedBytes(spec, arbiter.budgetBytes() - sharedMinimumBytes),
+        admission.computeGuaranteedBytes(spec, arbiter.getBudgetBytes() - sharedMinimumBytes),
         driver,
         clock.getAsLong());
   }
@@ -94,7 +94,7 @@ public final class TaskScheduler {
 
   /** Ends a running or queued task, and releases everything it holds. */
   public void finish(ScheduledTask task) {
-    if (task.state() != QUEUED) {
+    if (task.getState() != QUEUED) {
       requireRunning(task);
     }
     releaseScratchRegion(task);
@@ -115,7 +115,7 @@ public final class TaskScheduler {
    *     it
    */
   public Account openSharedAccount(String name, long minimumBytes, Runnable listener) {
-    long availableBytes = settings.capacityBytes() - arbiter.grantedBytes();
+    long availableBytes = settings.capacityBytes() - arbiter.getGrantedBytes();
     for (ScheduledTask task : tasks.getTasks(QUEUED)) {
       availableBytes = Math.min(availableBytes, getMaxMinimumBytes() - task.minimumBytes);
     }
@@ -219,7 +219,7 @@ public final class TaskScheduler {
 
   /** Reports that what a task waits for may have happened. Harmless in any state. */
   public void wake(ScheduledTask task) {
-    if (task.state() == WAITING_FOR_DISK || task.state() == WAITING_FOR_INPUT) {
+    if (task.getState() == WAITING_FOR_DISK || task.getState() == WAITING_FOR_INPUT) {
       tasks.transition(task, RUNNABLE);
       assignCores();
     }
@@ -227,7 +227,7 @@ public final class TaskScheduler {
 
   /** Brings an admitted task to a safe point soon, even if it is paused. */
   public void interrupt(ScheduledTask task) {
-    if (task.state() == PAUSED) {
+    if (task.getState() == PAUSED) {
       resume(task);
     }
     signalUrgently(task);
@@ -263,7 +263,7 @@ public final class TaskScheduler {
   }
 
   private void handleAccountChange(ScheduledTask task) {
-    if (task.state() == WAITING_FOR_GRANT && task.pendingBytes == 0) {
+    if (task.getState() == WAITING_FOR_GRANT && task.pendingBytes == 0) {
       tasks.transition(task, RUNNABLE);
     }
     if (task.isVictim()) {
@@ -273,9 +273,9 @@ public final class TaskScheduler {
   }
 
   private void signalUrgently(ScheduledTask task) {
-    task.urgent = task.state() != RUNNING;
+    task.urgent = task.getState() != RUNNING;
     task.driver.signal();
-    if (task.state() == WAITING_FOR_INPUT) {
+    if (task.getState() == WAITING_FOR_INPUT) {
       tasks.transition(task, RUNNABLE);
     }
   }
@@ -365,9 +365,9 @@ public final class TaskScheduler {
       if (preferred == null && hasPrecedence(task)) {
         preferred = task;
       }
-      if (selected == null || (rotatesCores && task.stateStartNanos() < earliestStartNanos)) {
+      if (selected == null || (rotatesCores && task.getStateStartNanos() < earliestStartNanos)) {
         selected = task;
-        earliestStartNanos = Math.min(earliestStartNanos, task.stateStartNanos());
+        earliestStartNanos = Math.min(earliestStartNanos, task.getStateStartNanos());
       }
     }
     return preferred == null ? selected : preferred;
@@ -385,7 +385,7 @@ public final class TaskScheduler {
       return true;
     }
     return !freeScratchRegions.isEmpty()
-        && task.state() != QUEUED
+        && task.getState() != QUEUED
         && (task.urgent
             || isRevoking(task)
             || tasks.countSelfSufficientTasks() == tasks.countTasks(RUNNABLE));
@@ -454,7 +454,7 @@ public final class TaskScheduler {
   }
 
   private static void requireRunning(ScheduledTask task) {
-    if (task.state() != RUNNING) {
+    if (task.getState() != RUNNING) {
       throw new IllegalStateException("Expected a running task, but got " + task);
     }
   }
@@ -502,10 +502,10 @@ public final class TaskScheduler {
       long poolBytes, long fixedBytes, long revocationCount, long arbiterNanos) {
     return new MemoryStatistics.Grants(
         poolBytes,
-        fixedBytes + arbiter.grantedBytes(),
-        fixedBytes + arbiter.peakGrantedBytes(),
-        fixedBytes + arbiter.minimumBytes(),
-        arbiter.refusalCount(),
+        fixedBytes + arbiter.getGrantedBytes(),
+        fixedBytes + arbiter.getPeakGrantedBytes(),
+        fixedBytes + arbiter.getMinimumBytes(),
+        arbiter.getRefusalCount(),
         revocationCount,
         arbiterNanos);
   }

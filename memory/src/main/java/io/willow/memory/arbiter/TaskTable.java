@@ -72,7 +72,7 @@ final class TaskTable {
     TaskSet waitingTasks = getTasks(TaskState.WAITING_FOR_INPUT);
     return countSelfSufficientTasks() == 0
         && !waitingTasks.isEmpty()
-        && clock.getAsLong() - waitingTasks.getFirst().stateStartNanos() >= stallNanos;
+        && clock.getAsLong() - waitingTasks.getFirst().getStateStartNanos() >= stallNanos;
   }
 
   /** Returns whether {@code task} is so much older than a running task that it takes its core. */
@@ -84,11 +84,11 @@ final class TaskTable {
 
   void transition(ScheduledTask task, TaskState newState) {
     long nowNanos = clock.getAsLong();
-    if (task.state() == TaskState.RUNNING) {
-      busyCoreNanos += nowNanos - task.stateStartNanos();
+    if (task.getState() == TaskState.RUNNING) {
+      busyCoreNanos += nowNanos - task.getStateStartNanos();
       recordActivity(task, nowNanos);
     }
-    getTasks(task.state()).removeTask(task);
+    getTasks(task.getState()).removeTask(task);
     if (newState == TaskState.FINISHED) {
       if (admittedTasks.removeTask(task)) {
         admittedPeakBytes -= task.spec.predictedPeakBytes();
@@ -97,7 +97,7 @@ final class TaskTable {
       admissionVersion++;
     } else {
       getTasks(newState).addTask(task);
-      if (task.state() == TaskState.QUEUED) {
+      if (task.getState() == TaskState.QUEUED) {
         admittedTasks.addTask(task);
         admittedPeakBytes += task.spec.predictedPeakBytes();
         admittedHeapUnits += (long) (task.spec.heapShare() / HEAP_UNIT);
@@ -129,7 +129,7 @@ final class TaskTable {
     long nowNanos = clock.getAsLong();
     long totalBusyNanos = busyCoreNanos;
     for (ScheduledTask task : getTasks(TaskState.RUNNING)) {
-      totalBusyNanos += nowNanos - task.stateStartNanos();
+      totalBusyNanos += nowNanos - task.getStateStartNanos();
     }
     return new MemoryStatistics.Tasks(
         countTasks(TaskState.QUEUED),

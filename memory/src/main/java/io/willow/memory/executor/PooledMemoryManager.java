@@ -98,7 +98,7 @@ public final class PooledMemoryManager implements MemoryManager {
                     "Task " + spec.name(), spec.getTotalMinimumBytes(), maxMinimumBytes);
               }
               Task<T> task = new Task<>(services, scheduler, spec, body);
-              scheduler.submit(task.scheduled());
+              scheduler.submit(task.getScheduledTask());
               return task;
             });
     wakeTicker();
@@ -196,7 +196,7 @@ public final class PooledMemoryManager implements MemoryManager {
 
   private List<TaskHandle<?>> listHandles() {
     return schedulerLock.call(TaskScheduler::listTasks).stream()
-        .<TaskHandle<?>>map(task -> (Task<?>) task.driver())
+        .<TaskHandle<?>>map(task -> (Task<?>) task.getDriver())
         .toList();
   }
 

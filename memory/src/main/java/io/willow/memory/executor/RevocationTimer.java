@@ -30,7 +30,7 @@ final class RevocationTimer {
   }
 
   private boolean recordOnce(AtomicLong lastStartNanos, LatencyHistogram histogram) {
-    long startNanos = account.revocationStartNanos();
+    long startNanos = account.getRevocationStartNanos();
     if (lastStartNanos.getAndSet(startNanos) == startNanos) {
       return false;
     }

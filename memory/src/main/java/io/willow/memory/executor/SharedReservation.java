@@ -63,8 +63,8 @@ final class SharedReservation extends AbstractReservation {
 
   /** Returns whether the account has grown since the previous call. */
   private boolean collectGrant() {
-    boolean granted = account.revocableBytes() > acquiredBytes;
-    acquiredBytes = account.revocableBytes();
+    boolean granted = account.getRevocableBytes() > acquiredBytes;
+    acquiredBytes = account.getRevocableBytes();
     return granted;
   }
 

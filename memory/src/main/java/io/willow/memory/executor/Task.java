@@ -81,12 +81,12 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
   /** Waits for a bounded operation. If the caller is a task, it gives up its core meanwhile. */
   static <T extends @Nullable Object> T awaitOnCurrentThread(CompletableFuture<T> future) {
     // A finished task's thread still runs the dependents of its result.
-    return CURRENT.isBound() && CURRENT.get().scheduled.state() == TaskState.RUNNING
+    return CURRENT.isBound() && CURRENT.get().scheduled.getState() == TaskState.RUNNING
         ? CURRENT.get().awaitUninterruptibly(future)
         : Futures.joinUnwrapped(future);
   }
 
-  ScheduledTask scheduled() {
+  ScheduledTask getScheduledTask() {
     return scheduled;
   }
 
@@ -230,15 +230,15 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
             scheduler.suspend(scheduled, state, scratch.isEmpty());
           }
         });
-    while (scheduled.state() != TaskState.RUNNING) {
+    while (scheduled.getState() != TaskState.RUNNING) {
       LockSupport.park(this);
     }
     bindScratchRegion();
   }
 
   private void bindScratchRegion() {
-    if (scheduled.scratchRegion() != ScheduledTask.NO_REGION) {
-      scratch.relocate(services.scratchAddresses()[scheduled.scratchRegion()]);
+    if (scheduled.getScratchRegion() != ScheduledTask.NO_REGION) {
+      scratch.relocate(services.scratchAddresses()[scheduled.getScratchRegion()]);
     }
   }
 
@@ -344,7 +344,7 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
 
   /** Returns true if the task was still queued, and so will never run. */
   private boolean dequeueOrInterrupt(TaskScheduler scheduler) {
-    if (scheduled.state() == TaskState.QUEUED) {
+    if (scheduled.getState() == TaskState.QUEUED) {
       scheduler.finish(scheduled);
       return true;
     }
@@ -358,11 +358,11 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
         _ ->
             new TaskStatistics(
                 spec.name(),
-                scheduled.state(),
-                scheduled.minimumBytes(),
+                scheduled.getState(),
+                scheduled.getMinimumBytes(),
                 getGrantedBytes(),
-                memory.peakBytes(),
-                memory.memoryCurve(),
+                memory.getPeakBytes(),
+                memory.getMemoryCurve(),
                 sumNanos(TaskState.RUNNING),
                 sumNanos(TaskState.QUEUED, TaskState.RUNNABLE),
                 sumNanos(TaskState.WAITING_FOR_DISK),
@@ -370,13 +370,13 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
                 sumNanos(TaskState.PAUSED, TaskState.WAITING_FOR_GRANT),
                 scheduled.pauseCount(),
                 memory.shrinkCount(),
-                memory.spilledBytes()));
+                memory.getSpilledBytes()));
   }
 
   private long getGrantedBytes() {
     boolean admitted =
-        scheduled.state() != TaskState.QUEUED && scheduled.state() != TaskState.FINISHED;
-    return admitted ? scheduled.minimumBytes() + scheduled.revocableBytes() : 0;
+        scheduled.getState() != TaskState.QUEUED && scheduled.getState() != TaskState.FINISHED;
+    return admitted ? scheduled.getMinimumBytes() + scheduled.getRevocableBytes() : 0;
   }
 
   private long sumNanos(TaskState... states) {

@@ -163,7 +163,7 @@ final class TaskMemory {
   }
 
   void releaseSurplus(long retainedBytes) {
-    long bytes = Math.min(getSurplusBytes() - retainedBytes, account.revocableBytes());
+    long bytes = Math.min(getSurplusBytes() - retainedBytes, account.getRevocableBytes());
     if (bytes <= 0) {
       return;
     }
@@ -175,7 +175,7 @@ final class TaskMemory {
 
   /** Includes what a baseline policy guarantees above the task's own minimum. */
   private long getSurplusBytes() {
-    return account.minimumBytes() - minimumBytes + account.revocableBytes() - assignedBytes;
+    return account.getMinimumBytes() - minimumBytes + account.getRevocableBytes() - assignedBytes;
   }
 
   private long getTargetSurplusBytes() {
@@ -201,7 +201,7 @@ final class TaskMemory {
     return unassignedMinimumBytes;
   }
 
-  MemoryCurve memoryCurve() {
+  MemoryCurve getMemoryCurve() {
     return memoryCurve;
   }
 
@@ -209,11 +209,11 @@ final class TaskMemory {
     return minimumBytes + assignedBytes;
   }
 
-  long peakBytes() {
+  long getPeakBytes() {
     return peakBytes;
   }
 
-  long spilledBytes() {
+  long getSpilledBytes() {
     return spilledBytes.get();
   }
 

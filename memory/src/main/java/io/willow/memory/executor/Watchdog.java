@@ -48,12 +48,13 @@ final class Watchdog {
       cause = "no task has used scratch or pinned a page";
     }
     if (busyCoreNanos == previousBusyCoreNanos
-        && tasks.stream().anyMatch(task -> task.stateStartNanos() < previousCheckNanos)) {
+        && tasks.stream().anyMatch(task -> task.getStateStartNanos() < previousCheckNanos)) {
       cause = "no task has run";
     }
     Map<Task<?>, Integer> counts = new HashMap<>();
     for (ScheduledTask scheduled : tasks) {
-      if (scheduled.state() == TaskState.RUNNING && scheduled.driver() instanceof Task<?> task) {
+      if (scheduled.getState() == TaskState.RUNNING
+          && scheduled.getDriver() instanceof Task<?> task) {
         Integer count = task.getServedSignalCount();
         if (count.equals(previousCounts.get(task))) {
           cause = "no safe point was reached by " + scheduled;
@@ -82,7 +83,7 @@ final class Watchdog {
 
   private static Map<Task<?>, Long> collectProgressCounts(List<ScheduledTask> tasks) {
     return tasks.stream()
-        .<Task<?>>map(scheduled -> (Task<?>) scheduled.driver())
+        .<Task<?>>map(scheduled -> (Task<?>) scheduled.getDriver())
         .collect(Collectors.toMap(task -> task, Task::getProgressCount));
   }
 

@@ -60,7 +60,7 @@ final class AddressSpace implements AutoCloseable {
   }
 
   /** Returns the first usable address, aligned to a huge page. */
-  long baseAddress() {
+  long getBaseAddress() {
     return (mappingAddress + HUGE_PAGE_BYTES) & -HUGE_PAGE_BYTES;
   }
 
@@ -104,7 +104,7 @@ final class AddressSpace implements AutoCloseable {
 
   private int advise(long offset, long bytes, int advice) {
     try {
-      return (int) MADVISE.invokeExact(baseAddress() + offset, bytes, advice);
+      return (int) MADVISE.invokeExact(getBaseAddress() + offset, bytes, advice);
     } catch (Throwable e) {
       throw new IllegalStateException("Cannot call madvise", e);
     }

@@ -83,7 +83,8 @@ final class BlockAllocator implements AutoCloseable {
 
   /** Returns the free bytes that are worth keeping for large blocks at the cost of evictions. */
   long getRetainedBytes() {
-    return Math.min(largeBlockRanges.totalBytes(), Math.min(capacityBytes / 3, MAX_RETAINED_BYTES));
+    return Math.min(
+        largeBlockRanges.getTotalBytes(), Math.min(capacityBytes / 3, MAX_RETAINED_BYTES));
   }
 
   long getPeakResidentBytes() {
@@ -100,7 +101,7 @@ final class BlockAllocator implements AutoCloseable {
         && recentBlockOffsets.isEmpty()
         && !smallBlockRanges.canTake(bytes)
         && residentBytes + bytes > capacityBytes
-        && largeBlockRanges.totalBytes() == getRetainedBytes();
+        && largeBlockRanges.getTotalBytes() == getRetainedBytes();
   }
 
   /** Returns the address of a block of {@code bytes}, which must not exceed the free bytes. */
@@ -116,7 +117,7 @@ final class BlockAllocator implements AutoCloseable {
   /** Takes the page faults of a large block. Needs no lock while the block stays allocated. */
   void populateBlock(long address, long bytes) {
     if (populatesRanges && bytes > MAX_SMALL_BLOCK_BYTES) {
-      addressSpace.populate(address - addressSpace.baseAddress(), bytes);
+      addressSpace.populate(address - addressSpace.getBaseAddress(), bytes);
     }
   }
 
@@ -130,12 +131,12 @@ final class BlockAllocator implements AutoCloseable {
         bytes == pageBytes && !recentBlockOffsets.isEmpty()
             ? recentBlockOffsets.pop()
             : takeOrCommitRange(bytes, unpopulatedBytes);
-    return addressSpace.baseAddress() + offset;
+    return addressSpace.getBaseAddress() + offset;
   }
 
   void free(long address, long bytes) {
     allocatedBytes -= bytes;
-    long offset = address - addressSpace.baseAddress();
+    long offset = address - addressSpace.getBaseAddress();
     if (bytes == pageBytes && recentBlockOffsets.size() < MAX_RECENT_BLOCK_COUNT) {
       recentBlockOffsets.push(offset);
     } else {
@@ -164,7 +165,7 @@ final class BlockAllocator implements AutoCloseable {
     }
     long uncommittedBytes = capacityBytes - residentBytes;
     if (largeBlockRanges.canTake(bytes)
-        && (bytes > uncommittedBytes || largeBlockRanges.totalBytes() > getRetainedBytes())) {
+        && (bytes > uncommittedBytes || largeBlockRanges.getTotalBytes() > getRetainedBytes())) {
       return largeBlockRanges.take(bytes);
     }
     long commitBytes = Math.clamp(uncommittedBytes, bytes, AddressSpace.roundUpToHugePage(bytes));
@@ -181,7 +182,8 @@ final class BlockAllocator implements AutoCloseable {
   private void decommitFreeRanges(long bytes) {
     for (long remainingBytes = bytes; remainingBytes > 0; ) {
       mergeRecentBlocks();
-      FreeRanges ranges = smallBlockRanges.totalBytes() > 0 ? smallBlockRanges : largeBlockRanges;
+      FreeRanges ranges =
+          smallBlockRanges.getTotalBytes() > 0 ? smallBlockRanges : largeBlockRanges;
       Range range = ranges.takeLargestRange();
       long decommitBytes = Math.min(remainingBytes, range.bytes());
       ranges.add(range.offset(), range.bytes() - decommitBytes);

@@ -55,7 +55,7 @@ final class EvictionQueues {
 
   /** Returns the size of the frames that are neither dirty nor protected. */
   long getEvictableBytes() {
-    return discardableFrames.totalBytes() + cleanFrames.totalBytes();
+    return discardableFrames.getTotalBytes() + cleanFrames.getTotalBytes();
   }
 
   Frame getFirstEvictableFrame() {
@@ -72,13 +72,13 @@ final class EvictionQueues {
 
   long getTotalBytes() {
     return getEvictableBytes()
-        + dirtyFrames.totalBytes()
-        + recentFrames.totalBytes()
-        + prefetchedFrames.totalBytes();
+        + dirtyFrames.getTotalBytes()
+        + recentFrames.getTotalBytes()
+        + prefetchedFrames.getTotalBytes();
   }
 
   boolean canPrefetch(long bytes) {
-    return prefetchedFrames.totalBytes() + bytes <= maxProtectedBytes;
+    return prefetchedFrames.getTotalBytes() + bytes <= maxProtectedBytes;
   }
 
   /** Treats a queued clean frame as prefetched, so that it is not evicted before its pin. */
@@ -101,8 +101,8 @@ final class EvictionQueues {
     long retainedBytes =
         Math.min(
             maxProtectedBytes,
-            Math.max(dirtyFrames.totalBytes(), recentFrames.totalBytes() - shortfallBytes));
-    while (recentFrames.totalBytes() > retainedBytes) {
+            Math.max(dirtyFrames.getTotalBytes(), recentFrames.getTotalBytes() - shortfallBytes));
+    while (recentFrames.getTotalBytes() > retainedBytes) {
       recentFrames.getFirst().moveTo(cleanFrames);
     }
   }

@@ -9,7 +9,7 @@ final class FrameQueue {
   private @Nullable Frame tail;
   private long totalBytes;
 
-  long totalBytes() {
+  long getTotalBytes() {
     return totalBytes;
   }
 

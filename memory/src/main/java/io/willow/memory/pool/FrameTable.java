@@ -369,7 +369,7 @@ final class FrameTable {
   /** Returns the distance below the write-back watermark, which is negative above it. */
   private long getShortfallBytes() {
     long watermarkBytes =
-        writeBackBytes + allocator.getRetainedBytes() + waitingFrames.totalBytes();
+        writeBackBytes + allocator.getRetainedBytes() + waitingFrames.getTotalBytes();
     return watermarkBytes - getObtainableBytes() - writeBack.getWritingBytes();
   }
 
@@ -378,7 +378,8 @@ final class FrameTable {
     return !closed
         && writeBack.canWrite()
         && getShortfallBytes() > 0
-        && (!waitingFrames.isEmpty() || queues.getDirtyFrames().totalBytes() >= writeBackBytes / 4);
+        && (!waitingFrames.isEmpty()
+            || queues.getDirtyFrames().getTotalBytes() >= writeBackBytes / 4);
   }
 
   void startWriteBack() {

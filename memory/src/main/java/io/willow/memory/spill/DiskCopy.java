@@ -23,7 +23,7 @@ public record DiskCopy(int diskIndex, long offset, int storedBytes, int checksum
     return new RangeChecksum().computeChecksum(address, bytes);
   }
 
-  int extentBytes() {
+  int getExtentBytes() {
     return alignToBlock(storedBytes);
   }
 }

@@ -29,7 +29,7 @@ public sealed interface DiskRead {
 
     @Override
     public List<Extent> extents() {
-      return List.of(new Extent(copy.offset(), copy.extentBytes()));
+      return List.of(new Extent(copy.offset(), copy.getExtentBytes()));
     }
 
     boolean isCompressed() {

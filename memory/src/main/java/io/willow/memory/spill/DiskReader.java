@@ -86,7 +86,7 @@ final class DiskReader {
       long address = read.address();
       if (read instanceof DiskRead.WholePage page && page.isCompressed()) {
         address = bufferAddress + bufferedBytes;
-        bufferedBytes += page.copy().extentBytes();
+        bufferedBytes += page.copy().getExtentBytes();
       }
       if (!batch.isEmpty()
           && (bufferedBytes > bufferBytes
@@ -109,7 +109,7 @@ final class DiskReader {
     DiskCopy copy = read.copy();
     if (DiskCopy.computeChecksum(storedAddress, copy.storedBytes()) != copy.checksum()) {
       throw new IOException(
-          "checksum mismatch in %s at offset %d".formatted(file.path(), copy.offset()));
+          "checksum mismatch in %s at offset %d".formatted(file.getPath(), copy.offset()));
     }
     if (read.isCompressed()) {
       Objects.requireNonNull(codec)

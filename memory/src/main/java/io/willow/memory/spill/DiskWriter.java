@@ -108,7 +108,7 @@ final class DiskWriter {
     } else {
       throw new IOException(
           "%s is full: usedBytes=%d, budgetBytes=%d"
-              .formatted(file.path(), file.usedBytes(), file.budgetBytes()));
+              .formatted(file.getPath(), file.getUsedBytes(), file.getBudgetBytes()));
     }
   }
 

@@ -19,7 +19,7 @@ public final class FreeRanges {
 
   private long totalBytes;
 
-  public long totalBytes() {
+  public long getTotalBytes() {
     return totalBytes;
   }
 

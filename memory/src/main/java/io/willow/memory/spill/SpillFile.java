@@ -95,7 +95,7 @@ final class SpillFile implements Closeable {
     long sizeBytes = channel.size();
     long usableBytes = path.toFile().getUsableSpace();
     synchronized (this) {
-      return Math.min(freedBytes, sizeBytes - usedBytes()) > usableBytes;
+      return Math.min(freedBytes, sizeBytes - getUsedBytes()) > usableBytes;
     }
   }
 
@@ -191,19 +191,19 @@ final class SpillFile implements Closeable {
     }
   }
 
-  Path path() {
+  Path getPath() {
     return path;
   }
 
-  long budgetBytes() {
+  long getBudgetBytes() {
     return budgetBytes;
   }
 
-  synchronized long usedBytes() {
-    return budgetBytes - freeRanges.totalBytes();
+  synchronized long getUsedBytes() {
+    return budgetBytes - freeRanges.getTotalBytes();
   }
 
-  long writtenBytes() {
+  long getWrittenBytes() {
     return writtenBytes.get();
   }
 

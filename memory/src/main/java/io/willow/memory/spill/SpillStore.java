@@ -81,14 +81,14 @@ public final class SpillStore<T> implements AutoCloseable {
   /** Frees a copy that is not being read. */
   public void free(DiskCopy copy) {
     Disk disk = disks.get(copy.diskIndex());
-    disk.file.free(copy.offset(), copy.extentBytes());
+    disk.file.free(copy.offset(), copy.getExtentBytes());
     disk.failed = false;
   }
 
   /** Truncates, in the background, each file that was not written since the previous call. */
   public void trimFiles() {
     for (Disk disk : disks) {
-      long writtenBytes = disk.file.writtenBytes();
+      long writtenBytes = disk.file.getWrittenBytes();
       if (disk.writtenBytesAtLastTrim.getAndSet(writtenBytes) == writtenBytes && writtenBytes > 0) {
         executor.execute(disk::trimFile);
       }
@@ -103,10 +103,10 @@ public final class SpillStore<T> implements AutoCloseable {
   public MemoryStatistics.Spill getStatistics() {
     return new MemoryStatistics.Spill(
         spilledBytes.get(),
-        sumOverFiles(SpillFile::writtenBytes),
+        sumOverFiles(SpillFile::getWrittenBytes),
         sumOverFiles(SpillFile::readBytes),
-        sumOverFiles(SpillFile::usedBytes),
-        sumOverFiles(SpillFile::budgetBytes),
+        sumOverFiles(SpillFile::getUsedBytes),
+        sumOverFiles(SpillFile::getBudgetBytes),
         disks.stream().mapToLong(disk -> disk.writer.getBytesPerSecond()).sum());
   }
 
@@ -130,7 +130,7 @@ public final class SpillStore<T> implements AutoCloseable {
       try {
         disk.file.close();
       } catch (IOException e) {
-        logFailure("Cannot delete " + disk.file.path(), e);
+        logFailure("Cannot delete " + disk.file.getPath(), e);
       }
     }
   }
@@ -200,7 +200,7 @@ public final class SpillStore<T> implements AutoCloseable {
           file.punchHoles();
         }
       } catch (IOException e) {
-        logFailure("Cannot read the size of " + file.path(), e);
+        logFailure("Cannot read the size of " + file.getPath(), e);
       }
     }
 
@@ -208,7 +208,7 @@ public final class SpillStore<T> implements AutoCloseable {
       try {
         file.trim();
       } catch (IOException e) {
-        logFailure("Cannot truncate " + file.path(), e);
+        logFailure("Cannot truncate " + file.getPath(), e);
       }
     }
   }

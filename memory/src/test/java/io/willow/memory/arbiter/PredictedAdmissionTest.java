@@ -34,19 +34,20 @@ class PredictedAdmissionTest {
   void taskWaitsIfItsSpillingWouldCostMoreThanAnIdleCore() {
     submitTask(MemoryCurve.ofConstant(450), 1);
     submitTask(MemoryCurve.ofConstant(450), 1);
-    assertThat(submitTask(MemoryCurve.ofConstant(450), 1).state()).isEqualTo(TaskState.QUEUED);
+    assertThat(submitTask(MemoryCurve.ofConstant(450), 1).getState()).isEqualTo(TaskState.QUEUED);
   }
 
   @Test
   void loneTaskStartsWhateverItsPrediction() {
-    assertThat(submitTask(MemoryCurve.ofConstant(50_000), 100).state())
+    assertThat(submitTask(MemoryCurve.ofConstant(50_000), 100).getState())
         .isEqualTo(TaskState.RUNNING);
   }
 
   @Test
   void taskLargerThanThePoolCountsWithTwoShares() {
     submitTask(MemoryCurve.ofConstant(50_000), 1);
-    assertThat(Stream.generate(() -> submitTask(MemoryCurve.ofConstant(240), 1).state()).limit(3))
+    assertThat(
+            Stream.generate(() -> submitTask(MemoryCurve.ofConstant(240), 1).getState()).limit(3))
         .containsExactly(TaskState.RUNNING, TaskState.RUNNING, TaskState.QUEUED);
   }
 
@@ -54,7 +55,8 @@ class PredictedAdmissionTest {
   void taskThatSpillsCheaplyTakesTheIdleCore() {
     submitTask(MemoryCurve.ofConstant(450), 0.1);
     submitTask(MemoryCurve.ofConstant(450), 0.1);
-    assertThat(submitTask(MemoryCurve.ofConstant(450), 0.1).state()).isEqualTo(TaskState.RUNNING);
+    assertThat(submitTask(MemoryCurve.ofConstant(450), 0.1).getState())
+        .isEqualTo(TaskState.RUNNING);
   }
 
   @Test
@@ -62,10 +64,10 @@ class PredictedAdmissionTest {
     MemoryCurve latePeak = new MemoryCurve(50, 50, 50, 800);
     submitTask(latePeak, 2);
     ScheduledTask second = submitTask(latePeak, 2);
-    assertThat(second.state()).isEqualTo(TaskState.QUEUED);
+    assertThat(second.getState()).isEqualTo(TaskState.QUEUED);
     nowNanos += TASK_NANOS / 4;
     scheduler.tick();
-    assertThat(second.state()).isEqualTo(TaskState.RUNNING);
+    assertThat(second.getState()).isEqualTo(TaskState.RUNNING);
     assertThat(scheduler.computeForecast().memoryBytes())
         .startsWith(100)
         .contains(850)
@@ -82,7 +84,7 @@ class PredictedAdmissionTest {
       nowNanos += TASK_NANOS;
       scheduler.finish(task);
     }
-    assertThat(Stream.generate(() -> submitTask(predicted, 2).state()).limit(3))
+    assertThat(Stream.generate(() -> submitTask(predicted, 2).getState()).limit(3))
         .containsExactly(TaskState.RUNNING, TaskState.RUNNING, TaskState.QUEUED);
   }
 
@@ -105,7 +107,7 @@ class PredictedAdmissionTest {
     assertThat(scheduler.request(requester, 100, 100)).isEqualTo(GrantResult.PENDING);
     assertThat(finishing.isVictim()).isFalse();
     scheduler.finish(finishing);
-    assertThat(requester.revocableBytes()).isEqualTo(100);
+    assertThat(requester.getRevocableBytes()).isEqualTo(100);
   }
 
   private ScheduledTask submitTask(MemoryCurve memory, double spillSlowdown) {

@@ -78,7 +78,7 @@ final class SimulatedTask implements TaskDriver {
 
   void cancel() {
     cancelled = true;
-    if (scheduled.state() == TaskState.QUEUED) {
+    if (scheduled.getState() == TaskState.QUEUED) {
       finish();
     } else {
       scheduler.interrupt(scheduled);
@@ -96,7 +96,7 @@ final class SimulatedTask implements TaskDriver {
     boolean atSafePoint = !requestMade && waitState != TaskState.WAITING_FOR_DISK;
     if (atSafePoint && (signalled || requestDeferred)) {
       serveRequests();
-      if (scheduled.state() != TaskState.RUNNING || signalled) {
+      if (scheduled.getState() != TaskState.RUNNING || signalled) {
         return;
       }
     }
@@ -178,9 +178,9 @@ final class SimulatedTask implements TaskDriver {
   }
 
   private void awaitSteps(TaskState state, int stepCount) {
-    long endStep = simulation.currentStep() + stepCount;
+    long endStep = simulation.getCurrentStep() + stepCount;
     waitState = state;
-    waitCondition = () -> simulation.currentStep() >= endStep;
+    waitCondition = () -> simulation.getCurrentStep() >= endStep;
   }
 
   /** Waits as for the builder of a shared table: an admitted task, and never in a cycle. */
@@ -201,27 +201,27 @@ final class SimulatedTask implements TaskDriver {
   }
 
   private void releaseUnused() {
-    long unusedBytes = Math.min(getGrantedBytes() - usedBytes, scheduled.revocableBytes());
+    long unusedBytes = Math.min(getGrantedBytes() - usedBytes, scheduled.getRevocableBytes());
     if (unusedBytes > 0) {
       scheduler.release(scheduled, unusedBytes);
     }
   }
 
   private void finish() {
-    finishStep = simulation.currentStep();
+    finishStep = simulation.getCurrentStep();
     simulation.recordProgress();
     scheduler.finish(scheduled);
   }
 
   long getGrantedBytes() {
-    return scheduled.minimumBytes() + scheduled.revocableBytes();
+    return scheduled.getMinimumBytes() + scheduled.getRevocableBytes();
   }
 
   boolean isAdmitted() {
-    return scheduled.state() != TaskState.QUEUED && !isFinished();
+    return scheduled.getState() != TaskState.QUEUED && !isFinished();
   }
 
   boolean isFinished() {
-    return scheduled.state() == TaskState.FINISHED;
+    return scheduled.getState() == TaskState.FINISHED;
   }
 }

@@ -37,7 +37,7 @@ final class Simulation {
     sharedAccount = scheduler.openSharedAccount("shared", settings.capacityBytes() / 100, () -> {});
   }
 
-  long currentStep() {
+  long getCurrentStep() {
     return step;
   }
 
@@ -66,12 +66,12 @@ final class Simulation {
       }
       environment.run();
       if (sharedAccount.isVictim() && random.nextInt(4) == 0) {
-        scheduler.release(sharedAccount, sharedAccount.revocableBytes());
+        scheduler.release(sharedAccount, sharedAccount.getRevocableBytes());
       }
       liveTasks.forEach(SimulatedTask::deliverCompletion);
       checkInvariants();
       List<SimulatedTask> runningTasks = new ArrayList<>(liveTasks);
-      runningTasks.removeIf(task -> task.scheduled.state() != TaskState.RUNNING);
+      runningTasks.removeIf(task -> task.scheduled.getState() != TaskState.RUNNING);
       Collections.shuffle(runningTasks, random);
       for (SimulatedTask task : runningTasks) {
         task.runStep();
@@ -85,7 +85,7 @@ final class Simulation {
   }
 
   private void checkInvariants() {
-    long usedBytes = sharedAccount.minimumBytes() + sharedAccount.revocableBytes();
+    long usedBytes = sharedAccount.getMinimumBytes() + sharedAccount.getRevocableBytes();
     long grantedBytes = usedBytes;
     int runningCount = 0;
     int admittedCount = 0;
@@ -101,11 +101,11 @@ final class Simulation {
       grantedBytes += task.getGrantedBytes();
       require(task.getGrantedBytes() >= scheduled.spec.minimumBytes(), "P4: a minimum was revoked");
       oldest = oldest == null || scheduled.compareTo(oldest) < 0 ? scheduled : oldest;
-      if (scheduled.scratchRegion() != ScheduledTask.NO_REGION) {
-        require(!scratchRegions.get(scheduled.scratchRegion()), "tasks share a scratch region");
-        scratchRegions.set(scheduled.scratchRegion());
+      if (scheduled.getScratchRegion() != ScheduledTask.NO_REGION) {
+        require(!scratchRegions.get(scheduled.getScratchRegion()), "tasks share a scratch region");
+        scratchRegions.set(scheduled.getScratchRegion());
       }
-      if (scheduled.state() == TaskState.RUNNING) {
+      if (scheduled.getState() == TaskState.RUNNING) {
         runningCount++;
         require(!scheduled.needsScratchRegion(), "a running task has no scratch region");
       }
@@ -117,7 +117,8 @@ final class Simulation {
         "P1: grants exceed the capacity");
     require(runningCount <= settings.cores(), "more tasks run than there are cores");
     require(admittedCount <= settings.taskSlots(), "more tasks are admitted than there are slots");
-    require(oldest == null || oldest.state() != TaskState.PAUSED, "P4: the oldest task is paused");
+    require(
+        oldest == null || oldest.getState() != TaskState.PAUSED, "P4: the oldest task is paused");
   }
 
   MemoryStatistics.Grants getGrants() {

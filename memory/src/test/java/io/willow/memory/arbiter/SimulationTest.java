@@ -52,7 +52,7 @@ class SimulationTest {
     }
     simulation.runToCompletion(
         () -> {
-          switch (random.nextInt(simulation.currentStep() < 1000 ? 150 : 1500)) {
+          switch (random.nextInt(simulation.getCurrentStep() < 1000 ? 150 : 1500)) {
             case 0 -> simulation.scheduler.setBudgetBytes(random.nextLong(2 * CAPACITY_BYTES));
             case 1 -> simulation.allTasks.get(random.nextInt(simulation.allTasks.size())).cancel();
             case 2, 3 -> simulation.growSharedAccount(random.nextLong(1, CAPACITY_BYTES / 3));
@@ -159,7 +159,7 @@ class SimulationTest {
         simulation.submit(Behavior.COMPUTE, 0, simulation.scheduler.getMaxMinimumBytes(), 0);
     simulation.runToCompletion(
         () -> {
-          if (simulation.currentStep() < 200) {
+          if (simulation.getCurrentStep() < 200) {
             simulation.submit(Behavior.COMPUTE, 1, 100, new long[3]);
           }
         });

@@ -59,11 +59,11 @@ class VictimSchedulingTest {
     scheduler.suspend(older, TaskState.RUNNABLE, true);
 
     scheduler.suspend(victim, TaskState.RUNNABLE, false);
-    assertThat(victim.state()).isEqualTo(TaskState.RUNNING);
+    assertThat(victim.getState()).isEqualTo(TaskState.RUNNING);
 
     nowNanos += ArbiterSettings.VICTIM_PRIORITY_NANOS;
     scheduler.suspend(victim, TaskState.RUNNABLE, false);
-    assertThat(older.state()).isEqualTo(TaskState.RUNNING);
+    assertThat(older.getState()).isEqualTo(TaskState.RUNNING);
   }
 
   @Test
@@ -76,7 +76,7 @@ class VictimSchedulingTest {
     scheduler.wake(other);
     scheduler.setBudgetBytes(500);
 
-    assertThat(victim.state()).isEqualTo(TaskState.RUNNING);
+    assertThat(victim.getState()).isEqualTo(TaskState.RUNNING);
   }
 
   @Test
@@ -101,7 +101,7 @@ class VictimSchedulingTest {
     scheduler.submit(first);
     scheduler.submit(second);
 
-    assertThat(first.state()).isEqualTo(TaskState.RUNNABLE);
-    assertThat(second.state()).isEqualTo(TaskState.QUEUED);
+    assertThat(first.getState()).isEqualTo(TaskState.RUNNABLE);
+    assertThat(second.getState()).isEqualTo(TaskState.QUEUED);
   }
 }

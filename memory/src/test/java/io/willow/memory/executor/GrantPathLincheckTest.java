@@ -46,7 +46,7 @@ public class GrantPathLincheckTest {
     public long releaseAll(@Param(name = "account") int index) {
       return callScheduler(
           scheduler -> {
-            scheduler.release(accounts[index], accounts[index].revocableBytes());
+            scheduler.release(accounts[index], accounts[index].getRevocableBytes());
             return scheduler.getGrantStatistics(CAPACITY_BYTES, 0, 0, 0).grantedBytes();
           });
     }

@@ -28,7 +28,7 @@ class AddressSpaceTest {
 
   private static void touchRange(AddressSpace space, long offset, long bytes) {
     space.commit(offset, bytes);
-    NativeMemory.fill(space.baseAddress() + offset, bytes, (byte) 1);
+    NativeMemory.fill(space.getBaseAddress() + offset, bytes, (byte) 1);
   }
 
   private static long readResidentBytes(AddressSpace space) throws IOException {
@@ -37,7 +37,7 @@ class AddressSpaceTest {
     for (String line : Files.readAllLines(Path.of("/proc/self/smaps"))) {
       String[] fields = line.split("[- ]+");
       if (!fields[0].endsWith(":")) {
-        long offset = Long.parseUnsignedLong(fields[0], 16) - space.baseAddress();
+        long offset = Long.parseUnsignedLong(fields[0], 16) - space.getBaseAddress();
         isInSpace = offset >= 0 && offset < SPACE_BYTES;
       } else if (isInSpace && fields[0].equals("Rss:")) {
         residentBytes += Long.parseLong(fields[1]) << 10;

@@ -30,7 +30,7 @@ class SpillFileTest {
 
       file.punchHoles();
 
-      assertThat(file.path()).hasBinaryContent(expected.toArray(JAVA_BYTE));
+      assertThat(file.getPath()).hasBinaryContent(expected.toArray(JAVA_BYTE));
     }
   }
 }

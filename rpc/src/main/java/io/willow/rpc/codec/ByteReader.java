@@ -23,7 +23,7 @@ final class ByteReader {
     return migrations.get(type);
   }
 
-  int remainingBytes() {
+  int getRemainingBytes() {
     return bytes.length - position;
   }
 
@@ -57,9 +57,9 @@ final class ByteReader {
   /** Reads an element count. Each element takes a byte or more, which bounds the allocation. */
   int readCount() {
     int count = readInt();
-    if (count < 0 || count > remainingBytes()) {
+    if (count < 0 || count > getRemainingBytes()) {
       throw new MalformedMessageException(
-          "count=%d is invalid with remainingBytes=%d".formatted(count, remainingBytes()));
+          "count=%d is invalid with remainingBytes=%d".formatted(count, getRemainingBytes()));
     }
     return count;
   }

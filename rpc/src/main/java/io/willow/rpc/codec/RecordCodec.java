@@ -55,9 +55,10 @@ public final class RecordCodec<T> {
     } catch (DateTimeException e) {
       throw new MalformedMessageException("The message has an invalid date: " + e.getMessage(), e);
     }
-    if (input.remainingBytes() != 0) {
+    if (input.getRemainingBytes() != 0) {
       throw new MalformedMessageException(
-          "%d bytes follow the encoded %s".formatted(input.remainingBytes(), type.getSimpleName()));
+          "%d bytes follow the encoded %s"
+              .formatted(input.getRemainingBytes(), type.getSimpleName()));
     }
     return value;
   }

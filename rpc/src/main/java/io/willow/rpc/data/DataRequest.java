@@ -77,7 +77,7 @@ public sealed interface DataRequest {
       }
     }
 
-    public int outputCount() {
+    public int getOutputCount() {
       return attempts.length;
     }
 

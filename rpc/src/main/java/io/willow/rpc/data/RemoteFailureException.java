@@ -13,7 +13,7 @@ public final class RemoteFailureException extends IOException {
     this.failure = failure;
   }
 
-  public RemoteFailure failure() {
+  public RemoteFailure getFailure() {
     return failure;
   }
 }

@@ -69,7 +69,7 @@ final class Authenticator {
     if (protocolId != PROTOCOL_ID) {
       throw new IOException(
           "%s uses protocol %08x, expected %08x"
-              .formatted(connection.peerName(), protocolId, PROTOCOL_ID));
+              .formatted(connection.getPeerName(), protocolId, PROTOCOL_ID));
     }
     return readBytes(connection, NONCE_BYTES);
   }
@@ -78,7 +78,7 @@ final class Authenticator {
       throws IOException {
     if (!MessageDigest.isEqual(proof, expected)) {
       throw new IOException(
-          "Authentication failed: " + connection.peerName() + " has a different cluster token");
+          "Authentication failed: " + connection.getPeerName() + " has a different cluster token");
     }
   }
 

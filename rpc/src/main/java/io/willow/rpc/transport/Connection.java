@@ -87,7 +87,7 @@ public final class Connection implements AutoCloseable {
     }
   }
 
-  public String peerName() {
+  public String getPeerName() {
     return peerName;
   }
 

@@ -46,7 +46,7 @@ public final class RpcServer implements AutoCloseable {
     Thread.ofVirtual().name("rpc-accept").start(this::acceptConnections);
   }
 
-  public int port() {
+  public int getPort() {
     return listener.socket().getLocalPort();
   }
 

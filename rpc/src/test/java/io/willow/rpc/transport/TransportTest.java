@@ -70,8 +70,8 @@ class TransportTest {
                   var channel = new MessageChannel<>(connection, Message.class, Message.class);
                   channel.receiveUntilClosed(message -> sender.send(channel, message));
                 })) {
-      assertEchoes(transport, server.port());
-      assertEchoes(transport, server.port());
+      assertEchoes(transport, server.getPort());
+      assertEchoes(transport, server.getPort());
     }
   }
 
@@ -80,9 +80,9 @@ class TransportTest {
     try (Transport transport = new Transport(TOKEN, null);
         Transport otherCluster = new Transport("other-token", null);
         RpcServer server = transport.listen(HOST, 0, TransportTest::echoMessages)) {
-      assertThatThrownBy(() -> otherCluster.connect(HOST, server.port()))
+      assertThatThrownBy(() -> otherCluster.connect(HOST, server.getPort()))
           .hasMessageContaining("different cluster token");
-      assertEchoes(transport, server.port());
+      assertEchoes(transport, server.getPort());
     }
   }
 
@@ -93,7 +93,7 @@ class TransportTest {
         RpcServer server = transport.listen(HOST, 0, _ -> isServed.set(true));
         SocketChannel socket =
             SocketChannel.open(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), server.port()))) {
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), server.getPort()))) {
       socket.write(ByteBuffer.wrap("GET ".getBytes(StandardCharsets.UTF_8)));
       assertThat(socket.read(ByteBuffer.allocate(1))).isEqualTo(-1);
       assertThat(isServed).isFalse();
@@ -104,11 +104,11 @@ class TransportTest {
   void refusesOversizedFrameAndKeepsServing() throws Exception {
     try (Transport transport = new Transport(TOKEN, null);
         RpcServer server = transport.listen(HOST, 0, TransportTest::echoMessages);
-        Connection connection = transport.connect(HOST, server.port())) {
+        Connection connection = transport.connect(HOST, server.getPort())) {
       connection.writeWithHeader(Connection.MAX_FRAME_BYTES + 1, ByteBuffer.allocate(0));
       assertThatThrownBy(() -> connection.readFully(ByteBuffer.allocate(100)))
           .isInstanceOf(EOFException.class);
-      assertEchoes(transport, server.port());
+      assertEchoes(transport, server.getPort());
     }
   }
 
@@ -116,7 +116,7 @@ class TransportTest {
   void timesOutOnSilentPeer() throws Exception {
     try (Transport transport = new Transport(TOKEN, null);
         RpcServer server = transport.listen(HOST, 0, Connection::readInt);
-        Connection connection = transport.connect(HOST, server.port())) {
+        Connection connection = transport.connect(HOST, server.getPort())) {
       connection.setTimeout(Duration.ofMillis(10));
       assertThatThrownBy(connection::readInt).isInstanceOf(SocketTimeoutException.class);
     }
@@ -130,11 +130,11 @@ class TransportTest {
             new Transport(TOKEN, createTlsContext(directory.resolve("other.p12")));
         Transport plaintext = new Transport(TOKEN, null);
         RpcServer server = transport.listen(HOST, 0, TransportTest::echoMessages)) {
-      assertThatThrownBy(() -> otherCluster.connect(HOST, server.port()))
+      assertThatThrownBy(() -> otherCluster.connect(HOST, server.getPort()))
           .isInstanceOf(IOException.class);
-      assertThatThrownBy(() -> plaintext.connect(HOST, server.port()))
+      assertThatThrownBy(() -> plaintext.connect(HOST, server.getPort()))
           .isInstanceOf(IOException.class);
-      assertEchoes(transport, server.port());
+      assertEchoes(transport, server.getPort());
     }
   }
 
@@ -156,7 +156,7 @@ class TransportTest {
     try (Transport transport =
             new Transport(TOKEN, createTlsContext(directory.resolve("cluster.p12")));
         RpcServer server = transport.listen(HOST, 0, sender);
-        Connection connection = transport.connect(HOST, server.port())) {
+        Connection connection = transport.connect(HOST, server.getPort())) {
       assertThat(unsentByteCount.get(1, TimeUnit.MINUTES)).isBetween(1, expected.length - 1);
       ByteBuffer actual = ByteBuffer.allocate(expected.length);
       while (actual.position() < expected.length) {

@@ -25,7 +25,7 @@ final class SimulatedTable {
    * the task's own {@code spareBytes} do not hold the build rows and a private copy.
    */
   boolean tryLoad(long spareBytes) {
-    return account.revocableBytes() > 0
+    return account.getRevocableBytes() > 0
         || account.hasPendingRequest()
         || worker.scheduler.request(account, sizeBytes, sizeBytes) != GrantResult.REFUSED
         || 2 * sizeBytes <= spareBytes;
@@ -33,7 +33,7 @@ final class SimulatedTable {
 
   private void serveRevocation() {
     if (account.getRevocationBytes() > 0) {
-      worker.scheduler.release(account, account.revocableBytes());
+      worker.scheduler.release(account, account.getRevocableBytes());
     }
   }
 

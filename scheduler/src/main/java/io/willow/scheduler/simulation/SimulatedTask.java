@@ -127,7 +127,7 @@ final class SimulatedTask implements TaskDriver {
   private boolean trySuspend(TaskState state) {
     int previousCount = dispatchCount;
     scheduler.suspend(scheduled, state, true);
-    return scheduled.state() != TaskState.RUNNING || dispatchCount > previousCount;
+    return scheduled.getState() != TaskState.RUNNING || dispatchCount > previousCount;
   }
 
   private void useMemory(long neededBytes, long availableBytes) {
@@ -141,7 +141,7 @@ final class SimulatedTask implements TaskDriver {
     worker.stateBytes += bytes - usedBytes;
     usedBytes = bytes;
     peakUsedBytes = Math.max(peakUsedBytes, bytes);
-    long unusedBytes = Math.min(getGrantedBytes() - bytes, scheduled.revocableBytes());
+    long unusedBytes = Math.min(getGrantedBytes() - bytes, scheduled.getRevocableBytes());
     if (unusedBytes > 0) {
       scheduler.release(scheduled, unusedBytes);
     }
@@ -215,6 +215,6 @@ final class SimulatedTask implements TaskDriver {
   }
 
   private long getGrantedBytes() {
-    return scheduled.minimumBytes() + scheduled.revocableBytes();
+    return scheduled.getMinimumBytes() + scheduled.getRevocableBytes();
   }
 }

@@ -22,7 +22,8 @@ record AggregateSyntax(
     SqlCall call, @Nullable SqlNode filter, List<SqlNode> order, boolean ignoreNulls) {
   private static final Map<String, AggregateFunction> FUNCTIONS =
       Arrays.stream(AggregateFunction.values())
-          .flatMap(function -> function.sqlNames().stream().map(name -> Map.entry(name, function)))
+          .flatMap(
+              function -> function.getSqlNames().stream().map(name -> Map.entry(name, function)))
           .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
 
   static AggregateSyntax parse(SqlCall call) {

@@ -40,7 +40,8 @@ final class BlockEncoder {
     this.layout = layout;
     this.buffer = buffer;
     this.scratch = scratch;
-    this.maxRowCount = Math.clamp(BlockFormat.TARGET_BYTES / layout.rowBytes(), 1, Batch.MAX_ROWS);
+    this.maxRowCount =
+        Math.clamp(BlockFormat.TARGET_BYTES / layout.getRowBytes(), 1, Batch.MAX_ROWS);
     this.dictionary = dictionary;
     this.strings = new StringEncoder(maxRowCount, scratch, compressor);
     this.rows = scratch.allocate(8L * maxRowCount);
@@ -52,7 +53,7 @@ final class BlockEncoder {
   static long getScratchBytes(BufferedRowLayout layout, int maxRowBytes) {
     long blockBytes =
         BlockFormat.getMaxBlockBytes(
-            Math.max(maxRowBytes, BlockFormat.TARGET_BYTES), layout.columnCount());
+            Math.max(maxRowBytes, BlockFormat.TARGET_BYTES), layout.getColumnCount());
     return blockBytes + 6 * 8L * Batch.MAX_ROWS;
   }
 
@@ -74,15 +75,15 @@ final class BlockEncoder {
     long mark = scratch.mark();
     long block =
         scratch.allocate(
-            BlockFormat.getMaxBlockBytes(rowBytes, layout.columnCount())
+            BlockFormat.getMaxBlockBytes(rowBytes, layout.getColumnCount())
                 + BufferedRowLayout.COPY_SLACK_BYTES);
     long position = block + BlockFormat.HEADER_BYTES;
-    for (int column = 0; column < layout.columnCount(); column++) {
+    for (int column = 0; column < layout.getColumnCount(); column++) {
       position = encodeColumn(column, position);
     }
     int length = (int) (position - block);
     BlockFormat.writeHeader(
-        block, length, rowCount, (int) rowBytes, hasCodes ? dictionary.id() : 0, checksum);
+        block, length, rowCount, (int) rowBytes, hasCodes ? dictionary.getId() : 0, checksum);
     boolean isAppended = output.tryAppendBlock(block, length);
     scratch.release(mark);
     return isAppended ? start + rowCount : start;
@@ -97,7 +98,7 @@ final class BlockEncoder {
   private void selectRows(int limit) {
     long bytes = 0;
     int count = 0;
-    int lastOffset = layout.rowBytes() - 1;
+    int lastOffset = layout.getRowBytes() - 1;
     int lastBytes = 0;
     for (; count < limit; count++) {
       long row = LongArrays.get(rows, count);
@@ -119,13 +120,13 @@ final class BlockEncoder {
     NativeMemory.putByte(start, (byte) (validity == 0 ? 0 : BlockFormat.HAS_NULLS));
     NativeMemory.copy(bitmap, start + 1, validityBytes);
     long target = start + 1 + validityBytes;
-    int offset = layout.offset(column);
-    PhysicalType type = layout.type(column);
+    int offset = layout.getOffset(column);
+    PhysicalType type = layout.getType(column);
     return switch (type) {
       case VIEW -> {
         long end =
             strings.encodeColumn(
-                column, rows, rowCount, offset, dictionary.address(), start, target);
+                column, rows, rowCount, offset, dictionary.getAddress(), start, target);
         hasCodes |= (NativeMemory.getByte(start) & BlockFormat.HAS_CODES) != 0;
         yield end;
       }

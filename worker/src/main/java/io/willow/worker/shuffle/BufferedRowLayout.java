@@ -33,7 +33,7 @@ final class BufferedRowLayout {
   BufferedRowLayout(List<DataType> columnTypes) {
     types = new PhysicalType[columnTypes.size()];
     offsets = new int[types.length];
-    int offset = NULL_BITS_OFFSET + nullBitsBytes();
+    int offset = NULL_BITS_OFFSET + getNullBitsBytes();
     for (int column = 0; column < types.length; column++) {
       types[column] = columnTypes.get(column).physicalType();
       offsets[column] = offset;
@@ -42,24 +42,24 @@ final class BufferedRowLayout {
     rowBytes = offset;
   }
 
-  int columnCount() {
+  int getColumnCount() {
     return types.length;
   }
 
-  PhysicalType type(int column) {
+  PhysicalType getType(int column) {
     return types[column];
   }
 
-  int offset(int column) {
+  int getOffset(int column) {
     return offsets[column];
   }
 
-  int nullBitsBytes() {
+  int getNullBitsBytes() {
     return (types.length + 7) >>> 3;
   }
 
   /** Returns the size of a row without the bytes of its strings. */
-  int rowBytes() {
+  int getRowBytes() {
     return rowBytes;
   }
 

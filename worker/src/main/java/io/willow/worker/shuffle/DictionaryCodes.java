@@ -44,7 +44,7 @@ final class DictionaryCodes {
     this.caches = new Cache[columnCount];
   }
 
-  StageDictionary dictionary() {
+  StageDictionary getDictionary() {
     return dictionary;
   }
 
@@ -73,7 +73,7 @@ final class DictionaryCodes {
     caches[column] = null;
     int meanLength = estimateMeanLength(vector);
     if ((meanLength >= MIN_MEAN_LENGTH
-            || (dictionary.address() != 0 && vector.dictionarySize() <= MAX_SHORT_ENTRIES))
+            || (dictionary.getAddress() != 0 && vector.dictionarySize() <= MAX_SHORT_ENTRIES))
         && vector.dictionarySize() <= MAX_CACHED_ENTRIES - cachedEntryCount) {
       char[] codes = new char[vector.dictionarySize()];
       Arrays.fill(codes, UNKNOWN);

@@ -55,16 +55,16 @@ final class DictionaryRegistry implements AutoCloseable {
     StageDictionary dictionary =
         dictionaries.get(new StageDictionary.Key(request.jobId(), request.stageId()));
     return dictionary == null
-            || dictionary.id() != request.dictionaryId()
-            || dictionary.page() == null
+            || dictionary.getId() != request.dictionaryId()
+            || dictionary.getPage() == null
         ? null
         : dictionary.retain();
   }
 
   synchronized void release(StageDictionary dictionary) {
     if (--dictionary.referenceCount == 0) {
-      dictionaries.remove(dictionary.key());
-      Page page = dictionary.page();
+      dictionaries.remove(dictionary.getKey());
+      Page page = dictionary.getPage();
       if (page != null) {
         freePages.push(page);
       }
@@ -84,11 +84,12 @@ final class DictionaryRegistry implements AutoCloseable {
       return;
     }
     try {
-      int length = dictionary.usedBytes();
-      int checksum = new RangeChecksum().computeChecksum(dictionary.address(), length);
+      int length = dictionary.getUsedBytes();
+      int checksum = new RangeChecksum().computeChecksum(dictionary.getAddress(), length);
       int skipped = Math.clamp(request.skipBytes(), 0, length);
       ChunkStream.writeChunk(
-          connection, NativeMemory.asByteBuffer(dictionary.address() + skipped, length - skipped));
+          connection,
+          NativeMemory.asByteBuffer(dictionary.getAddress() + skipped, length - skipped));
       // The checksum's chunk and the end of the stream share one write.
       connection.writeWithHeader(
           Integer.BYTES,

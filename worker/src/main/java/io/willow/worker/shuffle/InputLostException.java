@@ -18,7 +18,7 @@ public final class InputLostException extends RuntimeException {
     this.failure = new TaskFailure.InputLost(workerId, attempts, isUnreachable, message);
   }
 
-  public TaskFailure.InputLost failure() {
+  public TaskFailure.InputLost getFailure() {
     return failure;
   }
 }

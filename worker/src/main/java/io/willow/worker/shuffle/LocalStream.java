@@ -21,7 +21,7 @@ final class LocalStream implements SourceStream {
   }
 
   @Override
-  public ShuffleSource source() {
+  public ShuffleSource getSource() {
     return source;
   }
 
@@ -43,11 +43,11 @@ final class LocalStream implements SourceStream {
 
   @Override
   public long loadDictionary(int dictionaryId) {
-    dictionary = store.dictionaries().tryRetain(source.createDictionaryRequest(dictionaryId, 0));
+    dictionary = store.getDictionaries().tryRetain(source.createDictionaryRequest(dictionaryId, 0));
     if (dictionary == null) {
       throw source.createLostException(false, "the dictionary does not exist");
     }
-    return dictionary.address();
+    return dictionary.getAddress();
   }
 
   @Override

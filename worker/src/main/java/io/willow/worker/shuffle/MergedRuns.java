@@ -64,10 +64,10 @@ final class MergedRuns implements AutoCloseable {
 
   /** Returns the end index of the group that starts at {@code start}. */
   static int findGroupEnd(List<Run> runs, int start) {
-    long bytes = runs.get(start).dataBytes();
+    long bytes = runs.get(start).getDataBytes();
     int end = start + 1;
     while (end < Math.min(runs.size(), start + RunMerge.FAN_IN)
-        && (bytes += runs.get(end).dataBytes()) <= MAX_GROUP_BYTES) {
+        && (bytes += runs.get(end).getDataBytes()) <= MAX_GROUP_BYTES) {
       end++;
     }
     return end;
@@ -88,7 +88,7 @@ final class MergedRuns implements AutoCloseable {
   }
 
   private Run mergeGroup(List<Run> sources, int partitionCount) {
-    long totalBytes = sources.stream().mapToLong(Run::dataBytes).sum();
+    long totalBytes = sources.stream().mapToLong(Run::getDataBytes).sum();
     try (RunWriter writer =
         new RunWriter(reservation, pageBytes, partitionCount, totalBytes, indexBudget)) {
       return new RunMerge(pinner, writer, _ -> {}).mergeRuns(sources, partitionCount);

@@ -7,7 +7,7 @@ public interface OutputWriter extends BatchSink, AutoCloseable {
   /** Returns the output, which the caller then owns. */
   TaskOutput finish();
 
-  long rowCount();
+  long getRowCount();
 
   /** Returns an upper bound on the size of the largest row. */
   long maxRowBytes();

@@ -75,7 +75,7 @@ public final class PushSender {
     }
     sender.finishStreams();
     if (ChunkStream.readChunkLength(connection) != 0) {
-      throw new IOException(connection.peerName() + " answered a push with data");
+      throw new IOException(connection.getPeerName() + " answered a push with data");
     }
   }
 

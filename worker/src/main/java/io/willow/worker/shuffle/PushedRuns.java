@@ -61,7 +61,7 @@ final class PushedRuns {
       run.free();
       return List.of();
     }
-    (run.dataBytes() < shortRunBytes ? shortRuns : longRuns).add(run);
+    (run.getDataBytes() < shortRunBytes ? shortRuns : longRuns).add(run);
     if (shortRuns.size() == RunMerge.FAN_IN) {
       return takeRuns(shortRuns);
     }

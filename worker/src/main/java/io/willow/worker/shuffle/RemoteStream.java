@@ -33,7 +33,7 @@ final class RemoteStream implements SourceStream {
   }
 
   @Override
-  public ShuffleSource source() {
+  public ShuffleSource getSource() {
     return source;
   }
 
@@ -46,7 +46,7 @@ final class RemoteStream implements SourceStream {
     try {
       return stream.read(address, maxBytes);
     } catch (RemoteFailureException e) {
-      RemoteFailure failure = e.failure();
+      RemoteFailure failure = e.getFailure();
       throw failure.lostAttempts().isEmpty()
           ? source.createLostException(false, failure.message())
           : new InputLostException(

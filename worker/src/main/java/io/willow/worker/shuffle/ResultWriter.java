@@ -53,7 +53,7 @@ public final class ResultWriter implements OutputWriter {
   }
 
   @Override
-  public long rowCount() {
+  public long getRowCount() {
     return rowCount;
   }
 

@@ -23,7 +23,7 @@ final class RowAppender {
   RowAppender(BufferedRowLayout layout, DictionaryCodes dictionaryCodes, Scratch scratch) {
     this.dictionaryCodes = dictionaryCodes;
     this.layout = layout;
-    this.rowBytes = layout.rowBytes();
+    this.rowBytes = layout.getRowBytes();
     this.scratch = scratch;
   }
 
@@ -33,8 +33,8 @@ final class RowAppender {
     long sizes = scratch.allocate(4L * count);
     Selection.fill(sizes, count, rowBytes);
     long mark = scratch.mark();
-    for (int column = 0; column < layout.columnCount(); column++) {
-      if (layout.type(column) == PhysicalType.VIEW) {
+    for (int column = 0; column < layout.getColumnCount(); column++) {
+      if (layout.getType(column) == PhysicalType.VIEW) {
         Vector vector = batch.column(column);
         addLengths(
             vector.values(),
@@ -70,7 +70,7 @@ final class RowAppender {
   }
 
   private void clearNullBits(long firstBits, int count) {
-    for (int offset = 0; offset < layout.nullBitsBytes(); offset++) {
+    for (int offset = 0; offset < layout.getNullBitsBytes(); offset++) {
       writeBytes(Selection.ZEROS, Selection.ZEROS, count, firstBits + offset);
     }
   }
@@ -87,7 +87,7 @@ final class RowAppender {
     int count = batch.rowCount();
     long values = vector.values();
     long indexes = Vectors.valueIndexes(vector, batch, scratch);
-    long slot = firstRow + layout.offset(column);
+    long slot = firstRow + layout.getOffset(column);
     if (vector.mayHaveNulls()) {
       writeNullBits(
           vector.validity(),
@@ -96,7 +96,7 @@ final class RowAppender {
           firstRow + BufferedRowLayout.NULL_BITS_OFFSET + (column >>> 3),
           column & 7);
     }
-    switch (layout.type(column)) {
+    switch (layout.getType(column)) {
       case BOOLEAN -> writeBytes(values, indexes, count, slot);
       case INT32, FLOAT -> writeInts(values, indexes, count, slot);
       case INT64, DOUBLE -> writeLongs(values, 8, indexes, count, slot);
@@ -171,7 +171,7 @@ final class RowAppender {
   private long writeDictionaryStrings(
       long views, long validity, long indexes, int count, long slot, long strings, char[] codes) {
     lookUpCodes(views, validity, indexes, count, codes);
-    long entries = dictionaryCodes.dictionary().address();
+    long entries = dictionaryCodes.getDictionary().getAddress();
     for (int i = 0; i < count; i++, slot -= rowBytes) {
       int index = Selection.get(indexes, i);
       if (codes[index] == StageDictionary.NO_CODE) {
@@ -191,7 +191,7 @@ final class RowAppender {
       int index = Selection.get(indexes, i);
       if (codes[index] == DictionaryCodes.UNKNOWN) {
         codes[index] =
-            (char) dictionaryCodes.dictionary().findOrAdd(getView(views, validity, index));
+            (char) dictionaryCodes.getDictionary().findOrAdd(getView(views, validity, index));
       }
     }
   }

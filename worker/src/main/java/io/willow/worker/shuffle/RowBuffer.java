@@ -49,13 +49,13 @@ final class RowBuffer {
     this.appender =
         new RowAppender(
             layout,
-            new DictionaryCodes(dictionary, layout.columnCount(), partitionCount),
+            new DictionaryCodes(dictionary, layout.getColumnCount(), partitionCount),
             task.scratch());
     this.reservation = reservation;
     this.pageBytes = task.pageBytes();
     this.orderShift = Integer.numberOfTrailingZeros(pageBytes / Long.BYTES);
     this.partitionEnds = new int[partitionCount];
-    this.mayHaveNulls = new boolean[layout.columnCount()];
+    this.mayHaveNulls = new boolean[layout.getColumnCount()];
   }
 
   long computeRowSizes(Batch batch) {
@@ -76,15 +76,15 @@ final class RowBuffer {
     }
     int count = countFittingRows(sizes + 4L * offset, limit);
     Batch slice = batch.slice(offset, count);
-    long firstRow = freeEnd - layout.rowBytes();
+    long firstRow = freeEnd - layout.getRowBytes();
     appender.writeHeaders(
         firstRow, partitions + 4L * offset, sizes + 4L * offset, count, partitionEnds);
-    for (int column = 0; column < layout.columnCount(); column++) {
+    for (int column = 0; column < layout.getColumnCount(); column++) {
       Vector vector = batch.column(column);
       mayHaveNulls[column] |= vector.mayHaveNulls();
       freeStart = appender.writeColumn(slice, column, firstRow, freeStart);
     }
-    freeEnd -= (long) count * layout.rowBytes();
+    freeEnd -= (long) count * layout.getRowBytes();
     pageRowCounts[rowPages.size() - 1] += count;
     rowCount += count;
     return count;
@@ -156,7 +156,7 @@ final class RowBuffer {
 
   private void scatterRows(long pageEnd, int count, long[] orderAddresses) {
     int mask = (1 << orderShift) - 1;
-    int rowBytes = layout.rowBytes();
+    int rowBytes = layout.getRowBytes();
     long row = pageEnd;
     for (int i = 0; i < count; i++) {
       row -= rowBytes;

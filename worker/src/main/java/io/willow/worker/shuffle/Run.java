@@ -36,11 +36,11 @@ final class Run {
     return (dataBytes + 3) & -4;
   }
 
-  int pageBytes() {
+  int getPageBytes() {
     return pageBytes;
   }
 
-  int dataBytes() {
+  int getDataBytes() {
     return dataBytes;
   }
 

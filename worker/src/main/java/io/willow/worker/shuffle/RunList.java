@@ -63,7 +63,7 @@ final class RunList implements AutoCloseable {
 
   private boolean tryMergeFrom(int first) {
     List<Run> sources = runs.subList(first, runs.size());
-    long totalBytes = sources.stream().mapToLong(Run::dataBytes).sum();
+    long totalBytes = sources.stream().mapToLong(Run::getDataBytes).sum();
     if (totalBytes > Run.MAX_BYTES
         || totalBytes / sources.size() / partitionCount
             >= store.getMinSegmentBytes(sources.getLast())) {

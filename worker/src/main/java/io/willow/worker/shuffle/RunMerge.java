@@ -49,11 +49,11 @@ final class RunMerge {
   private void copySegment(Run source, int start, int end) {
     while (start < end) {
       PageSlice slice = source.getSlice(start, end);
-      if (slice.offset() + slice.length() == source.pageBytes()) {
+      if (slice.offset() + slice.length() == source.getPageBytes()) {
         // Covers the rest of this segment and the start of the next.
         source.prefetchPages(
             start + slice.length(),
-            Math.min(1 + (end - start) / source.pageBytes(), MAX_PREFETCH_PAGES));
+            Math.min(1 + (end - start) / source.getPageBytes(), MAX_PREFETCH_PAGES));
       }
       long address = pinner.pin(slice.page());
       try {

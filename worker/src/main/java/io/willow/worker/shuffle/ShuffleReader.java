@@ -54,7 +54,7 @@ public final class ShuffleReader implements Operator {
 
   private int countTransfers(int workerIndex) {
     String workerId = locations.workers().get(workerIndex).id();
-    return workerId.equals(store.workerId())
+    return workerId.equals(store.getWorkerId())
         ? SourceOrder.LOCAL
         : connections.getLeaseCount(workerId);
   }
@@ -64,7 +64,7 @@ public final class ShuffleReader implements Operator {
   public void produce(BatchSink sink) {
     long bufferBytes =
         ShuffleMinimums.getReadBufferBytes(
-            types.size(), context.pageBytes(), context.maxRowBytes());
+            types.size(), context.getPageBytes(), context.maxRowBytes());
     ArrayDeque<SourceStream> streams = new ArrayDeque<>();
     try (Reservation reservation =
         context
@@ -72,7 +72,7 @@ public final class ShuffleReader implements Operator {
             .newReservation(
                 "shuffle reader",
                 ShuffleMinimums.getReaderBytes(
-                    types, context.pageBytes(), context.maxRowBytes()))) {
+                    types, context.getPageBytes(), context.maxRowBytes()))) {
 
       Page buffer = reservation.allocate(bufferBytes);
       try {
@@ -99,13 +99,13 @@ public final class ShuffleReader implements Operator {
   }
 
   private SourceStream openStream(ShuffleSource source, Reservation reservation) {
-    return source.worker().id().equals(store.workerId())
+    return source.worker().id().equals(store.getWorkerId())
         ? new LocalStream(source, store, context.task(), reservation)
         : new RemoteStream(source, connections, context.task(), reservation);
   }
 
   private void readStream(SourceStream stream, Page buffer, BatchSink sink) {
-    BlockDecoder decoder = new BlockDecoder(types, context.scratch());
+    BlockDecoder decoder = new BlockDecoder(types, context.getScratch());
     long start = buffer.address();
     int bufferedBytes = 0;
     for (int count;
@@ -121,7 +121,7 @@ public final class ShuffleReader implements Operator {
       }
     }
     if (bufferedBytes != 0) {
-      throw stream.source().createLostException(false, "the last block is truncated");
+      throw stream.getSource().createLostException(false, "the last block is truncated");
     }
   }
 
@@ -142,8 +142,8 @@ public final class ShuffleReader implements Operator {
     while (true) {
       long block = start;
       int rowCount = 0;
-      long remainingBytes = context.scratch().capacityBytes() / 6;
-      while (isComplete(stream.source(), block, end)) {
+      long remainingBytes = context.getScratch().capacityBytes() / 6;
+      while (isComplete(stream.getSource(), block, end)) {
         remainingBytes -=
             Math.max(BlockFormat.getDecodedBytes(block), types.size() * Scratch.ALIGNMENT);
         if (rowCount > 0
@@ -151,7 +151,7 @@ public final class ShuffleReader implements Operator {
           break;
         }
         if (!BlockFormat.hasValidChecksum(block, checksum)) {
-          throw stream.source().createLostException(false, "a block fails its checksum");
+          throw stream.getSource().createLostException(false, "a block fails its checksum");
         }
         if (BlockFormat.getDictionaryId(block) != 0 && !decoder.hasDictionary()) {
           decoder.setDictionary(stream.loadDictionary(BlockFormat.getDictionaryId(block)));
@@ -162,9 +162,9 @@ public final class ShuffleReader implements Operator {
       if (rowCount == 0) {
         return start;
       }
-      long mark = context.scratch().mark();
+      long mark = context.getScratch().mark();
       sink.push(decoder.decodeBlocks(start, rowCount));
-      context.scratch().release(mark);
+      context.getScratch().release(mark);
       context.task().safePoint();
       start = block;
     }

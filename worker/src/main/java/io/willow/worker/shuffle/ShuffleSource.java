@@ -50,7 +50,7 @@ record ShuffleSource(WorkerAddress worker, DataRequest.FetchShuffle request) {
   InputLostException createLostException(boolean isUnreachable, String cause) {
     return new InputLostException(
         worker.id(),
-        IntStream.range(0, request.outputCount()).mapToObj(request::getAttemptId).toList(),
+        IntStream.range(0, request.getOutputCount()).mapToObj(request::getAttemptId).toList(),
         isUnreachable,
         cause);
   }

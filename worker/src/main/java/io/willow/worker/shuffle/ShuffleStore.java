@@ -70,15 +70,15 @@ public final class ShuffleStore implements AutoCloseable {
     return dictionary::release;
   }
 
-  MergedRuns mergedRuns() {
+  MergedRuns getMergedRuns() {
     return mergedRuns;
   }
 
-  DictionaryRegistry dictionaries() {
+  DictionaryRegistry getDictionaries() {
     return dictionaries;
   }
 
-  String workerId() {
+  String getWorkerId() {
     return workerId;
   }
 
@@ -103,7 +103,7 @@ public final class ShuffleStore implements AutoCloseable {
         || statistics.pages().pinnedBytes() + statistics.pages().unpinnedBytes() > poolBytes / 2;
   }
 
-  long poolBytes() {
+  long getPoolBytes() {
     return poolBytes;
   }
 
@@ -145,9 +145,9 @@ public final class ShuffleStore implements AutoCloseable {
 
   /** Throws one exception for all missing outputs, so that the driver reruns them together. */
   List<TaskOutput> getOutputs(DataRequest.FetchShuffle request) {
-    List<TaskOutput> found = new ArrayList<>(request.outputCount());
+    List<TaskOutput> found = new ArrayList<>(request.getOutputCount());
     List<TaskAttemptId> missing = new ArrayList<>();
-    for (int index = 0; index < request.outputCount(); index++) {
+    for (int index = 0; index < request.getOutputCount(); index++) {
       TaskOutput output = outputs.get(request.getAttemptId(index));
       if (output == null || request.endPartition() > output.partitionCount()) {
         missing.add(request.getAttemptId(index));
@@ -197,7 +197,8 @@ public final class ShuffleStore implements AutoCloseable {
       cursor = openCursor(request);
     } catch (InputLostException e) {
       ChunkStream.writeFailure(
-          connection, new RemoteFailure("The task output does not exist", e.failure().attempts()));
+          connection,
+          new RemoteFailure("The task output does not exist", e.getFailure().attempts()));
       return;
     }
     try {

@@ -66,7 +66,7 @@ public final class ShuffleWriter implements OutputWriter {
                 types.size(), task.pageBytes(), context.maxRowBytes()));
     this.dictionary =
         store
-            .dictionaries()
+            .getDictionaries()
             .retainOrCreate(new StageDictionary.Key(writerId.jobId(), writerId.stageId()));
     this.buffer = new RowBuffer(layout, partitionCount, dictionary, reservation, task);
     this.blocks = new BlockBuffer(partitionCount, reservation, task.pageBytes());
@@ -207,7 +207,7 @@ public final class ShuffleWriter implements OutputWriter {
   }
 
   @Override
-  public long rowCount() {
+  public long getRowCount() {
     return rowCount;
   }
 

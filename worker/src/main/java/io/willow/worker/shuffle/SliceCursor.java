@@ -64,7 +64,7 @@ final class SliceCursor {
     this.store = store;
     this.maxLookaheadBytes =
         Math.clamp(
-            store.poolBytes() / LOOKAHEADS_PER_POOL, MIN_LOOKAHEAD_BYTES, MAX_LOOKAHEAD_BYTES);
+            store.getPoolBytes() / LOOKAHEADS_PER_POOL, MIN_LOOKAHEAD_BYTES, MAX_LOOKAHEAD_BYTES);
     this.request = request;
     this.pinner = pinner;
     this.waiter = waiter;
@@ -78,7 +78,7 @@ final class SliceCursor {
       for (Run run : output.runs()) {
         runs.add(run);
         estimatedBytes +=
-            (long) run.dataBytes()
+            (long) run.getDataBytes()
                 * (request.endPartition() - request.firstPartition())
                 / output.partitionCount();
       }
@@ -86,7 +86,7 @@ final class SliceCursor {
     this.isMerging =
         request.hasAllMaps()
             && store
-                .mergedRuns()
+                .getMergedRuns()
                 .shouldMerge(runs.size(), estimatedBytes / Math.max(1, runs.size()))
             && request.endPartition() - request.firstPartition()
                 < outputs.getFirst().partitionCount() / MIN_READERS_FOR_MERGING;
@@ -126,7 +126,7 @@ final class SliceCursor {
   private Run awaitMergedRun() {
     CompletableFuture<Run> merged =
         store
-            .mergedRuns()
+            .getMergedRuns()
             .getOrStartMerge(runs.subList(firstRun, endRun), outputs.getFirst().partitionCount());
     if (!merged.isDone()) {
       waiter.accept(merged.handle((_, _) -> true));

@@ -2,7 +2,7 @@ package io.willow.worker.shuffle;
 
 /** The blocks of one {@link ShuffleSource}, as bytes. Failures are {@link InputLostException}. */
 interface SourceStream extends AutoCloseable {
-  ShuffleSource source();
+  ShuffleSource getSource();
 
   /** Reads 1 to {@code maxBytes} bytes and returns their number, or -1 at the end. */
   int read(long address, int maxBytes);

@@ -58,25 +58,25 @@ final class StageDictionary {
     this.key = key;
   }
 
-  Key key() {
+  Key getKey() {
     return key;
   }
 
-  int id() {
+  int getId() {
     return id;
   }
 
-  @Nullable Page page() {
+  @Nullable Page getPage() {
     return page;
   }
 
   /** Returns the address of the entries, which never move, or 0 while there are none. */
-  long address() {
+  long getAddress() {
     Page current = page;
     return current == null ? 0 : current.address();
   }
 
-  int usedBytes() {
+  int getUsedBytes() {
     return usedBytes;
   }
 
@@ -114,7 +114,7 @@ final class StageDictionary {
   }
 
   private int findPublishedCode(long view, int publishedBytes) {
-    int code = readCode(findSlot(address(), view, publishedBytes));
+    int code = readCode(findSlot(getAddress(), view, publishedBytes));
     return code * ALIGNMENT < publishedBytes ? code : NO_CODE;
   }
 
@@ -127,7 +127,7 @@ final class StageDictionary {
     if (length > MAX_STRING_BYTES || !tryEnsurePage()) {
       return NO_CODE;
     }
-    long entries = address();
+    long entries = getAddress();
     long slot = findSlot(entries, view, usedBytes);
     int code = readCode(slot);
     int end = usedBytes + (length + ALIGNMENT) / ALIGNMENT * ALIGNMENT;

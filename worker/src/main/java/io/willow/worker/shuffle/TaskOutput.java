@@ -29,11 +29,11 @@ public final class TaskOutput {
   }
 
   boolean usesDictionary() {
-    return dictionary != null && dictionary.page() != null;
+    return dictionary != null && dictionary.getPage() != null;
   }
 
   public long getEncodedBytes() {
-    return runs.stream().mapToLong(Run::dataBytes).sum();
+    return runs.stream().mapToLong(Run::getDataBytes).sum();
   }
 
   /** Estimates each partition's decoded size, which determines its reader's time and memory. */

@@ -53,8 +53,8 @@ final class BlockDirectory {
   void publishBlock(BlockFileWriter writer, BlockId blockId) throws IOException {
     writer.sync();
     synchronized (this) {
-      long addedBytes = Files.size(writer.file()) - getFile(blockId).toFile().length();
-      Files.move(writer.file(), getFile(blockId), StandardCopyOption.ATOMIC_MOVE);
+      long addedBytes = Files.size(writer.getFile()) - getFile(blockId).toFile().length();
+      Files.move(writer.getFile(), getFile(blockId), StandardCopyOption.ATOMIC_MOVE);
       storedBytes.addAndGet(addedBytes);
     }
     syncDirectory(blockDirectory);

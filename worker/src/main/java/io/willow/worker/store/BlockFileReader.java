@@ -38,7 +38,7 @@ final class BlockFileReader implements AutoCloseable {
     }
   }
 
-  long dataBytes() {
+  long getDataBytes() {
     return dataBytes;
   }
 

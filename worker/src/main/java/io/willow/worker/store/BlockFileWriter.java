@@ -28,7 +28,7 @@ final class BlockFileWriter implements AutoCloseable {
             file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, DirectIo.OPEN_OPTION);
   }
 
-  Path file() {
+  Path getFile() {
     return file;
   }
 

@@ -28,7 +28,7 @@ final class BlockInputFile implements InputFile {
   }
 
   private boolean isLocal(WorkerAddress replica) {
-    return replica.id().equals(store.workerId());
+    return replica.id().equals(store.getWorkerId());
   }
 
   @Override
@@ -38,7 +38,7 @@ final class BlockInputFile implements InputFile {
       WorkerAddress replica = replicas.getFirst();
       try {
         if (isLocal(replica)) {
-          store.directory().readRange(blockId, position, target);
+          store.getDirectory().readRange(blockId, position, target);
         } else {
           readRemote(replica, position, target.slice());
         }
@@ -55,10 +55,10 @@ final class BlockInputFile implements InputFile {
 
   private void readRemote(WorkerAddress replica, long position, ByteBuffer target)
       throws IOException {
-    try (ConnectionPool.Lease lease = store.connections().newLease(replica)) {
+    try (ConnectionPool.Lease lease = store.getConnections().newLease(replica)) {
       Connection connection =
           lease.sendRequest(
-              new DataRequest.ReadBlock(store.workerId(), blockId, position, target.capacity()));
+              new DataRequest.ReadBlock(store.getWorkerId(), blockId, position, target.capacity()));
       int length;
       while ((length = ChunkStream.readChunkLength(connection)) > 0
           && length <= target.capacity() - target.position()) {
@@ -75,7 +75,7 @@ final class BlockInputFile implements InputFile {
   /** Each read opens the file, verifies whole chunks and makes the task give up its core. */
   @Override
   public int getPreferredReadBytes() {
-    return store.pageBytes();
+    return store.getPageBytes();
   }
 
   @Override

@@ -74,7 +74,7 @@ public final class BlockMaintenance implements AutoCloseable {
         "delete blocks",
         () -> {
           for (BlockId blockId : blockIds) {
-            store.directory().deleteBlock(blockId);
+            store.getDirectory().deleteBlock(blockId);
           }
         });
   }
@@ -86,7 +86,7 @@ public final class BlockMaintenance implements AutoCloseable {
           List<BlockId> page = new ArrayList<>();
           try {
             store
-                .directory()
+                .getDirectory()
                 .visitBlocks(
                     blockId -> {
                       page.add(blockId);
@@ -127,8 +127,8 @@ public final class BlockMaintenance implements AutoCloseable {
           scrubRequests.drainPermits();
         }
         delayMillis = interval.toMillis();
-        store.directory().deleteQuarantinedBefore(Instant.now().minus(QUARANTINE_RETENTION));
-        store.directory().visitBlocks(this::scrubBlock);
+        store.getDirectory().deleteQuarantinedBefore(Instant.now().minus(QUARANTINE_RETENTION));
+        store.getDirectory().visitBlocks(this::scrubBlock);
       } catch (InterruptedException | InterruptedIOException _) {
         return;
       } catch (IOException e) {

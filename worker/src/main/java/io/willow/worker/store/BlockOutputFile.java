@@ -46,7 +46,7 @@ final class BlockOutputFile implements OutputFile {
     this.partitionValues = partitionValues;
     this.replicaCandidates = replicaCandidates;
     this.finishListener = finishListener;
-    this.writer = store.directory().createWriter();
+    this.writer = store.getDirectory().createWriter();
     this.stream =
         replicaCandidates.isEmpty() ? null : store.newUpload(blockId, replicaCandidates.getFirst());
   }
@@ -72,10 +72,10 @@ final class BlockOutputFile implements OutputFile {
     int checksum = writer.endData();
     CompletableFuture<?> localCopy =
         BlockingIo.startOperation(
-            store.diskExecutor(),
+            store.getDiskExecutor(),
             () -> {
               try (writer) {
-                store.directory().publishBlock(writer, blockId);
+                store.getDirectory().publishBlock(writer, blockId);
               }
             });
     finishListener.accept(
@@ -96,10 +96,11 @@ final class BlockOutputFile implements OutputFile {
     boolean isStreamed = tryFinishStream(checksum);
     BlockingIo.awaitResult(localCopy);
     if (replicaCandidates.isEmpty()) {
-      return List.of(store.workerId());
+      return List.of(store.getWorkerId());
     }
     return List.of(
-        store.workerId(), (isStreamed ? replicaCandidates.getFirst() : copyToAnyCandidate()).id());
+        store.getWorkerId(),
+        (isStreamed ? replicaCandidates.getFirst() : copyToAnyCandidate()).id());
   }
 
   private boolean tryFinishStream(int checksum) {

@@ -71,19 +71,19 @@ public final class BlockStore implements AutoCloseable {
     diskExecutor.allowCoreThreadTimeOut(true);
   }
 
-  String workerId() {
+  String getWorkerId() {
     return workerId;
   }
 
-  BlockDirectory directory() {
+  BlockDirectory getDirectory() {
     return directory;
   }
 
-  ConnectionPool connections() {
+  ConnectionPool getConnections() {
     return connections;
   }
 
-  Executor diskExecutor() {
+  Executor getDiskExecutor() {
     return diskExecutor;
   }
 
@@ -105,7 +105,7 @@ public final class BlockStore implements AutoCloseable {
     void accept(ByteBuffer chunk) throws IOException;
   }
 
-  int pageBytes() {
+  int getPageBytes() {
     return pageBytes;
   }
 
@@ -133,7 +133,8 @@ public final class BlockStore implements AutoCloseable {
             () ->
                 directory.readBlock(
                     blockId,
-                    reader -> new BlockSummary(reader.dataBytes(), reader.readBlockChecksum()))));
+                    reader ->
+                        new BlockSummary(reader.getDataBytes(), reader.readBlockChecksum()))));
   }
 
   /** Copies the local block to {@code target}, and returns once it is synced there. */

@@ -46,7 +46,7 @@ final class ReplicaUpload implements AutoCloseable {
     target.writeWithHeader(0, ByteBuffer.allocate(Integer.BYTES).putInt(0, blockChecksum));
     target.setTimeout(SYNC_TIMEOUT);
     if (ChunkStream.readChunkLength(target) != 0) {
-      throw new IOException(target.peerName() + " answered " + request + " with data");
+      throw new IOException(target.getPeerName() + " answered " + request + " with data");
     }
     target.setTimeout(Transport.DEFAULT_TIMEOUT);
     lease.recycle();

@@ -27,7 +27,7 @@ final class HeldJob {
     this.driver = driver;
   }
 
-  long epoch() {
+  long getEpoch() {
     return epoch;
   }
 

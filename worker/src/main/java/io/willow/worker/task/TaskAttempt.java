@@ -32,23 +32,23 @@ final class TaskAttempt {
     this.environment = environment;
   }
 
-  TaskAttemptId id() {
+  TaskAttemptId getId() {
     return assignment.attemptId();
   }
 
-  TaskResources resources() {
+  TaskResources getResources() {
     return assignment.resources();
   }
 
   /** Completes after the attempt has stopped running and its output, if any, is in the store. */
-  CompletableFuture<WorkerEvent.TaskSucceeded> outcome() {
+  CompletableFuture<WorkerEvent.TaskSucceeded> getOutcome() {
     return outcome;
   }
 
   void start(TaskRunner runner) {
     submit(
         runner,
-        TaskSizing.forRowBytes(resources().maxRowBytes(), environment.memory().scratchBytes()));
+        TaskSizing.forRowBytes(getResources().maxRowBytes(), environment.memory().scratchBytes()));
   }
 
   private void submit(TaskRunner runner, TaskSizing sizing) {
@@ -89,11 +89,11 @@ final class TaskAttempt {
 
   private TaskSpec createSpec(TaskRunner runner, long minimumBytes, long privateScratchBytes) {
     return new TaskSpec(
-        id().toString(),
-        resources().age(),
+        getId().toString(),
+        getResources().age(),
         minimumBytes,
         privateScratchBytes,
-        resources().demand(),
+        getResources().demand(),
         runner.estimateHeapShare());
   }
 
@@ -118,7 +118,7 @@ final class TaskAttempt {
             .thenApply(
                 blocks ->
                     new WorkerEvent.TaskSucceeded(
-                        id(),
+                        getId(),
                         result.rowCount(),
                         storeOutput(result.output()),
                         result.output() == null ? 0 : result.output().getEncodedBytes(),
@@ -140,8 +140,8 @@ final class TaskAttempt {
     if (output == null) {
       return new long[0];
     }
-    environment.shuffle().addOutput(id(), output);
-    return environment.shuffle().readPartitionBytes(id());
+    environment.shuffle().addOutput(getId(), output);
+    return environment.shuffle().readPartitionBytes(getId());
   }
 
   void cancel() {

@@ -29,7 +29,7 @@ final class TaskFailures {
       case AdmissionRefusedException _ ->
           new TaskFailure.UserError(
               ErrorCode.LIMIT_EXCEEDED, "A row is too large for the worker's memory. " + message);
-      case InputLostException lost -> lost.failure();
+      case InputLostException lost -> lost.getFailure();
       case ReplicaUnavailableException _ -> new TaskFailure.ReplicaUnavailable(message);
       case SpillDiskFullException _ -> new TaskFailure.DiskFull(message);
       // The JDK reports ENOSPC only as text.

@@ -80,7 +80,7 @@ final class TaskRunner {
               new HashPartitioner(
                   hash.keys().stream().mapToInt(Integer::intValue).toArray(),
                   partitionCount,
-                  context.scratch()));
+                  context.getScratch()));
       case StageOutput.Range range -> writeRanges(context, root, types, range);
       case StageOutput.Result _ ->
           writeOutput(root, new ResultWriter(context.task(), sources.environment().shuffle()));
@@ -114,7 +114,7 @@ final class TaskRunner {
     try (writer) {
       root.produce(writer);
       return new TaskResult(
-          writer.rowCount(),
+          writer.getRowCount(),
           writer.maxRowBytes(),
           writer.finish(),
           CompletableFuture.completedFuture(List.of()));

@@ -83,7 +83,7 @@ public final class TaskService {
       return null;
     }
     HeldJob job = jobs.computeIfAbsent(command.jobId(), _ -> new HeldJob(command.epoch(), sender));
-    if (command.epoch() < job.epoch()) {
+    if (command.epoch() < job.getEpoch()) {
       return null;
     }
     job.setDriver(command.epoch(), sender);
@@ -110,7 +110,7 @@ public final class TaskService {
     runningAttempts.add(attempt);
     var _ =
         attempt
-            .outcome()
+            .getOutcome()
             .whenComplete((event, failure) -> finishAttempt(job, stage, attempt, event, failure));
     AssignedSources sources =
         new AssignedSources(assignment, Map.copyOf(job.mapLocations), stage.resources, environment);
@@ -127,15 +127,15 @@ public final class TaskService {
     if (--stage.runningCount == 0) {
       idleSinceNanos.put(stage, System.nanoTime());
     }
-    if (!stage.unfinishedAttempts.remove(attempt.id(), attempt)) {
-      environment.shuffle().removeOutput(attempt.id()); // It finished despite its cancellation.
+    if (!stage.unfinishedAttempts.remove(attempt.getId(), attempt)) {
+      environment.shuffle().removeOutput(attempt.getId()); // It finished despite its cancellation.
     } else if (failure != null) {
       job.sendToDriver(
           new WorkerEvent.TaskFailed(
-              attempt.id(), TaskFailures.classifyFailure(attempt.id(), failure)));
+              attempt.getId(), TaskFailures.classifyFailure(attempt.getId(), failure)));
     } else {
       stage.succeededAttempts.put(
-          attempt.id(),
+          attempt.getId(),
           new HeldStage.Success(
               event.rowCount(),
               event.encodedBytes(),
@@ -213,7 +213,7 @@ public final class TaskService {
 
   public synchronized Map<Long, Long> getJobEpochs() {
     Map<Long, Long> epochs = new HashMap<>();
-    jobs.forEach((jobId, job) -> epochs.put(jobId, job.epoch()));
+    jobs.forEach((jobId, job) -> epochs.put(jobId, job.getEpoch()));
     return epochs;
   }
 
@@ -246,7 +246,7 @@ public final class TaskService {
 
   public Map<TaskAttemptId, TaskStatistics> listAttempts() {
     Map<TaskAttemptId, TaskStatistics> result = new LinkedHashMap<>();
-    collectStatistics().forEach((attempt, statistics) -> result.put(attempt.id(), statistics));
+    collectStatistics().forEach((attempt, statistics) -> result.put(attempt.getId(), statistics));
     return result;
   }
 }

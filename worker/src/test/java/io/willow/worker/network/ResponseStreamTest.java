@@ -36,7 +36,7 @@ class ResponseStreamTest {
         RpcServer server = transport.listen("127.0.0.1", 0, silentOnFirstConnection);
         Arena arena = Arena.ofShared()) {
       ConnectionPool pool = new ConnectionPool(transport, false);
-      WorkerAddress source = new WorkerAddress("source", "127.0.0.1", server.port());
+      WorkerAddress source = new WorkerAddress("source", "127.0.0.1", server.getPort());
       try (ConnectionPool.Lease lease = pool.newLease(source)) {
         lease.sendRequest(REQUEST).setTimeout(Duration.ofMillis(100));
         lease.recycle();

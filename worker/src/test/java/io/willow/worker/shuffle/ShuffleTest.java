@@ -283,7 +283,8 @@ class ShuffleTest extends ShuffleTestBase {
   }
 
   private TaskFailure.InputLost readUntilLost() {
-    return ((InputLostException) catchThrowable(() -> readPartitions(0, 1)).getCause()).failure();
+    return ((InputLostException) catchThrowable(() -> readPartitions(0, 1)).getCause())
+        .getFailure();
   }
 
   @Test
@@ -315,7 +316,7 @@ class ShuffleTest extends ShuffleTestBase {
     int[] bits =
         IntStream.concat(
                 IntStream.range(0, 8 * BlockFormat.HEADER_BYTES),
-                random.ints(30, 0, 8 * run.dataBytes()))
+                random.ints(30, 0, 8 * run.getDataBytes()))
             .toArray();
     for (int bit : bits) {
       flipBit(node, run, bit);
@@ -349,7 +350,7 @@ class ShuffleTest extends ShuffleTestBase {
   }
 
   private static void flipBit(DataNode node, Run run, int bit) {
-    PageSlice slice = run.getSlice(bit / 8, run.dataBytes());
+    PageSlice slice = run.getSlice(bit / 8, run.getDataBytes());
     try (Reservation reservation = node.memory.newReservation("test", node.memory.pageBytes())) {
       reservation.pin(slice.page());
       long address = slice.page().address() + slice.offset();

@@ -105,7 +105,7 @@ abstract class ShuffleTestBase {
         ShuffleMinimums.getWriterBytes(types.size(), node.memory.pageBytes(), maxRowBytes),
         context -> {
           Partitioner partitioner =
-              new HashPartitioner(new int[] {0}, partitionCount, context.scratch());
+              new HashPartitioner(new int[] {0}, partitionCount, context.getScratch());
           try (ShuffleWriter writer =
               new ShuffleWriter(
                   context,

@@ -170,13 +170,13 @@ class BlockStoreTest {
     nodes
         .get(1)
         .blocks
-        .directory()
+        .getDirectory()
         .deleteQuarantinedBefore(Instant.now().minus(Duration.ofHours(1)));
     assertThat(quarantine).isNotEmptyDirectory();
     nodes
         .get(1)
         .blocks
-        .directory()
+        .getDirectory()
         .deleteQuarantinedBefore(Instant.now().plus(Duration.ofHours(1)));
     assertThat(quarantine).isEmptyDirectory();
   }
@@ -211,7 +211,7 @@ class BlockStoreTest {
     assertThatThrownBy(
             () ->
                 node.blocks
-                    .directory()
+                    .getDirectory()
                     .readBlock(
                         BLOCK_ID,
                         _ -> {

@@ -81,7 +81,8 @@ public class ShuffleBenchmark extends RowBenchmark {
   }
 
   private TaskOutput writeOutput(OperatorContext context) {
-    Partitioner partitioner = new HashPartitioner(new int[] {0}, partitionCount, context.scratch());
+    Partitioner partitioner =
+        new HashPartitioner(new int[] {0}, partitionCount, context.getScratch());
     try (ShuffleWriter writer =
         new ShuffleWriter(
             context, events.getTypes(), STORED_ID, partitioner, partitionCount, sourceStore)) {
@@ -93,7 +94,7 @@ public class ShuffleBenchmark extends RowBenchmark {
   private long readOutput(OperatorContext context, ShuffleStore readerStore) {
     MapLocations locations =
         new MapLocations(
-            List.of(new WorkerAddress("source", HOST, server.port())), new int[1], new long[1]);
+            List.of(new WorkerAddress("source", HOST, server.getPort())), new int[1], new long[1]);
     TaskInput.Shuffle input = new TaskInput.Shuffle(0, 0, partitionCount, 0, 1, false);
     long[] rowCount = {0};
     new ShuffleReader(

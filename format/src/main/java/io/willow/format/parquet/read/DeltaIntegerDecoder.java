@@ -41,11 +41,11 @@ final class DeltaIntegerDecoder implements ValueDecoder {
     nextMiniblock = miniblockWidths.length;
     // The header's first value is decoded as a delta of zero that ends a miniblock.
     previousValue = readZigZag();
-    packedAddress = input.position();
+    packedAddress = input.getPosition();
     packedIndex = miniblockSize - 1;
   }
 
-  long remainingCount() {
+  long getRemainingCount() {
     return remainingCount;
   }
 

@@ -37,7 +37,7 @@ final class DeltaStringDecoder implements ValueDecoder {
 
   private static int readLengths(ByteWindow input, int maxCount, Buffer target) {
     DeltaIntegerDecoder decoder = new DeltaIntegerDecoder(input, Integer.BYTES);
-    long count = decoder.remainingCount();
+    long count = decoder.getRemainingCount();
     if (count > maxCount) {
       throw new MalformedDataException(
           "a page of " + maxCount + " values has " + count + " lengths");
@@ -49,7 +49,7 @@ final class DeltaStringDecoder implements ValueDecoder {
   private static long getLength(@Nullable Buffer lengths, int index) {
     return lengths == null
         ? 0
-        : Integer.toUnsignedLong(NativeMemory.getInt(lengths.address() + 4L * index));
+        : Integer.toUnsignedLong(NativeMemory.getInt(lengths.getAddress() + 4L * index));
   }
 
   private long sumLengths(Buffer lengths, int count) {
@@ -84,7 +84,8 @@ final class DeltaStringDecoder implements ValueDecoder {
     if (prefixLengths == null) {
       createViews(suffixes, count, views);
     } else {
-      NativeMemory.copy(strings.address() + previousOffset, strings.address(), previousLength);
+      NativeMemory.copy(
+          strings.getAddress() + previousOffset, strings.getAddress(), previousLength);
       previousOffset = 0;
       long bytes = previousLength + suffixBytes + sumLengths(prefixLengths, count);
       strings.ensureCapacity(bytes, previousLength);
@@ -112,7 +113,7 @@ final class DeltaStringDecoder implements ValueDecoder {
         throw new MalformedDataException(
             "a prefix of " + prefixLength + " bytes is longer than the previous string");
       }
-      long previous = strings.address() + previousOffset;
+      long previous = strings.getAddress() + previousOffset;
       long data = previous + previousLength;
       NativeMemory.copy(previous, data, prefixLength);
       NativeMemory.copy(suffix, data + prefixLength, suffixLength);

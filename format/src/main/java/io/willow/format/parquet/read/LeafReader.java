@@ -205,7 +205,7 @@ final class LeafReader implements ColumnReader {
     ByteWindow body =
         pages.openBody(
             repetitionBytes + definitionBytes, definitionBuffer, header.isIs_compressed());
-    long levels = definitionBuffer.address();
+    long levels = definitionBuffer.getAddress();
     return newDataPage(
         newLevelDecoder(levels, repetitionBytes, leaf.repetitionLevel()),
         newLevelDecoder(levels + repetitionBytes, definitionBytes, leaf.definitionLevel()),
@@ -224,7 +224,7 @@ final class LeafReader implements ColumnReader {
       Encoding declaredEncoding,
       ByteWindow body) {
     // A page of NULLs may lack even the header of its encoding.
-    Encoding encoding = body.remainingBytes() == 0 ? Encoding.PLAIN : declaredEncoding;
+    Encoding encoding = body.getRemainingBytes() == 0 ? Encoding.PLAIN : declaredEncoding;
     if (encoding == Encoding.RLE_DICTIONARY || encoding == Encoding.PLAIN_DICTIONARY) {
       RleDecoder indices = new RleDecoder(body, body.readUnsignedByte());
       return pagedDictionary == null
@@ -238,7 +238,7 @@ final class LeafReader implements ColumnReader {
 
   private void readDictionary(int size, Scratch scratch) {
     ByteWindow body = pages.openBody(0, definitionBuffer, true);
-    long bytes = body.remainingBytes();
+    long bytes = body.getRemainingBytes();
     if (size < 0 || size > bytes + 1) {
       throw new MalformedDataException(
           "a dictionary page of " + bytes + " bytes has " + size + " entries");

@@ -209,7 +209,7 @@ final class NestedReader implements ColumnReader {
         }
         int maxCount = Math.clamp(MAX_BATCH_BYTES / entryBytes, 1, MAX_STEP_ENTRIES);
         long address = buffer.ensureCapacity(maxCount * entryBytes + ALIGNMENT_OVERHEAD_BYTES);
-        Scratch arena = new Scratch(address, buffer.capacity());
+        Scratch arena = new Scratch(address, buffer.getCapacity());
         entryCount = reader.prepare((int) Math.min(maxCount, unreadCount), taskScratch);
         entries = reader.readEntries(entryCount, arena);
         unreadCount -= entryCount;

@@ -80,11 +80,11 @@ final class PageReader {
       isInputValid = true;
     }
     header = new PageHeader();
-    Thrift.decode("page header", input.asInputStream(), input.remainingBytes(), header::read);
+    Thrift.decode("page header", input.asInputStream(), input.getRemainingBytes(), header::read);
     long storedBytes = header.getCompressed_page_size();
     long pageBytes = header.getUncompressed_page_size();
     if (storedBytes < 0
-        || storedBytes > input.remainingBytes()
+        || storedBytes > input.getRemainingBytes()
         || pageBytes < 0
         || (pageBytes > storedBytes * MAX_COMPRESSION_RATIO
             && chunk.codec() != CompressionCodec.BROTLI)) {
@@ -97,7 +97,7 @@ final class PageReader {
 
   void skipBody() {
     long bytes = nextHeaderOffset - getInputOffset();
-    if (bytes <= input.bufferedBytes()) {
+    if (bytes <= input.getBufferedBytes()) {
       input.take(bytes);
     } else {
       isInputValid = false;
@@ -137,11 +137,11 @@ final class PageReader {
   /** Returns the address of the stored body: in the read-ahead, or else read to {@code target}. */
   private long readBody(Buffer target) {
     int bytes = header.getCompressed_page_size();
-    if (bytes <= input.bufferedBytes()) {
+    if (bytes <= input.getBufferedBytes()) {
       return input.take(bytes);
     }
     isInputValid = false;
-    int bufferedBytes = (int) input.bufferedBytes();
+    int bufferedBytes = (int) input.getBufferedBytes();
     long body = target.ensureCapacity(bytes);
     NativeMemory.copy(input.take(bufferedBytes), body, bufferedBytes);
     readFile(getInputOffset(), body + bufferedBytes, bytes - bufferedBytes);
@@ -180,9 +180,9 @@ final class PageReader {
       return;
     }
     CRC32 checksum = new CRC32();
-    while (body.remainingBytes() > 0) {
+    while (body.getRemainingBytes() > 0) {
       body.fill(1);
-      int bytes = (int) body.bufferedBytes();
+      int bytes = (int) body.getBufferedBytes();
       checksum.update(NativeMemory.asByteBuffer(body.take(bytes), bytes));
     }
     if ((int) checksum.getValue() != header.getCrc()) {
@@ -196,7 +196,7 @@ final class PageReader {
   }
 
   private long getInputOffset() {
-    return getChunkEnd() - input.remainingBytes();
+    return getChunkEnd() - input.getRemainingBytes();
   }
 
   private ByteWindow openRange(long start, long end, Buffer buffer, int windowBytes) {

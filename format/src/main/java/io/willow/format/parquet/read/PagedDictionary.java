@@ -42,7 +42,7 @@ final class PagedDictionary {
 
   private void writeOffset(long index) {
     long address = values.ensureCapacity(Long.BYTES);
-    NativeMemory.putLong(address, storage.length());
+    NativeMemory.putLong(address, storage.getLength());
     storage.write(offsetsStart + index * Long.BYTES, address, Long.BYTES);
   }
 

@@ -13,7 +13,7 @@ final class PlainStringDecoder implements ValueDecoder {
 
   PlainStringDecoder(ByteWindow input, int maxCount) {
     this.input = input;
-    meanValueBytes = input.remainingBytes() / Math.max(1, maxCount) + 1;
+    meanValueBytes = input.getRemainingBytes() / Math.max(1, maxCount) + 1;
   }
 
   @Override
@@ -22,9 +22,9 @@ final class PlainStringDecoder implements ValueDecoder {
     if (input.isFullyBuffered()) {
       return maxCount;
     }
-    input.peek(Integer.BYTES + readLength(input.position()));
-    long position = input.position();
-    long limit = position + input.bufferedBytes();
+    input.peek(Integer.BYTES + readLength(input.getPosition()));
+    long position = input.getPosition();
+    long limit = position + input.getBufferedBytes();
     for (int count = 0; count < maxCount; count++) {
       position += Integer.BYTES + readLength(position);
       if (position > limit) {
@@ -41,8 +41,8 @@ final class PlainStringDecoder implements ValueDecoder {
   @Override
   public long decode(int count, Scratch scratch) {
     long views = scratch.allocate((long) count * StringView.BYTES);
-    long position = input.position();
-    long limit = position + input.bufferedBytes();
+    long position = input.getPosition();
+    long limit = position + input.getBufferedBytes();
     for (int index = 0; index < count; index++) {
       // The length and the first four bytes are already the first word of a long string's view.
       long head = NativeMemory.getLong(position);
@@ -60,7 +60,7 @@ final class PlainStringDecoder implements ValueDecoder {
         StringView.setFromPool(view, data, (int) length);
       }
     }
-    input.take(position - input.position());
+    input.take(position - input.getPosition());
     return views;
   }
 }

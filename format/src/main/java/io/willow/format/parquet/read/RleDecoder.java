@@ -39,7 +39,7 @@ final class RleDecoder {
         packedAddress = 0;
       } else {
         // Some writers leave out the padding of the last group.
-        long bytes = Math.min(length * width, input.remainingBytes());
+        long bytes = Math.min(length * width, input.getRemainingBytes());
         runRemaining = bytes == length * width ? length * 8 : bytes * 8 / width;
         packedAddress = input.take(bytes);
         packedIndex = 0;

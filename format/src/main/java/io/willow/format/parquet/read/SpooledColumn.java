@@ -37,7 +37,7 @@ final class SpooledColumn {
     isView = type.physicalType() == PhysicalType.VIEW;
     lengthsOffset = spool.extend(rowCount * Integer.BYTES);
     lengthsWriteOffset = lengthsOffset;
-    valuesOffset = spool.length();
+    valuesOffset = spool.getLength();
   }
 
   void appendRows(Vector vector, int rowCount, Scratch scratch) {
@@ -53,7 +53,7 @@ final class SpooledColumn {
       Vector flat = Vectors.gather(vector, Selection.ALL, rowCount, scratch);
       spool.append(flat.values(), sumLengths(lengths, rowCount));
     }
-    valuesEnd = spool.length();
+    valuesEnd = spool.getLength();
   }
 
   private int getLength(Vector vector, int row) {

@@ -99,7 +99,7 @@ final class ValueDecoders {
 
     ByteStreamSplitDecoder(ByteWindow input, int width) {
       this.width = width;
-      streamBytes = input.remainingBytes() / width;
+      streamBytes = input.getRemainingBytes() / width;
       firstStream = new ByteWindow(input.take(streamBytes * width), streamBytes);
     }
 

@@ -57,7 +57,7 @@ final class DictionaryEncoder {
         || (slotCount == 0 && !tryResizeTable(MIN_SLOT_COUNT))) {
       return 0;
     }
-    long target = indices.address() + 4L * indexCount;
+    long target = indices.getAddress() + 4L * indexCount;
     totalValueCount += count;
     int acceptedCount =
         prepareTranslations(vector)
@@ -75,14 +75,14 @@ final class DictionaryEncoder {
       if (!translations.tryEnsureCapacity(4L * vector.dictionarySize(), 0)) {
         return false;
       }
-      NativeMemory.fill(translations.address(), 4L * vector.dictionarySize(), (byte) 0);
+      NativeMemory.fill(translations.getAddress(), 4L * vector.dictionarySize(), (byte) 0);
       translatedDictionaryId = vector.dictionaryId();
     }
     return true;
   }
 
   private int translateValues(long views, long indexes, int count, long target) {
-    long cache = translations.address();
+    long cache = translations.getAddress();
     for (int position = 0; position < count; position++) {
       int inputIndex = Selection.get(indexes, position);
       int index = Selection.get(cache, inputIndex) - 1;
@@ -135,11 +135,11 @@ final class DictionaryEncoder {
   }
 
   private long loadSlot(int slot) {
-    return NativeMemory.getLong(slots.address() + 8L * (slot & (slotCount - 1)));
+    return NativeMemory.getLong(slots.getAddress() + 8L * (slot & (slotCount - 1)));
   }
 
   private long getString(long entry) {
-    return strings.address() + ((entry >>> FIELD_BITS) & FIELD_MASK);
+    return strings.getAddress() + ((entry >>> FIELD_BITS) & FIELD_MASK);
   }
 
   /** Returns the string's index, or -1 if it is new and the dictionary cannot grow. */
@@ -165,7 +165,7 @@ final class DictionaryEncoder {
       return -1;
     }
     linkEntry(((long) hash << HASH_SHIFT) | (stringBytes << FIELD_BITS) | (size + 1));
-    stringBytes += PlainStringEncoder.encodeString(view, strings.address() + stringBytes);
+    stringBytes += PlainStringEncoder.encodeString(view, strings.getAddress() + stringBytes);
     return size++;
   }
 
@@ -174,7 +174,7 @@ final class DictionaryEncoder {
     while (loadSlot(slot) != 0) {
       slot++;
     }
-    NativeMemory.putLong(slots.address() + 8L * (slot & (slotCount - 1)), entry);
+    NativeMemory.putLong(slots.getAddress() + 8L * (slot & (slotCount - 1)), entry);
   }
 
   private boolean tryResizeTable(int newSlotCount) {
@@ -188,9 +188,9 @@ final class DictionaryEncoder {
     slots = spareSlots;
     spareSlots = oldSlots;
     slotCount = newSlotCount;
-    NativeMemory.fill(slots.address(), 8L * slotCount, (byte) 0);
+    NativeMemory.fill(slots.getAddress(), 8L * slotCount, (byte) 0);
     for (int slot = 0; slot < oldSlotCount; slot++) {
-      long entry = NativeMemory.getLong(oldSlots.address() + 8L * slot);
+      long entry = NativeMemory.getLong(oldSlots.getAddress() + 8L * slot);
       if (entry != 0) {
         linkEntry(entry);
       }
@@ -207,7 +207,7 @@ final class DictionaryEncoder {
   long encodePage(long target) {
     int width = Math.max(1, BitPacker.getBitWidth(size - 1));
     NativeMemory.putByte(target, (byte) width);
-    long end = BitPacker.encodeHybrid(indices.address(), indexCount, width, target + 1);
+    long end = BitPacker.encodeHybrid(indices.getAddress(), indexCount, width, target + 1);
     indexCount = 0;
     return end;
   }
@@ -217,7 +217,7 @@ final class DictionaryEncoder {
   }
 
   long getStringsAddress() {
-    return strings.address();
+    return strings.getAddress();
   }
 
   long getStringBytes() {
@@ -234,7 +234,7 @@ final class DictionaryEncoder {
   }
 
   void clear() {
-    NativeMemory.fill(slots.address(), 8L * slotCount, (byte) 0);
+    NativeMemory.fill(slots.getAddress(), 8L * slotCount, (byte) 0);
     stringBytes = 0;
     size = 0;
     translatedDictionaryId = Vector.TRANSIENT_DICTIONARY;

@@ -30,7 +30,7 @@ final class FileSink implements AutoCloseable {
     this.buffer = buffer;
   }
 
-  long position() {
+  long getPosition() {
     return position;
   }
 

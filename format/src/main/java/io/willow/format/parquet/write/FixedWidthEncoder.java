@@ -40,9 +40,9 @@ final class FixedWidthEncoder implements ValueEncoder {
       return 0;
     }
     if (type == PhysicalType.INT32) {
-      gatherWidening(values, indexes, count, buffer.address() + usedBytes);
+      gatherWidening(values, indexes, count, buffer.getAddress() + usedBytes);
     } else {
-      CopyKernels.gather(type, values, indexes, count, buffer.address() + usedBytes);
+      CopyKernels.gather(type, values, indexes, count, buffer.getAddress() + usedBytes);
     }
     valueCount += count;
     return count;
@@ -63,7 +63,7 @@ final class FixedWidthEncoder implements ValueEncoder {
 
   @Override
   public long encodePage(long target, long temporary) {
-    long values = buffer.address();
+    long values = buffer.getAddress();
     int count = valueCount;
     valueCount = 0;
     if (count == 0) {

@@ -169,9 +169,9 @@ final class LeafWriter {
   }
 
   private void appendLevels(long definitions, long repetitions, int count) {
-    NativeMemory.copy(definitions, definitionLevels.address() + pageEntryCount, count);
+    NativeMemory.copy(definitions, definitionLevels.getAddress() + pageEntryCount, count);
     if (leaf.repetitionLevel() > 0) {
-      NativeMemory.copy(repetitions, repetitionLevels.address() + pageEntryCount, count);
+      NativeMemory.copy(repetitions, repetitionLevels.getAddress() + pageEntryCount, count);
     }
     pageEntryCount += count;
   }
@@ -215,7 +215,8 @@ final class LeafWriter {
     long end =
         areAllMaximal
             ? BitPacker.encodeRepeatedRun(maxLevel, pageEntryCount, width, start)
-            : BitPacker.encodeHybrid(widenLevels(levels.address()), pageEntryCount, width, start);
+            : BitPacker.encodeHybrid(
+                widenLevels(levels.getAddress()), pageEntryCount, width, start);
     NativeMemory.putInt(target, (int) (end - start));
     return end;
   }
@@ -271,7 +272,7 @@ final class LeafWriter {
   ColumnChunk finishChunk(FileSink file, List<String> path) {
     closeDictionary();
     ColumnMetaData metadata = new ColumnMetaData();
-    long start = file.position();
+    long start = file.getPosition();
     metadata.setData_page_offset(start);
     if (encodings.contains(Encoding.RLE_DICTIONARY)) {
       SpooledPage first = pages.getFirst();
@@ -292,7 +293,7 @@ final class LeafWriter {
         .setCodec(CompressionCodec.ZSTD)
         .setNum_values(chunkEntryCount)
         .setTotal_uncompressed_size(uncompressedBytes)
-        .setTotal_compressed_size(file.position() - start)
+        .setTotal_compressed_size(file.getPosition() - start)
         .setStatistics(statistics);
     pages.clear();
     encodings.clear();

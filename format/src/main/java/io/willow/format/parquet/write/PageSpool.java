@@ -81,13 +81,13 @@ final class PageSpool implements AutoCloseable {
 
   /** Completes {@code header} with the current page's sizes and checksum, and stores it. */
   SpooledPage finishPage(PageHeader header) {
-    int bodyBytes = Math.toIntExact(spool.length() - pageOffset);
+    int bodyBytes = Math.toIntExact(spool.getLength() - pageOffset);
     header.setCompressed_page_size(bodyBytes);
     header.setUncompressed_page_size(Math.toIntExact(uncompressedBytes));
     header.setCrc((int) checksum.getValue());
     int headerBytes = spool.append(Thrift.encode(header::write));
     SpooledPage page = new SpooledPage(pageOffset, bodyBytes, headerBytes, (int) uncompressedBytes);
-    pageOffset = spool.length();
+    pageOffset = spool.getLength();
     uncompressedBytes = 0;
     checksum.reset();
     pageCount++;
@@ -95,7 +95,7 @@ final class PageSpool implements AutoCloseable {
   }
 
   long getSpooledBytes() {
-    return spool.length();
+    return spool.getLength();
   }
 
   int getPageCount() {

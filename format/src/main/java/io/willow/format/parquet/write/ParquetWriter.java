@@ -132,7 +132,7 @@ public final class ParquetWriter implements AutoCloseable {
         || spool.getSpooledBytes() >= MAX_ROW_GROUP_BYTES
         || spool.getPageCount() >= MAX_ROW_GROUP_PAGES) {
       finishRowGroup();
-      if (getOrCreateFile().position() >= TARGET_FILE_BYTES) {
+      if (getOrCreateFile().getPosition() >= TARGET_FILE_BYTES) {
         finishFile();
       }
     }
@@ -174,7 +174,7 @@ public final class ParquetWriter implements AutoCloseable {
   }
 
   private void writeRowGroup(FileSink sink) {
-    long start = sink.position();
+    long start = sink.getPosition();
     List<ColumnChunk> chunks = new ArrayList<>();
     long uncompressedBytes = 0;
     for (int index = 0; index < leaves.size(); index++) {
@@ -183,7 +183,7 @@ public final class ParquetWriter implements AutoCloseable {
       task.safePoint();
     }
     RowGroup rowGroup = new RowGroup(chunks, uncompressedBytes, rowGroupRowCount);
-    rowGroup.setFile_offset(start).setTotal_compressed_size(sink.position() - start);
+    rowGroup.setFile_offset(start).setTotal_compressed_size(sink.getPosition() - start);
     rowGroupMetadata.append(Thrift.encode(rowGroup::write));
     spool.clear();
     fileRowCount += rowGroupRowCount;
@@ -206,8 +206,8 @@ public final class ParquetWriter implements AutoCloseable {
       file = null;
       FooterWriter footer = new FooterWriter(schema, fileRowCount, rowGroupCount);
       sink.write(footer.encodeHead());
-      sink.write(rowGroupMetadata, 0, rowGroupMetadata.length());
-      sink.write(footer.encodeTail(rowGroupMetadata.length()));
+      sink.write(rowGroupMetadata, 0, rowGroupMetadata.getLength());
+      sink.write(footer.encodeTail(rowGroupMetadata.getLength()));
       sink.finish(fileRowCount);
     }
     rowGroupMetadata.close();

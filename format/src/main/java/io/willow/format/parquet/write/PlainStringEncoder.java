@@ -37,12 +37,12 @@ final class PlainStringEncoder implements ValueEncoder {
     for (int index = 0; index < count; index++) {
       long view = views + (long) StringView.BYTES * Selection.get(indexes, index);
       long requiredBytes = usedBytes + Integer.BYTES + StringView.length(view);
-      if (requiredBytes > buffer.capacity()
+      if (requiredBytes > buffer.getCapacity()
           && (requiredBytes > PageSpool.MAX_VALUE_BYTES
               || !buffer.tryEnsureCapacity(requiredBytes, usedBytes))) {
         return index;
       }
-      usedBytes += encodeString(view, buffer.address() + usedBytes);
+      usedBytes += encodeString(view, buffer.getAddress() + usedBytes);
     }
     return count;
   }
@@ -56,8 +56,8 @@ final class PlainStringEncoder implements ValueEncoder {
   public long encodePage(long target, long temporary) {
     long bytes = usedBytes;
     usedBytes = 0;
-    updateBounds(buffer.address(), bytes);
-    NativeMemory.copy(buffer.address(), target, bytes);
+    updateBounds(buffer.getAddress(), bytes);
+    NativeMemory.copy(buffer.getAddress(), target, bytes);
     return target + bytes;
   }
 

@@ -103,3 +103,7 @@ SELECT avg(duration) AS a, count(DISTINCT tier) AS b, sum(click_id) AS c
 -- A bound with a time of day has no equal date.
 SELECT count(*) FILTER (WHERE d >= TIMESTAMP '2026-03-02 12:00:00') AS a, count(*) FILTER (WHERE d = TIMESTAMP '2026-03-02 12:00:00') AS b
   FROM (SELECT DATE '2026-03-01' + region AS d FROM zones);
+-- A moving frame is concatenated in window order, without NULLs and filtered rows.
+SELECT click_id, string_agg(url, ',') OVER (w ROWS 20 PRECEDING) AS a,
+  string_agg(substr(url, 10), ', ') FILTER (WHERE duration > 500) OVER (w ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING) AS b
+  FROM clicks WHERE click_id < 9000 WINDOW w AS (PARTITION BY click_id % 2 ORDER BY click_id DESC);

@@ -34,9 +34,9 @@ class FallbackPlanTest {
     cluster =
         TestCluster.start(
             "--coordinators=1",
-            "--workers=3",
-            "--worker-cores=3",
-            "--worker-memory=384m",
+            "--workers=4",
+            "--worker-cores=2",
+            "--worker-memory=256m",
             "--set=memory.stress=true",
             "--set=planner.size-factor=100000",
             "--set=coordinator.max-task-bytes=40000");
@@ -107,6 +107,19 @@ class FallbackPlanTest {
       })
   void tiesAndRoundingEqualThoseOfTheUnsplitPlan(String query) {
     createResult(query, "SortedLookup");
+    assertEqualsUnsplitResult("result", query);
+  }
+
+  @Test
+  void unreadWindowDoesNotChangeTheOrderOfTies() {
+    String query =
+        """
+        SELECT id, a, sum(-a) OVER (PARTITION BY key ORDER BY moment ROWS UNBOUNDED PRECEDING) AS b FROM (
+          SELECT key, moment, -id AS id, row_number() OVER (PARTITION BY key ORDER BY moment) AS a,
+            lag(price) OVER (PARTITION BY key ORDER BY moment) AS c, rank() OVER (PARTITION BY note ORDER BY ratio) AS unread
+          FROM readings) WHERE c IS DISTINCT FROM 0
+        """;
+    createResult(query, "Window");
     assertEqualsUnsplitResult("result", query);
   }
 

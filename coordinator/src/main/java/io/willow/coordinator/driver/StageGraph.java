@@ -58,6 +58,7 @@ final class StageGraph {
       }
       stages.put(plan.id(), stage);
     }
+    previous.values().forEach(stage -> stage.isNeeded = false);
     replacedStages.addAll(previous.values());
   }
 

@@ -60,6 +60,8 @@ record FragmentPlanner(
           case Join join -> new JoinPlanner(this, join, required).planJoin();
           case Relation.Window window ->
               new WindowPlanner(this, window).planFilteredWindow(List.of(), required);
+          case Relation.Segment segment when !required.contains(segment.output()) ->
+              planRelation(segment.input(), required);
           case Relation.Segment segment ->
               new RangePlanner(this, segment.input())
                   .partitionBySegment(planInput(segment, required), segment);

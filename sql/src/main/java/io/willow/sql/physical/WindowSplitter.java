@@ -34,6 +34,10 @@ record WindowSplitter(ColumnAllocator allocator, Estimator estimator, boolean ex
   private static final int MAX_WINDOW_COUNT = 32;
 
   Relation splitWindows(Relation relation) {
+    if (relation instanceof Relation.KeyFilter filter && endsWithWindow(filter.input())) {
+      // A window above the filter may share the sort below it.
+      return relation;
+    }
     List<Relation> chain = listChain(relation);
     if (chain.isEmpty()) {
       return relation.mapInputs(this::splitWindows);
@@ -47,7 +51,10 @@ record WindowSplitter(ColumnAllocator allocator, Estimator estimator, boolean ex
           chain.subList(start, Math.min(end + 1, chain.size())).stream()
               .anyMatch(WindowPlanner::hasRankLimit);
       result =
-          !hasRankLimit && shouldSplit(listWindows(group))
+          !hasRankLimit
+                  && shouldSplit(listWindows(group))
+                  && !mayShareSort(chain.subList(0, start), group)
+                  && !mayShareSort(group, chain.subList(end, chain.size()))
               ? splitGroup(group, result)
               : stackNodes(group, result);
       start = end;
@@ -90,7 +97,7 @@ record WindowSplitter(ColumnAllocator allocator, Estimator estimator, boolean ex
     if (chain.get(start) instanceof Window lowest) {
       for (int index = end; index < chain.size(); index++) {
         if (chain.get(index) instanceof Window window) {
-          if (Collections.indexOfSubList(lowest.listSortKeys(), window.listSortKeys()) != 0) {
+          if (!canUseSort(window, lowest)) {
             break;
           }
           end = index + 1;
@@ -98,6 +105,19 @@ record WindowSplitter(ColumnAllocator allocator, Estimator estimator, boolean ex
       }
     }
     return end;
+  }
+
+  private static boolean canUseSort(Window upper, Window lower) {
+    return Collections.indexOfSubList(lower.listSortKeys(), upper.listSortKeys()) == 0;
+  }
+
+  /**
+   * Windows with other keys may lie between two that share a sort, if nothing reads their results.
+   */
+  private static boolean mayShareSort(List<Relation> lowerNodes, List<Relation> upperNodes) {
+    List<Window> lowerWindows = listWindows(lowerNodes);
+    return listWindows(upperNodes).stream()
+        .anyMatch(upper -> lowerWindows.stream().anyMatch(lower -> canUseSort(upper, lower)));
   }
 
   private boolean shouldSplit(List<Window> windows) {

@@ -59,6 +59,9 @@ public final class PressureProcess {
         || statistics.tasks().watchdogReportCount() > 0) {
       throw new IllegalStateException("The scenario leaked or stalled: " + statistics);
     }
+    if (statistics.grants().peakGrantedBytes() > statistics.grants().poolBytes()) {
+      throw new IllegalStateException("The grants exceeded the pool: " + statistics.grants());
+    }
     addStatistics(report, statistics, options);
     manager.close();
     // Fails if a spill file leaked.

@@ -54,3 +54,42 @@ core of the busy machine, and 27.6 s on 16.
 
 A large window partition or a hot aggregation key still runs on one core. Neither workload ends with such a task,
 because other jobs fill the cores, so splitting them was not built.
+
+## From 1 to 16 cores: further attempts
+
+An 8-core worker is idle only for the first 0.8 s, while the client starts and the first jobs are planned, and has no tail.
+The rest of the loss is CPU time that grows with the cores. Makespans are of the nightly workload at scale 0.5 on an
+8-core VM, whose identical runs differ by 10%.
+
+| Attempt | Without | With | Kept |
+|---|---|---|---|
+| [Kernels are never inlined](jit-compilation.md) | 37.8, 37.8, 38.7 s; an earlier run lost 13 CPU s to one compilation | 42.1, 35.0, 39.3 s | Yes |
+| [Late on-stack replacement](jit-compilation.md), not alternating | 42.1, 35.0, 39.3 s | 41.0, 37.6 s | Yes, for 4-core workers |
+| [Dictionary hits take no lock](kernel-loops.md), 2 x 4 cores | 10.6 CPU s in shuffle buffering | 9.7 CPU s | Yes |
+| [Spinning for the two central locks](small-pools.md), 2 x 4 cores | 51.6, 47.2 s | 46.8, 46.5 s | Yes |
+| 12 task slots instead of 32, to touch less memory | 41.0, 37.6 s | 38.2, 40.0 s, and no less memory | No |
+| Huge pages for the heap and code | 41.0, 37.6 s | 36.5, 37.4 s, but libzstd was as much faster | No |
+| Less loop unrolling | 41.0, 37.6 s | 40.6, 38.2 s | No |
+
+Together with the [kernel loops](kernel-loops.md) and the other commits in between. 16 cores, scale 1, seed 602,
+alternating runs, outputs not checked:
+
+| | `550ff54`, s | `e38746e`, s |
+|---|---|---|
+| Nightly, one worker with 16 cores | 26.4, 23.9, 25.4 | 22.2, 24.5, 23.6 |
+| Nightly, 4 workers x 2 GB: no gain is shown | 26.4, 26.3, 28.9 | 25.4, 27.7, 26.9 |
+| Telemetry, 4 workers x 2 GB | 9.7, 9.9, 10.3 | 9.1, 8.5, 10.0 |
+
+The speedup at `073386f`, seed 603, with the coordinators on the same cores and every output checked:
+
+| Series | Makespan, s | CPU, s | The VM's wait for its host, core seconds | Speedup of the median |
+|---|---|---|---|---|
+| 1 core | 320.5, 319.7, 316.6 | 318, 318, 315 | 960, 17, 15 | |
+| 16 cores, alternating with those | 23.1, 34.1, 44.0 | 349, 481, 507 | 0.1, 65, 187 | 9.4 |
+| 16 cores, repeated afterwards on a new VM | 29.0, 22.5, 23.3, 26.5, 24.0, 22.7 | 344 to 444 | At most 4 | 13.5 |
+
+The waits include the check, and the first also the computation of the reference results. A busy host may have slowed
+the 1-core runs too, which would flatter the last row. So 13 is likely on a quiet machine, but no alternating series shows it.
+
+One profiled 1-core run at scale 0.5 had not finished after 400 s, and its logs were lost. The same command then took
+250 s, and no other 1-core run stalled. The cause is unknown.

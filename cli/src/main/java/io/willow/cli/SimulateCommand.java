@@ -137,6 +137,11 @@ final class SimulateCommand implements Callable<Integer> {
     WorkerJvmOptions jvm = new WorkerJvmOptions(ByteSizes.parseSize(workerMemory), cores);
     // A busy worker's JVM takes back part of the largest pool.
     long poolBytes = jvm.getPoolBytes() - jvm.getSlackBytes() / 2;
+    if (cores < 1 || poolBytes < 1) {
+      throw new IllegalArgumentException(
+          "--worker-cores must be positive and --worker-memory must exceed the JVM's own, got %d and %s"
+              .formatted(cores, workerMemory));
+    }
     return new ClusterModel(
         workerCount,
         MemoryConfig.builder(poolBytes, Path.of(""))

@@ -89,6 +89,16 @@ class SimulationInputTest {
   }
 
   @Test
+  void refusesAWorkerWithoutCores(@TempDir Path directory) throws IOException {
+    SimulateCommand command = new SimulateCommand();
+    command.reportFile =
+        Files.writeString(
+            directory.resolve("report.json"), "{jobs: [{stages: %s}]}".formatted(STAGES));
+    command.cores = 0;
+    assertThatThrownBy(command::call).hasMessageContaining("--worker-cores");
+  }
+
+  @Test
   void namesAFileThatIsNoReport(@TempDir Path directory) throws IOException {
     Path file = Files.writeString(directory.resolve("jobs.sql"), "SELECT 1");
     assertThatThrownBy(() -> SimulationInput.readJobs(file, warnings::add))

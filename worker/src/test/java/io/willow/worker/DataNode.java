@@ -19,6 +19,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 
 /** The data services of one worker, without tasks or coordinators, on a loopback port. */
 public final class DataNode implements AutoCloseable {
+  /** Connections to it come from 127.0.0.1, so they take the code paths between hosts. */
+  private static final String HOST = "127.0.0.2";
+
   public static final int MAX_CONNECTIONS = 24;
 
   public final MemoryManager memory;
@@ -47,14 +50,14 @@ public final class DataNode implements AutoCloseable {
     DataService service = new DataService(shuffle, blocks, connections, MAX_CONNECTIONS);
     server =
         transport.listen(
-            "127.0.0.1",
+            HOST,
             0,
             MAX_CONNECTIONS,
             connection -> {
               acceptedConnections.add(connection);
               service.serve(connection);
             });
-    address = new WorkerAddress(id, "127.0.0.1", server.getPort());
+    address = new WorkerAddress(id, HOST, server.getPort());
   }
 
   /** Closes the port and all connections, as a crash would. */

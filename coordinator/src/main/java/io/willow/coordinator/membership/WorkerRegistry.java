@@ -32,7 +32,6 @@ public final class WorkerRegistry {
   /** Fewer late workers may have been paused independently. See journal/thousand-workers.md. */
   private static final int MIN_OVERLOADED_WORKERS = 8;
 
-  private static final long OVERLOAD_REPORT_TTL_MILLIS = 30_000;
   private static final long ABORT_INTERVAL_MILLIS = 1_000;
   private static final long MIN_FREE_DISK_BYTES = 64L << 20;
 
@@ -57,7 +56,7 @@ public final class WorkerRegistry {
   private final Listener listener;
   private final TaskPlacement placement;
   private final Map<String, WorkerSession> sessions = new LinkedHashMap<>();
-  private final Map<String, Long> overloadReportMillisByHost = new HashMap<>();
+  private final Map<String, OverloadPeriod> overloadsByHost = new HashMap<>();
   private long lastCheckMillis;
   private long lastAbortMillis;
   private long lastChangeMillis;
@@ -198,9 +197,7 @@ public final class WorkerRegistry {
       worker.heartbeat = heartbeat;
       worker.monitor.expectDelay(loop.getElapsedMillis(), heartbeat.idleDelayMillis());
       adjustHeartbeatInterval(worker);
-      if (heartbeat.isHostOverloaded()) {
-        overloadReportMillisByHost.put(worker.getInfo().address().host(), loop.getElapsedMillis());
-      }
+      recordHostLoad(worker.getInfo().address().host(), heartbeat.isHostOverloaded());
       var tasks = heartbeat.memory().tasks();
       placement.applyReport(
           worker.getSlots(),
@@ -256,9 +253,7 @@ public final class WorkerRegistry {
         available.stream().filter(worker -> worker.monitor.isOverdue(nowMillis)).toList();
     // When most workers are late at once, shared overload is likelier than independent failures.
     boolean isWidespread = overdue.size() * 2 > available.size() || areManyWorkersLate(available);
-    overloadReportMillisByHost
-        .values()
-        .removeIf(millis -> nowMillis - millis > OVERLOAD_REPORT_TTL_MILLIS);
+    overloadsByHost.values().removeIf(period -> period.isExpired(nowMillis));
     boolean hasNewSuspects = false;
     for (WorkerSession worker : overdue) {
       boolean mayBeOverloaded = isWidespread || isHostOverloaded(worker);
@@ -278,9 +273,21 @@ public final class WorkerRegistry {
     }
   }
 
+  private void recordHostLoad(String host, boolean isOverloaded) {
+    long nowMillis = loop.getElapsedMillis();
+    if (isOverloaded) {
+      overloadsByHost.merge(
+          host, new OverloadPeriod(nowMillis, nowMillis), OverloadPeriod::extendTo);
+    } else {
+      overloadsByHost.computeIfPresent(
+          host, (_, period) -> period.isPastBurst(nowMillis) ? null : period);
+    }
+  }
+
   /** Returns whether a worker on the host of {@code worker} recently reported a long run queue. */
   public boolean isHostOverloaded(WorkerSession worker) {
-    return overloadReportMillisByHost.containsKey(worker.getInfo().address().host());
+    return overloadsByHost.containsKey(worker.getInfo().address().host())
+        || (worker.heartbeat != null && worker.heartbeat.isHostOverloaded());
   }
 
   private static boolean areManyWorkersLate(List<WorkerSession> available) {

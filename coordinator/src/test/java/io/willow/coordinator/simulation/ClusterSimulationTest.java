@@ -273,6 +273,24 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void burstOfLoadDoesNotDelayALaterDetection() {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    SimulatedWorker worker = cluster.workers.get(0);
+    cluster.time.runFor(2_000);
+    WorkerRegistry registry = cluster.consensus.leader.controlPlane.getContext().workers();
+    worker.isHostOverloaded = true;
+    cluster.time.runFor(2_000);
+    assertThat(registry.listAvailable()).anyMatch(registry::isHostOverloaded);
+    worker.isHostOverloaded = false;
+    cluster.time.runFor(5_000);
+
+    worker.process.freeze(60_000);
+    cluster.time.runFor(4_000);
+
+    assertThat(registry.isAvailable(worker.id)).isFalse();
+  }
+
+  @Test
   void workerOnAnOverloadedHostHasTheLongestTimeout() {
     SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
     SimulatedWorker overloaded = cluster.workers.get(0);

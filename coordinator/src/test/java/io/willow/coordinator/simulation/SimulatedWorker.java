@@ -229,11 +229,11 @@ final class SimulatedWorker extends SimulatedNode {
   private void startTask(HeldJob job, TaskAssignment task) {
     TaskAttemptId attempt = task.attemptId();
     cluster.checker.recordAttempt(attempt);
-    if (!job.stages.containsKey(attempt.stageId())) {
+    if (!job.stages.containsKey(attempt.stageId()) || lacksMapLocations(job, task)) {
       // Another coordinator can release an ended job before its driver learns of the end.
       InvariantChecker.check(
           cluster.checker.state.getJobs().hasEnded(attempt.jobId()),
-          "a task of a running job has no stage definition",
+          "a task of a running job has no stage definition or map locations",
           attempt);
       return;
     }
@@ -253,6 +253,14 @@ final class SimulatedWorker extends SimulatedNode {
             }
           }
         });
+  }
+
+  private static boolean lacksMapLocations(HeldJob job, TaskAssignment task) {
+    return task.inputs().values().stream()
+        .anyMatch(
+            input ->
+                input instanceof TaskInput.Shuffle shuffle
+                    && !job.locations.containsKey(shuffle.stageId()));
   }
 
   private Output runTask(

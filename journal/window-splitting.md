@@ -32,7 +32,8 @@ idle AMD EPYC machine, without the ahead-of-time cache; the second run of each q
 
 The split spends 2.5 times the CPU, so it pays only on idle cores. A threshold of 4 times the input per core was a
 wrong guess: a 30% key on 16 cores gains nothing. In the telemetry workload on 16 busy cores, `latency_spikes` switched
-and took 50 of the run's 355 CPU seconds. Large clusters, where the gain should be greatest, were not measured.
+and took 50 of the run's 355 CPU seconds. The threshold is now 8.
+Large clusters, where the gain should be greatest, were not measured.
 
 Replanning a broadcast of 16 M rows gained nothing on 4 GB workers, which can share its table: 1.16 and 1.25 s before,
 1.29 and 1.30 after, on a shared machine. It stays for broadcasts that no worker can share, a case that was not timed.

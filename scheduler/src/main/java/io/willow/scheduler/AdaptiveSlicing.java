@@ -16,7 +16,7 @@ public final class AdaptiveSlicing {
   private static final int MIN_BROADCAST_RATIO = 16;
 
   /** Splitting a window partition repeats the shuffle, and sorts its rows two or three times. */
-  private static final int MIN_STRAGGLER_RATIO = 4;
+  private static final int MIN_STRAGGLER_RATIO = 8;
 
   /** Such a task may outlast the other jobs, which then leave it the whole cluster. */
   private static final long LONG_TASK_BYTES = 1L << 30;

@@ -35,7 +35,7 @@ class FallbackPlanTest {
         TestCluster.start(
             "--coordinators=1",
             "--workers=4",
-            "--worker-cores=2",
+            "--worker-cores=4",
             "--worker-memory=256m",
             "--set=memory.stress=true",
             "--set=planner.size-factor=100000",

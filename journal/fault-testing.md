@@ -122,6 +122,8 @@ reaches little of that code, so `generate.py edge_cases` adds jobs that are mean
 |---|---|---|---|
 | 13 | Two exports to one directory both succeeded, at the first seed | Each checked the directory before it published its marker, and a complete export looked interrupted until its marker was deleted | Each lists the directory after it publishes the marker and after it deletes it. 10,000 interleavings pass |
 | 14 | Separate machines: `willow sql` hung for 300 s after a power loss | A power loss closes no connection. The coordinator was back within 10 s, and its new process answered the client's probes | A probe's answer identifies the process. In one power loss during six results, three old clients hung and three new ones reported it after 10 s |
+| 15 | On one of two machines a frozen worker added 21, 35 and 20% to the makespan (the other: 15, 10 and 9%) | The start of a run made the run queue exceed 8 threads per processor for under a second. One such sample marked the host as overloaded for 30 s, so detection took 10 to 15 s | A burst of under 3 s is forgotten 3 s later. Same machine: detection after 2.5 to 2.7 s, and 2, 16 and 10%. The runs on 1,000 workers were not repeated |
+| 16 | Simulation seeds 8746 and 9209 threw an exception | The worker model, not the product: a driver that did not yet know of its job's end started a task whose map locations had been released. A real worker fails that attempt | The model requires that the job has ended, as it did for a missing stage definition. Another model checked that this is as strict |
 
 Finding 14 needs a real power loss and a quick restart: a killed process closes its connections, and a
 longer outage fails enough probes. TCP keepalive would also detect it, but `HttpURLConnection` does not
@@ -140,6 +142,14 @@ Runs before the last changes to the code, with no violation except finding 14:
 | b522667 | Edge cases: 3101 (all kinds), 3102 (60 `flip-spilled`), 3105 (spill budget). Telemetry: 3103. Night: 3104 |
 | 9253ea6 | Separate machines with a power loss, 20 IOPS and the full disks: finding 14 |
 | Split windows before they were committed | 3110 and 3111, with `--set planner.size-factor=100` and 70 faults |
+
+Final runs, with no violation except findings 15 and 16:
+
+| Commit | Runs |
+|---|---|
+| c168464 | Seeds 2001 to 2020; 2100 (flipped bits); five killed leaders; six killed workers, which added 5 to 14%, 8% on average. Separate machines, stopped before the last digests |
+| d83e914 | All 48 cases of `CommitCrashTest`; 3201 (edge cases, 15 plan switches), 3202 (telemetry), 2210 (40 `flip-log`) |
+| d68fa6f | 10,000 simulation seeds, with and without push merging; the cost of a killed and a frozen worker; separate machines with three concurrent nights |
 
 ## Measuring the cost of a fault
 

@@ -124,6 +124,7 @@ reaches little of that code, so `generate.py edge_cases` adds jobs that are mean
 | 14 | Separate machines: `willow sql` hung for 300 s after a power loss | A power loss closes no connection. The coordinator was back within 10 s, and its new process answered the client's probes | A probe's answer identifies the process. In one power loss during six results, three old clients hung and three new ones reported it after 10 s |
 | 15 | On one of two machines a frozen worker added 21, 35 and 20% to the makespan (the other: 15, 10 and 9%) | The start of a run made the run queue exceed 8 threads per processor for under a second. One such sample marked the host as overloaded for 30 s, so detection took 10 to 15 s | A burst of under 3 s is forgotten 3 s later. Same machine: detection after 2.5 to 2.7 s, and 2, 16 and 10%. The runs on 1,000 workers were not repeated |
 | 16 | Simulation seeds 8746 and 9209 threw an exception | The worker model, not the product: a driver that did not yet know of its job's end started a task whose map locations had been released. A real worker fails that attempt | The model requires that the job has ended, as it did for a missing stage definition. Another model checked that this is as strict |
+| 17 | With `--namespaces` on one machine, three clusters never became ready | The JDK's `SSLStreams` does a reverse lookup of each client, and that machine's resolver is outside the namespaces. With `-Djdk.net.hosts.file` the cluster starts | Not fixed; docs/operations.md states the requirement |
 
 Finding 14 needs a real power loss and a quick restart: a killed process closes its connections, and a
 longer outage fails enough probes. TCP keepalive would also detect it, but `HttpURLConnection` does not

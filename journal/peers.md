@@ -44,3 +44,22 @@ above, and Comet one executor of 1,500 + 2,600. Comet retried 5 to 24 tasks per 
 Willow's floor is its three coordinators, not its workers. In 1 GB all 60 outputs were correct, but the run took
 14 minutes with start-up, export and check, against 3 minutes on an earlier commit. The load average passed 30, which
 suggests that the cgroup was evicting code pages; [the export was the cause](resident-size.md#the-whole-cluster-in-1-gb).
+
+## Earlier comparison with ample memory
+
+Scale 1, seed 3101, commit 3b76992, with 8 GB per worker or executor and 32 GB for DuckDB. The engines ran
+alternately and every output was checked. The median comes first, then the range of three runs.
+
+| Engine | Nightly, s | Jobs per hour | Telemetry, s |
+|---|---|---|---|
+| Willow | 32.1 (28.6 to 34.6) | 6,729 | 11.8 (10.1 to 13.1) |
+| Willow with `--aot-cache off` | 37.7 (34.5 to 38.7) | 5,729 | 15.6 (13.5 to 16.0) |
+| DuckDB 1.5.1 | 65.5 (60.8 to 68.1) | 3,298 | 24.7 (20.4 to 26.2) |
+| Spark 4.1.2 with Comet 1.2.0 | 127.5 (113.5 to 138.5) | 1,694 | 36.0 (36.0 to 47.6) |
+| Spark 4.1.2 | 191.0 (186.6 to 194.3) | 1,131 | 60.9 (57.8 to 62.2) |
+| Willow, 256 MB workers with 96 slots | 52.8 (49.9 to 53.8) | 4,091 | |
+
+In the comparison at d83e914, telemetry took 11.4, 14.3 and 14.9 s, because a window partition with 40% of the rows was
+[split](window-splitting.md) while other jobs needed the cores. With the higher threshold of 9b076da it took 9.4, 9.8 and
+10.4 s, directly after the 14.9 s run. Spark and Comet were 12% slower on the nightly workload than above, so part of
+Willow's larger lead is the machine's load.

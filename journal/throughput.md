@@ -93,3 +93,15 @@ the 1-core runs too, which would flatter the last row. So 13 is likely on a quie
 
 One profiled 1-core run at scale 0.5 had not finished after 400 s, and its logs were lost. The same command then took
 250 s, and no other 1-core run stalled. The cause is unknown.
+
+## Series from 1 to 16 cores
+
+| Series | 1 core | 16 cores | Ratio |
+|---|---|---|---|
+| One worker, 1 to 16 cores, alternating (073386f, seed 603) | 320 s (317 to 321) | 34.1 s (23.1 to 44.0) | 9.4 |
+| The same 1-core runs, and six later runs on 16 cores | | 23.7 s (22.5 to 29.0) | 13.5 |
+| Alternating again (e057aa8, seed 81147) | 318.1, 320.0, 298.1 s | 26.7, 27.6, 29.9 s | 11.5 |
+
+In the two slow runs of the first series, the virtual machine waited 65 and 187 core seconds for its host, so 13.5 looked
+like the true ratio. The repetition waited at most 4.3 core seconds and did not reproduce it. It cannot tell contention for
+the host's caches from the seed or from a regression between the two commits.

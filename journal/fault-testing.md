@@ -150,7 +150,8 @@ Final runs, with no violation except findings 15 and 16:
 |---|---|
 | c168464 | Seeds 2001 to 2020; 2100 (flipped bits); five killed leaders; six killed workers, which added 5 to 14%, 8% on average. Separate machines, stopped before the last digests |
 | d83e914 | All 48 cases of `CommitCrashTest`; 3201 (edge cases, 15 plan switches), 3202 (telemetry), 2210 (40 `flip-log`) |
-| d68fa6f | 10,000 simulation seeds, with and without push merging; the cost of a killed and a frozen worker; separate machines with three concurrent nights |
+| d68fa6f | 10,000 simulation seeds, with and without push merging; the cost of a killed and a frozen worker; separate machines with three concurrent nights. That run reported no task retry, so its faults probably fell between the nights |
+| 84d46e6 | Separate machines, with the faults timed to four nights (299 retries): the figures in docs/fault-testing.md. An earlier run with six nights, stopped before a host was destroyed. Seeds 2301 to 2304; 10,000 simulation seeds |
 
 ## Measuring the cost of a fault
 

@@ -1,0 +1,43 @@
+# Two-hour soaks
+
+## Problem
+
+A soak of 43 minutes failed two growth checks. The coordinators' disks held 7, 13, 19 and 22 MiB in its four quarters,
+because every corrupt Raft log was kept. One of 93 minutes without `flip-log` (03669ef) passed, but a worker's memory
+outside the pool went 128, 129, 130, 131 MiB, which looked like a slow leak. [Earlier failures](resident-size.md#soaks-that-failed).
+
+## Runs
+
+A coordinator that has caught up now keeps only its latest corrupt log. Its disk then stays at 11 to 14 MiB.
+
+| Seed | Commit | Result |
+|---|---|---|
+| 10 | 21e955d | A violation after 16 minutes: a repeated submission was refused as expired, and then was not. Stopped |
+| 12 | 21e955d | The same after 30 minutes. Stopped |
+| 11 | 21e955d | 547 faults and 318,000 jobs keep P1 to P4. Fails the growth check: the coordinator's heap is 50, 56, 61, 64 MiB, and its resident size 272, 287, 313, 323 |
+| 10 | d5e859f with the fix of d52ab8c | The run in [docs/fault-testing.md](../docs/fault-testing.md#soak) |
+
+Both violations came within 2 s of a coordinator's rejoining. It looked up the run in its local state, which lagged, and
+confirmed a run that the others had expired. Nothing committed twice, but a node must not answer before it has caught up.
+A repeated submission now reads through a barrier.
+
+## Workers do not leak
+
+The mappings of one worker, sampled for 100 minutes, show the cause of the slow rise. The code cache grew from 18.6 to
+20.1 MiB and stopped after 70 minutes. The Java heap, files and other anonymous memory stayed flat.
+
+## What grows on a coordinator
+
+The first guess was the job history, but it is full after 10 to 25 minutes. A class histogram after 109 minutes had 55.8 MB
+of live objects, against 57.0 MB on a coordinator that had run for 23 s, so there is no large leak in a process's own state.
+The histogram forced one full collection in the last quarter of that run. These histories are bounded but fill slowly:
+
+| History | Entries | Limit |
+|---|---|---|
+| Worker usage of finished runs | 10,000 | 10,000 |
+| Ids of expired runs | About 48,000, inferred from the map entries | 100,000 |
+| Stage profiles | 13,691 | 250,000 |
+
+By estimated entry sizes they hold about 12 MB, close to the growth. That is not proved by removing them. The workload
+repeats a few dozen statements, so 13,691 profiles are too many; table names that differ in each round are the suspect.
+Expired ids could be hashes in an array of fixed size, which changes the snapshot format. Neither has been tried.

@@ -38,6 +38,9 @@ class S3Test {
     server = new SeaweedServer(System.getProperty("willow.seaweedfs"), directory);
     server.createBucket();
     storage = newStorage(SeaweedServer.SECRET_KEY);
+    // SeaweedFS 4.18 can lose a new upload while it removes its empty upload directory
+    // (seaweedfs/seaweedfs#10270). An upload that stays pending prevents that removal.
+    var _ = storage.stageFile(ROOT + "/pending/a", new ByteArrayInputStream(new byte[1]), 1);
     cluster =
         TestCluster.start(
             "--workers=2",

@@ -12,6 +12,7 @@
     <module>memory</module>
     <module>columnar</module>
     <module>plan</module>
+    <module>filesystem</module>
     <module>format</module>
     <module>exec</module>
     <module>rpc</module>

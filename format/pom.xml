@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.willow</groupId>
-      <artifactId>willow-plan</artifactId>
+      <artifactId>willow-filesystem</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -51,16 +51,6 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-core</artifactId>
       <version>${jackson.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>com.github.davidmoten</groupId>
-      <artifactId>aws-lightweight-client-java</artifactId>
-      <version>0.1.24</version>
-    </dependency>
-    <dependency>
-      <groupId>commons-io</groupId>
-      <artifactId>commons-io</artifactId>
-      <version>2.20.0</version>
     </dependency>
   </dependencies>
 </project>

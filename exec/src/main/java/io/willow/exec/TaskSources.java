@@ -1,6 +1,6 @@
 package io.willow.exec;
 
-import io.willow.format.io.FileOpener;
+import io.willow.filesystem.FileOpener;
 import io.willow.plan.PlanNode;
 import io.willow.plan.ScanSplit;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.willow.format;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.Schema;
-import io.willow.format.io.FileOpener;
-import io.willow.format.io.InputFile;
-import io.willow.format.io.TaskInputFile;
+import io.willow.filesystem.FileOpener;
+import io.willow.filesystem.InputFile;
+import io.willow.filesystem.TaskInputFile;
 import io.willow.format.parquet.read.ParquetScanner;
 import io.willow.format.text.TextScanner;
 import io.willow.memory.Reservation;

@@ -1,6 +1,6 @@
 package io.willow.worker;
 
-import io.willow.format.io.ExternalStorage;
+import io.willow.filesystem.ExternalStorage;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryManager;
 import io.willow.rpc.BlockId;

@@ -5,7 +5,7 @@ import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.RunSpec;
-import io.willow.format.io.ExternalStorage;
+import io.willow.filesystem.ExternalStorage;
 import io.willow.format.table.FileCatalog;
 import java.util.Comparator;
 import java.util.List;

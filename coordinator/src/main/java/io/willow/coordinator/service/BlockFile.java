@@ -1,7 +1,7 @@
 package io.willow.coordinator.service;
 
 import io.willow.coordinator.driver.JobPreparer;
-import io.willow.format.io.InputFile;
+import io.willow.filesystem.InputFile;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.data.DataClient;

@@ -22,7 +22,7 @@ import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
-import io.willow.format.io.ExternalStorage;
+import io.willow.filesystem.ExternalStorage;
 import io.willow.format.table.FileCatalog;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.data.DataClient;

@@ -1,8 +1,8 @@
 package io.willow.format.parquet;
 
+import io.willow.filesystem.InputFile;
+import io.willow.filesystem.RangeInputStream;
 import io.willow.format.MalformedDataException;
-import io.willow.format.io.InputFile;
-import io.willow.format.io.RangeInputStream;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.format.parquet.RowGroupMetadata.Chunk;
 import java.io.IOException;

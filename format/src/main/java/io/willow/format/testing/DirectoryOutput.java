@@ -1,8 +1,8 @@
 package io.willow.format.testing;
 
+import io.willow.filesystem.OutputFile;
+import io.willow.filesystem.OutputFileFactory;
 import io.willow.format.HivePartitions;
-import io.willow.format.io.OutputFile;
-import io.willow.format.io.OutputFileFactory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

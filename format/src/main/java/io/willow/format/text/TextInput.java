@@ -1,9 +1,9 @@
 package io.willow.format.text;
 
+import io.willow.filesystem.InputFile;
+import io.willow.filesystem.RangeInputStream;
 import io.willow.format.FileOptions;
 import io.willow.format.MalformedDataException;
-import io.willow.format.io.InputFile;
-import io.willow.format.io.RangeInputStream;
 import io.willow.plan.FileFormat.TextEncoding;
 import java.io.IOException;
 import java.io.InputStream;

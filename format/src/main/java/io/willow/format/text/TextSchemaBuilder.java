@@ -1,7 +1,7 @@
 package io.willow.format.text;
 
 import io.willow.columnar.Schema;
-import io.willow.format.io.InputFile;
+import io.willow.filesystem.InputFile;
 import io.willow.plan.DataFile;
 import io.willow.plan.FileFormat;
 import java.io.IOException;

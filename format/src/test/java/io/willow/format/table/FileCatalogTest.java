@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.willow.filesystem.ExternalStorage;
 import io.willow.format.DuckDb;
 import io.willow.format.TestTables.Memory;
 import io.willow.format.TestTables.Table;
-import io.willow.format.io.ExternalStorage;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.willow.format.io.ExportDirectory;
-import io.willow.format.io.ExternalStorage;
-import io.willow.format.io.StagedFile;
+import io.willow.filesystem.ExportDirectory;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.filesystem.StagedFile;
 import io.willow.plan.DataFile;
 import io.willow.tests.DuckDbOracle;
 import io.willow.tests.TestCluster;

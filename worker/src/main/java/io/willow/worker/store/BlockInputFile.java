@@ -1,6 +1,6 @@
 package io.willow.worker.store;
 
-import io.willow.format.io.InputFile;
+import io.willow.filesystem.InputFile;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.data.ChunkStream;

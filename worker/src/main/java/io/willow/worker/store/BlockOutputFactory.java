@@ -1,7 +1,7 @@
 package io.willow.worker.store;
 
-import io.willow.format.io.OutputFile;
-import io.willow.format.io.OutputFileFactory;
+import io.willow.filesystem.OutputFile;
+import io.willow.filesystem.OutputFileFactory;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.WrittenBlock;

@@ -1,6 +1,6 @@
 package io.willow.worker.store;
 
-import io.willow.format.io.InputFile;
+import io.willow.filesystem.InputFile;
 import io.willow.memory.MemoryManager;
 import io.willow.memory.NativeMemory;
 import io.willow.rpc.BlockId;

@@ -4,7 +4,7 @@ import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.StageResources;
 import io.willow.exec.TaskSources;
-import io.willow.format.io.InputFile;
+import io.willow.filesystem.InputFile;
 import io.willow.plan.DataFile;
 import io.willow.plan.PlanNode;
 import io.willow.plan.ScanSplit;

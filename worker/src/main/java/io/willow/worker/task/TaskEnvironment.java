@@ -1,6 +1,6 @@
 package io.willow.worker.task;
 
-import io.willow.format.io.ExternalStorage;
+import io.willow.filesystem.ExternalStorage;
 import io.willow.memory.MemoryManager;
 import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.shuffle.ShuffleStore;

@@ -6,7 +6,7 @@ import io.willow.exec.OperatorContext;
 import io.willow.exec.OperatorFactory;
 import io.willow.exec.StageResources;
 import io.willow.exec.TaskSources;
-import io.willow.format.io.InputFile;
+import io.willow.filesystem.InputFile;
 import io.willow.memory.MemoryManager;
 import io.willow.memory.TaskSpec;
 import io.willow.plan.DataFile;

@@ -1,12 +1,12 @@
 package io.willow.format.parquet.read;
 
+import io.willow.filesystem.InputFile;
 import io.willow.format.MalformedDataException;
 import io.willow.format.buffer.Buffer;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.ByteSource;
 import io.willow.format.buffer.ByteWindow;
 import io.willow.format.codec.Decompressor;
-import io.willow.format.io.InputFile;
 import io.willow.format.parquet.RowGroupMetadata.Chunk;
 import io.willow.format.parquet.Thrift;
 import io.willow.memory.NativeMemory;

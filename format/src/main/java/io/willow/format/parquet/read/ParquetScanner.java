@@ -1,8 +1,8 @@
 package io.willow.format.parquet.read;
 
+import io.willow.filesystem.InputFile;
 import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
-import io.willow.format.io.InputFile;
 import io.willow.format.parquet.ColumnMapping;
 import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.FooterReader;

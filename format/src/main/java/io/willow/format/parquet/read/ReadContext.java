@@ -1,10 +1,10 @@
 package io.willow.format.parquet.read;
 
+import io.willow.filesystem.InputFile;
 import io.willow.format.buffer.Buffer;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.PagedBytes;
 import io.willow.format.codec.Decompressor;
-import io.willow.format.io.InputFile;
 import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;

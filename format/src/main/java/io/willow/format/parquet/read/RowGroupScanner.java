@@ -1,12 +1,12 @@
 package io.willow.format.parquet.read;
 
 import io.willow.columnar.DataType;
+import io.willow.filesystem.InputFile;
 import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.GrantRefusedException;
 import io.willow.format.buffer.PagedBytes;
-import io.willow.format.io.InputFile;
 import io.willow.format.parquet.ColumnMapping;
 import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.ColumnNode.Group;

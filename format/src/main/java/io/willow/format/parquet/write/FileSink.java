@@ -1,8 +1,8 @@
 package io.willow.format.parquet.write;
 
+import io.willow.filesystem.OutputFile;
 import io.willow.format.buffer.PagedBytes;
 import io.willow.format.buffer.RangeCopier;
-import io.willow.format.io.OutputFile;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.TaskContext;

@@ -2,9 +2,9 @@ package io.willow.format.parquet.write;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.Schema;
+import io.willow.filesystem.OutputFileFactory;
 import io.willow.format.buffer.BufferAllocator;
 import io.willow.format.buffer.PagedBytes;
-import io.willow.format.io.OutputFileFactory;
 import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.ColumnNode.Group;
 import io.willow.format.parquet.ColumnNode.Leaf;

@@ -1,4 +1,4 @@
-package io.willow.format.io;
+package io.willow.filesystem;
 
 import com.github.davidmoten.aws.lw.client.HttpMethod;
 import com.github.davidmoten.aws.lw.client.Request;

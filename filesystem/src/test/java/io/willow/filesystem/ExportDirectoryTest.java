@@ -1,4 +1,4 @@
-package io.willow.format.io;
+package io.willow.filesystem;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

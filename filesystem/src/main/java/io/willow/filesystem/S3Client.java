@@ -1,4 +1,4 @@
-package io.willow.format.io;
+package io.willow.filesystem;
 
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;

@@ -1,4 +1,4 @@
-package io.willow.format.io;
+package io.willow.filesystem;
 
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;

@@ -1,4 +1,4 @@
-package io.willow.format.io;
+package io.willow.filesystem;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;

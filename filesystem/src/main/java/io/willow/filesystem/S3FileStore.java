@@ -1,6 +1,6 @@
-package io.willow.format.io;
+package io.willow.filesystem;
 
-import static io.willow.format.io.S3Client.SCHEME;
+import static io.willow.filesystem.S3Client.SCHEME;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_PARTIAL;

@@ -3,12 +3,13 @@ package io.willow.columnar;
 import static java.util.stream.Collectors.joining;
 
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * A SQL type. Every type is nullable. Compare with {@code equals}: deserialized types are not
  * interned.
  *
- * @param precision the digits of a DECIMAL, otherwise 0
+ * @param precision the digits of a DECIMAL, the encoded fields of an interval, otherwise 0
  * @param scale the fractional digits of a DECIMAL, otherwise 0
  * @param children the element of an ARRAY, the key and value of a MAP, or the fields of a STRUCT
  */
@@ -29,6 +30,11 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> chil
   public static final DataType BINARY = of(TypeKind.BINARY);
   public static final DataType DATE = of(TypeKind.DATE);
   public static final DataType TIMESTAMP = of(TypeKind.TIMESTAMP);
+  public static final DataType TIMESTAMP_NTZ = of(TypeKind.TIMESTAMP_NTZ);
+  public static final DataType INTERVAL_YEAR_MONTH =
+      interval(IntervalField.YEAR, IntervalField.MONTH);
+  public static final DataType INTERVAL_DAY_TIME =
+      interval(IntervalField.DAY, IntervalField.SECOND);
 
   public DataType {
     children = List.copyOf(children);
@@ -50,6 +56,23 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> chil
     return new DataType(TypeKind.DECIMAL, precision, scale, List.of());
   }
 
+  public static DataType interval(IntervalField start, IntervalField end) {
+    if (start.countsMonths() != end.countsMonths() || start.compareTo(end) > 0) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY, "INTERVAL " + start + " TO " + end + " is not a type");
+    }
+    TypeKind kind =
+        start.countsMonths() ? TypeKind.INTERVAL_YEAR_MONTH : TypeKind.INTERVAL_DAY_TIME;
+    @SuppressWarnings("EnumOrdinal")
+    int fields = 10 * start.ordinal() + end.ordinal();
+    return new DataType(kind, fields, 0, List.of());
+  }
+
+  /** Returns the type of a file's column whose type {@code name} is not supported. */
+  public static DataType unreadable(String name) {
+    return new DataType(TypeKind.UNREADABLE, 0, 0, List.of(new Field(name, BINARY)));
+  }
+
   public static DataType array(DataType element) {
     return new DataType(TypeKind.ARRAY, 0, 0, List.of(new Field("element", element)));
   }
@@ -66,13 +89,13 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> chil
   public PhysicalType physicalType() {
     return switch (kind) {
       case BOOLEAN -> PhysicalType.BOOLEAN;
-      case TINYINT, SMALLINT, INTEGER, DATE -> PhysicalType.INT32;
-      case BIGINT, TIMESTAMP -> PhysicalType.INT64;
+      case TINYINT, SMALLINT, INTEGER, DATE, INTERVAL_YEAR_MONTH -> PhysicalType.INT32;
+      case BIGINT, TIMESTAMP, TIMESTAMP_NTZ, INTERVAL_DAY_TIME -> PhysicalType.INT64;
       case FLOAT -> PhysicalType.FLOAT;
       case DOUBLE -> PhysicalType.DOUBLE;
       case DECIMAL ->
           precision <= MAX_SHORT_DECIMAL_PRECISION ? PhysicalType.INT64 : PhysicalType.INT128;
-      case VARCHAR, BINARY, ARRAY, STRUCT, MAP -> PhysicalType.VIEW;
+      case VARCHAR, BINARY, ARRAY, STRUCT, MAP, UNREADABLE -> PhysicalType.VIEW;
     };
   }
 
@@ -94,6 +117,36 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> chil
 
   public boolean isNumeric() {
     return isInteger() || isFloatingPoint() || isDecimal();
+  }
+
+  /** Returns whether this is TIMESTAMP or TIMESTAMP_NTZ. */
+  public boolean isTimestamp() {
+    return kind == TypeKind.TIMESTAMP || kind == TypeKind.TIMESTAMP_NTZ;
+  }
+
+  /** Returns whether this is DATE or a timestamp type. */
+  public boolean isDatetime() {
+    return kind == TypeKind.DATE || isTimestamp();
+  }
+
+  public boolean isInterval() {
+    return kind == TypeKind.INTERVAL_YEAR_MONTH || kind == TypeKind.INTERVAL_DAY_TIME;
+  }
+
+  /** Returns the largest field of an interval type. */
+  public IntervalField startField() {
+    return IntervalField.values()[precision / 10];
+  }
+
+  /** Returns the smallest field of an interval type. */
+  public IntervalField endField() {
+    return IntervalField.values()[precision % 10];
+  }
+
+  /** Returns whether this type or a type nested in it satisfies {@code predicate}. */
+  public boolean containsType(Predicate<DataType> predicate) {
+    return predicate.test(this)
+        || children.stream().anyMatch(child -> child.type().containsType(predicate));
   }
 
   public boolean isNested() {
@@ -127,6 +180,9 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> chil
       case ARRAY -> "ARRAY<" + elementType() + ">";
       case MAP -> "MAP<" + keyType() + ", " + valueType() + ">";
       case STRUCT -> children.stream().map(Field::toString).collect(joining(", ", "STRUCT<", ">"));
+      case INTERVAL_YEAR_MONTH, INTERVAL_DAY_TIME ->
+          "INTERVAL " + startField() + (startField() == endField() ? "" : " TO " + endField());
+      case UNREADABLE -> children.getFirst().name();
       default -> kind.name();
     };
   }

@@ -13,9 +13,17 @@ public enum TypeKind {
   VARCHAR,
   BINARY,
   DATE,
-  /** Microsecond precision. The session time zone is UTC, so instants and local times coincide. */
+  /** A local date and time, in microseconds since 1970-01-01 00:00. */
+  TIMESTAMP_NTZ,
+  /** An instant, in microseconds since 1970-01-01 00:00 UTC. Its text is in the session's zone. */
   TIMESTAMP,
+  /** A number of months. */
+  INTERVAL_YEAR_MONTH,
+  /** A number of microseconds. */
+  INTERVAL_DAY_TIME,
   ARRAY,
   STRUCT,
-  MAP
+  MAP,
+  /** A column type of a file that is not supported. A scan of such a column is refused. */
+  UNREADABLE
 }

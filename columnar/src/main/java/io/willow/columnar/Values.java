@@ -18,10 +18,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Converts between vectors and Java objects, for literals, statistics and tests. Not for hot loops.
  *
- * <p>Values are read as Boolean, Integer (TINYINT to INTEGER), Long, Float, Double, BigDecimal,
- * String, byte[], LocalDate, LocalDateTime, List (ARRAY and STRUCT) and Map. Writing also accepts
- * any Number for a numeric type, days for a DATE, microseconds for a TIMESTAMP, and the raw bytes
- * of any VIEW type.
+ * <p>Values are read as Boolean, Integer (TINYINT to INTEGER, months), Long (BIGINT, microseconds),
+ * Float, Double, BigDecimal, String, byte[], LocalDate, LocalDateTime, List (ARRAY and STRUCT) and
+ * Map. Writing also accepts any Number for a numeric type, days for a DATE, microseconds for a
+ * TIMESTAMP, and the raw bytes of any VIEW type.
  */
 public final class Values {
   private static final long MICROS_PER_SECOND = 1_000_000;
@@ -124,15 +124,15 @@ public final class Values {
   public static Object read(DataType type, long address) {
     return switch (type.kind()) {
       case BOOLEAN -> NativeMemory.getByte(address) != 0;
-      case TINYINT, SMALLINT, INTEGER -> NativeMemory.getInt(address);
-      case BIGINT -> NativeMemory.getLong(address);
+      case TINYINT, SMALLINT, INTEGER, INTERVAL_YEAR_MONTH -> NativeMemory.getInt(address);
+      case BIGINT, INTERVAL_DAY_TIME -> NativeMemory.getLong(address);
       case FLOAT -> NativeMemory.getFloat(address);
       case DOUBLE -> NativeMemory.getDouble(address);
       case DECIMAL -> Decimals.read(type, address);
       case VARCHAR -> StringView.toString(address);
-      case BINARY -> StringView.toBytes(address);
+      case BINARY, UNREADABLE -> StringView.toBytes(address);
       case DATE -> LocalDate.ofEpochDay(NativeMemory.getInt(address));
-      case TIMESTAMP -> toLocalDateTime(NativeMemory.getLong(address));
+      case TIMESTAMP, TIMESTAMP_NTZ -> toLocalDateTime(NativeMemory.getLong(address));
       case ARRAY, STRUCT -> readElements(type, address);
       case MAP -> {
         List<@Nullable Object> elements = readElements(type, address);
@@ -179,6 +179,11 @@ public final class Values {
   @SuppressWarnings("JavaLocalDateTimeGetNano")
   public static long toEpochMicros(LocalDateTime time) {
     long seconds = time.toEpochSecond(ZoneOffset.UTC);
-    return Math.addExact(Math.multiplyExact(seconds, MICROS_PER_SECOND), time.getNano() / 1000);
+    long micros = time.getNano() / 1000;
+    // The second before the least timestamp is out of range by itself.
+    return seconds < 0
+        ? Math.addExact(
+            Math.multiplyExact(seconds + 1, MICROS_PER_SECOND), micros - MICROS_PER_SECOND)
+        : Math.addExact(Math.multiplyExact(seconds, MICROS_PER_SECOND), micros);
   }
 }

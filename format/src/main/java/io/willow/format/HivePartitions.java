@@ -121,8 +121,9 @@ public final class HivePartitions {
         case DECIMAL -> new BigDecimal(text);
         case VARCHAR -> text;
         case DATE -> LocalDate.parse(text);
-        case TIMESTAMP -> LocalDateTime.parse(text.replace(' ', 'T'));
-        case BINARY, ARRAY, STRUCT, MAP -> throw newUnsupportedTypeError();
+        case TIMESTAMP, TIMESTAMP_NTZ -> LocalDateTime.parse(text.replace(' ', 'T'));
+        case BINARY, INTERVAL_YEAR_MONTH, INTERVAL_DAY_TIME, ARRAY, STRUCT, MAP, UNREADABLE ->
+            throw newUnsupportedTypeError();
       };
     } catch (NumberFormatException | DateTimeException e) {
       throw new WillowException(

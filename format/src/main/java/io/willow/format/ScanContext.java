@@ -4,6 +4,7 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.Schema;
 import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
+import io.willow.plan.ReadSettings;
 import java.util.function.Consumer;
 
 /**
@@ -16,6 +17,7 @@ public record ScanContext(
     TaskContext task,
     Reservation reservation,
     Schema columns,
+    ReadSettings settings,
     ScanFilter filter,
     Consumer<Batch> sink) {
   /** Returns the scratch that the vectors of one batch may take. */

@@ -11,6 +11,7 @@ import io.willow.memory.Reservation;
 import io.willow.memory.TaskContext;
 import io.willow.plan.FileFormat;
 import io.willow.plan.FileMinimums;
+import io.willow.plan.ReadSettings;
 import io.willow.plan.ScanSplit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,13 +31,14 @@ public final class SplitScanner {
       FileOpener opener,
       List<ScanSplit> splits,
       Schema columns,
+      ReadSettings settings,
       ScanFilter filter,
       Consumer<Batch> sink) {
     // The spool reserves its page separately.
     long minimumBytes =
         FileMinimums.getScanBytes(columns.size(), 0) + ScanSplit.getMinimumBytes(splits);
     try (Reservation reservation = task.newReservation("scan", minimumBytes)) {
-      ScanContext context = new ScanContext(task, reservation, columns, filter, sink);
+      ScanContext context = new ScanContext(task, reservation, columns, settings, filter, sink);
       for (ScanSplit split : splits) {
         scanSplit(context, opener, split);
       }

@@ -77,7 +77,8 @@ public final class StatisticsPruner {
 
   private static boolean isMonotonicCast(DataType source, DataType target) {
     return target.equals(TypeMerger.mergeTypes(source, target))
-        || (source.equals(DataType.DATE) && target.equals(DataType.TIMESTAMP));
+        || (source.equals(DataType.DATE) && target.isTimestamp())
+        || (source.isTimestamp() && target.isTimestamp());
   }
 
   private Outcomes evaluate(Expression predicate) {
@@ -132,8 +133,7 @@ public final class StatisticsPruner {
       return number.doubleValue();
     }
     boolean isDateToTimestamp =
-        cast.type().equals(DataType.TIMESTAMP)
-            && cast.arguments().getFirst().type().equals(DataType.DATE);
+        cast.type().isTimestamp() && cast.arguments().getFirst().type().equals(DataType.DATE);
     return isDateToTimestamp && bound instanceof Long days ? TimeUnit.DAYS.toMicros(days) : bound;
   }
 

@@ -4,6 +4,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
+import io.willow.plan.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,25 @@ public final class TypeMerger {
     return type.isNested() ? new DataType(type.kind(), 0, 0, children) : type;
   }
 
+  /** Returns whether values of {@code fileType} can be read into a column of {@code tableType}. */
+  public static boolean canReadAs(DataType fileType, DataType tableType) {
+    return unifyTimestamps(tableType).equals(mergeTypes(unifyTimestamps(tableType), fileType));
+  }
+
+  /** A declared type decides whether stored microseconds are an instant or a local time. */
+  private static DataType unifyTimestamps(DataType type) {
+    if (!type.isNested()) {
+      return type.isTimestamp() ? DataType.TIMESTAMP : type;
+    }
+    return new DataType(
+        type.kind(),
+        0,
+        0,
+        type.children().stream()
+            .map(child -> new Field(child.name(), unifyTimestamps(child.type())))
+            .toList());
+  }
+
   /** Returns the narrowest type that both types are read as, or null if there is none. */
   public static @Nullable DataType mergeTypes(DataType left, DataType right) {
     if (left.equals(right) || right.equals(UNKNOWN)) {
@@ -42,7 +62,14 @@ public final class TypeMerger {
     if (isByteString(left) && isByteString(right)) {
       return DataType.BINARY;
     }
-    if (left.kind() != right.kind()) {
+    if (left.isTimestamp() && right.isTimestamp()) {
+      // As in Spark, a local time is then read as UTC.
+      return DataType.TIMESTAMP;
+    }
+    if (left.isInterval() && left.kind() == right.kind()) {
+      return TypeCoercion.findCommonType(left, right).orElseThrow();
+    }
+    if (left.kind() != right.kind() || !left.isNested()) {
       return null;
     }
     List<Field> children = new ArrayList<>(left.children());

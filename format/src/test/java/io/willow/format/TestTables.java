@@ -12,6 +12,7 @@ import io.willow.format.testing.DirectoryOutput;
 import io.willow.memory.TaskContext;
 import io.willow.memory.testing.TaskHarness;
 import io.willow.plan.FileMinimums;
+import io.willow.plan.ReadSettings;
 import io.willow.plan.ScanSplit;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -53,7 +54,7 @@ public final class TestTables {
     }
 
     public void scan(TaskContext task, ScanFilter filter, Consumer<Batch> sink) {
-      SplitScanner.scanSplits(task, store, splits, schema(), filter, sink);
+      SplitScanner.scanSplits(task, store, splits, schema(), ReadSettings.DEFAULT, filter, sink);
     }
 
     public List<List<Object>> readRows() {

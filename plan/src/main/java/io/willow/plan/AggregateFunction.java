@@ -100,7 +100,7 @@ public enum AggregateFunction {
     DataType asNumber = type.isNumeric() ? type : asDouble;
     DataType asFractions =
         type.kind() == TypeKind.ARRAY ? DataType.array(DataType.DOUBLE) : asDouble;
-    boolean isTemporal = type.equals(DataType.DATE) || type.equals(DataType.TIMESTAMP);
+    boolean isTemporal = type.isDatetime();
     return switch (this) {
       case SUM, AVG -> asNumber;
       case COUNT_IF, BOOL_AND, BOOL_OR -> type.equals(DataType.BOOLEAN) ? type : null;

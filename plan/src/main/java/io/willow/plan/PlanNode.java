@@ -98,7 +98,8 @@ public sealed interface PlanNode {
       List<Field> columns,
       int outputColumnCount,
       List<Expression> filters,
-      boolean sampled)
+      boolean sampled,
+      ReadSettings settings)
       implements PlanNode {
     @Override
     public List<DataType> types() {

@@ -8,6 +8,7 @@ import io.willow.columnar.Field;
 import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -41,6 +42,12 @@ public final class TypeCoercion {
     if (IntervalUnit.findByType(left).orElse(null) instanceof IntervalUnit unit) {
       return IntervalUnit.findByType(right).map(other -> unit.selectSmaller(other).getType());
     }
+    if (left.isInterval() && left.kind() == right.kind()) {
+      return Optional.of(
+          DataType.interval(
+              Collections.min(List.of(left.startField(), right.startField())),
+              Collections.max(List.of(left.endField(), right.endField()))));
+    }
     // TypeKind declares each type before the types that it widens to.
     if (left.kind().compareTo(right.kind()) > 0) {
       return findCommonTypeOfOrdered(right, left);
@@ -59,7 +66,10 @@ public final class TypeCoercion {
       return Optional.of(
           lower.isInteger() ? DataType.BIGINT : lower.isNumeric() ? DataType.DOUBLE : lower);
     }
-    boolean widens = lower.kind() == TypeKind.VARCHAR || lower.kind() == TypeKind.DATE;
+    boolean widens =
+        lower.kind() == TypeKind.VARCHAR
+            ? higher.kind() == TypeKind.BINARY || higher.isDatetime()
+            : lower.isDatetime() && higher.isDatetime();
     return widens ? Optional.of(higher) : Optional.empty();
   }
 

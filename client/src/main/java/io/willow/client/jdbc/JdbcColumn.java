@@ -24,6 +24,6 @@ record JdbcColumn(String name, String typeName, JdbcType type, int precision, in
             column.type(),
             type,
             type.maxPrecision,
-            type == JdbcType.TIMESTAMP ? 6 : 0);
+            type.code == JdbcType.TIMESTAMP.code ? 6 : 0);
   }
 }

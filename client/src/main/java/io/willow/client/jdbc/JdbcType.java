@@ -20,6 +20,7 @@ enum JdbcType {
   BINARY(Types.VARBINARY, 8 << 20, byte[].class, Base64.getDecoder()::decode),
   DATE(Types.DATE, 10, java.sql.Date.class, java.sql.Date::valueOf),
   TIMESTAMP(Types.TIMESTAMP, 26, Timestamp.class, Timestamp::valueOf),
+  TIMESTAMP_NTZ(Types.TIMESTAMP, 26, Timestamp.class, Timestamp::valueOf),
   /** Arrays, structs and maps, as JSON text. */
   OTHER(Types.OTHER, 0, String.class, text -> text);
 

@@ -41,6 +41,7 @@ public final class Casts {
                   .allMatch(
                       index ->
                           isReinterpretation(source.childType(index), target.childType(index)));
+      case TIMESTAMP, TIMESTAMP_NTZ -> target.isTimestamp();
       default -> source.equals(target);
     };
   }
@@ -88,7 +89,8 @@ public final class Casts {
       }
       case BIGINT -> toDouble ? UnaryKernel.LONG_TO_DOUBLE : null;
       case FLOAT -> toDouble ? UnaryKernel.FLOAT_TO_DOUBLE : null;
-      case TIMESTAMP -> target.kind() == TypeKind.DATE ? UnaryKernel.TIMESTAMP_TO_DATE : null;
+      case TIMESTAMP, TIMESTAMP_NTZ ->
+          target.kind() == TypeKind.DATE ? UnaryKernel.TIMESTAMP_TO_DATE : null;
       default -> null;
     };
   }
@@ -124,7 +126,7 @@ public final class Casts {
   }
 
   private static Conversion convertDate(DataType source, DataType target) {
-    if (source.kind() == TypeKind.TIMESTAMP) {
+    if (source.isTimestamp()) {
       return (input, output, _) ->
           Numbers.tryWriteInteger(target, output, Dates.toEpochDay(NativeMemory.getLong(input)));
     }
@@ -138,12 +140,12 @@ public final class Casts {
 
   /** As a number, a timestamp is in seconds. */
   private static int getScale(DataType type) {
-    return type.kind() == TypeKind.TIMESTAMP ? TIMESTAMP_SCALE : type.scale();
+    return type.isTimestamp() ? TIMESTAMP_SCALE : type.scale();
   }
 
   /** Converts from a boolean, an integer, a decimal or a timestamp. */
   private static Conversion convertExact(DataType source, DataType target) {
-    if (source.kind() == TypeKind.TIMESTAMP && target.isInteger()) {
+    if (source.isTimestamp() && target.isInteger()) {
       return (input, output, _) ->
           Numbers.tryWriteInteger(
               target, output, Math.floorDiv(NativeMemory.getLong(input), Dates.MICROS_PER_SECOND));

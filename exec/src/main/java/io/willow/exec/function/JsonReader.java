@@ -113,7 +113,7 @@ final class JsonReader {
   private boolean tryParse(DataType type, long address) {
     DatePattern pattern =
         switch (type.kind()) {
-          case TIMESTAMP -> timestampPattern;
+          case TIMESTAMP, TIMESTAMP_NTZ -> timestampPattern;
           case DATE -> datePattern;
           default -> null;
         };
@@ -144,7 +144,9 @@ final class JsonReader {
       case FLOAT, DOUBLE -> token.isNumeric() || parser.getText().matches("NaN|-?Infinity");
       case DECIMAL -> token.isNumeric() || token == JsonToken.VALUE_STRING;
       case TIMESTAMP -> token == JsonToken.VALUE_STRING || token == JsonToken.VALUE_NUMBER_INT;
-      case BINARY, DATE -> token == JsonToken.VALUE_STRING;
+      case BINARY, DATE, TIMESTAMP_NTZ, INTERVAL_YEAR_MONTH, INTERVAL_DAY_TIME ->
+          token == JsonToken.VALUE_STRING;
+      case UNREADABLE -> false;
     };
   }
 

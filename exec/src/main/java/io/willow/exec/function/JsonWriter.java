@@ -68,7 +68,7 @@ record JsonWriter(
       writeEscaped(StringView.dataAddress(address), StringView.length(address), writer);
     } else if (type.kind() == TypeKind.BINARY) {
       writeBase64(StringView.dataAddress(address), StringView.length(address), writer);
-    } else if (type.kind() == TypeKind.TIMESTAMP && timestampPattern != null) {
+    } else if (type.isTimestamp() && timestampPattern != null) {
       writer.writeUtf8(timestampPattern.format(NativeMemory.getLong(address)));
     } else if (type.kind() == TypeKind.DATE && datePattern != null) {
       writer.writeUtf8(

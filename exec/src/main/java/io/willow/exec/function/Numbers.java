@@ -14,7 +14,7 @@ final class Numbers {
   /** Returns the largest value of an integer {@code type}; its complement is the smallest. */
   static long getMaxInteger(DataType type) {
     TypeKind kind = type.kind();
-    if (kind == TypeKind.INTEGER || kind == TypeKind.DATE) {
+    if (kind == TypeKind.INTEGER || kind == TypeKind.DATE || kind == TypeKind.INTERVAL_YEAR_MONTH) {
       return Integer.MAX_VALUE;
     }
     if (kind == TypeKind.SMALLINT) {

@@ -41,7 +41,7 @@ final class TextScanner {
         case FLOAT, DOUBLE -> parseFloatingPoint(type, target);
         case DECIMAL -> Decimals.tryWrite(type, target, new BigDecimal(readRest()));
         case DATE -> parseDate(target);
-        case TIMESTAMP -> parseTimestamp(target);
+        case TIMESTAMP, TIMESTAMP_NTZ -> parseTimestamp(target);
         default -> parseInteger(type, target);
       };
     } catch (NumberFormatException | DateTimeException | ArithmeticException e) {

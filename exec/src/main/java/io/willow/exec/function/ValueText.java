@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Decimals;
+import io.willow.columnar.IntervalText;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.StringView;
 import io.willow.columnar.TypeKind;
@@ -27,9 +28,12 @@ final class ValueText {
       case FLOAT -> writer.writeUtf8(Float.toString(NativeMemory.getFloat(address)));
       case DOUBLE -> writer.writeUtf8(Double.toString(NativeMemory.getDouble(address)));
       case DECIMAL -> writer.writeUtf8(Decimals.read(type, address).toPlainString());
-      case VARCHAR, BINARY -> writer.writeView(address);
+      case VARCHAR, BINARY, UNREADABLE -> writer.writeView(address);
       case DATE -> writeDate(NativeMemory.getInt(address), writer);
-      case TIMESTAMP -> writeTimestamp(NativeMemory.getLong(address), writer);
+      case TIMESTAMP, TIMESTAMP_NTZ -> writeTimestamp(NativeMemory.getLong(address), writer);
+      case INTERVAL_YEAR_MONTH, INTERVAL_DAY_TIME ->
+          writer.writeUtf8(
+              IntervalText.formatInterval(type, Numbers.readInteger(type.physicalType(), address)));
       case ARRAY, STRUCT, MAP -> writeNested(type, address, writer, buffer);
     }
   }

@@ -43,6 +43,7 @@ public final class ScanOperator implements Operator {
         opener,
         splits,
         new Schema(node.columns()),
+        node.settings(),
         filter,
         batch -> sink.push(batch.project(outputColumns)));
   }

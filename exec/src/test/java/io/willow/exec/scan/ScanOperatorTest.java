@@ -22,6 +22,7 @@ import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.PlanNode;
+import io.willow.plan.ReadSettings;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.ScanSplit;
 import java.io.IOException;
@@ -130,7 +131,14 @@ class ScanOperatorTest {
       throws IOException {
     List<ScanSplit> splits = planSplits(predicate);
     PlanNode.Scan node =
-        new PlanNode.Scan(0, "t", SCHEMA.fields(), SCHEMA.size(), List.of(predicate), false);
+        new PlanNode.Scan(
+            0,
+            "t",
+            SCHEMA.fields(),
+            SCHEMA.size(),
+            List.of(predicate),
+            false,
+            ReadSettings.DEFAULT);
     List<List<Object>> rows = new ArrayList<>();
     harness.run(
         task ->

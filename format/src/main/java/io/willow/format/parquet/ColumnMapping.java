@@ -38,7 +38,7 @@ public record ColumnMapping(List<Source> sources) {
         sources.add(new Source(null, file.location()));
       } else if (node == null || node.isAlwaysNull()) {
         sources.add(new Source(null, null));
-      } else if (column.type().equals(TypeMerger.mergeTypes(column.type(), node.type()))) {
+      } else if (TypeMerger.canReadAs(node.type(), column.type())) {
         sources.add(new Source(node, null));
       } else {
         throw new WillowException(

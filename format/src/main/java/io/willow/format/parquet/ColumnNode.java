@@ -1,7 +1,9 @@
 package io.willow.format.parquet;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
 import io.willow.format.TypeMerger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.parquet.format.Type;
@@ -57,8 +59,22 @@ public sealed interface ColumnNode {
       int index,
       Type storedType,
       int storedWidth,
-      Representation representation)
+      Representation representation,
+      StoredCalendar calendar)
       implements ColumnNode {
+    Leaf withSemantics(DataType newType, StoredCalendar newCalendar) {
+      return new Leaf(
+          name,
+          newType,
+          definitionLevel,
+          repetitionLevel,
+          index,
+          storedType,
+          storedWidth,
+          representation,
+          newCalendar);
+    }
+
     @Override
     public Stream<Leaf> streamLeaves() {
       return Stream.of(this);
@@ -77,6 +93,26 @@ public sealed interface ColumnNode {
       int repetitionLevel,
       List<ColumnNode> children)
       implements ColumnNode {
+    Group withType(DataType newType) {
+      return new Group(name, newType, definitionLevel, repetitionLevel, children);
+    }
+
+    Group withChildren(List<ColumnNode> newChildren) {
+      if (!type.isNested()) {
+        return this;
+      }
+      List<Field> fields = new ArrayList<>();
+      for (ColumnNode child : newChildren) {
+        fields.add(new Field(type.children().get(fields.size()).name(), child.getMergeableType()));
+      }
+      return new Group(
+          name,
+          new DataType(type.kind(), 0, 0, fields),
+          definitionLevel,
+          repetitionLevel,
+          newChildren);
+    }
+
     @Override
     public Stream<Leaf> streamLeaves() {
       return children.stream().flatMap(ColumnNode::streamLeaves);

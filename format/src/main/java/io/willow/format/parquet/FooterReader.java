@@ -5,16 +5,23 @@ import io.willow.filesystem.RangeInputStream;
 import io.willow.format.MalformedDataException;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.format.parquet.RowGroupMetadata.Chunk;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +41,7 @@ public final class FooterReader {
 
   private static final int ENCRYPTED_MAGIC = 0x45524150;
   private static final int TRAILER_BYTES = 8;
+  private static final int CHUNK_BYTES = 64 << 10;
   private static final int MAX_SCHEMA_ELEMENTS = 20_000;
 
   // Constants of Thrift's TType, which the shaded library omits.
@@ -55,10 +63,12 @@ public final class FooterReader {
 
   private final Visitor visitor;
   private final long footerOffset;
+  private final SparkMetadata sparkMetadata;
   private final BitSet selectedLeaves = new BitSet();
   private List<Leaf> leaves = List.of();
 
-  private FooterReader(Visitor visitor, long footerOffset) {
+  private FooterReader(Visitor visitor, long footerOffset, SparkMetadata sparkMetadata) {
+    this.sparkMetadata = sparkMetadata;
     this.visitor = visitor;
     this.footerOffset = footerOffset;
   }
@@ -84,11 +94,62 @@ public final class FooterReader {
       throw new MalformedDataException(
           "the Parquet footer length " + footerBytes + " exceeds the file length " + fileLength);
     }
+    Supplier<InputStream> footer = () -> new RangeInputStream(file, footerOffset, footerBytes);
+    if (footerBytes <= CHUNK_BYTES) {
+      byte[] bytes = footer.get().readNBytes((int) footerBytes);
+      footer = () -> new ByteArrayInputStream(bytes);
+    }
+    // The key-value metadata follows the row groups but changes the schema, so it takes its own
+    // pass.
+    Map<String, String> properties = new HashMap<>();
+    if (containsSparkKey(footer.get())) {
+      Thrift.decode(
+          "footer",
+          footer.get(),
+          footerBytes,
+          protocol -> readSparkProperties(protocol, properties));
+    }
     Thrift.decode(
         "footer",
-        new RangeInputStream(file, footerOffset, footerBytes),
+        footer.get(),
         footerBytes,
-        new FooterReader(visitor, footerOffset)::readFileMetadata);
+        new FooterReader(visitor, footerOffset, new SparkMetadata(properties))::readFileMetadata);
+  }
+
+  /** Searching the bytes takes a small fraction of the time that decoding them does. */
+  private static boolean containsSparkKey(InputStream footer) throws IOException {
+    String text = "";
+    while (!text.contains(SparkMetadata.KEY_PREFIX)) {
+      if (footer.available() == 0) {
+        return false;
+      }
+      text =
+          text.substring(Math.max(0, text.length() - SparkMetadata.KEY_PREFIX.length()))
+              + new String(
+                  footer.readNBytes(Math.min(footer.available(), CHUNK_BYTES)),
+                  StandardCharsets.ISO_8859_1);
+    }
+    return true;
+  }
+
+  private static void readSparkProperties(TProtocol protocol, Map<String, String> properties)
+      throws TException {
+    protocol.readStructBegin();
+    for (TField field = protocol.readFieldBegin();
+        field.type != TYPE_STOP;
+        field = protocol.readFieldBegin()) {
+      if (!isField(field, FileMetaData._Fields.KEY_VALUE_METADATA, TYPE_LIST)) {
+        TProtocolUtil.skip(protocol, field.type);
+        continue;
+      }
+      for (int count = protocol.readListBegin().size; count > 0; count--) {
+        KeyValue entry = new KeyValue();
+        entry.read(protocol);
+        if (entry.getKey().startsWith(SparkMetadata.KEY_PREFIX)) {
+          properties.put(entry.getKey(), entry.isSetValue() ? entry.getValue() : "");
+        }
+      }
+    }
   }
 
   private void readFileMetadata(TProtocol protocol) throws TException {
@@ -140,7 +201,7 @@ public final class FooterReader {
       elements.add(new SchemaElement());
       elements.getLast().read(protocol);
     }
-    List<ColumnNode> columns = SchemaReader.readColumns(elements);
+    List<ColumnNode> columns = sparkMetadata.annotateColumns(SchemaReader.readColumns(elements));
     leaves = columns.stream().flatMap(ColumnNode::streamLeaves).toList();
     visitor.selectColumns(columns).stream()
         .flatMap(ColumnNode::streamLeaves)

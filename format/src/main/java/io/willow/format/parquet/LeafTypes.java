@@ -38,7 +38,8 @@ final class LeafTypes {
         storedWidth,
         getLogicalType(element).isSetUNKNOWN()
             ? Representation.ALWAYS_NULL
-            : mapping.representation);
+            : mapping.representation,
+        new StoredCalendar(null, null));
   }
 
   /** Returns the legacy annotation that is equivalent to the logical type, or else is stored. */
@@ -116,23 +117,34 @@ final class LeafTypes {
                 logicalType.isSetTIME() && logicalType.getTIME().getUnit().isSetNANOS()
                     ? new Mapping(DataType.BIGINT, Representation.NANOSECONDS)
                     : new Mapping(DataType.BIGINT);
-            case TIMESTAMP_MILLIS -> new Mapping(DataType.TIMESTAMP, Representation.MILLISECONDS);
+            case TIMESTAMP_MILLIS ->
+                new Mapping(getTimestampType(logicalType), Representation.MILLISECONDS);
             case TIMESTAMP_MICROS ->
-                logicalType.isSetTIMESTAMP() && logicalType.getTIMESTAMP().getUnit().isSetNANOS()
-                    ? new Mapping(DataType.TIMESTAMP, Representation.NANOSECONDS)
-                    : new Mapping(DataType.TIMESTAMP);
+                new Mapping(
+                    getTimestampType(logicalType),
+                    logicalType.isSetTIMESTAMP()
+                            && logicalType.getTIMESTAMP().getUnit().isSetNANOS()
+                        ? Representation.NANOSECONDS
+                        : Representation.NATIVE);
             case null, default -> new Mapping(DataType.BIGINT);
           };
       case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY ->
           switch (annotation) {
             case DECIMAL -> mapDecimal(element);
             case UTF8, ENUM, JSON -> new Mapping(DataType.VARCHAR);
+            case INTERVAL -> new Mapping(DataType.unreadable("PARQUET INTERVAL"));
             case null, default ->
                 logicalType.isSetFLOAT16() && getStoredWidth(element) == 2
                     ? new Mapping(DataType.FLOAT, Representation.FLOAT16)
                     : new Mapping(DataType.BINARY);
           };
     };
+  }
+
+  private static DataType getTimestampType(LogicalType logicalType) {
+    return logicalType.isSetTIMESTAMP() && !logicalType.getTIMESTAMP().isIsAdjustedToUTC()
+        ? DataType.TIMESTAMP_NTZ
+        : DataType.TIMESTAMP;
   }
 
   private static Mapping mapDecimal(SchemaElement element) {

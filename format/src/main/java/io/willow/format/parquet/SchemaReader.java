@@ -99,7 +99,9 @@ public final class SchemaReader {
                   + "; names are case-insensitive");
         }
       }
-      return new Group(name, DataType.struct(fields), definition, repetition, children);
+      boolean isVariant = element.isSetLogicalType() && element.getLogicalType().isSetVARIANT();
+      DataType type = isVariant ? DataType.unreadable("VARIANT") : DataType.struct(fields);
+      return new Group(name, type, definition, repetition, children);
     }
     if (isMap && entry.children.size() == 2) {
       List<ColumnNode> children = convertFields(entry, definition + 1, repetition + 1);

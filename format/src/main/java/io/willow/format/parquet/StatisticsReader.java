@@ -1,5 +1,6 @@
 package io.willow.format.parquet;
 
+import io.willow.columnar.DataType;
 import io.willow.format.ColumnStatistics;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.format.parquet.ColumnNode.Representation;
@@ -41,6 +42,17 @@ final class StatisticsReader {
     boolean mayHaveNulls = leaf.definitionLevel() > (nullCount == 0 ? 1 : 0);
     if (min == null || max == null || ColumnStatistics.compareBounds(min, max) > 0) {
       return new ColumnStatistics(null, null, mayHaveNulls, true);
+    }
+    if (leaf.type().isDatetime() && !leaf.calendar().equals(StoredCalendar.PROLEPTIC)) {
+      // A scan may rebase earlier values. They then stay below firstCommonValue + margin.
+      boolean isDate = leaf.type().equals(DataType.DATE);
+      long firstCommonValue =
+          isDate ? StoredCalendar.FIRST_COMMON_DAY : StoredCalendar.FIRST_COMMON_MICROS;
+      if ((Long) min < firstCommonValue) {
+        long margin = isDate ? 2 : TimeUnit.DAYS.toMicros(2);
+        return new ColumnStatistics(
+            null, Math.max((Long) max, firstCommonValue + margin), mayHaveNulls, true);
+      }
     }
     // Writers leave NaN out of the statistics, but in SQL it is the largest value.
     return new ColumnStatistics(

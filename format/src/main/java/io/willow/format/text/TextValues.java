@@ -62,7 +62,7 @@ final class TextValues {
                 ? Boolean.valueOf(value)
                 : null;
         case INTEGER, BIGINT, DECIMAL, DOUBLE -> parseNumber(type, value, notation);
-        case DATE, TIMESTAMP -> parseDateTime(type, value, notation);
+        case DATE, TIMESTAMP, TIMESTAMP_NTZ -> parseDateTime(type, value, notation);
         default -> null;
       };
     } catch (ArithmeticException | DateTimeException | NumberFormatException _) {

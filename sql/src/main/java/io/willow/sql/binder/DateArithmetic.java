@@ -19,7 +19,7 @@ final class DateArithmetic {
   private DateArithmetic() {}
 
   static boolean isTemporal(Expression value) {
-    return value.type().equals(DataType.DATE) || value.type().equals(DataType.TIMESTAMP);
+    return value.type().isDatetime();
   }
 
   /** Returns null if the operation is not one on dates, timestamps or intervals. */
@@ -100,7 +100,7 @@ final class DateArithmetic {
   }
 
   static Expression createSequence(List<Expression> arguments) {
-    if (arguments.size() == 2 && Expressions.findCommonType(arguments).equals(DataType.TIMESTAMP)) {
+    if (arguments.size() == 2 && Expressions.findCommonType(arguments).isTimestamp()) {
       Expression direction =
           createCall(
               ScalarFunction.IF,

@@ -160,7 +160,7 @@ public final class ConstantFolder {
           };
       case LocalDateTime time when time.getYear() >= 1 && time.getYear() <= 9999 ->
           switch (type.kind()) {
-            case TIMESTAMP -> time;
+            case TIMESTAMP, TIMESTAMP_NTZ -> time;
             case DATE -> time.toLocalTime().equals(LocalTime.MIDNIGHT) ? time.toLocalDate() : null;
             default -> null;
           };
@@ -179,7 +179,7 @@ public final class ConstantFolder {
     if (!(type.isInteger()
             && cast.type().isInteger()
             && type.kind().compareTo(cast.type().kind()) < 0)
-        && !(type.equals(DataType.DATE) && cast.type().equals(DataType.TIMESTAMP))) {
+        && !(type.isDatetime() && cast.type().isTimestamp())) {
       return comparison;
     }
     List<Expression> bounds =

@@ -2,13 +2,17 @@ package io.willow.sql.logical;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.columnar.TypeKind;
+import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.JoinType;
 import io.willow.plan.PlanNode;
+import io.willow.plan.ReadSettings;
 import io.willow.plan.WindowCall;
 import io.willow.sql.CatalogEntry;
 import java.util.ArrayList;
@@ -108,13 +112,24 @@ public sealed interface Relation {
         List<ColumnReference> outputs, List<Expression> conjuncts, boolean sampled) {
       List<ColumnReference> layout =
           List.copyOf(Expressions.findColumns(Stream.concat(outputs.stream(), conjuncts.stream())));
+      List<Field> fields =
+          Lists.map(layout, column -> table.schema().field(columns.indexOf(column)));
+      for (Field field : fields) {
+        if (field.type().containsType(type -> type.kind() == TypeKind.UNREADABLE)) {
+          throw new WillowException(
+              ErrorCode.UNSUPPORTED,
+              "The type %s of column %s in %s is not supported; select the other columns"
+                  .formatted(field.type(), field.name(), name));
+        }
+      }
       return new PlanNode.Scan(
           0,
           name,
-          Lists.map(layout, column -> table.schema().field(columns.indexOf(column))),
+          fields,
           outputs.size(),
           Expressions.resolveIndexes(conjuncts, layout),
-          sampled);
+          sampled,
+          ReadSettings.DEFAULT);
     }
   }
 

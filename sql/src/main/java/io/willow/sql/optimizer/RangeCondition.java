@@ -60,9 +60,7 @@ record RangeCondition(JoinInput points, Expression point, Expression low, Expres
       for (Map.Entry<Expression, Expression> low : lows.entrySet()) {
         DataType type = low.getKey().type();
         if (highs.get(low.getKey()) instanceof Expression high
-            && (type.isNumeric()
-                || type.equals(DataType.DATE)
-                || type.equals(DataType.TIMESTAMP))) {
+            && (type.isNumeric() || type.isDatetime())) {
           return Optional.of(new RangeCondition(points, low.getKey(), low.getValue(), high));
         }
       }
@@ -195,7 +193,7 @@ record RangeCondition(JoinInput points, Expression point, Expression low, Expres
     Expression coordinate =
         switch (value.type().kind()) {
           case DATE -> createCall(ScalarFunction.UNIX_DATE, value);
-          case TIMESTAMP -> createCall(ScalarFunction.UNIX_MICROS, value);
+          case TIMESTAMP, TIMESTAMP_NTZ -> createCall(ScalarFunction.UNIX_MICROS, value);
           case FLOAT, DOUBLE, DECIMAL ->
               createCall(
                   ScalarFunction.GREATEST,

@@ -88,7 +88,7 @@ final class RelationEstimate {
             (argument.domain().max() - argument.domain().min())
                 / (double) IntervalUnit.DAY.microseconds;
         yield call.type().equals(DataType.DATE)
-                && call.arguments().getFirst().type().equals(DataType.TIMESTAMP)
+                && call.arguments().getFirst().type().isTimestamp()
                 && dayCount >= 0
             ? 1 + dayCount
             : argument.distinctCount();

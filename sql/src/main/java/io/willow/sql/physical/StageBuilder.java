@@ -82,7 +82,8 @@ final class StageBuilder {
               scan.columns(),
               scan.outputColumnCount(),
               scan.filters(),
-              scan.sampled());
+              scan.sampled(),
+              scan.settings());
       case PlanNode.Exchange exchange ->
           new PlanNode.Exchange(
               lastId.incrementAndGet(), exchange.stageId(), exchange.types(), exchange.broadcast());

@@ -12,6 +12,7 @@ import io.willow.format.parquet.write.ParquetWriter;
 import io.willow.format.table.FileCatalog;
 import io.willow.format.table.TableListing;
 import io.willow.format.testing.DirectoryOutput;
+import io.willow.plan.ReadSettings;
 import io.willow.plan.ScanSplit;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -64,7 +65,13 @@ public class ParquetBenchmark extends RowBenchmark {
         (context, _) ->
             sink ->
                 SplitScanner.scanSplits(
-                    context.task(), storage, splits, schema, ScanFilter.ALL_ROWS, sink::push));
+                    context.task(),
+                    storage,
+                    splits,
+                    schema,
+                    ReadSettings.DEFAULT,
+                    ScanFilter.ALL_ROWS,
+                    sink::push));
   }
 
   @Benchmark

@@ -60,7 +60,7 @@ final class LeafReader implements ColumnReader {
     dictionaryStorage = context.dictionaryStorage();
     pages = new PageReader(context, context.rowGroup().getChunk(leaf));
     decoders = new ValueDecoders(leaf, allocator);
-    converter = new ValueConverter(leaf, type);
+    converter = new ValueConverter(leaf, type, context.settings());
     repetitionBuffer = allocator.newBuffer();
     definitionBuffer = allocator.newBuffer();
   }

@@ -8,6 +8,7 @@ import io.willow.format.codec.Decompressor;
 import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
+import io.willow.plan.ReadSettings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,7 @@ record ReadContext(
     int readAheadBytes,
     int maxWholePageBytes,
     RowGroupMetadata rowGroup,
+    ReadSettings settings,
     TaskContext task,
     BufferAllocator allocator,
     @Nullable PagedBytes dictionaryStorage,
@@ -32,6 +34,7 @@ record ReadContext(
       int readAheadBytes,
       int maxWholePageBytes,
       RowGroupMetadata rowGroup,
+      ReadSettings settings,
       TaskContext task,
       BufferAllocator allocator,
       @Nullable PagedBytes dictionaryStorage) {
@@ -40,6 +43,7 @@ record ReadContext(
         readAheadBytes,
         maxWholePageBytes,
         rowGroup,
+        settings,
         task,
         allocator,
         dictionaryStorage,

@@ -254,6 +254,7 @@ final class RowGroupScanner {
         readAheadBytes,
         maxWholePageBytes,
         rowGroup,
+        context.settings(),
         context.task(),
         allocator,
         dictionaryStorage);

@@ -9,6 +9,8 @@ import io.willow.format.MalformedDataException;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
+import io.willow.plan.ReadSettings;
+import java.util.function.LongUnaryOperator;
 import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +27,14 @@ final class ValueConverter {
   private final Leaf leaf;
   private final DataType tableType;
   private final @Nullable Step toFileType;
+  private final @Nullable Step toProlepticCalendar;
   private final @Nullable Step toTableType;
 
-  ValueConverter(Leaf leaf, DataType tableType) {
+  ValueConverter(Leaf leaf, DataType tableType, ReadSettings settings) {
     this.leaf = leaf;
     this.tableType = tableType;
     toFileType = selectDecodingStep(leaf);
+    toProlepticCalendar = selectRebaseStep(leaf, settings);
     toTableType = selectWideningStep(leaf.type(), tableType);
   }
 
@@ -39,7 +43,8 @@ final class ValueConverter {
     int fileWidth = leaf.type().physicalType().byteWidth();
     int tableWidth = tableType.physicalType().byteWidth();
     long decoded = applyStep(toFileType, values, leaf.storedWidth(), fileWidth, count, scratch);
-    return applyStep(toTableType, decoded, fileWidth, tableWidth, count, scratch);
+    long rebased = applyStep(toProlepticCalendar, decoded, fileWidth, fileWidth, count, scratch);
+    return applyStep(toTableType, rebased, fileWidth, tableWidth, count, scratch);
   }
 
   private static long applyStep(
@@ -90,6 +95,17 @@ final class ValueConverter {
                   convertBigEndian(
                       StringView.dataAddress(view), StringView.length(view), target, width);
     };
+  }
+
+  private static @Nullable Step selectRebaseStep(Leaf leaf, ReadSettings settings) {
+    if (!(leaf.calendar().createRebase(leaf, settings) instanceof LongUnaryOperator rebase)) {
+      return null;
+    }
+    return leaf.type().equals(DataType.DATE)
+        ? (source, target) ->
+            NativeMemory.putInt(target, (int) rebase.applyAsLong(NativeMemory.getInt(source)))
+        : (source, target) ->
+            NativeMemory.putLong(target, rebase.applyAsLong(NativeMemory.getLong(source)));
   }
 
   private static long convertMillis(long millis) {

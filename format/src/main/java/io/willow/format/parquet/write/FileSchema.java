@@ -8,7 +8,9 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
+import io.willow.format.parquet.SparkMetadata;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.ConvertedType;
@@ -16,6 +18,7 @@ import org.apache.parquet.format.DateType;
 import org.apache.parquet.format.DecimalType;
 import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.IntType;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.ListType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.MapType;
@@ -33,14 +36,20 @@ final class FileSchema {
   private final List<SchemaElement> elements = new ArrayList<>();
   private final List<List<String>> leafPaths = new ArrayList<>();
   private final List<String> path = new ArrayList<>();
+  private final List<KeyValue> metadata;
 
   FileSchema(Schema schema) {
+    metadata = SparkMetadata.createEntries(schema);
     elements.add(new SchemaElement("schema").setNum_children(schema.size()));
     schema.fields().forEach(field -> addField(field, OPTIONAL));
   }
 
   List<SchemaElement> getElements() {
     return elements;
+  }
+
+  List<KeyValue> getMetadata() {
+    return metadata;
   }
 
   /** Returns the path of each leaf, by leaf index. */
@@ -112,14 +121,27 @@ final class FileSchema {
               LogicalType.DECIMAL(new DecimalType(type.scale(), type.precision())));
       case VARCHAR -> annotate(element, ConvertedType.UTF8, LogicalType.STRING(new StringType()));
       case DATE -> annotate(element, ConvertedType.DATE, LogicalType.DATE(new DateType()));
-      case TIMESTAMP ->
+      case TIMESTAMP, TIMESTAMP_NTZ ->
           annotate(
               element,
               ConvertedType.TIMESTAMP_MICROS,
-              LogicalType.TIMESTAMP(new TimestampType(false, TimeUnit.MICROS(new MicroSeconds()))));
+              LogicalType.TIMESTAMP(
+                  new TimestampType(
+                      type.kind() == TypeKind.TIMESTAMP, TimeUnit.MICROS(new MicroSeconds()))));
       case ARRAY -> annotate(element, ConvertedType.LIST, LogicalType.LIST(new ListType()));
       case MAP -> annotate(element, ConvertedType.MAP, LogicalType.MAP(new MapType()));
-      case BOOLEAN, INTEGER, BIGINT, FLOAT, DOUBLE, BINARY, STRUCT -> {}
+      case BOOLEAN,
+          INTEGER,
+          BIGINT,
+          FLOAT,
+          DOUBLE,
+          BINARY,
+          STRUCT,
+          INTERVAL_YEAR_MONTH,
+          INTERVAL_DAY_TIME -> {}
+      case UNREADABLE ->
+          throw new WillowException(
+              ErrorCode.UNSUPPORTED, "The type " + type + " is not supported");
     }
   }
 

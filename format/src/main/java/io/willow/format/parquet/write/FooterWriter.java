@@ -37,6 +37,7 @@ final class FooterWriter {
                 schema.getElements(),
                 rowCount,
                 Collections.nCopies(rowGroupCount, insertionPoint))
+            .setKey_value_metadata(schema.getMetadata())
             .setCreated_by("willow version 0.1.0")
             .setColumn_orders(Collections.nCopies(schema.getLeafPaths().size(), order));
     Thrift.encode(metadata::write, tail);

@@ -395,5 +395,15 @@ components:
         revocation_count: { type: integer, format: int64 }
         safe_point_p99_micros: { type: integer, format: int64 }
         first_freed_p99_micros: { type: integer, format: int64 }
+        disks:
+          type: array
+          items:
+            type: object
+            properties:
+              data_dir: { type: string }
+              usable: { type: boolean }
+              free_bytes: { type: integer }
+              fault_count: { type: integer }
+              last_fault: { type: string }
         draining: { type: boolean }
         drained: { type: boolean }

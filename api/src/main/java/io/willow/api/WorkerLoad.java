@@ -1,5 +1,7 @@
 package io.willow.api;
 
+import java.util.List;
+
 /**
  * A worker's last heartbeat. Counters and percentiles run from the worker's start.
  *
@@ -25,4 +27,9 @@ public record WorkerLoad(
     long safePointP99Micros,
     long firstFreedP99Micros,
     boolean draining,
-    boolean drained) {}
+    boolean drained,
+    List<DiskStatus> disks) {
+  public long countFailedDisks() {
+    return disks.stream().filter(disk -> !disk.usable()).count();
+  }
+}

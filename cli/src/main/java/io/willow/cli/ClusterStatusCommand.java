@@ -4,6 +4,7 @@ import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
 import io.willow.api.ApiException;
 import io.willow.api.ClusterStatus;
+import io.willow.api.DiskStatus;
 import io.willow.api.Json;
 import io.willow.api.NodeStatus;
 import io.willow.api.WorkerLoad;
@@ -70,6 +71,19 @@ final class ClusterStatusCommand implements Callable<Integer> {
     return new ClusterStatus(List.copyOf(nodes.values()), reported.underReplicatedFileCount());
   }
 
+  private static void printDiskFaults(NodeStatus node) {
+    for (DiskStatus disk : node.load() == null ? List.<DiskStatus>of() : node.load().disks()) {
+      if (disk.lastFault() != null) {
+        System.out.printf(
+            "%s: %s %s; it is %s%n",
+            node.id(),
+            disk.dataDir(),
+            disk.lastFault(),
+            disk.usable() ? "in use again" : "out of use");
+      }
+    }
+  }
+
   private void printStatus(ClusterStatus status) {
     TextTable table =
         new TextTable(
@@ -93,6 +107,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
       if (load.draining()) {
         state += load.drained() ? ", drained" : ", draining";
       }
+      if (load.countFailedDisks() > 0) {
+        state += ", %d of %d disks failed".formatted(load.countFailedDisks(), load.disks().size());
+      }
       table.addRow(
           node.id(),
           state,
@@ -111,6 +128,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
     status.nodes().stream()
         .filter(node -> node.waitReason() != null)
         .forEach(node -> System.out.println(node.id() + ": " + node.waitReason()));
+    status.nodes().forEach(ClusterStatusCommand::printDiskFaults);
     if (status.underReplicatedFileCount() > 0) {
       System.out.println(status.underReplicatedFileCount() + " files await repair.");
     }

@@ -9,6 +9,7 @@ import io.willow.cli.launcher.ClusterDirectory;
 import io.willow.cli.launcher.HostLauncher;
 import io.willow.cli.launcher.HostSettings;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,6 +50,14 @@ final class ClusterUpCommand implements Callable<Integer> {
           "A directory or s3:// prefix that jobs may read and write. Default: the working directory"
               + " of the first start.")
   List<String> allowedPaths = new ArrayList<>();
+
+  @Option(
+      names = "--data-dir",
+      paramLabel = "DIR",
+      description =
+          "A directory for the workers' table files and spill; repeat it for each disk. Default:"
+              + " data/ in the cluster directory.")
+  List<Path> dataDirectories = new ArrayList<>();
 
   @Option(
       names = "--set",
@@ -181,6 +190,16 @@ final class ClusterUpCommand implements Callable<Integer> {
         throw new IllegalArgumentException("an allowed path cannot contain a comma: " + locations);
       }
       properties.setProperty("allow-path", String.join(",", locations));
+    }
+    if (!dataDirectories.isEmpty()) {
+      List<String> paths =
+          dataDirectories.stream()
+              .map(path -> path.toAbsolutePath().normalize().toString())
+              .toList();
+      if (paths.stream().anyMatch(path -> path.contains(","))) {
+        throw new IllegalArgumentException("--data-dir cannot contain a comma: " + paths);
+      }
+      properties.setProperty("data-dir", String.join(",", paths));
     }
     HostSettings settings = HostSettings.parse(properties);
     // Training comes first, because other processes could meanwhile take the chosen ports.

@@ -43,7 +43,8 @@ public final class StubMessages {
             new MemoryStatistics.Pages(0, 0, 0, 0),
             new MemoryStatistics.Spill(0, 0, 0, spillBytes, spillBudgetBytes, 0),
             null);
-    return new WorkerEvent.Heartbeat(memory, 1L << 40, 0, Forecast.IDLE, isHostOverloaded, 0);
+    return new WorkerEvent.Heartbeat(
+        memory, 1L << 40, List.of(), 0, Forecast.IDLE, isHostOverloaded, 0);
   }
 
   public static WorkerEvent.TaskSucceeded createSuccess(

@@ -1,8 +1,13 @@
 package io.willow.memory;
 
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Support for O_DIRECT files, which bypass the page cache. */
 public final class DirectIo {
@@ -14,9 +19,45 @@ public final class DirectIo {
 
   private DirectIo() {}
 
+  /**
+   * Opens a file for transfers that are aligned to 4 KB. The JDK demands the alignment of the file
+   * system's blocks for O_DIRECT, so larger blocks, as in ZFS or NFS, go through its cache instead.
+   */
+  public static FileChannel openFile(Path file, OpenOption... options) throws IOException {
+    Set<OpenOption> allOptions = new HashSet<>(List.of(options));
+    if (isSupported(file)) {
+      allOptions.add(OPEN_OPTION);
+    }
+    return FileChannel.open(file, allOptions);
+  }
+
+  public static boolean isSupported(Path file) throws IOException {
+    return Files.getFileStore(findExistingAncestor(file)).getBlockSize() <= Page.MIN_BYTES;
+  }
+
+  /** Returns {@code path} if it exists. */
+  public static Path findExistingAncestor(Path path) {
+    Path ancestor = path.toAbsolutePath();
+    while (!Files.exists(ancestor) && ancestor.getParent() != null) {
+      ancestor = ancestor.getParent();
+    }
+    return ancestor;
+  }
+
+  /** Also answers for a file that was deleted while open, which can still be written. */
+  public static long getUsableBytes(Path file) {
+    long usableBytes = file.toFile().getUsableSpace();
+    return usableBytes > 0 ? usableBytes : findExistingAncestor(file).toFile().getUsableSpace();
+  }
+
+  /** The JDK reports ENOSPC only as text. */
+  public static boolean isDiskFull(IOException failure) {
+    return String.valueOf(failure.getMessage()).contains("No space left on device");
+  }
+
   /** Fails like a full disk unless {@code file} can grow by {@code bytes} and leave a margin. */
   public static void checkUsableSpace(Path file, long bytes) throws IOException {
-    long usableBytes = file.toFile().getUsableSpace();
+    long usableBytes = getUsableBytes(file);
     if (usableBytes - bytes < MIN_USABLE_BYTES) {
       throw new IOException(
           "No space left on device for %s: usableBytes=%d".formatted(file, usableBytes));

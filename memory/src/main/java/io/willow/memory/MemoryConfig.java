@@ -50,13 +50,15 @@ public record MemoryConfig(
    * @param maxPageCount the most pages that may exist, since each has a handle on the heap
    * @param bytesPerSecond throttles each disk, for tests and benchmarks; 0 for no throttle
    * @param codec compresses pages while a disk is the bottleneck; null for no compression
+   * @param health tells which disks have failed
    */
   public record Spill(
       List<Path> directories,
       long budgetBytes,
       long maxPageCount,
       long bytesPerSecond,
-      @Nullable SpillCodec codec) {
+      @Nullable SpillCodec codec,
+      DiskHealth health) {
     public Spill {
       directories = List.copyOf(directories);
       requirePositive("the number of spill directories", directories.size());
@@ -119,6 +121,7 @@ public record MemoryConfig(
 
     private long spillBytesPerSecond;
     private @Nullable SpillCodec spillCodec;
+    private DiskHealth diskHealth = DiskHealth.UNMONITORED;
     private @Nullable ProcessLimit processLimit;
     private boolean stress;
 
@@ -193,6 +196,11 @@ public record MemoryConfig(
       return this;
     }
 
+    public Builder diskHealth(DiskHealth diskHealth) {
+      this.diskHealth = diskHealth;
+      return this;
+    }
+
     public Builder processLimit(ProcessLimit processLimit) {
       this.processLimit = processLimit;
       return this;
@@ -220,7 +228,12 @@ public record MemoryConfig(
           quantum,
           watchdogTimeout,
           new Spill(
-              spillDirectories, spillBudgetBytes, maxPageCount, spillBytesPerSecond, spillCodec),
+              spillDirectories,
+              spillBudgetBytes,
+              maxPageCount,
+              spillBytesPerSecond,
+              spillCodec,
+              diskHealth),
           processLimit,
           stress);
     }

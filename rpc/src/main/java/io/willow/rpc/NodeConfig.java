@@ -61,6 +61,14 @@ public record NodeConfig(
         Map.copyOf(properties));
   }
 
+  /** Returns a worker's data directories, one per disk. */
+  public List<Path> listDataDirectories() {
+    String directories = properties.get("worker.data-dirs");
+    return directories == null
+        ? List.of(dataDirectory)
+        : splitList(directories).stream().map(Path::of).toList();
+  }
+
   public Properties toProperties() {
     Properties result = new Properties();
     result.putAll(properties);

@@ -107,7 +107,8 @@ class WebUiTest {
                         "",
                         "",
                         new WorkerLoad(
-                            4, 1_000, index, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, false),
+                            4, 1_000, index, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, false,
+                            List.of()),
                         null))
             .toList();
     List<JobStatus> jobs =

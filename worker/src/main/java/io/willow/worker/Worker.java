@@ -12,6 +12,7 @@ import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.transport.RpcServer;
 import io.willow.rpc.transport.Transport;
+import io.willow.worker.disk.DataDisks;
 import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.store.BlockMaintenance;
@@ -46,6 +47,7 @@ public final class Worker implements AutoCloseable {
   private static final int CONNECTION_HEAP_BYTES = 24 << 10;
   private static final int TLS_CONNECTION_HEAP_BYTES = 96 << 10;
 
+  private final DataDisks disks;
   private final Transport transport;
   private final TaskEnvironment environment;
   private final TaskService tasks;
@@ -63,7 +65,8 @@ public final class Worker implements AutoCloseable {
       Duration.ofMillis(WorkerCommand.SetHeartbeatInterval.INITIAL_MILLIS);
 
   /** Starts a worker, whose heartbeat thread keeps the process alive until it is closed. */
-  public Worker(NodeConfig config, MemoryConfig memoryConfig) throws IOException {
+  public Worker(NodeConfig config, DataDisks disks, MemoryConfig memoryConfig) throws IOException {
+    this.disks = disks;
     long memoryBytes = config.getLong("worker.memory.bytes");
     int cores = memoryConfig.cores();
     MemoryManager memory = MemoryManager.create(memoryConfig);
@@ -79,7 +82,7 @@ public final class Worker implements AutoCloseable {
                 (int) Math.min(Runtime.getRuntime().maxMemory() / 12, Integer.MAX_VALUE)),
             new BlockStore(
                 config.nodeId(),
-                config.dataDirectory(),
+                disks,
                 memory,
                 cores,
                 connections,
@@ -128,6 +131,7 @@ public final class Worker implements AutoCloseable {
                   List.of(new WorkerEvent.Register(info, tasks.getJobEpochs()), createHeartbeat()),
               this::handleCommand));
     }
+    disks.setChangeListener(() -> LockSupport.unpark(heartbeatThread));
     heartbeatThread.start();
   }
 
@@ -188,7 +192,8 @@ public final class Worker implements AutoCloseable {
   private WorkerEvent createHeartbeat() {
     return new WorkerEvent.Heartbeat(
         environment.memory().getStatistics(),
-        Path.of(info.dataDirectory()).toFile().getUsableSpace(),
+        disks.getFreeBytes(),
+        disks.createReports(),
         environment.blocks().getStoredBytes(),
         environment.memory().computeForecast(),
         !isIdle && hostLoad.isOverloaded(),
@@ -209,5 +214,6 @@ public final class Worker implements AutoCloseable {
     environment.blocks().close();
     environment.shuffle().close();
     environment.memory().close();
+    disks.close();
   }
 }

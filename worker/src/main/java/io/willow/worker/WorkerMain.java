@@ -5,9 +5,11 @@ import io.willow.memory.MemoryPolicy;
 import io.willow.memory.ProcessLimit;
 import io.willow.plan.MemoryMinimums;
 import io.willow.rpc.NodeConfig;
+import io.willow.worker.disk.DataDisks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 
 /** The worker process. It has no shutdown procedure: being killed at any instant is safe. */
@@ -20,13 +22,17 @@ public final class WorkerMain {
       System.exit(2);
     }
     NodeConfig config = NodeConfig.load(Path.of(arguments[0]));
-    var _ = new Worker(config, createMemoryConfig(config));
+    DataDisks disks = new DataDisks(config.listDataDirectories());
+    var _ = new Worker(config, disks, createMemoryConfig(config, disks));
   }
 
-  private static MemoryConfig createMemoryConfig(NodeConfig config) {
+  private static MemoryConfig createMemoryConfig(NodeConfig config, DataDisks disks) {
     int cores = Math.toIntExact(config.getLong("worker.cores"));
     long poolBytes = config.getLong("worker.pool.bytes");
-    return MemoryConfig.builder(poolBytes, config.dataDirectory().resolve("spill"))
+    List<Path> spillDirectories = disks.listSpillDirectories();
+    return MemoryConfig.builder(poolBytes, spillDirectories.getFirst())
+        .spillDirectories(spillDirectories)
+        .diskHealth(disks)
         .processLimit(
             new ProcessLimit(
                 config.getLong("worker.memory.bytes"),
@@ -40,7 +46,8 @@ public final class WorkerMain {
                     "worker.task-slots", (long) MemoryConfig.DEFAULT_SLOTS_PER_CORE * cores)))
         .policy(
             MemoryPolicy.valueOf(config.memoryPolicy().toUpperCase(Locale.ROOT).replace('-', '_')))
-        .spillBudgetBytes(config.getLong("worker.spill.budget-bytes", Long.MAX_VALUE))
+        .spillBudgetBytes(
+            config.getLong("worker.spill.budget-bytes", Long.MAX_VALUE) / spillDirectories.size())
         .spillBytesPerSecond(config.getLong("worker.spill.bytes-per-second", 0))
         .watchdogTimeout(
             Duration.ofSeconds(

@@ -7,6 +7,7 @@ import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.RpcServer;
 import io.willow.rpc.transport.Transport;
+import io.willow.worker.disk.DataDisks;
 import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.store.BlockStore;
@@ -34,6 +35,7 @@ public final class DataNode implements AutoCloseable {
   public final BlockingQueue<BlockId> corruptBlocks = new LinkedBlockingQueue<>();
   public final List<Connection> acceptedConnections = new CopyOnWriteArrayList<>();
 
+  private final DataDisks disks;
   private final RpcServer server;
 
   /** {@code stress} revokes at every safe point, evicts every unpinned page and caches no index. */
@@ -46,7 +48,8 @@ public final class DataNode implements AutoCloseable {
                 .stress(stress)
                 .build());
     shuffle = new ShuffleStore(id, memory, 2, stress ? 0 : 1 << 20);
-    blocks = new BlockStore(id, directory, memory, 2, connections, corruptBlocks::add);
+    disks = new DataDisks(List.of(directory));
+    blocks = new BlockStore(id, disks, memory, 2, connections, corruptBlocks::add);
     DataService service = new DataService(shuffle, blocks, connections, MAX_CONNECTIONS);
     server =
         transport.listen(
@@ -72,5 +75,6 @@ public final class DataNode implements AutoCloseable {
     blocks.close();
     shuffle.close();
     memory.close();
+    disks.close();
   }
 }

@@ -25,6 +25,7 @@ import io.willow.rpc.data.DataClient;
 import io.willow.rpc.transport.MessageChannel;
 import io.willow.rpc.transport.RpcServer;
 import io.willow.rpc.transport.Transport;
+import io.willow.worker.disk.DataDisks;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -152,7 +153,9 @@ class WorkerTest {
                     .formatted(HOST, first.server.getPort(), HOST, second.server.getPort())));
     worker =
         new Worker(
-            config, MemoryConfig.builder(107 << 20, directory.resolve("spill")).cores(4).build());
+            config,
+            new DataDisks(List.of(directory)),
+            MemoryConfig.builder(107 << 20, directory.resolve("spill")).cores(4).build());
     address = first.takeEvent(WorkerEvent.Register.class).worker().address();
     second.takeEvent(WorkerEvent.Register.class);
   }

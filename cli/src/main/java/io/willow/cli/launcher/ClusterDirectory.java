@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -96,18 +95,6 @@ public record ClusterDirectory(Path path) {
       try (Stream<Path> paths = Files.walk(root)) {
         for (Path path : paths.toList().reversed()) {
           Files.delete(path);
-        }
-      }
-    }
-  }
-
-  /** Deletes what a killed worker has spilled. The directory may be a link or a mount point. */
-  void deleteSpillFiles(String nodeId) throws IOException {
-    Path spillDirectory = getDataDirectory(nodeId).resolve("spill");
-    if (Files.exists(spillDirectory)) {
-      try (DirectoryStream<Path> files = Files.newDirectoryStream(spillDirectory, "*.spill")) {
-        for (Path file : files) {
-          Files.delete(file);
         }
       }
     }

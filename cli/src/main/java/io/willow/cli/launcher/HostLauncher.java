@@ -7,7 +7,6 @@ import io.willow.client.WillowClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,12 +27,14 @@ public final class HostLauncher {
 
   private final ClusterDirectory directory;
   private final HostSettings settings;
+  private final DataDirectories dataDirectories;
   private final List<CoordinatorAddress> coordinators;
 
   public HostLauncher(ClusterDirectory directory) throws IOException {
     this.directory = directory;
     this.coordinators = directory.readCoordinators();
     this.settings = HostSettings.parse(HostSettings.readProperties(directory));
+    this.dataDirectories = new DataDirectories(directory, settings.dataDirectories());
   }
 
   /** Returns the ids of this host's coordinators, then of its workers. */
@@ -111,7 +112,7 @@ public final class HostLauncher {
     }
     getProcess(id).requestStop();
     getProcess(id).awaitStop();
-    directory.deleteSpillFiles(id);
+    dataDirectories.deleteSpillFiles(id);
   }
 
   /** Stops every node that was ever started here, whatever the current settings say. */
@@ -125,9 +126,14 @@ public final class HostLauncher {
     for (NodeProcess process : processes) {
       process.requestStop();
     }
+    DataDirectories dataDirectories =
+        new DataDirectories(
+            directory,
+            HostSettings.parseDirectories(
+                HostSettings.readProperties(directory).getProperty("data-dir", "")));
     for (NodeProcess process : processes) {
       process.awaitStop();
-      directory.deleteSpillFiles(process.getId());
+      dataDirectories.deleteSpillFiles(process.getId());
     }
   }
 
@@ -178,7 +184,7 @@ public final class HostLauncher {
         false,
         settings.host(),
         pid == 0 && reported != null ? reported.pid() : pid,
-        directory.getDataDirectory(id).toString(),
+        getDataDirectory(id).toString(),
         coordinator.map(address -> address.formatUrl(directory.usesTls())).orElse(""),
         null,
         reported == null ? null : reported.waitReason());
@@ -233,7 +239,13 @@ public final class HostLauncher {
     WorkerJvmOptions options =
         new WorkerJvmOptions(
             settings.workerMemoryBytes(), settings.workerCores(), directory.usesTls());
+    dataDirectories.claimDirectories(id);
     Properties configuration = createConfiguration(id, port);
+    configuration.setProperty(
+        "worker.data-dirs",
+        dataDirectories.listDirectories(id).stream()
+            .map(Path::toString)
+            .collect(Collectors.joining(",")));
     configuration.setProperty("worker.memory.bytes", Long.toString(settings.workerMemoryBytes()));
     configuration.putIfAbsent("worker.pool.bytes", Long.toString(options.getPoolBytes()));
     configuration.putIfAbsent(
@@ -252,9 +264,7 @@ public final class HostLauncher {
     flags.addAll(settings.workerJvmOptions());
     // A cgroup is charged for the tmpfs files that it writes, so spilling would kill the worker.
     long cgroupLimitBytes =
-        ClusterDirectory.isMemoryBacked(directory.getDataDirectory(id))
-            ? 0
-            : settings.workerMemoryBytes();
+        dataDirectories.isAnyMemoryBacked(id) ? 0 : settings.workerMemoryBytes();
     getProcess(id)
         .start(NodeProgram.WORKER, flags, configuration, cgroupLimitBytes, mayStarveCoordinator());
   }
@@ -267,16 +277,15 @@ public final class HostLauncher {
   }
 
   private Properties createConfiguration(String id, int rpcPort) throws IOException {
-    Path dataDirectory =
-        Files.createDirectories(
-            directory.getDataDirectory(id),
-            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    if (getDataDirectory(id).equals(directory.getDataDirectory(id))) {
+      DataDirectories.createPrivateDirectory(directory.getDataDirectory(id));
+    }
     Properties configuration = new Properties();
     configuration.setProperty("node.id", id);
     configuration.setProperty("node.host", settings.host());
     configuration.setProperty(
         "node.failure-domain", settings.isSingleHost() ? id : settings.host());
-    configuration.setProperty("data.dir", dataDirectory.toString());
+    configuration.setProperty("data.dir", getDataDirectory(id).toString());
     configuration.setProperty("token.file", directory.getTokenFile().toString());
     configuration.setProperty("rpc.port", Integer.toString(rpcPort));
     configuration.setProperty(
@@ -289,6 +298,13 @@ public final class HostLauncher {
     }
     configuration.putAll(settings.nodeProperties());
     return configuration;
+  }
+
+  /** Returns the first of a node's data directories. */
+  private Path getDataDirectory(String id) throws IOException {
+    return findCoordinator(id).isPresent()
+        ? directory.getDataDirectory(id)
+        : dataDirectories.listDirectories(id).getFirst();
   }
 
   private Optional<CoordinatorAddress> findCoordinator(String id) {

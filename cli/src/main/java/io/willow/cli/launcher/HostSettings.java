@@ -28,6 +28,7 @@ public record HostSettings(
     String memoryPolicy,
     long coordinatorHeapBytes,
     String allowedPaths,
+    List<Path> dataDirectories,
     List<String> workerJvmOptions,
     AotCacheMode aotCacheMode,
     Map<String, String> nodeProperties) {
@@ -92,6 +93,7 @@ public record HostSettings(
             removeValue(values, "memory-policy", "elastic"),
             ByteSizes.parseSize(removeValue(values, "coordinator-heap", "2g")),
             removeValue(values, "allow-path", ""),
+            parseDirectories(removeValue(values, "data-dir", "")),
             Arrays.stream(removeValue(values, "worker-jvm-options", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())
                 .toList(),
@@ -101,6 +103,14 @@ public record HostSettings(
       throw new IllegalArgumentException("unknown keys in willow.properties: " + values.keySet());
     }
     return settings;
+  }
+
+  static List<Path> parseDirectories(String text) {
+    return Arrays.stream(text.split(","))
+        .map(String::strip)
+        .filter(path -> !path.isEmpty())
+        .map(path -> Path.of(path).toAbsolutePath().normalize())
+        .toList();
   }
 
   boolean isSingleHost() {

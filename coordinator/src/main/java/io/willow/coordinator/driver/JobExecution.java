@@ -321,6 +321,7 @@ final class JobExecution {
             .map(context.workers()::findAvailable)
             .filter(Objects::nonNull)
             .filter(worker -> worker.equals(writer) || worker.getOpenedAtMillis() <= sinceMillis)
+            .filter(worker -> !worker.hasDiskFaultSince(sinceMillis))
             .map(worker -> worker.getInfo().failureDomain())
             .distinct()
             .count();

@@ -9,6 +9,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.willow.api.ClusterStatus;
 import io.willow.api.CoordinatorApi;
+import io.willow.api.DiskStatus;
 import io.willow.api.Json;
 import io.willow.api.NodeStatus;
 import io.willow.api.WorkerLoad;
@@ -65,6 +66,15 @@ final class Metrics {
                 "willow_paused_tasks",
                 "Tasks paused for memory.",
                 readLoads(status, WorkerLoad::pausedTaskCount)),
+            createGauge(
+                "willow_failed_disks",
+                "Data directories that are out of use.",
+                readLoads(status, WorkerLoad::countFailedDisks)),
+            createCounter(
+                "willow_disk_faults",
+                "Times that a data directory failed or was erased.",
+                readLoads(
+                    status, load -> load.disks().stream().mapToLong(DiskStatus::faultCount).sum())),
             createCounter(
                 "willow_spilled_bytes",
                 "Bytes written to the spill disk.",

@@ -2,6 +2,7 @@ package io.willow.coordinator.membership;
 
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.state.Members;
+import io.willow.rpc.control.DiskReport;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
@@ -145,7 +146,8 @@ public final class WorkerRegistry {
   }
 
   public boolean hasFullDisk() {
-    return !listAvailable().stream().allMatch(WorkerRegistry::hasDiskSpace);
+    return listAvailable().stream()
+        .anyMatch(worker -> !hasDiskSpace(worker) && !worker.haveAllDisksFailed());
   }
 
   private static boolean hasDiskSpace(WorkerSession worker) {
@@ -194,7 +196,9 @@ public final class WorkerRegistry {
     worker.monitor.recordMessage(loop.getElapsedMillis());
     setAvailable(worker, true);
     if (event instanceof WorkerEvent.Heartbeat heartbeat) {
+      List<DiskReport> previousDisks = worker.getDisks();
       worker.heartbeat = heartbeat;
+      applyDiskChanges(worker, previousDisks);
       worker.monitor.expectDelay(loop.getElapsedMillis(), heartbeat.idleDelayMillis());
       adjustHeartbeatInterval(worker);
       recordHostLoad(worker.getInfo().address().host(), heartbeat.isHostOverloaded());
@@ -208,6 +212,29 @@ public final class WorkerRegistry {
               heartbeat.memory().spill().writeBytesPerSecond()));
     }
     return true;
+  }
+
+  /**
+   * A worker whose disk drops out or returns is treated as if it had been away: drivers write its
+   * uncommitted files again, and the leader lists its blocks and repairs the missing ones.
+   */
+  private void applyDiskChanges(WorkerSession worker, List<DiskReport> previousDisks) {
+    boolean hasChanged = false;
+    for (int index = 0; index < worker.getDisks().size(); index++) {
+      DiskReport disk = worker.getDisks().get(index);
+      DiskReport previous = previousDisks.isEmpty() ? null : previousDisks.get(index);
+      if (disk.faultCount() > (previous == null ? 0 : previous.faultCount())) {
+        LOG.warn("{}: {} {}", worker.getId(), disk.directory(), disk.lastFault());
+        worker.diskFaultMillis =
+            Math.max(worker.diskFaultMillis, loop.getElapsedMillis() - disk.faultAgeMillis());
+        hasChanged = true;
+      }
+      hasChanged |= previous != null && previous.isUsable() != disk.isUsable();
+    }
+    if (hasChanged) {
+      setAvailable(worker, false);
+      setAvailable(worker, true);
+    }
   }
 
   private void adjustHeartbeatInterval(WorkerSession worker) {
@@ -330,6 +357,9 @@ public final class WorkerRegistry {
   private void updateAccepting(WorkerSession worker) {
     placement.setAccepting(
         worker.getSlots(),
-        worker.isAvailable && worker.backoffCount == 0 && !members.isDraining(worker.getId()));
+        worker.isAvailable
+            && worker.backoffCount == 0
+            && !worker.haveAllDisksFailed()
+            && !members.isDraining(worker.getId()));
   }
 }

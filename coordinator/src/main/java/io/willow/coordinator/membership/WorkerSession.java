@@ -1,9 +1,11 @@
 package io.willow.coordinator.membership;
 
+import io.willow.rpc.control.DiskReport;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.WorkerSlots;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One connection of one worker process to this coordinator. Compared by identity. */
@@ -16,6 +18,7 @@ public final class WorkerSession {
   WorkerEvent.@Nullable Heartbeat heartbeat;
   boolean isClosed;
   boolean isAvailable;
+  long diskFaultMillis = Long.MIN_VALUE;
   int backoffCount;
   int heartbeatMillis = WorkerCommand.SetHeartbeatInterval.INITIAL_MILLIS;
 
@@ -37,6 +40,19 @@ public final class WorkerSession {
 
   public long getOpenedAtMillis() {
     return openedAtMillis;
+  }
+
+  /** Returns whether files that the worker wrote after {@code millis} may be lost with a disk. */
+  public boolean hasDiskFaultSince(long millis) {
+    return diskFaultMillis >= millis;
+  }
+
+  List<DiskReport> getDisks() {
+    return heartbeat == null ? List.of() : heartbeat.disks();
+  }
+
+  boolean haveAllDisksFailed() {
+    return !getDisks().isEmpty() && getDisks().stream().noneMatch(DiskReport::isUsable);
   }
 
   public WorkerSlots getSlots() {

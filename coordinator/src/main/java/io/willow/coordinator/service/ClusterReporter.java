@@ -1,6 +1,7 @@
 package io.willow.coordinator.service;
 
 import io.willow.api.ClusterStatus;
+import io.willow.api.DiskStatus;
 import io.willow.api.NodeStatus;
 import io.willow.api.WorkerLoad;
 import io.willow.coordinator.ControlPlane;
@@ -155,7 +156,17 @@ public final class ClusterReporter {
         memory.latencies().safePoint().p99Nanos() / 1000,
         memory.latencies().firstFreedBytes().p99Nanos() / 1000,
         isDraining,
-        isDrained);
+        isDrained,
+        heartbeat.disks().stream()
+            .map(
+                disk ->
+                    new DiskStatus(
+                        disk.directory(),
+                        disk.isUsable(),
+                        disk.freeBytes(),
+                        disk.faultCount(),
+                        disk.lastFault()))
+            .toList());
   }
 
   private static NodeStatus.State toState(boolean isUp) {

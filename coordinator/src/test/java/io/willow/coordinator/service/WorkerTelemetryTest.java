@@ -8,6 +8,7 @@ import io.willow.coordinator.runtime.EventLoop;
 import io.willow.memory.Forecast;
 import io.willow.memory.MemoryStatistics;
 import io.willow.rpc.control.WorkerEvent;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class WorkerTelemetryTest {
@@ -52,7 +53,7 @@ class WorkerTelemetryTest {
         new MemoryStatistics(idle.grants(), tasks, idle.pages(), idle.spill(), idle.latencies());
     telemetry.onHeartbeat(
         StubMessages.createWorkerInfo(workerId, "host", 1, 2, 8),
-        new WorkerEvent.Heartbeat(memory, 0, 0, Forecast.IDLE, false, 0));
+        new WorkerEvent.Heartbeat(memory, 0, List.of(), 0, Forecast.IDLE, false, 0));
   }
 
   private static final class ManualClock implements EventLoop {

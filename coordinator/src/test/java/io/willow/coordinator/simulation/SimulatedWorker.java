@@ -122,7 +122,7 @@ final class SimulatedWorker extends SimulatedNode {
     var stub = StubMessages.createHeartbeat(getSpillBytes(), spillBudgetBytes, isHostOverloaded);
     long freeDiskBytes = Math.max(0, diskBytes - getSpillBytes());
     return new WorkerEvent.Heartbeat(
-        stub.memory(), freeDiskBytes, 0, stub.forecast(), isHostOverloaded, 0);
+        stub.memory(), freeDiskBytes, List.of(), 0, stub.forecast(), isHostOverloaded, 0);
   }
 
   void corruptBlock(BlockId blockId) {

@@ -30,7 +30,7 @@ public record PoolLayout(
             config.getGuaranteedPoolBytes() / 4 / config.scratchBytes(),
             config.cores() + 1,
             2 * config.cores() + 1);
-    SpillBuffers buffers = SpillBuffers.forPool(poolBytes);
+    SpillBuffers buffers = SpillBuffers.forPool(poolBytes / config.spill().directories().size());
     long fixedBytes =
         regionCount * config.scratchBytes()
             + config.spill().directories().size() * buffers.getBytesPerDisk();

@@ -19,11 +19,13 @@ final class DiskReader {
 
   private final SpillFile file;
   private final int bufferBytes;
+  private final Runnable errorListener;
   private final @Nullable SpillCodec codec;
   private final ArrayDeque<DiskRead> urgentReads = new ArrayDeque<>();
   private final ArrayDeque<DiskRead> prefetches = new ArrayDeque<>();
 
-  DiskReader(SpillFile file, int bufferBytes, @Nullable SpillCodec codec) {
+  DiskReader(SpillFile file, int bufferBytes, @Nullable SpillCodec codec, Runnable errorListener) {
+    this.errorListener = errorListener;
     this.file = file;
     this.bufferBytes = bufferBytes;
     this.codec = codec;
@@ -51,6 +53,7 @@ final class DiskReader {
       file.readExtents(transfers);
     } catch (IOException | RuntimeException e) {
       if (batch.size() == 1) {
+        errorListener.run();
         batch.getFirst().read.callback().finishRead(e);
       } else {
         // One unreadable extent must not lose the other pages of its batch.

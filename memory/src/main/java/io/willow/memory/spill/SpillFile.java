@@ -54,7 +54,7 @@ final class SpillFile implements Closeable {
 
   SpillFile(Path directory, MemoryConfig.Spill config) throws IOException {
     path = Files.createDirectories(directory).resolve(FILE_NAME);
-    channel = FileChannel.open(path, CREATE, READ, WRITE, DirectIo.OPEN_OPTION);
+    channel = DirectIo.openFile(path, CREATE, READ, WRITE);
     try {
       if (channel.tryLock() == null) {
         throw new OverlappingFileLockException();
@@ -66,7 +66,7 @@ final class SpillFile implements Closeable {
     // Discards what a crashed process left.
     channel.truncate(0);
     path.toFile().deleteOnExit();
-    descriptor = SystemCall.openForDirectIo(path);
+    descriptor = SystemCall.openFile(path, DirectIo.isSupported(path));
     // A tenth of the free space is left for data that cannot be recomputed.
     budgetBytes = Math.min(config.budgetBytes(), directory.toFile().getUsableSpace() / 10 * 9);
     bytesPerSecond = config.bytesPerSecond();
@@ -93,7 +93,7 @@ final class SpillFile implements Closeable {
   /** Returns whether free ranges may occupy more of the file system than is left of it. */
   boolean shouldPunchHoles() throws IOException {
     long sizeBytes = channel.size();
-    long usableBytes = path.toFile().getUsableSpace();
+    long usableBytes = DirectIo.getUsableBytes(path);
     synchronized (this) {
       return Math.min(freedBytes, sizeBytes - getUsedBytes()) > usableBytes;
     }

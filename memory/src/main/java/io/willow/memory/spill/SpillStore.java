@@ -1,5 +1,6 @@
 package io.willow.memory.spill;
 
+import io.willow.memory.DiskHealth;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryStatistics;
 import java.io.IOException;
@@ -27,6 +28,7 @@ public final class SpillStore<T> implements AutoCloseable {
   private static final int PREFETCHES_PER_READER = 8;
 
   private final WriteSource<T> source;
+  private final DiskHealth health;
   private final Executor threadStarter;
   private final List<Disk> disks = new ArrayList<>();
   private final AtomicLong spilledBytes = new AtomicLong();
@@ -45,6 +47,7 @@ public final class SpillStore<T> implements AutoCloseable {
       Executor wakeupExecutor) {
     this.threadStarter = task -> wakeupExecutor.execute(() -> executor.execute(task));
     this.source = source;
+    this.health = config.health();
     if (config.directories().size() > Byte.MAX_VALUE) {
       throw new IllegalArgumentException(
           "At most %d spill directories are supported, but got %d"
@@ -52,11 +55,11 @@ public final class SpillStore<T> implements AutoCloseable {
     }
     for (Path directory : config.directories()) {
       try {
-        disks.add(new Disk(new SpillFile(directory, config), config, buffers, allocator));
+        disks.add(new Disk(directory, config, buffers, allocator));
       } catch (IOException e) {
         close();
         throw new UncheckedIOException(
-            "Cannot create an O_DIRECT spill file in " + directory + ": " + e.getMessage(), e);
+            "Cannot create a spill file in " + directory + ": " + e.getMessage(), e);
       }
     }
   }
@@ -106,7 +109,7 @@ public final class SpillStore<T> implements AutoCloseable {
         sumOverFiles(SpillFile::getWrittenBytes),
         sumOverFiles(SpillFile::readBytes),
         sumOverFiles(SpillFile::getUsedBytes),
-        sumOverFiles(SpillFile::getBudgetBytes),
+        disks.stream().mapToLong(Disk::getBudgetBytes).sum(),
         disks.stream().mapToLong(disk -> disk.writer.getBytesPerSecond()).sum());
   }
 
@@ -115,7 +118,7 @@ public final class SpillStore<T> implements AutoCloseable {
   }
 
   private boolean haveAllDisksFailed() {
-    return disks.stream().allMatch(disk -> disk.failed);
+    return disks.stream().noneMatch(Disk::isWorking);
   }
 
   /** Waits for I/O in progress and deletes the files. */
@@ -140,6 +143,7 @@ public final class SpillStore<T> implements AutoCloseable {
   }
 
   private final class Disk {
+    final Path directory;
     final SpillFile file;
     final DiskReader reader;
     final DiskWriter writer;
@@ -150,13 +154,17 @@ public final class SpillStore<T> implements AutoCloseable {
     volatile boolean failed;
 
     Disk(
-        SpillFile file,
+        Path directory,
         MemoryConfig.Spill config,
         SpillBuffers buffers,
-        LongUnaryOperator allocator) {
-      this.file = file;
+        LongUnaryOperator allocator)
+        throws IOException {
+      this.directory = directory;
+      file = new SpillFile(directory, config);
       batchBytes = buffers.writeBytes();
-      reader = new DiskReader(file, buffers.readBytes(), config.codec());
+      reader =
+          new DiskReader(
+              file, buffers.readBytes(), config.codec(), () -> health.reportError(directory));
       writer = new DiskWriter(disks.size(), file, buffers, config.codec());
       readerThreads =
           new IoThreadGroup(
@@ -170,8 +178,16 @@ public final class SpillStore<T> implements AutoCloseable {
               threadStarter, buffers.writerCount(), batchBytes, allocator, this::writeBatch);
     }
 
+    boolean isWorking() {
+      return !failed && health.isUsable(directory);
+    }
+
+    long getBudgetBytes() {
+      return health.isUsable(directory) ? file.getBudgetBytes() : file.getUsedBytes();
+    }
+
     boolean acceptsWrites() {
-      return !failed || haveAllDisksFailed();
+      return isWorking() || haveAllDisksFailed();
     }
 
     boolean writeBatch(long bufferAddress) {
@@ -185,6 +201,7 @@ public final class SpillStore<T> implements AutoCloseable {
         writer.writeBatch(batch, bufferAddress, source.pollCallersWaited(), copies);
       } catch (IOException | RuntimeException | LinkageError e) {
         failure = e;
+        health.reportError(directory);
       }
       failed = failure != null;
       for (int index = 0; index < copies.size(); index++) {

@@ -34,11 +34,11 @@ enum SystemCall {
     this.aarch64Number = aarch64Number;
   }
 
-  /** Returns an O_DIRECT file descriptor for {@code path}, or -1. */
-  static int openForDirectIo(Path path) {
+  /** Returns a file descriptor for {@code path}, or -1. */
+  static int openFile(Path path, boolean isDirect) {
     try (Arena arena = Arena.ofConfined()) {
       long name = arena.allocateFrom(path.toString()).address();
-      return (int) OPENAT.invoke(AT_FDCWD, name, O_RDWR | O_DIRECT | O_CLOEXEC, 0);
+      return (int) OPENAT.invoke(AT_FDCWD, name, O_RDWR | (isDirect ? O_DIRECT : 0) | O_CLOEXEC, 0);
     }
   }
 

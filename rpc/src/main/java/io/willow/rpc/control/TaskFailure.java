@@ -24,7 +24,7 @@ public sealed interface TaskFailure {
   /** The worker's disk has no space for spilled pages or blocks. */
   record DiskFull(String message) implements TaskFailure {}
 
-  /** No replica of an input block, or no replica candidate, is reachable now. Retry later. */
+  /** No replica of an input block is readable now, or no disk can take a copy. Retry later. */
   record ReplicaUnavailable(String message) implements TaskFailure {}
 
   /** Any other failure. Another attempt may succeed. */

@@ -23,7 +23,8 @@ public sealed interface WorkerEvent {
    * tasks.
    *
    * @param memory the worker's memory, executor and spill counters since it started
-   * @param freeDiskBytes the usable space in the data directory
+   * @param freeDiskBytes the usable space in the data directories
+   * @param disks the state of each data directory
    * @param storedBytes the total size of the worker's blocks
    * @param forecast the predicted demand of the tasks of all drivers
    * @param isHostOverloaded whether processes on the host may get no CPU time for seconds
@@ -32,6 +33,7 @@ public sealed interface WorkerEvent {
   record Heartbeat(
       MemoryStatistics memory,
       long freeDiskBytes,
+      List<DiskReport> disks,
       long storedBytes,
       Forecast forecast,
       boolean isHostOverloaded,

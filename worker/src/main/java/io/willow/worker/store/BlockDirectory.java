@@ -1,39 +1,64 @@
 package io.willow.worker.store;
 
+import io.willow.memory.DirectIo;
 import io.willow.rpc.BlockId;
+import io.willow.worker.disk.DataDisk;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/** The block files on this worker's disk. Thread-safe; its methods block. */
+/** The block files on one disk. Thread-safe; its methods block. */
 final class BlockDirectory {
+  private final DataDisk disk;
   private final Path blockDirectory;
-  private final Path temporaryDirectory;
   private final Path corruptDirectory;
   private final Consumer<BlockId> corruptionListener;
   private final AtomicLong storedBytes = new AtomicLong();
-  private final AtomicLong temporaryFileCount = new AtomicLong();
 
-  BlockDirectory(Path dataDirectory, Consumer<BlockId> corruptionListener) throws IOException {
-    this.blockDirectory = Files.createDirectories(dataDirectory.resolve("blocks"));
-    this.temporaryDirectory = Files.createDirectories(dataDirectory.resolve("blocks-temporary"));
-    this.corruptDirectory = Files.createDirectories(dataDirectory.resolve("blocks-corrupt"));
+  /** Starts at a random value, because a disk that was out at startup keeps its old files. */
+  private final AtomicLong temporaryFileCount =
+      new AtomicLong(ThreadLocalRandom.current().nextLong(Long.MAX_VALUE / 2));
+
+  /** The disk's fault count when {@link #storedBytes} was last counted. Guarded by this. */
+  private int countedFaultCount = -1;
+
+  BlockDirectory(DataDisk disk, Consumer<BlockId> corruptionListener) throws IOException {
+    this.disk = disk;
+    this.blockDirectory = disk.getBlockDirectory();
+    this.corruptDirectory = disk.getCorruptDirectory();
     this.corruptionListener = corruptionListener;
-    syncDirectory(dataDirectory);
-    try (DirectoryStream<Path> files = Files.newDirectoryStream(temporaryDirectory)) {
-      for (Path file : files) {
-        Files.delete(file);
+    if (disk.isUsable()) {
+      try (DirectoryStream<Path> files = Files.newDirectoryStream(disk.getTemporaryDirectory())) {
+        for (Path file : files) {
+          Files.delete(file);
+        }
       }
+      countStoredBytesIfStale();
     }
-    visitBlocks(blockId -> storedBytes.addAndGet(Files.size(getFile(blockId))));
+  }
+
+  private synchronized void countStoredBytesIfStale() throws IOException {
+    int faultCount = disk.getFaultCount();
+    if (countedFaultCount != faultCount) {
+      storedBytes.set(0);
+      listBlocks(blockId -> storedBytes.addAndGet(getFile(blockId).toFile().length()));
+      countedFaultCount = faultCount;
+    }
+  }
+
+  DataDisk getDisk() {
+    return disk;
+  }
+
+  boolean hasBlock(BlockId blockId) {
+    return Files.exists(getFile(blockId));
   }
 
   private Path getFile(BlockId blockId) {
@@ -44,26 +69,74 @@ final class BlockDirectory {
     return storedBytes.get();
   }
 
-  BlockFileWriter createWriter() throws IOException {
-    return new BlockFileWriter(
-        temporaryDirectory.resolve(Long.toString(temporaryFileCount.incrementAndGet())));
-  }
-
-  /** Durably makes the file of {@code writer} the block {@code blockId}. */
-  void publishBlock(BlockFileWriter writer, BlockId blockId) throws IOException {
-    writer.sync();
-    synchronized (this) {
-      long addedBytes = Files.size(writer.getFile()) - getFile(blockId).toFile().length();
-      Files.move(writer.getFile(), getFile(blockId), StandardCopyOption.ATOMIC_MOVE);
-      storedBytes.addAndGet(addedBytes);
+  PendingBlock createBlock() throws IOException {
+    int faultCount = disk.getFaultCount();
+    Path file =
+        disk.getTemporaryDirectory().resolve(Long.toString(temporaryFileCount.incrementAndGet()));
+    try {
+      return new PendingBlock(new BlockFileWriter(file), faultCount);
+    } catch (IOException e) {
+      throw diagnoseFailure(e, faultCount);
     }
-    syncDirectory(blockDirectory);
-    Files.deleteIfExists(corruptDirectory.resolve(blockId.toString()));
   }
 
-  private static void syncDirectory(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
+  /** Returns a {@link DiskFaultException} if the disk has had a fault since {@code faultCount}. */
+  private IOException diagnoseFailure(IOException failure, int faultCount) {
+    if (!DirectIo.isDiskFull(failure) || !Files.isDirectory(blockDirectory)) {
+      disk.probe();
+    }
+    return disk.isUsable() && disk.getFaultCount() == faultCount
+        ? failure
+        : new DiskFaultException("The disk of " + blockDirectory + " failed: " + failure, failure);
+  }
+
+  /** A block that is being written. Closing it deletes its file unless it was published. */
+  final class PendingBlock implements AutoCloseable {
+    private final BlockFileWriter writer;
+    private final int faultCount;
+
+    private PendingBlock(BlockFileWriter writer, int faultCount) {
+      this.writer = writer;
+      this.faultCount = faultCount;
+    }
+
+    /** See {@link BlockFileWriter#append}. */
+    void append(long address, int length) throws IOException {
+      try {
+        writer.append(address, length);
+      } catch (IOException e) {
+        throw diagnoseFailure(e, faultCount);
+      }
+    }
+
+    /** Ends the data, and returns the block checksum. */
+    int endData() {
+      return writer.endData();
+    }
+
+    /** Durably makes the file the block {@code blockId}. */
+    void publish(BlockId blockId) throws IOException {
+      try {
+        writer.sync();
+        synchronized (BlockDirectory.this) {
+          long addedBytes = Files.size(writer.getFile()) - getFile(blockId).toFile().length();
+          Files.move(writer.getFile(), getFile(blockId), StandardCopyOption.ATOMIC_MOVE);
+          storedBytes.addAndGet(addedBytes);
+        }
+        DataDisk.syncDirectory(blockDirectory);
+        Files.deleteIfExists(corruptDirectory.resolve(blockId.toString()));
+      } catch (IOException e) {
+        throw diagnoseFailure(e, faultCount);
+      }
+    }
+
+    @Override
+    public void close() throws IOException {
+      try {
+        writer.close();
+      } catch (IOException e) {
+        throw diagnoseFailure(e, faultCount);
+      }
     }
   }
 
@@ -80,6 +153,7 @@ final class BlockDirectory {
       // The JDK reports EIO, as from an unreadable sector, only as text.
       if (e instanceof CorruptBlockException
           || String.valueOf(e.getMessage()).contains("Input/output error")) {
+        disk.probe();
         try {
           quarantineBlock(blockId);
         } finally {
@@ -88,16 +162,6 @@ final class BlockDirectory {
       }
       throw e;
     }
-  }
-
-  /** Fills {@code target} from a block, and keeps its position. */
-  void readRange(BlockId blockId, long offset, ByteBuffer target) throws IOException {
-    readBlock(
-        blockId,
-        reader -> {
-          reader.read(offset, target);
-          return target;
-        });
   }
 
   /** Keeps the file for an operator, in case it was the last copy. */
@@ -137,6 +201,11 @@ final class BlockDirectory {
 
   /** Visits every block that exists during the whole call, in constant memory. */
   void visitBlocks(BlockVisitor visitor) throws IOException {
+    countStoredBytesIfStale();
+    listBlocks(visitor);
+  }
+
+  private void listBlocks(BlockVisitor visitor) throws IOException {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(blockDirectory)) {
       for (Path file : files) {
         BlockId blockId;

@@ -23,9 +23,7 @@ final class BlockFileWriter implements AutoCloseable {
 
   BlockFileWriter(Path file) throws IOException {
     this.file = file;
-    this.channel =
-        FileChannel.open(
-            file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, DirectIo.OPEN_OPTION);
+    this.channel = DirectIo.openFile(file, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
   }
 
   Path getFile() {

@@ -29,7 +29,7 @@ final class BlockOutputFile implements OutputFile {
   private final Map<String, String> partitionValues;
   private final List<WorkerAddress> replicaCandidates;
   private final Consumer<CompletableFuture<WrittenBlock>> finishListener;
-  private final BlockFileWriter writer;
+  private final BlockDirectory.PendingBlock writer;
   private @Nullable ReplicaUpload stream;
   private long sizeBytes;
   private boolean isFinished;
@@ -46,7 +46,7 @@ final class BlockOutputFile implements OutputFile {
     this.partitionValues = partitionValues;
     this.replicaCandidates = replicaCandidates;
     this.finishListener = finishListener;
-    this.writer = store.getDirectory().createWriter();
+    this.writer = store.getDirectory().createBlock();
     this.stream =
         replicaCandidates.isEmpty() ? null : store.newUpload(blockId, replicaCandidates.getFirst());
   }
@@ -75,7 +75,7 @@ final class BlockOutputFile implements OutputFile {
             store.getDiskExecutor(),
             () -> {
               try (writer) {
-                store.getDirectory().publishBlock(writer, blockId);
+                writer.publish(blockId);
               }
             });
     finishListener.accept(

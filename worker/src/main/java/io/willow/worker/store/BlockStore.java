@@ -10,10 +10,10 @@ import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.data.RemoteFailure;
 import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.Transport;
+import io.willow.worker.disk.DataDisks;
 import io.willow.worker.network.ConnectionPool;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -35,7 +35,7 @@ public final class BlockStore implements AutoCloseable {
   private record BlockSummary(long dataBytes, int checksum) {}
 
   private final String workerId;
-  private final BlockDirectory directory;
+  private final BlockDirectories directory;
   private final ConnectionPool connections;
   private final ThreadPoolExecutor diskExecutor;
 
@@ -47,19 +47,19 @@ public final class BlockStore implements AutoCloseable {
   /** {@code corruptionListener} is told about each local block that fails a checksum. */
   public BlockStore(
       String workerId,
-      Path dataDirectory,
+      DataDisks disks,
       MemoryManager memory,
       int cores,
       ConnectionPool connections,
       Consumer<BlockId> corruptionListener)
       throws IOException {
     this.workerId = workerId;
-    this.directory = new BlockDirectory(dataDirectory, corruptionListener);
+    this.directory = new BlockDirectories(disks, corruptionListener);
     this.connections = connections;
     this.pageBytes = memory.pageBytes();
     this.sendBuffers = new TransferBuffers(memory, "block sending", Math.max(2, cores));
     this.receiveBuffers = new TransferBuffers(memory, "block receiving", Math.max(2, cores));
-    int threadCount = 2 * cores + 2;
+    int threadCount = 2 * cores + 2 * disks.listDisks().size();
     this.diskExecutor =
         new ThreadPoolExecutor(
             threadCount,
@@ -75,7 +75,7 @@ public final class BlockStore implements AutoCloseable {
     return workerId;
   }
 
-  BlockDirectory getDirectory() {
+  BlockDirectories getDirectory() {
     return directory;
   }
 
@@ -179,8 +179,8 @@ public final class BlockStore implements AutoCloseable {
    * disconnects.
    */
   public void serveWrite(DataRequest.WriteBlock request, Connection connection) throws IOException {
-    BlockFileWriter writer =
-        BlockingIo.awaitResult(BlockingIo.startCall(diskExecutor, directory::createWriter));
+    BlockDirectory.PendingBlock writer =
+        BlockingIo.awaitResult(BlockingIo.startCall(diskExecutor, directory::createBlock));
     try {
       for (int chunkBytes; (chunkBytes = awaitChunk(connection)) > 0; ) {
         receiveChunk(request.clientId(), connection, chunkBytes, writer);
@@ -193,8 +193,7 @@ public final class BlockStore implements AutoCloseable {
                 List.of()));
         return;
       }
-      BlockingIo.runOperation(
-          diskExecutor, () -> directory.publishBlock(writer, request.blockId()));
+      BlockingIo.runOperation(diskExecutor, () -> writer.publish(request.blockId()));
       ChunkStream.writeEnd(connection);
     } finally {
       BlockingIo.runOperation(diskExecutor, writer::close);
@@ -209,7 +208,7 @@ public final class BlockStore implements AutoCloseable {
   }
 
   private void receiveChunk(
-      String peerId, Connection connection, int chunkBytes, BlockFileWriter writer)
+      String peerId, Connection connection, int chunkBytes, BlockDirectory.PendingBlock writer)
       throws IOException {
     for (int remaining = chunkBytes; remaining > 0; remaining -= TransferBuffers.BUFFER_BYTES) {
       int length = Math.min(remaining, TransferBuffers.BUFFER_BYTES);

@@ -3,10 +3,12 @@ package io.willow.worker.task;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.memory.AdmissionRefusedException;
+import io.willow.memory.DirectIo;
 import io.willow.memory.SpillDiskFullException;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.worker.shuffle.InputLostException;
+import io.willow.worker.store.DiskFaultException;
 import io.willow.worker.store.ReplicaUnavailableException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,11 +32,10 @@ final class TaskFailures {
           new TaskFailure.UserError(
               ErrorCode.LIMIT_EXCEEDED, "A row is too large for the worker's memory. " + message);
       case InputLostException lost -> lost.getFailure();
-      case ReplicaUnavailableException _ -> new TaskFailure.ReplicaUnavailable(message);
+      case ReplicaUnavailableException _, DiskFaultException _ ->
+          new TaskFailure.ReplicaUnavailable(message);
       case SpillDiskFullException _ -> new TaskFailure.DiskFull(message);
-      // The JDK reports ENOSPC only as text.
-      case IOException _ when message.contains("No space left on device") ->
-          new TaskFailure.DiskFull(message);
+      case IOException error when DirectIo.isDiskFull(error) -> new TaskFailure.DiskFull(message);
       default -> {
         System.getLogger(TaskFailures.class.getName())
             .log(Level.WARNING, "Attempt " + attemptId + " failed", failure);

@@ -1,0 +1,121 @@
+package io.willow.tests.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.api.DiskStatus;
+import io.willow.cli.launcher.ClusterDirectory;
+import io.willow.tests.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Erases and breaks the data directories of running workers. */
+class DiskFaultTest {
+  private static final String ROWS =
+      "SELECT id, id % 40 AS part FROM (SELECT explode(sequence(1, 4000)) AS id)";
+
+  /** Even compressed, its shuffle is larger than the pools. */
+  private static final String SPILLING_QUERY =
+      "SELECT count(*) FROM (SELECT DISTINCT sha2(CAST(id * 1000 + k AS STRING), 512)"
+          + " FROM (SELECT DISTINCT id FROM t) LATERAL VIEW explode(sequence(1, 200)) v AS k)";
+
+  @TempDir Path disks;
+
+  @Test
+  void diskFaultsCostNoJobAndNoCopy() throws IOException {
+    try (TestCluster cluster =
+        TestCluster.start(
+            "--coordinators=1",
+            "--worker-memory=512m",
+            "--worker-cores=1",
+            "--set=worker.pool.bytes=" + (40 << 20),
+            "--data-dir=" + disks.resolve("a"),
+            "--data-dir=" + disks.resolve("b"))) {
+      cluster.queryRows("CREATE TABLE t PARTITIONED BY (part) AS " + ROWS);
+      assertThat(getDirectory("a").resolve("blocks")).isNotEmptyDirectory();
+      assertThat(getDirectory("b").resolve("blocks")).isNotEmptyDirectory();
+
+      moveAway("a");
+      moveAway("b");
+      cluster.queryRows("INSERT INTO t " + ROWS);
+      awaitDisks(cluster, true, true);
+      assertThat(cluster.runCommand("cluster", "status"))
+          .contains("worker-1: " + getDirectory("a") + " was erased; it is in use again");
+      awaitRepair();
+
+      breakDisk("a");
+      cluster.queryRows("INSERT INTO t " + ROWS);
+      awaitDisks(cluster, false, true);
+      assertThat(cluster.runCommand("cluster", "status")).contains("up, 1 of 2 disks failed");
+      assertThat(cluster.queryRows(SPILLING_QUERY)).containsExactly(List.of("800000"));
+      awaitRepair();
+
+      // Without a second failure domain, the write waits for a disk to return.
+      breakDisk("b");
+      awaitDisks(cluster, false, false);
+      String runId = cluster.submitJobs(List.of("INSERT INTO t " + ROWS));
+      assertThat(cluster.queryRows("SELECT sum(id) FROM t")).containsExactly(List.of("24006000"));
+      Files.delete(getDirectory("b"));
+      cluster.awaitRun(runId);
+      awaitRepair();
+
+      cluster.runCommand("cluster", "restart-node", "worker-1");
+      cluster.runCommand("cluster", "stop-node", "worker-2");
+      assertThat(cluster.queryRows("SELECT sum(id) FROM t")).containsExactly(List.of("32008000"));
+    }
+  }
+
+  private Path getDirectory(String disk) {
+    return disks.resolve(disk).resolve("worker-1");
+  }
+
+  /** Erases a directory in one step, so that the worker cannot restore it halfway. */
+  private void moveAway(String disk) throws IOException {
+    ClusterDirectory.deleteTree(Files.move(getDirectory(disk), disks.resolve("erased")));
+  }
+
+  /** A regular file in place of the directory makes every operation fail, also for root. */
+  private void breakDisk(String disk) throws IOException {
+    do {
+      moveAway(disk);
+    } while (!getDirectory(disk).toFile().createNewFile());
+  }
+
+  private static void awaitDisks(TestCluster cluster, Boolean... expectedUsable) {
+    TestCluster.waitUntil(
+        "the status shows the faults",
+        () ->
+            cluster.getClient().getClusterStatus().nodes().stream()
+                .filter(node -> node.id().equals("worker-1") && node.load() != null)
+                .map(node -> Objects.requireNonNull(node.load()).disks())
+                .anyMatch(
+                    statuses ->
+                        statuses.stream().allMatch(disk -> disk.faultCount() > 0)
+                            && statuses.stream()
+                                .map(DiskStatus::usable)
+                                .toList()
+                                .equals(List.of(expectedUsable))));
+  }
+
+  private void awaitRepair() {
+    TestCluster.waitUntil(
+        "both workers hold every file",
+        () -> listBlocks("worker-1").equals(listBlocks("worker-2")));
+  }
+
+  private List<String> listBlocks(String workerId) {
+    return Stream.of("a", "b")
+        .map(disk -> disks.resolve(disk).resolve(workerId).resolve("blocks").toFile().list())
+        .filter(Objects::nonNull)
+        .flatMap(Arrays::stream)
+        .sorted()
+        .distinct()
+        .toList();
+  }
+}

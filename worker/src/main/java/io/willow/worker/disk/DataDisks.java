@@ -1,0 +1,115 @@
+package io.willow.worker.disk;
+
+import io.willow.memory.DiskHealth;
+import io.willow.rpc.control.DiskReport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+
+/** A worker's disks. Each has its own monitor thread, so a hung disk delays no other. */
+public final class DataDisks implements DiskHealth, AutoCloseable {
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
+
+  /** A disk that shows no sign of trouble is probed once in this many checks. */
+  private static final int CHECKS_PER_PROBE = 30;
+
+  private record Monitor(DataDisk disk, Semaphore errorSignal) {}
+
+  private final List<DataDisk> disks = new ArrayList<>();
+  private final Map<Path, Monitor> monitorsBySpillDirectory = new HashMap<>();
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile Runnable changeListener = () -> {};
+
+  /** Prepares {@code directories}, and throws if none of them works. */
+  public DataDisks(List<Path> directories) throws IOException {
+    for (Path directory : directories) {
+      DataDisk disk = new DataDisk(directory.toAbsolutePath(), () -> changeListener.run());
+      disk.probe();
+      disks.add(disk);
+    }
+    if (listUsableDisks().isEmpty()) {
+      throw new IOException(
+          "No data directory is usable: "
+              + createReports().stream()
+                  .map(report -> report.directory() + " " + report.lastFault())
+                  .toList());
+    }
+    for (DataDisk disk : disks) {
+      Monitor monitor = new Monitor(disk, new Semaphore(0));
+      monitorsBySpillDirectory.put(disk.getSpillDirectory(), monitor);
+      threads.add(
+          Thread.ofPlatform().name("disk-monitor").daemon().start(() -> monitorDisk(monitor)));
+    }
+  }
+
+  private static void monitorDisk(Monitor monitor) {
+    try {
+      for (long checkCount = 1; ; checkCount++) {
+        if (monitor.errorSignal.tryAcquire(CHECK_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)
+            || checkCount % CHECKS_PER_PROBE == 0
+            || !monitor.disk.isUsable()
+            || !monitor.disk.isLayoutIntact()) {
+          monitor.errorSignal.drainPermits();
+          monitor.disk.probe();
+          // A full disk reports errors continuously.
+          Thread.sleep(CHECK_INTERVAL.dividedBy(4));
+        }
+      }
+    } catch (InterruptedException _) {
+      // The worker is closing.
+    }
+  }
+
+  /** {@code listener} runs whenever a disk drops out or returns. It must not block. */
+  public void setChangeListener(Runnable listener) {
+    changeListener = listener;
+  }
+
+  public List<DataDisk> listDisks() {
+    return List.copyOf(disks);
+  }
+
+  public List<DataDisk> listUsableDisks() {
+    return disks.stream().filter(DataDisk::isUsable).toList();
+  }
+
+  public List<Path> listSpillDirectories() {
+    return listUsableDisks().stream().map(DataDisk::getSpillDirectory).toList();
+  }
+
+  public List<DiskReport> createReports() {
+    return disks.stream().map(DataDisk::createReport).toList();
+  }
+
+  /** Counts each file system once. */
+  public long getFreeBytes() {
+    Map<Object, Long> freeBytesByDevice = new HashMap<>();
+    listUsableDisks().forEach(disk -> freeBytesByDevice.put(disk.getDevice(), disk.getFreeBytes()));
+    return freeBytesByDevice.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  @Override
+  public boolean isUsable(Path spillDirectory) {
+    Monitor monitor = monitorsBySpillDirectory.get(spillDirectory);
+    return monitor == null || monitor.disk.isUsable();
+  }
+
+  @Override
+  public void reportError(Path spillDirectory) {
+    Monitor monitor = monitorsBySpillDirectory.get(spillDirectory);
+    if (monitor != null) {
+      monitor.errorSignal.release();
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.forEach(Thread::interrupt);
+  }
+}

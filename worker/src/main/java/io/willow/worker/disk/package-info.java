@@ -1,0 +1,2 @@
+/** A worker's data directories, one per disk, and their health. */
+package io.willow.worker.disk;

@@ -1,6 +1,12 @@
 package io.willow.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Every node that has joined, and the number of stored files that await repair. */
-public record ClusterStatus(List<NodeStatus> nodes, long underReplicatedFileCount) {}
+/**
+ * Every node that has joined.
+ *
+ * @param underReplicatedFileCount the stored files with too few confirmed copies; null while the
+ *     coordinator has no leader or has not caught up with the log
+ */
+public record ClusterStatus(List<NodeStatus> nodes, @Nullable Long underReplicatedFileCount) {}

@@ -34,6 +34,16 @@ public interface CoordinatorApi {
   /** Returns when the run has finished or {@code waitMillis} have elapsed. */
   RunReport getRun(String runId, long waitMillis);
 
+  /**
+   * Cancels the unfinished jobs of a run, or of the script whose request had the id {@code runId}.
+   */
+  void cancelRun(String runId);
+
+  /** Returns the queues that have unfinished jobs or a weight other than the default. */
+  List<QueueStatus> listQueues();
+
+  void setQueueWeight(String queue, QueueStatus.Weight weight);
+
   /** Returns at most {@code limit} retained jobs, newest first. */
   List<JobStatus> listJobs(int limit);
 

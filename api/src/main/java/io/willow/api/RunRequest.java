@@ -10,11 +10,23 @@ import java.util.Map;
  *
  * @param id the idempotency key, chosen by the client
  * @param maxJobs the most jobs of this run that execute at once; 0 leaves it to admission control
- * @param priority higher runs first; the default is 0
+ * @param priority higher runs first within the queue; the default is 0
  * @param parameters values of the statements' named parameters
+ * @param deadlineMillis the time since the epoch at which unfinished jobs are cancelled, or 0
+ * @param jobTimeoutMillis the time from its admission after which a job is cancelled, or 0
+ * @param retryFailed if the run {@code id} has finished, run those of {@code jobs} again that it
+ *     has not committed
  */
 public record RunRequest(
-    String id, List<JobSource> jobs, int maxJobs, int priority, Map<String, String> parameters) {
+    String id,
+    List<JobSource> jobs,
+    int maxJobs,
+    int priority,
+    Map<String, String> parameters,
+    String queue,
+    long deadlineMillis,
+    long jobTimeoutMillis,
+    boolean retryFailed) {
   /**
    * A SQL script. Each of its statements becomes a job.
    *
@@ -32,5 +44,19 @@ public record RunRequest(
     Json.requireField(jobs, "jobs");
     jobs = List.copyOf(jobs);
     parameters = Map.copyOf(requireNonNullElse(parameters, Map.of()));
+    queue = requireNonNullElse(queue, QueueStatus.DEFAULT_NAME);
+    QueueStatus.checkName(queue);
+    if (deadlineMillis < 0 || jobTimeoutMillis < 0) {
+      throw new ApiException(
+          ApiException.Kind.INVALID_REQUEST,
+          "deadline_millis=%d and job_timeout_millis=%d must not be negative"
+              .formatted(deadlineMillis, jobTimeoutMillis));
+    }
+  }
+
+  /** Creates a run in the default queue, without time limits. */
+  public RunRequest(
+      String id, List<JobSource> jobs, int maxJobs, int priority, Map<String, String> parameters) {
+    this(id, jobs, maxJobs, priority, parameters, QueueStatus.DEFAULT_NAME, 0, 0, false);
   }
 }

@@ -34,7 +34,7 @@ final class ClusterStatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ClusterStatus reported = new ClusterStatus(List.of(), 0);
+    ClusterStatus reported = new ClusterStatus(List.of(), null);
     int exitCode = 0;
     try {
       reported = cluster.createClient(Duration.ofSeconds(1)).getClusterStatus();
@@ -129,7 +129,9 @@ final class ClusterStatusCommand implements Callable<Integer> {
         .filter(node -> node.waitReason() != null)
         .forEach(node -> System.out.println(node.id() + ": " + node.waitReason()));
     status.nodes().forEach(ClusterStatusCommand::printDiskFaults);
-    if (status.underReplicatedFileCount() > 0) {
+    if (status.underReplicatedFileCount() == null) {
+      System.out.println("The number of files that await repair is unknown without a leader.");
+    } else if (status.underReplicatedFileCount() > 0) {
       System.out.println(status.underReplicatedFileCount() + " files await repair.");
     }
   }

@@ -10,6 +10,7 @@ import io.willow.cli.launcher.ByteSizes;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,9 +47,25 @@ final class JobCommand {
         });
   }
 
-  @Command(name = "cancel", description = "Cancel a job. Jobs that depend on it are skipped.")
-  void cancelJob(@Mixin ClusterOption cluster, @Parameters(paramLabel = "ID|NAME") String idOrName)
+  @Command(
+      name = "cancel",
+      description = "Cancel a job or a run. Jobs that depend on it are skipped.")
+  void cancelJob(
+      @Mixin ClusterOption cluster,
+      @Option(
+              names = "--run",
+              paramLabel = "KEY",
+              description = "Cancel every unfinished job of this run.")
+          @Nullable String runId,
+      @Parameters(paramLabel = "ID|NAME", arity = "0..1") @Nullable String idOrName)
       throws IOException {
+    if (runId != null && idOrName == null) {
+      cluster.createClient().cancelRun(runId);
+      return;
+    }
+    if (runId != null || idOrName == null) {
+      throw new IllegalArgumentException("expected either a job's ID|NAME or --run KEY");
+    }
     JobStatus job = cluster.createClient().cancelJob(idOrName);
     if (job.state() != JobState.CANCELLED) {
       throw new ApiException(

@@ -4,9 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.gson.JsonElement;
 import com.google.gson.JsonObject;
+import io.willow.api.ApiException;
+import io.willow.api.CoordinatorApi;
 import io.willow.api.JobDetail;
 import io.willow.api.JobState;
 import io.willow.api.Json;
+import io.willow.api.QueueStatus;
 import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
 import io.willow.client.WillowClient;
@@ -14,6 +17,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.ZoneId;
+import java.time.ZonedDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -61,7 +66,31 @@ final class RunCommand implements Callable<Integer> {
       names = "--id",
       paramLabel = "KEY",
       description = "Idempotency key: repeating the command with it waits for the same run.")
-  String runId = UUID.randomUUID().toString();
+  @Nullable String chosenId;
+
+  @Option(
+      names = "--retry-failed",
+      description = "With --id: run again only the jobs of that run that did not commit.")
+  boolean retriesFailed;
+
+  @Option(
+      names = "--queue",
+      paramLabel = "NAME",
+      description = "The queue whose share of the cluster the run uses. Default: default.")
+  String queue = QueueStatus.DEFAULT_NAME;
+
+  @Option(
+      names = "--deadline",
+      paramLabel = "TIME",
+      description =
+          "Cancel the jobs that are unfinished at this time: 06:00, 2027-03-01T06:00[Z], or a duration.")
+  @Nullable String deadline;
+
+  @Option(
+      names = "--job-timeout",
+      paramLabel = "DURATION",
+      description = "Cancel a job this long after its admission, such as 90s or 1h30m.")
+  @Nullable String jobTimeout;
 
   @Option(names = "--report", paramLabel = "FILE", description = "Write a JSON report.")
   @Nullable Path reportFile;
@@ -79,11 +108,31 @@ final class RunCommand implements Callable<Integer> {
     if (reportFile != null) {
       Files.createDirectories(reportFile.toAbsolutePath().getParent());
     }
+    if (retriesFailed && chosenId == null) {
+      throw new IllegalArgumentException("--retry-failed needs the --id of the run");
+    }
+    String runId = chosenId == null ? UUID.randomUUID().toString() : chosenId;
     RunRequest request =
-        new RunRequest(runId, SqlFiles.readJobs(paths), maxJobs, priority, parameters);
-    System.err.printf("Submitting %d jobs as run %s%n", request.jobs().size(), runId);
-    cluster.createClient(Duration.ofMinutes(1)).submitRun(request);
+        new RunRequest(
+            runId,
+            SqlFiles.readJobs(paths),
+            maxJobs,
+            priority,
+            parameters,
+            queue,
+            deadline == null
+                ? 0
+                : TimeArguments.parseDeadline(deadline, ZonedDateTime.now(ZoneId.systemDefault()))
+                    .toEpochMilli(),
+            jobTimeout == null ? 0 : TimeArguments.parseDuration(jobTimeout).toMillis(),
+            retriesFailed);
     WillowClient client = cluster.createClient(RETRY_TIMEOUT);
+    WillowClient submissionClient = cluster.createClient(Duration.ofMinutes(1));
+    if (retriesFailed) {
+      awaitCurrentAttempt(submissionClient, runId);
+    }
+    System.err.printf("Submitting %d jobs as run %s%n", request.jobs().size(), runId);
+    submissionClient.submitRun(request);
     // A coordinator keeps the stages of recent jobs only, so they are read as each job ends.
     Map<String, JobDetail> details = new HashMap<>();
     RunReport report =
@@ -109,5 +158,19 @@ final class RunCommand implements Callable<Integer> {
           reportFile, Json.GSON.newBuilder().setPrettyPrinting().create().toJson(json) + "\n");
     }
     return RunProgress.countJobs(report, JobState.COMMITTED) == report.jobs().size() ? 0 : 1;
+  }
+
+  /** Only a finished run can be retried. An unknown id is submitted as a new run. */
+  private static void awaitCurrentAttempt(CoordinatorApi client, String runId) {
+    try {
+      if (!client.getRun(runId, 0).finished()) {
+        System.err.printf("Waiting for run %s to finish%n", runId);
+        RunProgress.awaitRun(client, runId, _ -> {});
+      }
+    } catch (ApiException e) {
+      if (e.getKind() != ApiException.Kind.NOT_FOUND) {
+        throw e;
+      }
+    }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
+import io.willow.api.RunIds;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,7 +46,7 @@ final class SqlCommand implements Callable<Integer> {
     try (QueryResult result =
             cluster
                 .createClient()
-                .executeQuery(new QueryRequest(UUID.randomUUID().toString(), sql, parameters));
+                .executeQuery(new QueryRequest(RunIds.generateId(), sql, parameters));
         OutputStream output =
             new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), 64 << 10)) {
       if (!result.columns().isEmpty()) {

@@ -2,6 +2,7 @@ package io.willow.cli;
 
 import io.willow.api.ExportRequest;
 import io.willow.api.Json;
+import io.willow.api.RunIds;
 import io.willow.api.TableInfo;
 import io.willow.api.TableSource;
 import io.willow.cli.launcher.ByteSizes;
@@ -10,7 +11,6 @@ import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -40,7 +40,7 @@ final class TableCommand {
 
     TableSource toTableSource() {
       return new TableSource(
-          UUID.randomUUID().toString(), name, Locations.resolveLocation(path), options, replace);
+          RunIds.generateId(), name, Locations.resolveLocation(path), options, replace);
     }
   }
 

@@ -43,6 +43,8 @@ public final class WillowCommand {
                 JobCommand.class,
                 "run",
                 RunCommand.class,
+                "queue",
+                QueueCommand.class,
                 "sql",
                 SqlCommand.class,
                 "simulate",

@@ -14,6 +14,8 @@ import io.willow.api.MemoryBudget;
 import io.willow.api.MemorySample;
 import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
+import io.willow.api.QueueStatus;
+import io.willow.api.RunIds;
 import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
 import io.willow.api.TableInfo;
@@ -28,7 +30,6 @@ import java.net.URLEncoder;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The Java client of the REST API. It is thread-safe and fails over between coordinators. */
@@ -98,6 +99,23 @@ public final class WillowClient implements CoordinatorApi {
   }
 
   @Override
+  public void cancelRun(String runId) {
+    callJson(
+        "DELETE", "runs/" + encodeSegment(runId), null, WRITE_TIMEOUT_MILLIS, JsonObject.class);
+  }
+
+  @Override
+  public List<QueueStatus> listQueues() {
+    return List.of(getJson("queues", QueueStatus[].class));
+  }
+
+  @Override
+  public void setQueueWeight(String queue, QueueStatus.Weight weight) {
+    callJson(
+        "PUT", "queues/" + encodeSegment(queue), weight, WRITE_TIMEOUT_MILLIS, JsonObject.class);
+  }
+
+  @Override
   public List<JobStatus> listJobs(int limit) {
     return List.of(getJson("jobs?limit=" + limit, JobStatus[].class));
   }
@@ -121,7 +139,7 @@ public final class WillowClient implements CoordinatorApi {
 
   /** Runs a statement without parameters under a new idempotency key. */
   public QueryResult executeQuery(String sql) {
-    return executeQuery(new QueryRequest(UUID.randomUUID().toString(), sql, Map.of()));
+    return executeQuery(new QueryRequest(RunIds.generateId(), sql, Map.of()));
   }
 
   @Override

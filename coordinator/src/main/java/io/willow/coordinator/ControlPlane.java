@@ -5,6 +5,7 @@ import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.leader.BlockInventory;
 import io.willow.coordinator.leader.BlockRepairer;
 import io.willow.coordinator.leader.JobDispatcher;
+import io.willow.coordinator.leader.TimeLimits;
 import io.willow.coordinator.leader.WorkerReachability;
 import io.willow.coordinator.membership.WorkerChannel;
 import io.willow.coordinator.membership.WorkerRegistry;
@@ -71,7 +72,10 @@ public final class ControlPlane {
 
   /** Exists only on the leader, and is rebuilt from the replicated state after each election. */
   private record LeaderRole(
-      JobDispatcher dispatcher, BlockInventory inventory, BlockRepairer repairer) {}
+      JobDispatcher dispatcher,
+      BlockInventory inventory,
+      BlockRepairer repairer,
+      TimeLimits timeLimits) {}
 
   private final Members.Coordinator self;
   private final Environment environment;
@@ -160,6 +164,7 @@ public final class ControlPlane {
           role.dispatcher().onTick();
           role.inventory().onTick();
           role.repairer().onTick();
+          role.timeLimits().cancelOverdueJobs(context.loop().getWallClockMillis());
         });
     environment.observer().onProgress();
     context.loop().schedule(TICK_MILLIS, this::runTick);
@@ -173,7 +178,8 @@ public final class ControlPlane {
           new LeaderRole(
               new JobDispatcher(context, environment.log(), reachability, unshardedJobCount),
               new BlockInventory(context, environment.random()),
-              new BlockRepairer(context));
+              new BlockRepairer(context),
+              new TimeLimits(context.state().getJobs(), context.proposer()));
     }
   }
 
@@ -281,11 +287,13 @@ public final class ControlPlane {
     @Override
     public void onRunSubmitted(Run run) {
       environment.observer().onRunSubmitted(run);
+      runIfLeader(role -> role.timeLimits().onRunChanged(run));
     }
 
     @Override
     public void onRunFinished(Run run) {
       environment.observer().onRunFinished(run);
+      runIfLeader(role -> role.timeLimits().onRunChanged(run));
     }
 
     @Override
@@ -299,6 +307,7 @@ public final class ControlPlane {
     public void onJobChanged(Job job) {
       drivers.reconcileJob(job.id());
       runIfLeader(role -> role.dispatcher().onJobChanged(job));
+      runIfLeader(role -> role.timeLimits().onJobChanged(job));
     }
 
     @Override

@@ -135,7 +135,7 @@ class WebUiTest {
                 getClass().getClassLoader(),
                 new Class<?>[] {CoordinatorApi.class},
                 (_, method, _) ->
-                    method.getName().equals("listJobs") ? jobs : new ClusterStatus(workers, 0));
+                    method.getName().equals("listJobs") ? jobs : new ClusterStatus(workers, 0L));
     int port;
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       port = socket.getLocalPort();

@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
+import io.willow.api.RunIds;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Map;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** A statement, or a prepared statement without parameters. */
@@ -31,7 +31,7 @@ public final class WillowStatement extends BasePreparedStatement {
       throw new SQLException("the statement is closed");
     }
     discardResult();
-    QueryRequest request = new QueryRequest(UUID.randomUUID().toString(), sql, Map.of());
+    QueryRequest request = new QueryRequest(RunIds.generateId(), sql, Map.of());
     runningQueryId = request.id();
     try {
       QueryResult result = SqlExceptions.callClient(() -> connection.client.executeQuery(request));

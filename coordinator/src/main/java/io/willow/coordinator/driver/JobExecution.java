@@ -26,6 +26,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,7 +121,16 @@ final class JobExecution {
         startedTaskCount,
         taskRetryCount,
         speculativeTaskCount,
-        graph.streamAllStages().mapToLong(stage -> stage.statistics.spilledBytes).sum());
+        sumStages(statistics -> statistics.spilledBytes),
+        sumStages(statistics -> statistics.shrinkCount),
+        sumStages(statistics -> statistics.pauseCount),
+        sumStages(statistics -> statistics.profile.cpuNanos()),
+        StageTiming.computeCriticalPathNanos(
+            graph.getStages(), stage -> stage.statistics.maxActiveNanos));
+  }
+
+  private long sumStages(ToLongFunction<StageStatistics> getter) {
+    return graph.streamAllStages().mapToLong(stage -> getter.applyAsLong(stage.statistics)).sum();
   }
 
   /** Starts the stage's next pending task, or delays it if no worker can run it now. */

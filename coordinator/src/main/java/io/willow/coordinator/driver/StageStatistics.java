@@ -31,6 +31,7 @@ final class StageStatistics {
   long activeNanos;
   long maxActiveNanos;
   long pauseCount;
+  long shrinkCount;
 
   /** Spilled while the tasks ran; output that is written out later is not included. */
   long spilledBytes;
@@ -70,6 +71,7 @@ final class StageStatistics {
     activeNanos += taskActiveNanos;
     maxActiveNanos = Math.max(maxActiveNanos, taskActiveNanos);
     pauseCount += task.pauseCount();
+    shrinkCount += task.shrinkCount();
     spilledBytes += task.spilledBytes();
   }
 

@@ -45,7 +45,9 @@ final class Metrics {
             createGauge(
                 "willow_under_replicated_files",
                 "Stored files that await repair.",
-                Map.of(Labels.EMPTY, status.underReplicatedFileCount())),
+                status.underReplicatedFileCount() == null
+                    ? Map.of()
+                    : Map.of(Labels.EMPTY, status.underReplicatedFileCount())),
             createGauge(
                 "willow_pool_bytes",
                 "Size of the memory pool.",

@@ -11,6 +11,7 @@ import io.willow.api.Liveness;
 import io.willow.api.MemoryBudget;
 import io.willow.api.NodeStatus;
 import io.willow.api.QueryRequest;
+import io.willow.api.QueueStatus;
 import io.willow.api.RunRequest;
 import io.willow.api.TableSource;
 import java.io.IOException;
@@ -60,6 +61,11 @@ final class Routes {
     addJson(
         "GET /api/v1/runs/(.+)",
         (call, id) -> api.getRun(id, call.readIntegerParameter("wait_millis", 0)));
+    addAction("DELETE /api/v1/runs/(.+)", (_, id) -> api.cancelRun(id));
+    addJson("GET /api/v1/queues", (_, _) -> api.listQueues());
+    addAction(
+        "PUT /api/v1/queues/(.+)",
+        (call, name) -> api.setQueueWeight(name, call.readJson(QueueStatus.Weight.class)));
     addJson(
         "GET /api/v1/jobs", (call, _) -> api.listJobs(call.readIntegerParameter("limit", 1000)));
     addJson("GET /api/v1/jobs/(.+)", (_, id) -> api.getJob(id));

@@ -119,6 +119,11 @@ public final class BlockInventory {
               context
                   .proposer()
                   .propose(new Command.UpdateReplicas(worker.getId(), List.of(), missing)));
+      if (!context.state().getMembers().isInventoryConfirmed(worker.getInfo())) {
+        context
+            .proposer()
+            .propose(new Command.ConfirmInventory(worker.getId(), worker.getInfo().incarnation()));
+      }
     }
   }
 

@@ -60,10 +60,18 @@ public final class BlockRepairer {
     members.getWorkers().forEach(worker -> onWorkerUnavailable(worker.id()));
   }
 
-  /** Returns whether the block has too few copies on available workers that are not draining. */
+  /**
+   * Returns whether the block has too few copies on available workers that are not draining. A
+   * restarted worker may have lost its disk, so its copies count only after it has listed them.
+   */
   public static boolean isUnderReplicated(ControlContext context, BlockId blockId) {
-    return findDomains(context, blockId, context.workers()::isAvailable).size()
-        < context.state().getMembers().getTargetCopyCount();
+    Members members = context.state().getMembers();
+    Predicate<String> isConfirmed =
+        workerId -> {
+          WorkerSession worker = context.workers().findAvailable(workerId);
+          return worker != null && members.isInventoryConfirmed(worker.getInfo());
+        };
+    return findDomains(context, blockId, isConfirmed).size() < members.getTargetCopyCount();
   }
 
   private static Set<String> findDomains(

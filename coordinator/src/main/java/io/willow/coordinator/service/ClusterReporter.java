@@ -52,7 +52,8 @@ public final class ClusterReporter {
         .broadcastRequest(new PeerRequest.CheckReady(), PeerReply.Readiness.class)
         .forEach(reply -> replies.put(reply.coordinatorId(), reply));
     replies.put(config.nodeId(), localReadiness.get());
-    long underReplicatedCount = countUnderReplicatedBlocks();
+    Long underReplicatedCount =
+        access.call(ControlPlane::findLeaderId) == null ? null : countUnderReplicatedBlocks();
     return access.call(
         control -> {
           ControlContext context = control.getContext();

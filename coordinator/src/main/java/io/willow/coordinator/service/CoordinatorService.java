@@ -11,6 +11,7 @@ import io.willow.api.MemoryBudget;
 import io.willow.api.MemorySample;
 import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
+import io.willow.api.QueueStatus;
 import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
 import io.willow.api.TableInfo;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /** The {@link CoordinatorApi} of one coordinator. Followers serve it just as the leader does. */
@@ -116,6 +118,22 @@ public final class CoordinatorService implements CoordinatorApi {
   @Override
   public RunReport getRun(String runId, long waitMillis) {
     return jobReporter.getRun(runId, waitMillis);
+  }
+
+  @Override
+  public void cancelRun(String runId) {
+    submitter.cancelRun(runId);
+  }
+
+  @Override
+  public List<QueueStatus> listQueues() {
+    return access.readLatest(control -> control.getState().getJobs().getQueues().listQueues());
+  }
+
+  @Override
+  public void setQueueWeight(String queue, QueueStatus.Weight weight) {
+    QueueStatus.checkName(queue);
+    access.commit(new Command.SetQueueWeight(queue, weight.weight()));
   }
 
   @Override
@@ -220,7 +238,10 @@ public final class CoordinatorService implements CoordinatorApi {
     }
     JobSpec.Statement statement =
         new JobSpec.AddFiles(source.path(), source.options(), isImport, source.replace());
-    submitter.executeJob(source.id(), new JobSpec(name, statement, name, List.of(), 0), Map.of());
+    JobSubmitter.checkId(source.id());
+    JobSpec job = new JobSpec(name, statement, name, List.of(), 0);
+    String options = source.options().isEmpty() ? "" : new TreeMap<>(source.options()).toString();
+    submitter.executeJob(source.id(), job.describeStatement() + options, job, Map.of());
     return describeTable(findTable(name), listWarnings(source));
   }
 

@@ -1,7 +1,10 @@
 package io.willow.coordinator.service;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.api.ApiException;
 import io.willow.api.JobState;
+import io.willow.api.RunIds;
 import io.willow.api.RunRequest;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
@@ -14,7 +17,9 @@ import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.JobTable;
+import io.willow.coordinator.state.RetrySelection;
 import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.RunRetention;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
 import java.nio.charset.StandardCharsets;
@@ -56,6 +61,7 @@ final class JobSubmitter {
           "The run has %,d jobs, but the limit is %,d"
               .formatted(request.jobs().size(), JobTable.MAX_UNFINISHED_JOBS));
     }
+    checkId(request.id());
     RunSpec spec =
         new RunSpec(
             request.id(),
@@ -64,28 +70,99 @@ final class JobSubmitter {
             request.maxJobs(),
             request.priority(),
             request.parameters(),
-            RunSpec.NO_OWNER);
-    submitJobs(
-        spec,
-        request.jobs().size(),
-        () -> {
-          JobOrdering ordering = new JobOrdering(request, views::loadViewInputs);
-          return access.call(
-              control ->
-                  ordering.createSpecs(
-                      name -> {
-                        TableVersion table = control.getState().getCatalog().findTable(name);
-                        return table == null ? 0 : table.getSizeBytes();
-                      }));
-        });
+            RunSpec.NO_OWNER,
+            new RunSpec.Scheduling(
+                request.queue(), request.deadlineMillis(), request.jobTimeoutMillis()));
+    if (!request.retryFailed() || !tryRetryRun(spec, request)) {
+      submitJobs(spec, request.jobs().size(), () -> orderJobs(request));
+    }
   }
 
-  /** Runs one job that writes a table, and throws unless it commits. */
-  void executeJob(String id, JobSpec job, Map<String, String> parameters) {
+  private List<JobSpec> orderJobs(RunRequest request) {
+    JobOrdering ordering = new JobOrdering(request, views::loadViewInputs);
+    return access.call(
+        control ->
+            ordering.createSpecs(
+                name -> {
+                  TableVersion table = control.getState().getCatalog().findTable(name);
+                  return table == null ? 0 : table.getSizeBytes();
+                }));
+  }
+
+  /** Returns false if there is no finished run to retry. */
+  private boolean tryRetryRun(RunSpec spec, RunRequest request) {
+    record FinishedRun(Run run, RetrySelection selection) {}
+    FinishedRun finished =
+        access
+            .readLatest(
+                control -> {
+                  JobTable jobs = control.getState().getJobs();
+                  return Optional.ofNullable(jobs.findRun(spec.id()))
+                      .filter(Run::isFinished)
+                      .map(run -> new FinishedRun(run, new RetrySelection(run, jobs)));
+                })
+            .orElse(null);
+    if (finished == null) {
+      return false;
+    }
+    if (!finished.run().spec().parameters().equals(spec.parameters())) {
+      throw new ApiException(
+          ApiException.Kind.CONFLICT,
+          "A retry of run "
+              + spec.id()
+              + " needs the same parameters, "
+              + new TreeMap<>(finished.run().spec().parameters()));
+    }
+    List<JobSpec> jobs = finished.selection().selectJobs(orderJobs(request));
+    if (jobs.isEmpty() && finished.selection().hasEveryJobCommitted()) {
+      return true;
+    }
+    int attempt = finished.run().attempt() + 1;
+    access.commit(new Command.RetryRun(spec, attempt, jobs));
+    if (access.call(control -> findRunAttempt(control.getState().getJobs(), spec.id())) < attempt) {
+      throw createQueueFullError(jobs.size());
+    }
+    return true;
+  }
+
+  private static int findRunAttempt(JobTable jobs, String runId) {
+    checkNotExpired(jobs, runId);
+    return requireNonNull(jobs.findRun(runId)).attempt();
+  }
+
+  void cancelRun(String runId) {
+    List<Run> runs =
+        access.readLatest(
+            control -> {
+              JobTable jobs = control.getState().getJobs();
+              List<Run> unfinished =
+                  jobs.listUnfinishedRuns().stream()
+                      .filter(run -> RunIds.isPartOfRequest(run.spec().id(), runId))
+                      .toList();
+              if (unfinished.isEmpty()
+                  && jobs.findRun(runId) == null
+                  && !jobs.getRetention().isExpired(runId)) {
+                throw new ApiException(
+                    ApiException.Kind.NOT_FOUND, "Run " + runId + " does not exist");
+              }
+              return unfinished;
+            });
+    runs.forEach(
+        run ->
+            access.commit(
+                new Command.CancelRun(run.spec().id(), run.attempt(), "Cancelled by request")));
+  }
+
+  /**
+   * Runs one job that writes a table, and throws unless it commits.
+   *
+   * @param requestText all that the request specifies; another text under the same id is refused
+   */
+  void executeJob(String id, String requestText, JobSpec job, Map<String, String> parameters) {
     RunSpec spec =
         new RunSpec(
             id,
-            computeFingerprint(Stream.of(job.name(), job.describeStatement()), parameters),
+            computeFingerprint(Stream.of(job.name(), requestText), parameters),
             0,
             INTERACTIVE_PRIORITY,
             parameters,
@@ -105,11 +182,21 @@ final class JobSubmitter {
 
   /** Starts a job that this coordinator drives and whose result it streams; returns its id. */
   long submitQuery(JobSpec job, Map<String, String> parameters) {
+    return submitQuery(RunIds.generateId(), job, parameters);
+  }
+
+  /** As above, for a job that cancelling {@code requestId} ends. */
+  long submitQuery(String requestId, JobSpec job, Map<String, String> parameters) {
     // A query has no effect, so each delivery attempt is a run of its own.
     long sessionId = access.call(control -> control.getContext().sessionId());
     RunSpec spec =
         new RunSpec(
-            "query-" + UUID.randomUUID(), 0, 0, INTERACTIVE_PRIORITY, parameters, sessionId);
+            RunIds.deriveId(requestId, UUID.randomUUID().toString()),
+            0,
+            0,
+            INTERACTIVE_PRIORITY,
+            parameters,
+            sessionId);
     try {
       return submitJobs(spec, 1, () -> List.of(job));
     } catch (ApiException e) {
@@ -136,15 +223,18 @@ final class JobSubmitter {
             });
   }
 
-  private long submitJobs(RunSpec spec, int jobCount, Supplier<List<JobSpec>> jobs) {
-    if (spec.id().isEmpty() || spec.id().length() > MAX_ID_LENGTH) {
+  static void checkId(String id) {
+    if (id.isEmpty() || id.length() > MAX_ID_LENGTH) {
       throw new ApiException(
           ApiException.Kind.INVALID_REQUEST,
-          "id must have 1 to %d characters, but has %d"
-              .formatted(MAX_ID_LENGTH, spec.id().length()));
+          "id must have 1 to %d characters, but has %d".formatted(MAX_ID_LENGTH, id.length()));
     }
+  }
+
+  private long submitJobs(RunSpec spec, int jobCount, Supplier<List<JobSpec>> jobs) {
     Function<ControlPlane, Optional<Run>> lookup =
-        control -> findRun(control.getState().getJobs(), spec, jobCount);
+        control ->
+            findRun(control.getState().getJobs(), spec, jobCount, System.currentTimeMillis());
     return access
         .call(lookup)
         // A coordinator that is catching up may still hold a run that has expired.
@@ -158,19 +248,31 @@ final class JobSubmitter {
         .firstJobId();
   }
 
-  private static Optional<Run> findRun(JobTable jobs, RunSpec spec, int jobCount) {
-    Run run = jobs.findRun(spec.id());
-    if (jobs.isExpired(spec.id())) {
+  private static void checkNotExpired(JobTable jobs, String runId) {
+    if (jobs.findRun(runId) == null && jobs.getRetention().isExpired(runId)) {
       throw new ApiException(
           ApiException.Kind.CONFLICT,
-          "Run " + spec.id() + " has already finished, and its report has expired");
+          "Run " + runId + " has already finished, and its report has expired");
+    }
+  }
+
+  private static Optional<Run> findRun(JobTable jobs, RunSpec spec, int jobCount, long timeMillis) {
+    checkNotExpired(jobs, spec.id());
+    Run run = jobs.findRun(spec.id());
+    if (run == null
+        && !spec.hasOwner()
+        && !jobs.getRetention().canRetainId(spec.id(), timeMillis)) {
+      throw new ApiException(
+          ApiException.Kind.QUEUE_FULL,
+          "The cluster has kept %,d run ids in the last %d days, which is its limit. Start ids that are not repeated later with 'auto-'"
+              .formatted(RunRetention.MAX_CHOSEN_IDS, RunRetention.CHOSEN_ID_RETENTION.toDays()));
     }
     if (run != null && run.spec().fingerprint() != spec.fingerprint()) {
       throw new ApiException(
           ApiException.Kind.CONFLICT,
           "Run id " + spec.id() + " was already used for different statements or parameters");
     }
-    if (run == null && jobs.getUnfinishedJobCount() + jobCount > JobTable.MAX_UNFINISHED_JOBS) {
+    if (run == null && !jobs.canQueueJobs(jobCount)) {
       throw createQueueFullError(jobCount);
     }
     return Optional.ofNullable(run);

@@ -5,6 +5,7 @@ import io.willow.api.ColumnInfo;
 import io.willow.api.Json;
 import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
+import io.willow.api.RunIds;
 import io.willow.api.StageStatus;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Schema;
@@ -22,9 +23,9 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Runs single statements and exports, and streams their results from the workers. */
 final class QueryRunner {
@@ -39,64 +40,64 @@ final class QueryRunner {
     this.dataClient = dataClient;
   }
 
-  /** Runs the statements of a script in order, and returns the result of the last one. */
+  /**
+   * Runs the statements of a script in order, and returns the result of the last one. The first
+   * statement that writes takes the request's id, so another script under that id has no effect.
+   */
   QueryResult executeQuery(QueryRequest request) {
-    List<QueryRequest> statements = splitStatements(request);
-    for (int index = 0; index < statements.size() - 1; index++) {
-      QueryRequest statement = statements.get(index);
-      StatementSummary summary = summarizeStatement(statement);
-      try (QueryResult result = executeStatement(statement, summary)) {
-        result.rows().transferTo(OutputStream.nullOutputStream());
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      } catch (ApiException e) {
-        // A repeated request runs its queries again, on tables that its later statements may have
-        // changed or dropped. A submitted later statement proves that the query once succeeded.
-        if (summary.target() != null
-            || statements.stream()
-                .skip(index + 1L)
-                .noneMatch(later -> submitter.isSubmitted(later.id()))) {
-          throw e;
+    JobSubmitter.checkId(request.id());
+    List<Script.Job> statements = Script.splitJobs(request.sql());
+    int writeCount = 0;
+    for (int index = 0; ; index++) {
+      JobSpec job = createJob(statements.get(index).sql(), request.parameters());
+      boolean isLast = index == statements.size() - 1;
+      String writeId =
+          writeCount == 0 ? request.id() : RunIds.deriveId(request.id(), "write-" + writeCount);
+      if (job.target() != null) {
+        submitter.executeJob(writeId, request.sql(), job, request.parameters());
+        writeCount++;
+        if (isLast) {
+          return new QueryResult(List.of(), InputStream.nullInputStream());
         }
+      } else if (isLast) {
+        return executeSelect(request, job);
+      } else {
+        discardResult(request, job, writeId);
       }
     }
-    return executeStatement(statements.getLast(), summarizeStatement(statements.getLast()));
   }
 
-  private static List<QueryRequest> splitStatements(QueryRequest request) {
-    List<Script.Job> jobs = Script.splitJobs(request.sql());
-    return IntStream.range(0, jobs.size())
-        .mapToObj(
-            index ->
-                new QueryRequest(
-                    index == jobs.size() - 1 ? request.id() : request.id() + "#" + index,
-                    jobs.get(index).sql(),
-                    request.parameters()))
-        .toList();
+  private void discardResult(QueryRequest request, JobSpec job, String nextWriteId) {
+    try (QueryResult result = executeSelect(request, job)) {
+      result.rows().transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (ApiException e) {
+      // A repeated request runs its queries again, on tables that its later statements may have
+      // changed or dropped. A submitted later statement proves that the query once succeeded.
+      if (!submitter.isSubmitted(nextWriteId)) {
+        throw e;
+      }
+    }
   }
 
-  private static StatementSummary summarizeStatement(QueryRequest request) {
+  private static JobSpec createJob(String sql, Map<String, String> parameters) {
     try {
-      return SqlPlanner.summarizeStatement(request.sql(), request.parameters());
+      StatementSummary summary = SqlPlanner.summarizeStatement(sql, parameters);
+      return new JobSpec(
+          Objects.requireNonNullElse(summary.target(), "query"),
+          new JobSpec.Sql(sql),
+          summary.target(),
+          summary.inputs(),
+          0);
     } catch (WillowException e) {
       throw JobSubmitter.toException(e);
     }
   }
 
-  private QueryResult executeStatement(QueryRequest request, StatementSummary summary) {
-    JobSpec job =
-        new JobSpec(
-            Objects.requireNonNullElse(summary.target(), "query"),
-            new JobSpec.Sql(request.sql()),
-            summary.target(),
-            summary.inputs(),
-            0);
-    if (summary.target() != null) {
-      submitter.executeJob(request.id(), job, request.parameters());
-      return new QueryResult(List.of(), InputStream.nullInputStream());
-    }
+  private QueryResult executeSelect(QueryRequest request, JobSpec job) {
     QuerySession session =
-        new QuerySession(access, submitter.submitQuery(job, request.parameters()));
+        new QuerySession(access, submitter.submitQuery(request.id(), job, request.parameters()));
     boolean isStreaming = false;
     try {
       PreparedJob.Result result = session.awaitOutput().result();

@@ -104,6 +104,11 @@ public final class ClusterState {
         listener.onWorkerChanged(drain.workerId());
       }
       case Command.SubmitRun submit -> jobs.submitRun(submit.run(), submit.jobs(), timeMillis);
+      case Command.ConfirmInventory confirm ->
+          members.confirmInventory(confirm.workerId(), confirm.incarnation());
+      case Command.RetryRun retry -> jobs.retryRun(retry, timeMillis);
+      case Command.CancelRun cancel -> cancelRun(cancel, timeMillis);
+      case Command.SetQueueWeight set -> jobs.getQueues().setWeight(set.queue(), set.weight());
       case Command.AssignDriver assign -> jobs.assignDriver(assign, timeMillis);
       case Command.FixLayout fix -> jobs.fixLayout(fix);
       case Command.EndJob end -> endJob(end, timeMillis);
@@ -116,6 +121,16 @@ public final class ClusterState {
         update
             .removed()
             .forEach(blockId -> catalog.updateReplica(blockId, update.workerId(), false));
+      }
+    }
+  }
+
+  private void cancelRun(Command.CancelRun command, long timeMillis) {
+    Run run = jobs.findRun(command.runId());
+    if (run != null && run.attempt() == command.attempt()) {
+      // In reverse order no job becomes ready or is skipped before its own cancellation.
+      for (long jobId : run.getAttemptJobIds().boxed().toList().reversed()) {
+        applyCommand(new Command.CancelJob(jobId, command.reason()), timeMillis);
       }
     }
   }

@@ -22,6 +22,20 @@ public sealed interface Command {
   /** Queues {@code jobs}, which take effect as if they ran one at a time in list order. */
   record SubmitRun(RunSpec run, List<JobSpec> jobs) implements Command {}
 
+  /**
+   * Starts the next attempt of a finished run. Its committed jobs stay, and {@code jobs} replace
+   * the others.
+   */
+  record RetryRun(RunSpec run, int attempt, List<JobSpec> jobs) implements Command {}
+
+  /** Cancels every unfinished job of one attempt of a run. */
+  record CancelRun(String runId, int attempt, String reason) implements Command {}
+
+  /** Follows the replica updates from the first listing of a worker process's files. */
+  record ConfirmInventory(String workerId, long incarnation) implements Command {}
+
+  record SetQueueWeight(String queue, int weight) implements Command {}
+
   /** Admits a ready job ({@code epoch} 1) or replaces the driver of {@code epoch - 1}. */
   record AssignDriver(long jobId, long epoch, long sessionId) implements Command {}
 

@@ -1,20 +1,39 @@
 package io.willow.coordinator.state;
 
+import static java.util.Objects.requireNonNull;
+
+import io.willow.api.RunIds;
 import io.willow.memory.MemoryCurve;
 import io.willow.rpc.codec.RecordMigration;
+import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.GrantSensitivity;
 import io.willow.scheduler.StageProfile;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** The versions of the stored format of log entries and snapshots. See docs/stored-formats.md. */
 final class FormatHistory {
-  /** Append only: element {@code i} is the record whose change created version {@code i + 2}. */
-  private static final List<RecordMigration<?, ?>> CHANGES =
+  /**
+   * Append only: element {@code i} lists the records whose change created version {@code i + 2}.
+   */
+  private static final List<List<RecordMigration<?, ?>>> CHANGES =
       List.of(
-          new RecordMigration<>(StageProfile.class, StageProfileV1.class, StageProfileV1::migrate),
-          new RecordMigration<>(JobOutcome.Counters.class, CountersV2.class, CountersV2::migrate));
+          List.of(
+              new RecordMigration<>(
+                  StageProfile.class, StageProfileV1.class, StageProfileV1::migrate)),
+          List.of(
+              new RecordMigration<>(
+                  JobOutcome.Counters.class, CountersV2.class, CountersV2::migrate)),
+          List.of(
+              new RecordMigration<>(
+                  JobOutcome.Counters.class, CountersV3.class, CountersV3::migrate),
+              new RecordMigration<>(RunSpec.class, RunSpecV3.class, RunSpecV3::migrate),
+              new RecordMigration<>(Members.Snapshot.class, MembersV3.class, MembersV3::migrate),
+              new RecordMigration<>(Run.class, RunV3.class, RunV3::migrate),
+              new RecordMigration<>(
+                  JobTable.Snapshot.class, JobTableV3.class, JobTableV3::migrate)));
 
   static final int CURRENT_VERSION = CHANGES.size() + 1;
 
@@ -41,7 +60,79 @@ final class FormatHistory {
 
   private record CountersV2(long startedTaskCount, long taskRetryCount, long spilledBytes) {
     JobOutcome.Counters migrate() {
-      return new JobOutcome.Counters(startedTaskCount, taskRetryCount, 0, spilledBytes);
+      return new CountersV3(startedTaskCount, taskRetryCount, 0, spilledBytes).migrate();
+    }
+  }
+
+  private record CountersV3(
+      long startedTaskCount, long taskRetryCount, long speculativeTaskCount, long spilledBytes) {
+    JobOutcome.Counters migrate() {
+      return new JobOutcome.Counters(
+          startedTaskCount, taskRetryCount, speculativeTaskCount, spilledBytes, 0, 0, 0, 0);
+    }
+  }
+
+  private record RunSpecV3(
+      String id,
+      long fingerprint,
+      int maxJobs,
+      int priority,
+      Map<String, String> parameters,
+      long ownerSessionId) {
+    RunSpec migrate() {
+      return new RunSpec(id, fingerprint, maxJobs, priority, parameters, ownerSessionId);
+    }
+  }
+
+  private record RunV3(
+      RunSpec spec,
+      long firstJobId,
+      int jobCount,
+      int unfinishedJobCount,
+      long submittedAtMillis,
+      long endedAtMillis) {
+    Run migrate() {
+      return new Run(
+          spec,
+          firstJobId,
+          jobCount,
+          unfinishedJobCount,
+          submittedAtMillis,
+          endedAtMillis,
+          1,
+          List.of(),
+          List.of());
+    }
+  }
+
+  private record MembersV3(
+      List<Members.Coordinator> coordinators,
+      List<WorkerInfo> workers,
+      List<String> drainingWorkerIds) {
+    Members.Snapshot migrate() {
+      return new Members.Snapshot(coordinators, workers, drainingWorkerIds, Map.of());
+    }
+  }
+
+  private record JobTableV3(
+      long nextJobId,
+      List<Run> runs,
+      List<Job> jobs,
+      List<String> finishedRunIds,
+      List<String> expiredRunIds) {
+    JobTable.Snapshot migrate() {
+      long timeMillis = runs.stream().mapToLong(Run::endedAtMillis).max().orElse(0);
+      Map<Boolean, List<String>> idsByIsGenerated =
+          expiredRunIds.stream().collect(Collectors.partitioningBy(RunIds::isGenerated));
+      return new JobTable.Snapshot(
+          nextJobId,
+          runs,
+          jobs,
+          new RunRetention.Snapshot(
+              finishedRunIds,
+              ExpiredRunIds.createSegments(requireNonNull(idsByIsGenerated.get(false)), timeMillis),
+              ExpiredRunIds.createSegments(requireNonNull(idsByIsGenerated.get(true)), timeMillis)),
+          Map.of());
     }
   }
 
@@ -55,9 +146,9 @@ final class FormatHistory {
               .formatted(version, CURRENT_VERSION));
     }
     Map<Class<?>, RecordMigration<?, ?>> migrations = new HashMap<>();
-    for (RecordMigration<?, ?> change : CHANGES.subList(version - 1, CHANGES.size())) {
-      migrations.putIfAbsent(change.type(), change);
-    }
+    CHANGES.subList(version - 1, CHANGES.size()).stream()
+        .flatMap(List::stream)
+        .forEach(change -> migrations.putIfAbsent(change.type(), change));
     return migrations;
   }
 }

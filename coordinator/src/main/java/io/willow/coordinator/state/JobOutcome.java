@@ -7,10 +7,22 @@ import org.jspecify.annotations.Nullable;
 /** How a job ended. The counters are those of its last driver. */
 public record JobOutcome(
     JobState state, @Nullable ErrorCode errorCode, @Nullable String error, Counters counters) {
-  /** {@code taskRetryCount} counts the attempts that replace a failed one or lost output. */
+  /**
+   * What the job's tasks used.
+   *
+   * @param taskRetryCount the attempts that replace a failed one or lost output
+   * @param criticalPathNanos the time that the job needs however many cores are free
+   */
   public record Counters(
-      long startedTaskCount, long taskRetryCount, long speculativeTaskCount, long spilledBytes) {
-    public static final Counters ZERO = new Counters(0, 0, 0, 0);
+      long startedTaskCount,
+      long taskRetryCount,
+      long speculativeTaskCount,
+      long spilledBytes,
+      long shrinkCount,
+      long pauseCount,
+      long cpuNanos,
+      long criticalPathNanos) {
+    public static final Counters ZERO = new Counters(0, 0, 0, 0, 0, 0, 0, 0);
   }
 
   static JobOutcome ofError(JobState state, String error) {

@@ -3,22 +3,21 @@ package io.willow.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.JobState;
-import java.util.ArrayDeque;
+import io.willow.api.RunIds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Deque;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The life cycle of runs and jobs, with a bounded history of finished ones. */
@@ -26,31 +25,27 @@ public final class JobTable {
   /** A run that would take the number of unfinished jobs above this limit is not accepted. */
   public static final int MAX_UNFINISHED_JOBS = 25_000;
 
-  private static final int MAX_FINISHED_JOBS = 25_000;
-  private static final int MAX_EXPIRED_RUN_IDS = 100_000;
   private static final int MAX_FINISHED_SQL_LENGTH = 4_096;
 
   record Snapshot(
       long nextJobId,
       List<Run> runs,
       List<Job> jobs,
-      List<String> finishedRunIds,
-      List<String> expiredRunIds) {}
+      RunRetention.Snapshot retention,
+      Map<String, Integer> queueWeights) {}
 
   private final Catalog catalog;
   private final StateListener listener;
   private final NavigableMap<Long, Job> jobs = new TreeMap<>();
   private final Map<String, Run> runs = new LinkedHashMap<>();
-  private final Deque<String> finishedRunIds = new ArrayDeque<>();
-
-  /** Keeps submission idempotent for runs that have left the history. */
-  private final SequencedSet<String> expiredRunIds = new LinkedHashSet<>();
+  private final RunRetention retention = new RunRetention();
+  private final QueueTable queues = new QueueTable();
+  private final Set<String> unfinishedRunIds = new TreeSet<>();
 
   private TableLocks locks = new TableLocks();
   private long nextJobId = 1;
   private int unfinishedJobCount;
   private final NavigableSet<Long> runningJobIds = new TreeSet<>();
-  private int finishedRunJobCount;
 
   JobTable(Catalog catalog, StateListener listener) {
     this.catalog = catalog;
@@ -78,8 +73,20 @@ public final class JobTable {
     return requireNonNull(runs.get(job.runId()));
   }
 
-  public boolean isExpired(String runId) {
-    return expiredRunIds.contains(runId);
+  public Collection<Run> getRuns() {
+    return Collections.unmodifiableCollection(runs.values());
+  }
+
+  public List<Run> listUnfinishedRuns() {
+    return unfinishedRunIds.stream().map(runId -> requireNonNull(runs.get(runId))).toList();
+  }
+
+  public RunRetention getRetention() {
+    return retention;
+  }
+
+  public QueueTable getQueues() {
+    return queues;
   }
 
   public long getNextJobId() {
@@ -120,19 +127,65 @@ public final class JobTable {
   }
 
   void submitRun(RunSpec spec, List<JobSpec> jobSpecs, long timeMillis) {
-    if (runs.containsKey(spec.id())
-        || isExpired(spec.id())
-        || unfinishedJobCount + jobSpecs.size() > MAX_UNFINISHED_JOBS) {
+    if (!runs.containsKey(spec.id())
+        && !retention.isExpired(spec.id())
+        && canQueueJobs(jobSpecs.size())) {
+      startAttempt(spec, 1, List.of(), jobSpecs, timeMillis);
+    }
+  }
+
+  public boolean canQueueJobs(int jobCount) {
+    return unfinishedJobCount + jobCount <= MAX_UNFINISHED_JOBS;
+  }
+
+  /** The attempt number fences a selection that was made before another retry committed jobs. */
+  void retryRun(Command.RetryRun command, long timeMillis) {
+    Run run = runs.get(command.run().id());
+    if (run == null
+        || !run.isFinished()
+        || command.attempt() != run.attempt() + 1
+        || !canQueueJobs(command.jobs().size())) {
       return;
     }
-    Run run = new Run(spec, nextJobId, jobSpecs.size(), jobSpecs.size(), timeMillis, timeMillis);
+    List<RetrySelection.CommittedJob> committed = new RetrySelection(run, this).getCommittedJobs();
+    run.getJobIds()
+        .filter(jobId -> getJob(jobId).getState() != JobState.COMMITTED)
+        .forEach(jobs::remove);
+    retention.removeFinishedRun(run.spec().id());
+    startAttempt(command.run(), command.attempt(), committed, command.jobs(), timeMillis);
+  }
+
+  private void startAttempt(
+      RunSpec spec,
+      int attempt,
+      List<RetrySelection.CommittedJob> committed,
+      List<JobSpec> jobSpecs,
+      long timeMillis) {
+    Run run =
+        new Run(
+            spec,
+            nextJobId,
+            jobSpecs.size(),
+            jobSpecs.size(),
+            timeMillis,
+            timeMillis,
+            attempt,
+            committed.stream().map(RetrySelection.CommittedJob::id).toList(),
+            Stream.concat(
+                    committed.stream().map(RetrySelection.CommittedJob::hash),
+                    jobSpecs.stream().map(RetrySelection::hashStatement))
+                .toList());
     runs.put(spec.id(), run);
+    unfinishedRunIds.add(spec.id());
     for (JobSpec job : jobSpecs) {
       JobSpec expanded = job.withInputs(catalog.expandViews(job.inputs()));
       addJob(new Job(nextJobId++, spec.id(), expanded, null, null, 0, 0));
     }
     listener.onRunSubmitted(run);
-    List<Long> jobIds = run.getJobIds().boxed().toList();
+    if (run.isFinished()) {
+      finishRun(run);
+    }
+    List<Long> jobIds = run.getAttemptJobIds().boxed().toList();
     for (long jobId : jobIds) {
       if (getJob(jobId).spec().statement() instanceof JobSpec.Invalid invalid) {
         endJob(jobId, JobOutcome.ofError(JobState.FAILED, invalid.error()), timeMillis);
@@ -147,6 +200,7 @@ public final class JobTable {
     jobs.put(job.id(), job);
     if (job.outcome() == null) {
       unfinishedJobCount++;
+      queues.countJobs(getRun(job), job.getState(), 1);
       locks.enqueueJob(job);
       if (job.execution() != null) {
         runningJobIds.add(job.id());
@@ -170,6 +224,8 @@ public final class JobTable {
           new Job.Execution(1, command.sessionId(), catalog.retainVersions(tables), 0, Map.of());
       job = new Job(job.id(), job.runId(), job.spec(), execution, null, timeMillis, 0);
       runningJobIds.add(job.id());
+      queues.countJobs(getRun(job), JobState.QUEUED, -1);
+      queues.countJobs(getRun(job), JobState.RUNNING, 1);
     } else if (previous != null && command.epoch() == previous.epoch() + 1) {
       job =
           job.withExecution(
@@ -240,7 +296,7 @@ public final class JobTable {
       recordOutcome(job, next.getValue(), timeMillis);
     }
     notifyReadyJobs(candidates);
-    expireRuns();
+    retention.expireRuns(timeMillis, this::removeRun);
   }
 
   /** A later writer depends on an earlier one only within a run, so that a rerun is not skipped. */
@@ -262,6 +318,7 @@ public final class JobTable {
             timeMillis);
     jobs.put(job.id(), ended);
     unfinishedJobCount--;
+    queues.countJobs(getRun(job), job.getState(), -1);
     if (job.execution() != null) {
       runningJobIds.remove(job.id());
       job.execution().snapshot().values().forEach(catalog::releaseVersion);
@@ -270,8 +327,7 @@ public final class JobTable {
     runs.put(job.runId(), run);
     listener.onJobChanged(ended);
     if (run.isFinished()) {
-      addFinishedRun(job.runId());
-      listener.onRunFinished(run);
+      finishRun(run);
     }
   }
 
@@ -288,22 +344,27 @@ public final class JobTable {
     return spec;
   }
 
-  private void addFinishedRun(String runId) {
-    finishedRunIds.add(runId);
-    finishedRunJobCount += requireNonNull(runs.get(runId)).jobCount();
+  private void finishRun(Run run) {
+    unfinishedRunIds.remove(run.spec().id());
+    retainRun(run);
+    listener.onRunFinished(run);
   }
 
-  private void expireRuns() {
-    while (finishedRunJobCount > MAX_FINISHED_JOBS) {
-      Run run = requireNonNull(runs.remove(finishedRunIds.remove()));
-      run.getJobIds().forEach(jobs::remove);
-      finishedRunJobCount -= run.jobCount();
-      if (!run.spec().hasOwner()
-          && expiredRunIds.add(run.spec().id())
-          && expiredRunIds.size() > MAX_EXPIRED_RUN_IDS) {
-        expiredRunIds.removeFirst();
-      }
+  private void retainRun(Run run) {
+    if (run.getTotalJobCount() == 1
+        && (run.spec().hasOwner() || RunIds.isGenerated(run.spec().id()))) {
+      retention.addFinishedRun(run, RunRetention.Category.INTERACTIVE);
+    } else if (run.getJobIds().allMatch(jobId -> getJob(jobId).getState() == JobState.COMMITTED)) {
+      retention.addFinishedRun(run, RunRetention.Category.COMMITTED);
+    } else {
+      retention.addFinishedRun(run, RunRetention.Category.RETRYABLE);
     }
+  }
+
+  private Run removeRun(String runId) {
+    Run run = requireNonNull(runs.remove(runId));
+    run.getJobIds().forEach(jobs::remove);
+    return run;
   }
 
   private void notifyReadyJobs(List<Long> candidateIds) {
@@ -319,23 +380,29 @@ public final class JobTable {
         nextJobId,
         List.copyOf(runs.values()),
         List.copyOf(jobs.values()),
-        List.copyOf(finishedRunIds),
-        List.copyOf(expiredRunIds));
+        retention.createSnapshot(),
+        queues.createSnapshot());
   }
 
   void restoreSnapshot(Snapshot snapshot) {
     jobs.clear();
     runs.clear();
-    finishedRunIds.clear();
-    expiredRunIds.clear();
+    unfinishedRunIds.clear();
+    retention.restoreExpiredIds(snapshot.retention());
+    queues.restoreWeights(snapshot.queueWeights());
     locks = new TableLocks();
     unfinishedJobCount = 0;
     runningJobIds.clear();
-    finishedRunJobCount = 0;
+
     nextJobId = snapshot.nextJobId();
     snapshot.runs().forEach(run -> runs.put(run.spec().id(), run));
     snapshot.jobs().forEach(this::addJob);
-    snapshot.finishedRunIds().forEach(this::addFinishedRun);
-    expiredRunIds.addAll(snapshot.expiredRunIds());
+    snapshot.runs().stream()
+        .filter(run -> !run.isFinished())
+        .forEach(run -> unfinishedRunIds.add(run.spec().id()));
+    snapshot
+        .retention()
+        .finishedRunIds()
+        .forEach(runId -> retainRun(requireNonNull(runs.get(runId))));
   }
 }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +18,15 @@ public final class Members {
   public record Coordinator(String id, long sessionId, long pid, String dataDirectory) {}
 
   record Snapshot(
-      List<Coordinator> coordinators, List<WorkerInfo> workers, List<String> drainingWorkerIds) {}
+      List<Coordinator> coordinators,
+      List<WorkerInfo> workers,
+      List<String> drainingWorkerIds,
+      Map<String, Long> inventoryIncarnations) {}
 
   private final Map<String, Coordinator> coordinators = new TreeMap<>();
   private final Map<String, WorkerInfo> workers = new LinkedHashMap<>();
   private final Set<String> drainingWorkerIds = new LinkedHashSet<>();
+  private final Map<String, Long> inventoryIncarnations = new TreeMap<>();
 
   /** Computed on demand and cleared by each membership change. */
   private @Nullable Topology topology;
@@ -81,6 +86,15 @@ public final class Members {
     return topology;
   }
 
+  /** Returns whether the catalog reflects what this process of the worker found on its disk. */
+  public boolean isInventoryConfirmed(WorkerInfo worker) {
+    return Objects.equals(inventoryIncarnations.get(worker.id()), worker.incarnation());
+  }
+
+  void confirmInventory(String workerId, long incarnation) {
+    inventoryIncarnations.put(workerId, incarnation);
+  }
+
   void registerCoordinator(Coordinator coordinator) {
     coordinators.put(coordinator.id(), coordinator);
   }
@@ -103,7 +117,8 @@ public final class Members {
     return new Snapshot(
         List.copyOf(coordinators.values()),
         List.copyOf(workers.values()),
-        List.copyOf(drainingWorkerIds));
+        List.copyOf(drainingWorkerIds),
+        new TreeMap<>(inventoryIncarnations));
   }
 
   void restoreSnapshot(Snapshot snapshot) {
@@ -113,5 +128,7 @@ public final class Members {
     snapshot.coordinators().forEach(this::registerCoordinator);
     snapshot.workers().forEach(this::registerWorker);
     drainingWorkerIds.addAll(snapshot.drainingWorkerIds());
+    inventoryIncarnations.clear();
+    inventoryIncarnations.putAll(snapshot.inventoryIncarnations());
   }
 }

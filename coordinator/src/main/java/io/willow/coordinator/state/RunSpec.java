@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import io.willow.api.QueueStatus;
 import java.util.Map;
 
 /**
@@ -17,8 +18,24 @@ public record RunSpec(
     int maxJobs,
     int priority,
     Map<String, String> parameters,
-    long ownerSessionId) {
+    long ownerSessionId,
+    Scheduling scheduling) {
   public static final long NO_OWNER = 0;
+
+  /** The queue and the time limits of {@link io.willow.api.RunRequest}. */
+  public record Scheduling(String queue, long deadlineMillis, long jobTimeoutMillis) {
+    public static final Scheduling DEFAULT = new Scheduling(QueueStatus.DEFAULT_NAME, 0, 0);
+  }
+
+  public RunSpec(
+      String id,
+      long fingerprint,
+      int maxJobs,
+      int priority,
+      Map<String, String> parameters,
+      long ownerSessionId) {
+    this(id, fingerprint, maxJobs, priority, parameters, ownerSessionId, Scheduling.DEFAULT);
+  }
 
   public boolean hasOwner() {
     return ownerSessionId != NO_OWNER;

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.JobState;
+import io.willow.api.RunIds;
 import io.willow.columnar.Schema;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WrittenBlock;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +31,7 @@ class ClusterStateTest {
             }
           });
   private long sequence;
+  private long timeMillis;
 
   @Test
   void duplicateEntryAndRepeatedRunHaveNoEffect() {
@@ -130,6 +133,62 @@ class ClusterStateTest {
   }
 
   @Test
+  void chosenIdLastsThirtyDaysWhateverFollowsIt() {
+    runAndCancel("night");
+    for (int index = 0; index < 170_000; index++) {
+      runAndCancel(index % 5 == 0 ? RunIds.generateId() : "later-" + index);
+    }
+    state.restoreSnapshot(
+        StateCodec.SNAPSHOT.decode(StateCodec.SNAPSHOT.encode(state.createSnapshot())));
+    timeMillis += Duration.ofDays(29).toMillis();
+    runAndCancel("day-29");
+    apply(new Command.SubmitRun(createRun("night"), List.of(createJob("a"))));
+    assertThat(state.getJobs().getUnfinishedJobCount()).isZero();
+
+    timeMillis += Duration.ofDays(2).toMillis();
+    runAndCancel("day-31");
+    assertThat(state.getJobs().getRetention().isExpired("night")).isFalse();
+  }
+
+  @Test
+  void interactiveStatementsDoNotDisplaceARunToRetry() {
+    runAndCancel("night");
+    for (int index = 0; index < 30_000; index++) {
+      runAndCancel(RunIds.generateId());
+    }
+    assertThat(state.getJobs().findRun("night")).isNotNull();
+    assertThat(state.getJobs().getJobs()).hasSize(5_001);
+  }
+
+  @Test
+  void retryKeepsCommittedJobsAndIgnoresAnOutdatedSelection() {
+    apply(
+        new Command.SubmitRun(
+            createRun("night"), List.of(createJob("a"), createJob("b"), createJob("c"))));
+    apply(new Command.AssignDriver(1, 1, 1));
+    commit(1, 1, CREATE);
+    apply(new Command.CancelRun("night", 1, "cancelled"));
+    Command retry =
+        new Command.RetryRun(createRun("night"), 2, List.of(createJob("b"), createJob("c")));
+    apply(retry);
+    apply(new Command.CancelRun("night", 1, "late duplicate"));
+    apply(new Command.AssignDriver(4, 1, 1));
+    commit(4, 1, CREATE);
+    apply(new Command.CancelRun("night", 2, "cancelled"));
+    apply(retry);
+
+    assertThat(state.getJobs().findRun("night").getJobIds().mapToObj(state.getJobs()::getJob))
+        .extracting(job -> job.id() + " " + job.getState())
+        .containsExactly("1 COMMITTED", "4 COMMITTED", "5 CANCELLED");
+    assertThat(state.getJobs().getQueues().listQueues()).isEmpty();
+  }
+
+  private void runAndCancel(String runId) {
+    apply(new Command.SubmitRun(createRun(runId), List.of(createJob("a"))));
+    apply(new Command.CancelRun(runId, 1, "cancelled"));
+  }
+
+  @Test
   void unknownFormatVersionIsRefused() {
     byte[] bytes = StateCodec.SNAPSHOT.encode(state.createSnapshot());
     bytes[3] = 99;
@@ -138,7 +197,7 @@ class ClusterStateTest {
   }
 
   private void apply(Command command) {
-    state.applyEntry(new LogEntry(1, ++sequence, sequence, List.of(command)));
+    state.applyEntry(new LogEntry(1, ++sequence, ++timeMillis, List.of(command)));
   }
 
   private long submitJob(JobSpec job) {

@@ -1,0 +1,71 @@
+package io.willow.coordinator.leader;
+
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobTable;
+import io.willow.coordinator.state.Run;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Cancels the runs that pass their deadline and the jobs that exceed their timeout. */
+public final class TimeLimits {
+  private record Limit(long atMillis, Command cancellation) {}
+
+  private final JobTable jobs;
+  private final Proposer proposer;
+  private final Map<String, Limit> deadlinesByRunId = new LinkedHashMap<>();
+  private final Map<Long, Limit> timeoutsByJobId = new LinkedHashMap<>();
+
+  public TimeLimits(JobTable jobs, Proposer proposer) {
+    this.jobs = jobs;
+    this.proposer = proposer;
+    for (Run run : jobs.listUnfinishedRuns()) {
+      onRunChanged(run);
+      run.getAttemptJobIds().forEach(jobId -> onJobChanged(jobs.getJob(jobId)));
+    }
+  }
+
+  /** A run is tracked from its submission, since all its jobs may wait for other runs. */
+  public void onRunChanged(Run run) {
+    long deadlineMillis = run.spec().scheduling().deadlineMillis();
+    if (run.isFinished()) {
+      deadlinesByRunId.remove(run.spec().id());
+    } else if (deadlineMillis > 0) {
+      deadlinesByRunId.put(
+          run.spec().id(),
+          new Limit(
+              deadlineMillis,
+              new Command.CancelRun(
+                  run.spec().id(),
+                  run.attempt(),
+                  "The run passed its deadline " + Instant.ofEpochMilli(deadlineMillis))));
+    }
+  }
+
+  public void onJobChanged(Job job) {
+    long timeoutMillis = jobs.getRun(job).spec().scheduling().jobTimeoutMillis();
+    if (job.execution() == null) {
+      timeoutsByJobId.remove(job.id());
+    } else if (timeoutMillis > 0) {
+      timeoutsByJobId.put(
+          job.id(),
+          new Limit(
+              job.startedAtMillis() + Math.min(timeoutMillis, Long.MAX_VALUE / 2),
+              new Command.CancelJob(
+                  job.id(), "The job exceeded its timeout of " + timeoutMillis / 1e3 + " s")));
+    }
+  }
+
+  public void cancelOverdueJobs(long wallClockMillis) {
+    for (Collection<Limit> limits : List.of(deadlinesByRunId.values(), timeoutsByJobId.values())) {
+      limits.stream()
+          .filter(limit -> limit.atMillis <= wallClockMillis)
+          .forEach(limit -> proposer.propose(limit.cancellation));
+      limits.removeIf(limit -> limit.atMillis <= wallClockMillis);
+    }
+  }
+}

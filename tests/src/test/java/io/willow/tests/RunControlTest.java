@@ -1,0 +1,105 @@
+package io.willow.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.api.JobState;
+import io.willow.api.JobStatus;
+import io.willow.api.QueryRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Idempotency keys, retries, cancellation and time limits. */
+class RunControlTest {
+  /** Runs for hours in little memory. */
+  static final String ENDLESS_QUERY =
+      "SELECT max(hash(a.id, b.id)) AS result FROM range(3000000) a CROSS JOIN range(3000000) b";
+
+  private final TestCluster cluster = TestCluster.getShared();
+
+  @Test
+  void anotherScriptUnderTheSameIdHasNoEffect() throws IOException {
+    cluster.queryRows("CREATE TABLE keyed_rows (id INT)");
+    String insert = "INSERT INTO keyed_rows VALUES (1);";
+    List<String> scripts =
+        List.of(insert, insert + insert, "SELECT 1;" + insert, insert + "SELECT 1");
+    for (String first : scripts) {
+      String id = UUID.randomUUID().toString();
+      executeScript(id, first);
+      executeScript(id, first);
+      for (String second : scripts) {
+        if (!second.equals(first)) {
+          assertThatThrownBy(() -> executeScript(id, second)).hasMessageContaining("already used");
+        }
+      }
+    }
+    assertThat(cluster.queryRows("SELECT count(*) FROM keyed_rows")).containsExactly(List.of("5"));
+  }
+
+  private void executeScript(String id, String sql) throws IOException {
+    cluster.getClient().executeQuery(new QueryRequest(id, sql, Map.of())).close();
+  }
+
+  @Test
+  void retryRunsOnlyTheJobsThatDidNotCommit(@TempDir Path directory) throws IOException {
+    cluster.queryRows("CREATE TABLE retry_log (id INT)");
+    Path file = directory.resolve("night.sql");
+    String script =
+        """
+        INSERT INTO retry_log VALUES (%d);
+        CREATE TABLE retry_middle AS %s;
+        INSERT INTO retry_log VALUES (%1$d);
+        """;
+    Files.writeString(file, script.formatted(1, "SELECT * FROM retry_absent"));
+    Object[] command = {"run", file, "--id", "retried", "--retry-failed"};
+    assertThat(cluster.tryCommand(command).exitCode()).isOne();
+
+    Files.writeString(file, script.formatted(2, "SELECT 1 AS id"));
+    assertThat(cluster.tryCommand(command).errors())
+        .contains("committed a statement for retry_log");
+
+    Files.writeString(file, "\n" + script.formatted(1, "SELECT\n1 AS id"));
+    cluster.runCommand(command);
+    cluster.runCommand(command);
+    assertThat(cluster.queryRows("SELECT id FROM retry_log"))
+        .containsExactly(List.of("1"), List.of("1"));
+    assertThat(cluster.awaitRun("retried").jobs())
+        .extracting(JobStatus::state)
+        .containsExactly(JobState.COMMITTED, JobState.COMMITTED, JobState.COMMITTED);
+  }
+
+  @Test
+  void cancelEndsEveryJobOfARun() {
+    String runId =
+        cluster.submitJobs(
+            List.of(
+                "CREATE TABLE cancel_first AS " + ENDLESS_QUERY,
+                "CREATE TABLE cancel_second AS SELECT * FROM cancel_first"));
+    cluster.runCommand("job", "cancel", "--run", runId);
+    assertThat(cluster.getClient().getRun(runId, 0).jobs())
+        .extracting(JobStatus::state)
+        .containsExactly(JobState.CANCELLED, JobState.CANCELLED);
+    assertThat(cluster.tryCommand("job", "cancel", "--run", "absent").errors())
+        .contains("Run absent does not exist");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--deadline,passed its deadline", "--job-timeout,exceeded its timeout of 0.5 s"})
+  void timeLimitCancelsAJob(String option, String expectedError, @TempDir Path directory)
+      throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("endless.sql"), "CREATE TABLE limited AS " + ENDLESS_QUERY);
+    TestCluster.CommandResult result = cluster.tryCommand("run", file, option, "0.5s");
+    assertThat(result.exitCode()).isOne();
+    assertThat(result.errors()).contains("limited cancelled", expectedError);
+  }
+}

@@ -239,6 +239,8 @@ public final class ControlPlane {
       case WorkerEvent.Heartbeat heartbeat -> environment.observer().onHeartbeat(worker, heartbeat);
       case WorkerEvent.TaskEnded ended ->
           drivers.onJobEvent(ended.attemptId().jobId(), worker, event);
+      case WorkerEvent.TaskCrashed crash ->
+          drivers.onJobEvent(crash.attemptId().jobId(), worker, event);
       case WorkerEvent.MergeEvent merge -> drivers.onMergeEvent(worker, merge);
       case WorkerEvent.StageHeld held -> drivers.onJobEvent(held.jobId(), worker, event);
       case WorkerEvent.JobAdopted adopted -> drivers.onJobEvent(adopted.jobId(), worker, event);

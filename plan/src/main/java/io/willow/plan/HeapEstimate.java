@@ -12,6 +12,9 @@ public final class HeapEstimate {
   /** A leaf's decoder or encoder, its footer entries, and the handles of its buffers. */
   private static final int FILE_LEAF_BYTES = 2 << 10;
 
+  /** A split with its path, partition values and replicas. */
+  private static final int SPLIT_BYTES = 768;
+
   private static final int COLUMN_BYTES = 128;
   private static final int EXPAND_ENTRY_BYTES = 64;
   private static final int CALL_BYTES = 256;
@@ -36,7 +39,11 @@ public final class HeapEstimate {
         stage.findNodes(PlanNode.Scan.class).stream()
             .flatMap(scan -> splits.apply(scan).stream())
             .anyMatch(split -> split.format() instanceof FileFormat.Text);
-    return estimatePlanBytes(stage) + (readsText ? TEXT_SCAN_BYTES : 0);
+    long splitCount =
+        stage.findNodes(PlanNode.Scan.class).stream()
+            .mapToLong(scan -> splits.apply(scan).size())
+            .sum();
+    return estimatePlanBytes(stage) + splitCount * SPLIT_BYTES + (readsText ? TEXT_SCAN_BYTES : 0);
   }
 
   private static long estimatePlanBytes(Stage stage) {

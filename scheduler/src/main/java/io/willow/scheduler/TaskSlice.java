@@ -11,7 +11,7 @@ public sealed interface TaskSlice {
     return (long) slices.stream().mapToLong(TaskSlice::inputBytes).average().orElse(0);
   }
 
-  /** The range {@code [first, end)} of the concatenated splits of the stage's scans. */
+  /** The range {@code [first, end)} of the concatenated groups of splits of the stage's scans. */
   record Splits(int first, int end, long inputBytes) implements TaskSlice {}
 
   /** The partitions {@code [first, end)} of each of the stage's partitioned exchanges. */

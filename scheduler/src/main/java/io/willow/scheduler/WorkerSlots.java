@@ -11,6 +11,9 @@ public final class WorkerSlots {
   /** The number of this coordinator's unfinished tasks on the worker. */
   int taskCount;
 
+  /** The sum of the minimum reservations of those tasks. */
+  long minimumBytes;
+
   /** The tasks of other coordinators, as of the last heartbeat. */
   int foreignTaskCount;
 
@@ -34,5 +37,13 @@ public final class WorkerSlots {
 
   public boolean hasIdleCore() {
     return taskCount + foreignTaskCount < coreCount;
+  }
+
+  public long getMinimumBytes() {
+    return minimumBytes;
+  }
+
+  public void addMinimumBytes(long bytes) {
+    minimumBytes += bytes;
   }
 }

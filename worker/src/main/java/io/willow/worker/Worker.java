@@ -17,6 +17,7 @@ import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.store.BlockMaintenance;
 import io.willow.worker.store.BlockStore;
+import io.willow.worker.task.CrashRecorder;
 import io.willow.worker.task.EventSink;
 import io.willow.worker.task.TaskEnvironment;
 import io.willow.worker.task.TaskService;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 
 /** One worker: wires its services to its data port and to the coordinators. */
 public final class Worker implements AutoCloseable {
@@ -89,7 +91,15 @@ public final class Worker implements AutoCloseable {
                 blockId -> broadcastEvent(new WorkerEvent.BlockCorrupt(blockId))),
             connections,
             new ExternalStorage(config.toProperties()));
-    tasks = new TaskService(environment);
+
+    CrashRecorder crashes =
+        new CrashRecorder(
+            Path.of(
+                config
+                    .toProperties()
+                    .getProperty("node.directory", config.dataDirectory().toString())),
+            memoryConfig.taskSlots() + cores);
+    tasks = new TaskService(environment, crashes);
     long scrubIntervalSeconds =
         config.getLong(
             "worker.scrub.interval-seconds", BlockMaintenance.DEFAULT_SCRUB_INTERVAL.toSeconds());
@@ -128,7 +138,12 @@ public final class Worker implements AutoCloseable {
               coordinator,
               transport,
               () ->
-                  List.of(new WorkerEvent.Register(info, tasks.getJobEpochs()), createHeartbeat()),
+                  Stream.concat(
+                          Stream.of(
+                              new WorkerEvent.Register(info, tasks.getJobEpochs()),
+                              createHeartbeat()),
+                          crashes.getPreviousCrashes().stream())
+                      .toList(),
               this::handleCommand));
     }
     disks.setChangeListener(() -> LockSupport.unpark(heartbeatThread));

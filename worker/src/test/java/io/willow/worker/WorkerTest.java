@@ -106,7 +106,10 @@ class WorkerTest {
               epoch,
               List.of(
                   new TaskAssignment(
-                      id, inputs, new TaskResources(0, 0, new TaskDemand(0, 0)), List.of()))));
+                      id,
+                      inputs,
+                      new TaskResources(0, 0, new TaskDemand(0, 0), false),
+                      List.of()))));
       return id;
     }
 

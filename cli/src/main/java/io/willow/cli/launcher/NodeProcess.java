@@ -79,6 +79,7 @@ public record NodeProcess(Path directory) {
       throws IOException, InterruptedException {
     awaitStop();
     Files.createDirectories(getTemporaryDirectory());
+    configuration.setProperty("node.directory", directory.toAbsolutePath().toString());
     HostSettings.writeProperties(getConfigurationFile(), configuration);
     Files.writeString(directory.resolve("logging.properties"), LOGGING_CONFIGURATION);
     // A new session keeps the terminal's signals away from the node.

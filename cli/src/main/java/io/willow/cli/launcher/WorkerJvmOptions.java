@@ -100,6 +100,10 @@ public record WorkerJvmOptions(long limitBytes, int cores, boolean usesTls) {
     Collections.addAll(
         flags,
         "-Xss512k",
+        // The report lets the next process tell the drivers which tasks may have caused a crash.
+        "-XX:+CrashOnOutOfMemoryError",
+        "-XX:-CreateCoredumpOnCrash",
+        "-XX:ErrorFile=crash.log",
 
         // Compiled code grows with the variety of queries, and must stay within the slack. Its own
         // segment keeps a full cache from failing the creation of adapters.

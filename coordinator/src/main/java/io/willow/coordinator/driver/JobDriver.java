@@ -250,7 +250,10 @@ public final class JobDriver {
       }
     }
     runnableStages =
-        runnableStages.stream().filter(current.execution().getMerges()::prepareInputs).toList();
+        runnableStages.stream()
+            .filter(current.execution().getIsolation()::mayStartTask)
+            .filter(current.execution().getMerges()::prepareInputs)
+            .toList();
   }
 
   private boolean trySwitchPlan(Prepared current, StageExecution stage, ClusterCapacity capacity) {
@@ -361,6 +364,8 @@ public final class JobDriver {
                 current.execution().onTaskSucceeded(worker, succeeded);
             case WorkerEvent.TaskFailed failed ->
                 current.retryPolicy().handleFailure(worker, failed);
+            case WorkerEvent.TaskCrashed crash ->
+                current.execution().getIsolation().onTaskCrashed(worker, crash);
             case WorkerEvent.BlockCorrupt corrupt ->
                 current.execution().onBlockCorrupt(corrupt.blockId());
             case WorkerEvent.MergeEvent merge ->

@@ -39,6 +39,7 @@ final class JobExecution {
   private static final long BLOCKED_RETRY_MILLIS = 250;
   private static final long MIN_STRAGGLER_MILLIS = 3_000;
   private static final int STRAGGLER_FACTOR = 4;
+  private static final int LARGE_MINIMUM_DIVISOR = 4;
 
   /** Consumed output is kept for recovery unless it exceeds this fraction of all pools... */
   private static final double RETAINED_POOL_FRACTION = 0.02;
@@ -61,6 +62,7 @@ final class JobExecution {
   private final PushMerges merges;
   private final Set<String> replicaWorkerIds = new HashSet<>();
   private final TaskInputs taskInputs;
+  private final CrashIsolation isolation;
   private final TaskPlacement placement;
   private final Runnable changeListener;
   private final Set<TaskAttemptId> corruptAttempts = new HashSet<>();
@@ -89,6 +91,7 @@ final class JobExecution {
     links = new WorkerLinks(jobId, epoch);
     merges = new PushMerges(context, links, jobId, firstAttemptNumber);
     taskInputs = new TaskInputs(context);
+    isolation = new CrashIsolation(context, graph);
     placement = context.workers().getPlacement();
   }
 
@@ -102,6 +105,10 @@ final class JobExecution {
 
   PushMerges getMerges() {
     return merges;
+  }
+
+  CrashIsolation getIsolation() {
+    return isolation;
   }
 
   int getAdoptingWorkerCount() {
@@ -207,7 +214,8 @@ final class JobExecution {
             new TaskResources(
                 rank.getTaskAge(task.slice.inputBytes(), stage.getMeanInputBytes()),
                 maxRowBytes,
-                demand),
+                demand,
+                isolation.mustIsolate(stage, task)),
             replicaCandidates));
     startedTaskCount++;
     if (!task.attempts.isEmpty()) {
@@ -234,21 +242,37 @@ final class JobExecution {
   }
 
   private boolean isEligible(WorkerSession worker, StageExecution stage) {
-    return !links.isAdopting(worker) && stage.plan.fitsWorker(worker.getInfo());
+    // Tasks that wait for a large minimum would otherwise take the slots of tasks that can run.
+    long maxBytes = worker.getInfo().maxMinimumBytes();
+    return !links.isAdopting(worker)
+        && stage.plan.fitsWorker(worker.getInfo())
+        && (worker.getSlots().getMinimumBytes() <= maxBytes
+            || stage.plan.getMinimumBytes(worker.getInfo()) <= maxBytes / LARGE_MINIMUM_DIVISOR);
   }
 
   private void addAttempt(
       StageExecution stage, Task task, TaskAttemptId id, WorkerSession worker, boolean isAdopted) {
     TaskDemand demand = predictDemand(stage, task);
     task.attempts.add(
-        new Task.Attempt(id, worker, context.loop().getElapsedMillis(), demand, isAdopted));
+        new Task.Attempt(
+            id,
+            worker,
+            context.loop().getElapsedMillis(),
+            demand,
+            isAdopted,
+            !isAdopted && isolation.mustIsolate(stage, task)));
     placement.addTask(worker.getSlots(), demand);
+    worker.getSlots().addMinimumBytes(stage.plan.getMinimumBytes(worker.getInfo()));
     stage.updatePending(task);
   }
 
   void removeAttempt(StageExecution stage, Task task, Task.Attempt attempt) {
     task.attempts.remove(attempt);
     placement.removeTask(attempt.worker().getSlots(), attempt.demand());
+    attempt
+        .worker()
+        .getSlots()
+        .addMinimumBytes(-stage.plan.getMinimumBytes(attempt.worker().getInfo()));
     stage.updatePending(task);
   }
 
@@ -290,6 +314,7 @@ final class JobExecution {
     Task.Attempt attempt = task.findAttempt(id);
     if (attempt != null) {
       removeAttempt(stage, task, attempt);
+      isolation.onTaskSucceeded(stage, attempt);
     } else if (!links.isAdoptable(worker, id)
         || (task.output != null && task.output.id().equals(id))) {
       return;
@@ -404,6 +429,7 @@ final class JobExecution {
   }
 
   void onWorkerUnavailable(WorkerSession worker) {
+    isolation.onWorkerUnavailable(worker, changeListener);
     merges.onWorkerUnavailable(worker);
     links.removeWorker(worker);
     replicaWorkerIds.remove(worker.getId());
@@ -465,7 +491,8 @@ final class JobExecution {
       if (stage.hasUnstartedTasks()
           || stage.isComplete()
           || stage.getOutputCount() * 2 < stage.getTasks().size()
-          || !stage.areInputsComplete()) {
+          || !stage.areInputsComplete()
+          || !isolation.mayStartTask(stage)) {
         continue;
       }
       for (Task task : stage.getTasks()) {

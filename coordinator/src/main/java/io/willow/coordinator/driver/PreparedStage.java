@@ -1,11 +1,14 @@
 package io.willow.coordinator.driver;
 
-import io.willow.plan.ScanSplit;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.AdaptiveSlicing;
+import io.willow.scheduler.TaskSlice;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
 /**
  * What a driver needs to know about a stage. The operator tree is opaque to it.
@@ -20,6 +23,9 @@ public record PreparedStage(
     List<Scan> scans,
     List<Exchange> exchanges,
     IntToLongFunction minimumBytes) {
+  /** Bounds the splits in a task's message and on its worker's heap. */
+  private static final long MAX_ASSIGNMENT_BYTES = 48 << 10;
+
   /** Where a stage's rows go. */
   public enum Output {
     /** Hash or range partitions. */
@@ -31,20 +37,59 @@ public record PreparedStage(
   }
 
   /** A scan leaf, whose splits are divided among the tasks. */
-  public record Scan(int nodeId, List<ScanSplit> splits) {}
+  public record Scan(int nodeId, SplitList splits) {}
 
   /** A leaf that reads the output of stage {@code stageId}. */
   public record Exchange(
       int nodeId, int stageId, boolean isBroadcast, AdaptiveSlicing.Divisibility divisibility) {}
 
-  boolean fitsWorker(WorkerInfo worker) {
-    return minimumBytes.applyAsLong(worker.pageBytes()) <= worker.maxMinimumBytes();
+  long getMinimumBytes(WorkerInfo worker) {
+    return minimumBytes.applyAsLong(worker.pageBytes());
   }
 
-  /** Returns the estimated decoded size of each split, scan after scan. */
-  LongStream getSplitBytes() {
+  boolean fitsWorker(WorkerInfo worker) {
+    return getMinimumBytes(worker) <= worker.maxMinimumBytes();
+  }
+
+  /** Returns the estimated decoded size of all splits. */
+  long getScanBytes() {
+    return scans.stream().mapToLong(scan -> scan.splits().getDecodedBytes()).sum();
+  }
+
+  /** Returns the {@link SplitList#getCostBytes} of each group of splits, scan after scan. */
+  long[] listGroupCosts() {
+    return mapGroups(splits -> splits::getCostBytes);
+  }
+
+  private long[] mapGroups(Function<SplitList, IntToLongFunction> measure) {
     return scans.stream()
-        .flatMap(scan -> scan.splits().stream())
-        .mapToLong(ScanSplit::estimatedBytes);
+        .map(Scan::splits)
+        .flatMapToLong(
+            splits -> IntStream.range(0, splits.getGroupCount()).mapToLong(measure.apply(splits)))
+        .toArray();
+  }
+
+  /** Divides those of {@code slices} that have too many splits for one assignment. */
+  List<TaskSlice> limitAssignments(List<TaskSlice> slices) {
+    long[] costBytes = listGroupCosts();
+    long[] encodedBytes = mapGroups(splits -> splits::getEncodedBytes);
+    List<TaskSlice> limited = new ArrayList<>();
+    for (TaskSlice slice : slices) {
+      if (!(slice instanceof TaskSlice.Splits(int first, int end, long _)) || first == end) {
+        limited.add(slice);
+        continue;
+      }
+      long totalBytes = Arrays.stream(encodedBytes, first, end).sum();
+      long partBytes = Math.ceilDiv(totalBytes, Math.ceilDiv(totalBytes, MAX_ASSIGNMENT_BYTES));
+      for (int partFirst = first, partEnd = first; partEnd < end; partFirst = partEnd) {
+        for (long bytes = 0; partEnd < end && bytes < partBytes; partEnd++) {
+          bytes += encodedBytes[partEnd];
+        }
+        limited.add(
+            new TaskSlice.Splits(
+                partFirst, partEnd, Arrays.stream(costBytes, partFirst, partEnd).sum()));
+      }
+    }
+    return limited;
   }
 }

@@ -13,6 +13,7 @@ import io.willow.scheduler.ProfileStore;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,10 +70,10 @@ final class StageExecution {
     this.plan = plan;
     this.producers = producers;
     estimatedInputBytes =
-        plan.getSplitBytes().sum()
+        Arrays.stream(plan.listGroupCosts()).sum()
             + producers.stream().mapToLong(producer -> producer.estimatedInputBytes / 2).sum();
     // A daily and a monthly job may share a statement, but not their largest task.
-    int sizeClass = Long.numberOfLeadingZeros(plan.getSplitBytes().sum());
+    int sizeClass = Long.numberOfLeadingZeros(plan.getScanBytes());
     profileKey =
         Fingerprints.computeFingerprint(
             Stream.of(

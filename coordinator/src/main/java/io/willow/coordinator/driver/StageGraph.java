@@ -38,7 +38,7 @@ final class StageGraph {
   StageGraph(PreparedJob job) {
     setStages(job.stages());
     fallbacks = job.fallbacks();
-    scanBytes = job.stages().stream().flatMapToLong(PreparedStage::getSplitBytes).sum();
+    scanBytes = job.stages().stream().mapToLong(PreparedStage::getScanBytes).sum();
   }
 
   private void setStages(List<PreparedStage> plans) {
@@ -170,10 +170,12 @@ final class StageGraph {
   StageShape chooseShape(StageExecution stage, StageSizing jobSizing) {
     List<TaskSlice> slices =
         AdaptiveSlicing.sliceStage(
-            stage.plan.getSplitBytes().toArray(),
+            stage.plan.listGroupCosts(),
             listPartitionedInputs(stage),
             jobSizing.withBroadcastBytes(findLargestBroadcastBytes(stage)));
-    return new StageShape(isPartitioned(stage) ? choosePartitionCount(jobSizing) : 1, slices);
+    return new StageShape(
+        isPartitioned(stage) ? choosePartitionCount(jobSizing) : 1,
+        stage.plan.limitAssignments(slices));
   }
 
   /** All exchanges of a job have one partition count, which keeps join inputs co-partitioned. */

@@ -17,7 +17,8 @@ final class Task {
       WorkerSession worker,
       long startedAtMillis,
       TaskDemand demand,
-      boolean isAdopted) {}
+      boolean isAdopted,
+      boolean isIsolated) {}
 
   /** The one successful attempt that consumers read or the commit names. */
   record Output(TaskAttemptId id, WorkerSession worker, List<WrittenBlock> blocks) {

@@ -29,19 +29,16 @@ final class TaskInputs {
     Map<Integer, TaskInput> inputs = new TreeMap<>();
     int offset = 0;
     for (PreparedStage.Scan scan : stage.plan.scans()) {
-      int count = scan.splits().size();
+
       List<ScanSplit> splits =
           slice instanceof TaskSlice.Splits range
-              ? scan.splits()
-                  .subList(
-                      Math.clamp(range.first() - offset, 0, count),
-                      Math.clamp(range.end() - offset, 0, count))
+              ? scan.splits().readGroups(range.first() - offset, range.end() - offset)
               : List.of();
       inputs.put(
           scan.nodeId(),
           new TaskInput.Scan(
               FileCatalog.mergeAdjacentSplits(splits, Long.MAX_VALUE), locateBlocks(splits)));
-      offset += count;
+      offset += scan.splits().getGroupCount();
     }
     for (int index = 0; index < stage.producers.size(); index++) {
       PreparedStage.Exchange exchange = stage.plan.exchanges().get(index);

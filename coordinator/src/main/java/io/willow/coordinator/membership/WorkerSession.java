@@ -68,6 +68,11 @@ public final class WorkerSession {
     return isAvailable;
   }
 
+  /** Returns whether the connection has ended, as it does when the process exits. */
+  public boolean isClosed() {
+    return isClosed;
+  }
+
   public void send(WorkerCommand command) {
     channel.send(command);
   }

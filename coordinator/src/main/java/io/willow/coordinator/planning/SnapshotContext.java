@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.coordinator.driver.JobPreparer;
+import io.willow.coordinator.driver.SplitList;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.filesystem.ExternalStorage;
@@ -46,7 +47,7 @@ final class SnapshotContext implements PlanningContext {
   private final FileCatalog files;
   private final long sizeFactor;
   private final Map<String, TableListing> listings = new HashMap<>();
-  private final Map<ScanKey, List<ScanSplit>> splitsByScan = new HashMap<>();
+  private final Map<ScanKey, SplitList> splitsByScan = new HashMap<>();
 
   private record ScanKey(String table, List<Field> columns, List<Expression> filters) {}
 
@@ -139,7 +140,7 @@ final class SnapshotContext implements PlanningContext {
 
   @Override
   public double estimateScannedFraction(PlanNode.Scan scan) {
-    long scannedRows = planSplits(scan).stream().mapToLong(ScanSplit::estimatedRowCount).sum();
+    long scannedRows = planSplits(scan).getRowCount();
     return (double) scannedRows / Math.max(1, countRows(getListing(scan)));
   }
 
@@ -149,9 +150,10 @@ final class SnapshotContext implements PlanningContext {
   }
 
   /** The splits do not depend on the cluster's size, so every driver of the job gets the same. */
-  List<ScanSplit> planSplits(PlanNode.Scan scan) {
+  SplitList planSplits(PlanNode.Scan scan) {
     return splitsByScan.computeIfAbsent(
-        new ScanKey(scan.table(), scan.columns(), scan.filters()), _ -> computeSplits(scan));
+        new ScanKey(scan.table(), scan.columns(), scan.filters()),
+        _ -> SplitList.collect(computeSplits(scan).iterator()));
   }
 
   private List<ScanSplit> computeSplits(PlanNode.Scan scan) {

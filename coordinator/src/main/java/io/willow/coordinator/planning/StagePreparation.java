@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.driver.PreparedStage;
+import io.willow.coordinator.driver.SplitList;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.plan.HeapEstimate;
 import io.willow.plan.JobPlan;
@@ -16,6 +17,7 @@ import io.willow.plan.StageOutput;
 import io.willow.plan.WideRowMinimum;
 import io.willow.rpc.codec.RecordCodec;
 import io.willow.scheduler.AdaptiveSlicing;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,8 +31,7 @@ import java.util.stream.Stream;
 /** Resolves the scans of a plan to splits, and reduces its stages to what a driver needs. */
 final class StagePreparation {
   private static final RecordCodec<Stage> STAGE_CODEC = RecordCodec.of(Stage.class);
-  private static final RecordCodec<PreparedStage.Scan> SCAN_CODEC =
-      RecordCodec.of(PreparedStage.Scan.class);
+
   private static final int SAMPLE_STRIDE = 8;
   private static final int MIN_SAMPLE_SPLITS = 16;
   private static final int MAX_SAMPLE_SPLITS = 512;
@@ -59,14 +60,18 @@ final class StagePreparation {
                     stage ->
                         Stream.concat(
                             Stream.of(stage.encodedStage()),
-                            stage.scans().stream().map(SCAN_CODEC::encode))));
+                            stage.scans().stream().map(StagePreparation::encodeScan))));
     return new PreparedJob(fingerprint, stages, fallbacks, change, result);
+  }
+
+  private static byte[] encodeScan(PreparedStage.Scan scan) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(scan.splits().getFingerprint()).array();
   }
 
   private static PreparedStage prepareStage(Stage stage, SnapshotContext context) {
     List<PreparedStage.Scan> scans = new ArrayList<>();
     for (PlanNode.Scan scan : stage.findNodes(PlanNode.Scan.class)) {
-      List<ScanSplit> splits = context.planSplits(scan);
+      SplitList splits = context.planSplits(scan);
       scans.add(new PreparedStage.Scan(scan.id(), scan.sampled() ? sampleSplits(splits) : splits));
     }
     PreparedStage.Output output =
@@ -77,7 +82,8 @@ final class StagePreparation {
         };
     Map<Integer, List<ScanSplit>> splitsByNode =
         scans.stream()
-            .collect(Collectors.toMap(PreparedStage.Scan::nodeId, PreparedStage.Scan::splits));
+            .collect(
+                Collectors.toMap(PreparedStage.Scan::nodeId, scan -> scan.splits().getSummary()));
     Map<Integer, Long> minimumsByPageSize = new HashMap<>();
     return new PreparedStage(
         stage.id(),
@@ -112,13 +118,14 @@ final class StagePreparation {
             WideRowMinimum.getTaskBytes(stage, splits)));
   }
 
-  private static List<ScanSplit> sampleSplits(List<ScanSplit> splits) {
+  private static SplitList sampleSplits(SplitList splits) {
     int count =
         Math.min(
             splits.size(),
             Math.clamp(splits.size() / SAMPLE_STRIDE, MIN_SAMPLE_SPLITS, MAX_SAMPLE_SPLITS));
-    return IntStream.range(0, count)
-        .mapToObj(index -> splits.get((int) ((index + 0.5) * splits.size() / count)))
-        .toList();
+    return SplitList.collect(
+        IntStream.range(0, count)
+            .mapToObj(index -> splits.readSplit((int) ((index + 0.5) * splits.size() / count)))
+            .iterator());
   }
 }

@@ -4,6 +4,7 @@ import io.willow.columnar.Schema;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.driver.PreparedStage;
+import io.willow.coordinator.driver.SplitList;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
@@ -69,11 +70,11 @@ final class ModelJobs {
             createStage(
                 BROADCAST_STAGE,
                 PreparedStage.Output.SINGLE,
-                List.of(new PreparedStage.Scan(0, tableSplits))),
+                List.of(new PreparedStage.Scan(0, SplitList.collect(tableSplits.iterator())))),
             createStage(
                 1,
                 PreparedStage.Output.PARTITIONED,
-                List.of(new PreparedStage.Scan(0, sourceSplits))),
+                List.of(new PreparedStage.Scan(0, SplitList.collect(sourceSplits.iterator())))),
             createStage(
                 2,
                 PreparedStage.Output.PARTITIONED,

@@ -4,6 +4,7 @@ import io.willow.memory.MemoryPolicy;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskState;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a queued task starts and when a paused task resumes. */
 final class AdmissionPolicy {
@@ -12,6 +13,9 @@ final class AdmissionPolicy {
 
   /** Tasks that all wait for input, one of them this long, must not keep others from starting. */
   private static final long INPUT_STALL_NANOS = 1_000_000_000;
+
+  /** Most tasks end sooner, and a backfilled task could then only delay the oldest one. */
+  private static final long MIN_BLOCKING_NANOS = 100_000_000;
 
   private static final long OVERFLOW_LIFETIME_NANOS = 20_000_000;
 
@@ -55,6 +59,54 @@ final class AdmissionPolicy {
   }
 
   /**
+   * Returns the queued task to admit next, or null. That is the oldest, unless it cannot fit beside
+   * long tasks that were admitted before it became the oldest. While those run, younger tasks that
+   * fit are backfilled. Afterwards the oldest task waits only for the backfilled tasks to end, so
+   * it cannot starve.
+   */
+  @Nullable ScheduledTask findCandidate() {
+    TaskSet queued = tasks.getTasks(TaskState.QUEUED);
+    ScheduledTask oldest = queued.getFirst();
+    if (fitsNow(oldest)) {
+      return oldest;
+    }
+    long transientBytes = 0;
+    double transientHeapShare = 0;
+    int transientCount = 0;
+    for (ScheduledTask admitted : tasks.getAdmittedTasks()) {
+      if (oldest.equals(admitted.overtakenTask)
+          || clock.getAsLong() - admitted.admissionNanos < MIN_BLOCKING_NANOS) {
+        transientBytes += admitted.minimumBytes;
+        transientHeapShare += admitted.spec.heapShare();
+        transientCount++;
+      }
+    }
+    if (transientCount == tasks.getAdmittedTasks().size()
+        || fitsBeside(
+            oldest,
+            arbiter.getMinimumBytes() - transientBytes,
+            tasks.getAdmittedHeapShare() - transientHeapShare)) {
+      return null;
+    }
+    for (ScheduledTask task : queued) {
+      if (fitsNow(task)) {
+        return task;
+      }
+    }
+    return null;
+  }
+
+  private boolean fitsNow(ScheduledTask task) {
+    return tasks.getAdmittedTasks().isEmpty()
+        || fitsBeside(task, arbiter.getMinimumBytes(), tasks.getAdmittedHeapShare());
+  }
+
+  private boolean fitsBeside(ScheduledTask task, long minimumsBytes, double heapShare) {
+    return minimumsBytes + task.minimumBytes <= arbiter.getBudgetBytes()
+        && heapShare + task.spec.heapShare() <= 1;
+  }
+
+  /**
    * Grants the minimum of {@code task} if it may start now. The sum of minimums always fits, so
    * every admitted task can finish whatever the others do (F3).
    */
@@ -69,10 +121,12 @@ final class AdmissionPolicy {
     if ((admittedCount >= settings.taskSlots() && !hasPrecedence(task))
         || minimumsBytes > limitBytes
         || !isWorthStarting(task, minimumsBytes)
-        || (admittedCount > 0 && tasks.getAdmittedHeapShare() + task.spec.heapShare() > 1)
         || !arbiter.claimForAdmission(task.minimumBytes, limitBytes)) {
       return false;
     }
+    ScheduledTask oldest = tasks.getTasks(TaskState.QUEUED).getFirst();
+    task.overtakenTask = task.equals(oldest) ? null : oldest;
+    task.admissionNanos = clock.getAsLong();
     arbiter.openAccount(task);
     return true;
   }

@@ -3,6 +3,7 @@ package io.willow.memory.arbiter;
 import io.willow.memory.TaskDemand;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskState;
+import org.jspecify.annotations.Nullable;
 
 /** A task's account and scheduling state. {@link TaskScheduler} owns all transitions. */
 public final class ScheduledTask extends Account {
@@ -18,6 +19,7 @@ public final class ScheduledTask extends Account {
   volatile boolean yieldRequested;
   int scratchRegion = NO_REGION;
   int pauseCount;
+  long admissionNanos;
   long lastActiveSecond = -1;
 
   /** The value of the task's running time at which its quantum ends. */
@@ -31,6 +33,9 @@ public final class ScheduledTask extends Account {
 
   /** Whether the request to yield lapses once every urgent task has a core. */
   boolean yieldsOnlyToUrgentTask;
+
+  /** The oldest queued task when this one was admitted ahead of it. */
+  @Nullable ScheduledTask overtakenTask;
 
   /** The most revocable memory that the task has asked to hold. */
   long peakRequestedBytes;

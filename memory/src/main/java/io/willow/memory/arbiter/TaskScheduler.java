@@ -291,7 +291,7 @@ public final class TaskScheduler {
 
   /** Gives the core of a task whose quantum ended to a new task, or else the longest waiter. */
   private void rotateCore() {
-    ScheduledTask next = !hasUrgentTask() ? admitOldestTask() : null;
+    ScheduledTask next = !hasUrgentTask() ? admitNextTask() : null;
     if (next == null) {
       next = selectRunnableTask(0);
     }
@@ -305,7 +305,7 @@ public final class TaskScheduler {
     while (tasks.countTasks(RUNNING) < settings.cores()) {
       ScheduledTask next = selectRunnableTask(settings.quantumNanos());
       if (next == null) {
-        next = admitOldestTask();
+        next = admitNextTask();
       }
       if (next == null) {
         // An admission that lacks memory wakes its victims.
@@ -318,17 +318,17 @@ public final class TaskScheduler {
     }
     if (tasks.countTasks(QUEUED) > 0
         && tasks.outranksRunningTask(tasks.getTasks(QUEUED).getFirst())) {
-      admitOldestTask();
+      admitNextTask();
     }
     preemptForUrgentTasks();
   }
 
-  private @Nullable ScheduledTask admitOldestTask() {
+  private @Nullable ScheduledTask admitNextTask() {
     if (tasks.countTasks(QUEUED) == 0) {
       return null;
     }
-    ScheduledTask task = tasks.getTasks(QUEUED).getFirst();
-    if (!canGetScratchRegion(task) || !admission.tryAdmit(task)) {
+    ScheduledTask task = admission.findCandidate();
+    if (task == null || !canGetScratchRegion(task) || !admission.tryAdmit(task)) {
       return null;
     }
     tasks.transition(task, RUNNABLE);

@@ -7,5 +7,6 @@ import io.willow.memory.TaskDemand;
  *
  * @param age the task's rank on the worker; lower runs first
  * @param maxRowBytes the largest input row known, or 0 for the default
+ * @param isIsolated whether the task runs alone on its worker, because it may have caused a crash
  */
-public record TaskResources(long age, long maxRowBytes, TaskDemand demand) {}
+public record TaskResources(long age, long maxRowBytes, TaskDemand demand, boolean isIsolated) {}

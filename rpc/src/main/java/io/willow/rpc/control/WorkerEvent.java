@@ -66,6 +66,14 @@ public sealed interface WorkerEvent {
 
   record TaskFailed(TaskAttemptId attemptId, TaskFailure failure) implements TaskEnded {}
 
+  /**
+   * The attempt was running when the worker's previous process crashed. Follows {@link Register}.
+   *
+   * @param wasIsolated whether it was the only task; see {@link TaskResources#isIsolated}
+   */
+  record TaskCrashed(TaskAttemptId attemptId, boolean wasIsolated, String cause)
+      implements WorkerEvent {}
+
   /** The progress of a {@link WorkerCommand.StartMerge}. */
   sealed interface MergeEvent extends WorkerEvent {
     TaskAttemptId outputId();

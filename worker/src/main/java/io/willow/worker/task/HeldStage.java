@@ -2,7 +2,9 @@ package io.willow.worker.task;
 
 import io.willow.exec.StageResources;
 import io.willow.memory.TaskStatistics;
+import io.willow.plan.Stage;
 import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.codec.RecordCodec;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WrittenBlock;
 import java.util.HashMap;
@@ -23,8 +25,10 @@ final class HeldStage {
   /** A {@link WorkerCommand.DefineStage} without its plan. */
   record Definition(long jobId, int stageId, int partitionCount, byte[] driverState) {}
 
+  private static final RecordCodec<Stage> STAGE_CODEC = RecordCodec.of(Stage.class);
+
   final Definition definition;
-  final PlanStore.StoredPlan plan;
+  final RecordStore.Entry<Stage> plan;
   final StageResources resources;
 
   /** Run once, when the stage is released. */
@@ -38,14 +42,15 @@ final class HeldStage {
   /** Includes cancelled attempts that have not stopped yet, which still use the resources. */
   int runningCount;
 
-  HeldStage(WorkerCommand.DefineStage definition, PlanStore plans, TaskEnvironment environment) {
+  HeldStage(
+      WorkerCommand.DefineStage definition, RecordStore records, TaskEnvironment environment) {
     this.definition =
         new Definition(
             definition.jobId(),
             definition.stageId(),
             definition.partitionCount(),
             definition.driverState());
-    this.plan = plans.createEmptyPlan();
+    this.plan = records.createEntry(STAGE_CODEC);
     this.resources = new StageResources(environment.memory());
     this.dictionaryRelease =
         definition.mayBePushed()

@@ -6,7 +6,6 @@ import io.willow.memory.TaskHandle;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskStatistics;
 import io.willow.rpc.TaskAttemptId;
-import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskResources;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.worker.shuffle.TaskOutput;
@@ -19,7 +18,9 @@ import org.jspecify.annotations.Nullable;
  * exceeds the pool, its operators run one after another. Thread-safe.
  */
 final class TaskAttempt {
-  private final TaskAssignment assignment;
+  private final TaskAttemptId id;
+  private final TaskResources resources;
+  private final CrashRecorder crashes;
   private final TaskEnvironment environment;
   private final CompletableFuture<WorkerEvent.TaskSucceeded> outcome = new CompletableFuture<>();
 
@@ -27,17 +28,19 @@ final class TaskAttempt {
   private @Nullable TaskHandle<TaskResult> handle;
   private boolean isCancelled;
 
-  TaskAttempt(TaskAssignment assignment, TaskEnvironment environment) {
-    this.assignment = assignment;
+  TaskAttempt(
+      TaskAttemptId id,
+      TaskResources resources,
+      TaskEnvironment environment,
+      CrashRecorder crashes) {
+    this.id = id;
+    this.resources = resources;
+    this.crashes = crashes;
     this.environment = environment;
   }
 
   TaskAttemptId getId() {
-    return assignment.attemptId();
-  }
-
-  TaskResources getResources() {
-    return assignment.resources();
+    return id;
   }
 
   /** Completes after the attempt has stopped running and its output, if any, is in the store. */
@@ -45,10 +48,12 @@ final class TaskAttempt {
     return outcome;
   }
 
+  /** May wait for the spill disk. */
   void start(TaskRunner runner) {
+    var _ = outcome.whenComplete((_, _) -> runner.close());
     submit(
         runner,
-        TaskSizing.forRowBytes(getResources().maxRowBytes(), environment.memory().scratchBytes()));
+        TaskSizing.forRowBytes(resources.maxRowBytes(), environment.memory().scratchBytes()));
   }
 
   private void submit(TaskRunner runner, TaskSizing sizing) {
@@ -80,21 +85,27 @@ final class TaskAttempt {
     long minimumBytes = runner.computeMinimumBytes(sizing.maxRowBytes());
     long scratchBytes = sizing.fitScratchBytes(maxBytes - minimumBytes);
     if (minimumBytes + scratchBytes > maxBytes) {
-      return memory.submit(createSpec(runner, maxBytes, 0), runner::runSequentially);
+      return memory.submit(
+          createSpec(runner, maxBytes, 0),
+          crashes.recordBody(id, resources.isIsolated(), runner::runSequentially));
     }
     return memory.submit(
         createSpec(runner, minimumBytes, scratchBytes),
-        task -> runner.run(new OperatorContext(task, sizing.maxRowBytes())));
+        crashes.recordBody(
+            id,
+            resources.isIsolated(),
+            task -> runner.run(new OperatorContext(task, sizing.maxRowBytes()))));
   }
 
   private TaskSpec createSpec(TaskRunner runner, long minimumBytes, long privateScratchBytes) {
     return new TaskSpec(
         getId().toString(),
-        getResources().age(),
+        resources.age(),
         minimumBytes,
         privateScratchBytes,
-        getResources().demand(),
-        runner.estimateHeapShare());
+        resources.demand(),
+        // A task that needs the whole heap is admitted alone.
+        resources.isIsolated() ? 1 : runner.estimateHeapShare());
   }
 
   private void resubmitOrFail(TaskRunner runner, TaskSizing sizing, Throwable failure) {

@@ -13,6 +13,8 @@ import io.willow.plan.MemoryMinimums;
 import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
 import io.willow.rpc.BlockId;
+import io.willow.rpc.codec.RecordCodec;
+import io.willow.rpc.control.MapLocations;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.worker.shuffle.HashPartitioner;
 import io.willow.worker.shuffle.OutputWriter;
@@ -22,58 +24,91 @@ import io.willow.worker.shuffle.ShuffleWriter;
 import io.willow.worker.store.BlockOutputFactory;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Connects a stage's operators to one attempt's inputs and output. It may run more than once. */
-final class TaskRunner {
+final class TaskRunner implements AutoCloseable {
+  private static final RecordCodec<TaskAssignment> ASSIGNMENT_CODEC =
+      RecordCodec.of(TaskAssignment.class);
   private static final long TASK_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-  private final PlanStore.StoredPlan plan;
+  private final HeldStage heldStage;
   private final int partitionCount;
-  private final AssignedSources sources;
+  private final Map<Integer, MapLocations> mapLocations;
+  private final TaskEnvironment environment;
+
+  /** Stored, so that the splits of queued tasks stay within a budget. */
+  private final RecordStore.Entry<TaskAssignment> storedAssignment;
 
   /** Continues over runs, so that a rerun never reuses the ID of an abandoned block. */
   private int nextFileIndex;
 
   private long writtenRowCount;
 
-  TaskRunner(PlanStore.StoredPlan plan, int partitionCount, AssignedSources sources) {
-    this.plan = plan;
-    this.partitionCount = partitionCount;
-    this.sources = sources;
+  TaskRunner(
+      HeldStage heldStage,
+      TaskAssignment assignment,
+      Map<Integer, MapLocations> mapLocations,
+      RecordStore records,
+      TaskEnvironment environment) {
+    this.heldStage = heldStage;
+    this.mapLocations = mapLocations;
+    this.environment = environment;
+    partitionCount = heldStage.definition.partitionCount();
+    storedAssignment = records.createEntry(ASSIGNMENT_CODEC);
+    storedAssignment.storeValue(assignment);
+  }
+
+  private AssignedSources createSources(TaskAssignment assignment) {
+    return new AssignedSources(assignment, mapLocations, heldStage.resources, environment);
   }
 
   double estimateHeapShare() {
-    return HeapEstimate.estimateTaskBytes(plan.loadStage(), sources::getSplits)
+    return HeapEstimate.estimateTaskBytes(
+            heldStage.plan.loadValue(), createSources(storedAssignment.loadValue())::getSplits)
         / (double) TASK_HEAP_BYTES;
   }
 
   long computeMinimumBytes(long maxRowBytes) {
-    return new MemoryMinimums(sources.environment().memory().pageBytes(), maxRowBytes)
-        .getTaskBytes(plan.loadStage(), sources::getSplits);
+    return new MemoryMinimums(environment.memory().pageBytes(), maxRowBytes)
+        .getTaskBytes(
+            heldStage.plan.loadValue(), createSources(storedAssignment.loadValue())::getSplits);
   }
 
   TaskResult run(OperatorContext context) throws IOException {
-    Stage stage = plan.loadStage(context.task());
+    Stage stage = heldStage.plan.loadValue(context.task());
+    AssignedSources sources = createSources(storedAssignment.loadValue(context.task()));
     return writeRows(
-        stage, context, new OperatorFactory(context, sources).createOperator(stage.root()));
+        stage,
+        sources,
+        context,
+        new OperatorFactory(context, sources).createOperator(stage.root()));
   }
 
   /** Runs one operator at a time, each with the task's whole minimum. */
   TaskResult runSequentially(TaskContext task) throws IOException {
-    Stage stage = plan.loadStage(task);
+    Stage stage = heldStage.plan.loadValue(task);
+    AssignedSources sources = createSources(storedAssignment.loadValue(task));
     try (SequentialExecution execution =
         new SequentialExecution(task, sources, sources.assignment().resources().maxRowBytes())) {
-      return execution.runStage(stage, (context, root) -> writeRows(stage, context, root));
+      return execution.runStage(stage, (context, root) -> writeRows(stage, sources, context, root));
     }
   }
 
-  private TaskResult writeRows(Stage stage, OperatorContext context, Operator root) {
+  @Override
+  public void close() {
+    storedAssignment.close();
+  }
+
+  private TaskResult writeRows(
+      Stage stage, AssignedSources sources, OperatorContext context, Operator root) {
     List<DataType> types = stage.root().types();
     return switch (stage.output()) {
-      case StageOutput.Single _ -> writeShuffle(context, root, types, Partitioner.SINGLE);
+      case StageOutput.Single _ -> writeShuffle(sources, context, root, types, Partitioner.SINGLE);
       case StageOutput.Hash hash ->
           writeShuffle(
+              sources,
               context,
               root,
               types,
@@ -81,24 +116,32 @@ final class TaskRunner {
                   hash.keys().stream().mapToInt(Integer::intValue).toArray(),
                   partitionCount,
                   context.getScratch()));
-      case StageOutput.Range range -> writeRanges(context, root, types, range);
+      case StageOutput.Range range -> writeRanges(sources, context, root, types, range);
       case StageOutput.Result _ ->
-          writeOutput(root, new ResultWriter(context.task(), sources.environment().shuffle()));
-      case StageOutput.Table table -> writeTable(context, root, table);
+          writeOutput(root, new ResultWriter(context.task(), environment.shuffle()));
+      case StageOutput.Table table -> writeTable(sources, context, root, table);
     };
   }
 
   private TaskResult writeRanges(
-      OperatorContext context, Operator root, List<DataType> types, StageOutput.Range range) {
+      AssignedSources sources,
+      OperatorContext context,
+      Operator root,
+      List<DataType> types,
+      StageOutput.Range range) {
     Operator bounds = sources.createExchangeReader(context, range.bounds());
     try (RangePartitioner partitioner =
         RangePartitioner.create(context, bounds, types, range.keys(), partitionCount)) {
-      return writeShuffle(context, root, types, partitioner::partition);
+      return writeShuffle(sources, context, root, types, partitioner::partition);
     }
   }
 
   private TaskResult writeShuffle(
-      OperatorContext context, Operator root, List<DataType> types, Partitioner partitioner) {
+      AssignedSources sources,
+      OperatorContext context,
+      Operator root,
+      List<DataType> types,
+      Partitioner partitioner) {
     return writeOutput(
         root,
         new ShuffleWriter(
@@ -107,7 +150,7 @@ final class TaskRunner {
             sources.assignment().attemptId(),
             partitioner,
             partitionCount,
-            sources.environment().shuffle()));
+            environment.shuffle()));
   }
 
   private static TaskResult writeOutput(Operator root, OutputWriter writer) {
@@ -121,11 +164,12 @@ final class TaskRunner {
     }
   }
 
-  private TaskResult writeTable(OperatorContext context, Operator root, StageOutput.Table table) {
+  private TaskResult writeTable(
+      AssignedSources sources, OperatorContext context, Operator root, StageOutput.Table table) {
     TaskAssignment assignment = sources.assignment();
     BlockOutputFactory files =
         new BlockOutputFactory(
-            sources.environment().blocks(),
+            environment.blocks(),
             () -> new BlockId(assignment.attemptId(), nextFileIndex++),
             assignment.replicaCandidates());
     writtenRowCount = 0;

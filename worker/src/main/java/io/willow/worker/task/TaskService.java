@@ -2,11 +2,13 @@ package io.willow.worker.task;
 
 import io.willow.memory.TaskStatistics;
 import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.MapLocations;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.worker.shuffle.PushSender;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,10 +28,11 @@ public final class TaskService {
   /** Bridges the gap between a stage's tasks, so that its broadcast tables are built once. */
   private static final long STAGE_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  private static final long PLAN_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 32;
+  private static final long RECORD_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   private final TaskEnvironment environment;
-  private final PlanStore plans;
+  private final RecordStore records;
+  private final CrashRecorder crashes;
   private final PushSender pushSender;
 
   // Guarded by this.
@@ -38,43 +41,51 @@ public final class TaskService {
   private final Set<TaskAttempt> runningAttempts = new LinkedHashSet<>();
   private final Map<HeldStage, Long> idleSinceNanos = new HashMap<>();
 
-  public TaskService(TaskEnvironment environment) {
+  public TaskService(TaskEnvironment environment, CrashRecorder crashes) {
+    this.crashes = crashes;
     this.environment = environment;
-    plans = new PlanStore(environment.memory(), PLAN_HEAP_BYTES);
+    records = new RecordStore(environment.memory(), RECORD_HEAP_BYTES);
     pushSender = new PushSender(environment.shuffle(), environment.connections());
   }
 
-  /** Applies a command from the coordinator behind {@code sender}. Only an adoption blocks. */
+  /**
+   * Applies a command from the coordinator behind {@code sender}. Steps that may wait for a disk or
+   * a channel run after the lock is released, because heartbeats and finishing tasks take it too.
+   */
   public void handleCommand(WorkerCommand.JobCommand command, EventSink sender) {
-    Runnable answer = () -> {};
+    List<Runnable> blockingSteps = new ArrayList<>();
     synchronized (this) {
       HeldJob job = claimJob(command, sender);
       if (job == null) {
         return;
       }
       switch (command) {
-        case WorkerCommand.DefineStage define ->
-            job.stages
-                .computeIfAbsent(define.stageId(), _ -> new HeldStage(define, plans, environment))
-                .plan
-                .storeContent(define.encodedStage());
+        case WorkerCommand.DefineStage define -> {
+          HeldStage stage =
+              job.stages.computeIfAbsent(
+                  define.stageId(), _ -> new HeldStage(define, records, environment));
+          blockingSteps.add(() -> stage.plan.storeContent(define.encodedStage()));
+        }
         case WorkerCommand.SetMapLocations set ->
             job.mapLocations.put(set.stageId(), set.locations());
         case WorkerCommand.StartTasks start ->
-            start.tasks().forEach(task -> startAttempt(job, task));
+            start.tasks().forEach(task -> startAttempt(job, task, blockingSteps));
         case WorkerCommand.StartMerge merge ->
             environment.shuffle().pushMerger().startMerge(merge, sender::send);
         case WorkerCommand.PushOutputs push -> pushSender.startPushes(push, sender::send);
         case WorkerCommand.CancelTasks cancel -> {
-          cancel.attempts().forEach(id -> cancelAttempt(job.stages.get(id.stageId()), id));
+          cancel
+              .attempts()
+              .forEach(id -> cancelAttempt(job.stages.get(id.stageId()), id, blockingSteps));
           environment.shuffle().pushMerger().removeMerges(cancel.attempts()::contains);
         }
-        case WorkerCommand.ReleaseStage release -> releaseStage(job, release.stageId());
-        case WorkerCommand.EndJob end -> endJob(job, end);
-        case WorkerCommand.AdoptJob adopt -> answer = prepareAdoption(job, adopt, sender);
+        case WorkerCommand.ReleaseStage release ->
+            releaseStage(job, release.stageId(), blockingSteps);
+        case WorkerCommand.EndJob end -> endJob(job, end, blockingSteps);
+        case WorkerCommand.AdoptJob adopt -> blockingSteps.add(prepareAdoption(job, adopt, sender));
       }
     }
-    answer.run();
+    blockingSteps.forEach(Runnable::run);
   }
 
   /** Makes {@code sender} the job's driver, or returns null if its epoch is fenced. */
@@ -90,7 +101,7 @@ public final class TaskService {
     return job;
   }
 
-  private void startAttempt(HeldJob job, TaskAssignment assignment) {
+  private void startAttempt(HeldJob job, TaskAssignment assignment, List<Runnable> blockingSteps) {
     TaskAttemptId id = assignment.attemptId();
     HeldStage stage = job.stages.get(id.stageId());
     if (stage == null) {
@@ -103,7 +114,7 @@ public final class TaskService {
     if (stage.unfinishedAttempts.containsKey(id) || stage.succeededAttempts.containsKey(id)) {
       return;
     }
-    TaskAttempt attempt = new TaskAttempt(assignment, environment);
+    TaskAttempt attempt = new TaskAttempt(id, assignment.resources(), environment, crashes);
     stage.unfinishedAttempts.put(id, attempt);
     stage.runningCount++;
     idleSinceNanos.remove(stage);
@@ -112,9 +123,9 @@ public final class TaskService {
         attempt
             .getOutcome()
             .whenComplete((event, failure) -> finishAttempt(job, stage, attempt, event, failure));
-    AssignedSources sources =
-        new AssignedSources(assignment, Map.copyOf(job.mapLocations), stage.resources, environment);
-    attempt.start(new TaskRunner(stage.plan, stage.definition.partitionCount(), sources));
+    Map<Integer, MapLocations> locations = Map.copyOf(job.mapLocations);
+    blockingSteps.add(
+        () -> attempt.start(new TaskRunner(stage, assignment, locations, records, environment)));
   }
 
   private synchronized void finishAttempt(
@@ -147,26 +158,29 @@ public final class TaskService {
     }
   }
 
-  private void cancelAttempt(@Nullable HeldStage stage, TaskAttemptId id) {
+  private void cancelAttempt(
+      @Nullable HeldStage stage, TaskAttemptId id, List<Runnable> blockingSteps) {
     if (stage == null) {
       return;
     }
     TaskAttempt attempt = stage.unfinishedAttempts.remove(id);
     if (attempt != null) {
-      attempt.cancel();
+      blockingSteps.add(attempt::cancel);
     } else if (stage.succeededAttempts.remove(id) != null) {
       environment.shuffle().removeOutput(id);
     }
   }
 
-  private void releaseStage(HeldJob job, int stageId) {
+  private void releaseStage(HeldJob job, int stageId, List<Runnable> blockingSteps) {
     job.mapLocations.remove(stageId);
     HeldStage stage = job.stages.remove(stageId);
     if (stage != null) {
-      List.copyOf(stage.unfinishedAttempts.keySet()).forEach(id -> cancelAttempt(stage, id));
-      List.copyOf(stage.succeededAttempts.keySet()).forEach(id -> cancelAttempt(stage, id));
+      List.copyOf(stage.unfinishedAttempts.keySet())
+          .forEach(id -> cancelAttempt(stage, id, blockingSteps));
+      List.copyOf(stage.succeededAttempts.keySet())
+          .forEach(id -> cancelAttempt(stage, id, blockingSteps));
       stage.dictionaryRelease.run();
-      stage.plan.close();
+      blockingSteps.add(stage.plan::close);
       environment
           .shuffle()
           .pushMerger()
@@ -174,8 +188,8 @@ public final class TaskService {
     }
   }
 
-  private void endJob(HeldJob job, WorkerCommand.EndJob command) {
-    List.copyOf(job.stages.keySet()).forEach(stageId -> releaseStage(job, stageId));
+  private void endJob(HeldJob job, WorkerCommand.EndJob command, List<Runnable> blockingSteps) {
+    List.copyOf(job.stages.keySet()).forEach(stageId -> releaseStage(job, stageId, blockingSteps));
     environment.shuffle().pushMerger().removeMerges(id -> id.jobId() == command.jobId());
     jobs.remove(command.jobId());
     endedJobEpochs.put(command.jobId(), command.epoch());

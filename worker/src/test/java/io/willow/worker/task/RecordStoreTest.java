@@ -22,11 +22,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class PlanStoreTest {
+class RecordStoreTest {
   private static final int PLAN_BYTES = 1 << 20;
 
   @AutoClose private MemoryManager memory;
-  private PlanStore store;
+  private RecordStore store;
 
   @BeforeEach
   void createStore(@TempDir Path directory) {
@@ -36,7 +36,7 @@ class PlanStoreTest {
                 .cores(1)
                 .spillBudgetBytes(16 * PLAN_BYTES)
                 .build());
-    store = new PlanStore(memory, 2 * PLAN_BYTES);
+    store = new RecordStore(memory, 2 * PLAN_BYTES);
   }
 
   private static Stage createStage(int id) {
@@ -47,50 +47,50 @@ class PlanStoreTest {
         new StageOutput.Result());
   }
 
-  private List<PlanStore.StoredPlan> addPlans(int planCount) {
+  private List<RecordStore.Entry<Stage>> addPlans(int planCount) {
     return IntStream.range(0, planCount)
-        .mapToObj(id -> storeStage(store.createEmptyPlan(), id))
+        .mapToObj(id -> storeStage(store.createEntry(RecordCodec.of(Stage.class)), id))
         .toList();
   }
 
-  private static PlanStore.StoredPlan storeStage(PlanStore.StoredPlan plan, int id) {
+  private static RecordStore.Entry<Stage> storeStage(RecordStore.Entry<Stage> plan, int id) {
     plan.storeContent(RecordCodec.of(Stage.class).encode(createStage(id)));
     return plan;
   }
 
   @Test
   void plansBeyondTheHeapBudgetSpill() {
-    List<PlanStore.StoredPlan> plans = addPlans(12);
+    List<RecordStore.Entry<Stage>> plans = addPlans(12);
 
     assertThat(memory.getStatistics().spill().spilledBytes()).isPositive();
     for (int id = 0; id < plans.size(); id++) {
       Stage stage =
-          memory.<Stage>submit(TaskSpec.of("load", 0), plans.get(id)::loadStage).result().join();
+          memory.<Stage>submit(TaskSpec.of("load", 0), plans.get(id)::loadValue).result().join();
       assertThat(stage).isEqualTo(createStage(id));
     }
-    plans.forEach(PlanStore.StoredPlan::close);
+    plans.forEach(RecordStore.Entry::close);
     assertThat(addPlans(1)).hasSize(1);
     assertThat(memory.getStatistics().pages().liveCount()).isZero();
   }
 
   @Test
   void decodedPlanIsNotRetained() {
-    PlanStore.StoredPlan plan = addPlans(1).getFirst();
-    WeakReference<Stage> decoded = new WeakReference<>(plan.loadStage());
+    RecordStore.Entry<Stage> plan = addPlans(1).getFirst();
+    WeakReference<Stage> decoded = new WeakReference<>(plan.loadValue());
 
     System.gc();
 
     assertThat(decoded.get()).isNull();
-    assertThat(plan.loadStage()).isEqualTo(createStage(0));
+    assertThat(plan.loadValue()).isEqualTo(createStage(0));
   }
 
   @Test
   void planLostToAFullDiskCanBeStoredAgain() {
-    List<PlanStore.StoredPlan> plans = addPlans(30);
-    assertThatThrownBy(plans.get(29)::loadStage).isInstanceOf(SpillDiskFullException.class);
+    List<RecordStore.Entry<Stage>> plans = addPlans(30);
+    assertThatThrownBy(plans.get(29)::loadValue).isInstanceOf(SpillDiskFullException.class);
 
-    plans.subList(0, 29).forEach(PlanStore.StoredPlan::close);
+    plans.subList(0, 29).forEach(RecordStore.Entry::close);
 
-    assertThat(storeStage(plans.get(29), 29).loadStage()).isEqualTo(createStage(29));
+    assertThat(storeStage(plans.get(29), 29).loadValue()).isEqualTo(createStage(29));
   }
 }

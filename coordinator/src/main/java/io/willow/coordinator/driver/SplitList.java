@@ -1,0 +1,273 @@
+package io.willow.coordinator.driver;
+
+import io.willow.coordinator.planning.Fingerprints;
+import io.willow.plan.ScanSplit;
+import io.willow.rpc.codec.RecordCodec;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.zip.DataFormatException;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.Inflater;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The splits of one scan, in a form that takes little heap for any file count. Pages of splits are
+ * compressed, and beyond a small size they live in a mapped temporary file. Tasks are sized from a
+ * summary of <em>groups</em> of adjacent splits. Immutable.
+ */
+public final class SplitList {
+  private static final int PAGE_SPLIT_COUNT = 16;
+  private static final int MAX_HEAP_BYTES = 64 << 10;
+
+  /** Above this count, groups double in size until each is one page. */
+  private static final int MAX_GROUP_COUNT = 16_384;
+
+  // What opening a file and reading its footer costs, as the decoded bytes that take as long.
+  private static final long LOCAL_OPEN_BYTES = 128 << 10;
+  private static final long REMOTE_OPEN_BYTES = 1 << 20;
+
+  private record SplitPage(List<ScanSplit> splits) {}
+
+  private static final RecordCodec<SplitPage> PAGE_CODEC = RecordCodec.of(SplitPage.class);
+
+  private final MemorySegment content;
+  private final long[] pageEndOffsets;
+  private final int[] pageEncodedBytes;
+  private final int splitCount;
+  private final int groupSize;
+  private final long[] groupCostBytes;
+  private final long decodedBytes;
+  private final long rowCount;
+  private final List<ScanSplit> summary;
+  private final long fingerprint;
+
+  private SplitList(Builder builder, MemorySegment content) {
+    this.content = content;
+    pageEndOffsets = builder.pageEndOffsets.build().toArray();
+    pageEncodedBytes = builder.pageEncodedBytes.build().toArray();
+    splitCount = builder.splitCount;
+    groupSize = builder.groupSize;
+    groupCostBytes = Arrays.copyOf(builder.groupCostBytes, Math.ceilDiv(splitCount, groupSize));
+    decodedBytes = builder.decodedBytes;
+    rowCount = builder.rowCount;
+    summary = builder.summarizeSplits();
+    fingerprint = builder.fingerprint;
+  }
+
+  /** Consumes {@code splits}. May write a file, so it must not be called on an event loop. */
+  public static SplitList collect(Iterator<ScanSplit> splits) {
+    try (Builder builder = new Builder()) {
+      List<ScanSplit> page = new ArrayList<>();
+      while (splits.hasNext()) {
+        page.add(splits.next());
+        if (page.size() == PAGE_SPLIT_COUNT || !splits.hasNext()) {
+          builder.addPage(page);
+          page.clear();
+        }
+      }
+      return new SplitList(builder, builder.finishContent());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public int size() {
+    return splitCount;
+  }
+
+  public ScanSplit readSplit(int index) {
+    return readPage(index / PAGE_SPLIT_COUNT).get(index % PAGE_SPLIT_COUNT);
+  }
+
+  private Stream<ScanSplit> streamSplits(int first, int end) {
+    return IntStream.range(first / PAGE_SPLIT_COUNT, Math.ceilDiv(end, PAGE_SPLIT_COUNT))
+        .mapToObj(this::readPage)
+        .flatMap(List::stream)
+        .skip(first % PAGE_SPLIT_COUNT)
+        .limit(end - first);
+  }
+
+  private List<ScanSplit> readPage(int pageIndex) {
+    long offset = pageIndex == 0 ? 0 : pageEndOffsets[pageIndex - 1];
+    byte[] encoded = new byte[pageEncodedBytes[pageIndex]];
+    try (Inflater inflater = new Inflater()) {
+      inflater.setInput(
+          content
+              .asSlice(offset, pageEndOffsets[pageIndex] - offset)
+              .toArray(ValueLayout.JAVA_BYTE));
+      inflater.inflate(encoded);
+    } catch (DataFormatException e) {
+      throw new IllegalStateException("Page " + pageIndex + " of a split list is corrupt", e);
+    }
+    return PAGE_CODEC.decode(encoded).splits();
+  }
+
+  /** Returns a hash that is equal for equal lists in every process. */
+  public long getFingerprint() {
+    return fingerprint;
+  }
+
+  /** Returns at most one split, with the totals and the largest workspace of all, for admission. */
+  public List<ScanSplit> getSummary() {
+    return summary;
+  }
+
+  public long getRowCount() {
+    return rowCount;
+  }
+
+  long getDecodedBytes() {
+    return decodedBytes;
+  }
+
+  int getGroupCount() {
+    return groupCostBytes.length;
+  }
+
+  /** Returns the decoded size of the group's splits plus the cost of opening their files. */
+  long getCostBytes(int groupIndex) {
+    return groupCostBytes[groupIndex];
+  }
+
+  /** Returns about how much the group adds to a task's assignment. */
+  long getEncodedBytes(int groupIndex) {
+    int pageIndex = groupIndex * groupSize / PAGE_SPLIT_COUNT;
+    return (long) pageEncodedBytes[pageIndex]
+        * groupSize
+        / Math.min(PAGE_SPLIT_COUNT, splitCount - pageIndex * PAGE_SPLIT_COUNT);
+  }
+
+  /** Returns the splits of those groups in {@code [firstGroup, endGroup)} that exist. */
+  List<ScanSplit> readGroups(int firstGroup, int endGroup) {
+    int first = Math.clamp((long) firstGroup * groupSize, 0, splitCount);
+    int end = Math.clamp((long) endGroup * groupSize, 0, splitCount);
+    return first == end ? List.of() : streamSplits(first, end).toList();
+  }
+
+  private static final class Builder implements AutoCloseable {
+    private final Deflater deflater = new Deflater(Deflater.BEST_SPEED);
+    private final ByteArrayOutputStream buffer = new ByteArrayOutputStream();
+    private final LongStream.Builder pageEndOffsets = LongStream.builder();
+    private final IntStream.Builder pageEncodedBytes = IntStream.builder();
+    private @Nullable FileChannel file;
+    private long fileBytes;
+    private long[] groupCostBytes = new long[PAGE_SPLIT_COUNT];
+    private int groupSize = 1;
+    private int splitCount;
+    private long decodedBytes;
+    private long rowCount;
+    private @Nullable ScanSplit largestWorkspace;
+    private long fingerprint;
+    private String lastLocation = "";
+
+    void addPage(List<ScanSplit> splits) throws IOException {
+      splits.forEach(this::addCost);
+      byte[] encoded = PAGE_CODEC.encode(new SplitPage(splits));
+      fingerprint =
+          Long.rotateLeft(fingerprint, 1) * 31
+              + Fingerprints.computeFingerprint(Stream.of(encoded));
+      deflater.reset();
+      try (DeflaterOutputStream output = new DeflaterOutputStream(buffer, deflater)) {
+        output.write(encoded);
+      }
+      pageEncodedBytes.add(encoded.length);
+      pageEndOffsets.add(fileBytes + buffer.size());
+      if (buffer.size() > MAX_HEAP_BYTES) {
+        flushBuffer();
+      }
+    }
+
+    private void addCost(ScanSplit split) {
+      if (splitCount / groupSize == groupCostBytes.length) {
+        makeRoomForGroups();
+      }
+      String location = split.file().location();
+      long openBytes = location.contains("://") ? REMOTE_OPEN_BYTES : LOCAL_OPEN_BYTES;
+      groupCostBytes[splitCount++ / groupSize] +=
+          split.estimatedBytes() + (location.equals(lastLocation) ? 0 : openBytes);
+      lastLocation = location;
+      decodedBytes += split.estimatedBytes();
+      rowCount += split.estimatedRowCount();
+      if (largestWorkspace == null || split.workspaceBytes() > largestWorkspace.workspaceBytes()) {
+        largestWorkspace = split;
+      }
+    }
+
+    List<ScanSplit> summarizeSplits() {
+      return Stream.ofNullable(largestWorkspace)
+          .map(
+              split ->
+                  new ScanSplit(
+                      split.file(),
+                      split.format(),
+                      0,
+                      0,
+                      Map.of(),
+                      rowCount,
+                      decodedBytes,
+                      split.workspaceBytes()))
+          .toList();
+    }
+
+    private void makeRoomForGroups() {
+      long[] previous = groupCostBytes;
+      if (previous.length < MAX_GROUP_COUNT || groupSize == PAGE_SPLIT_COUNT) {
+        groupCostBytes = Arrays.copyOf(previous, 2 * previous.length);
+        return;
+      }
+      groupCostBytes = new long[previous.length];
+      for (int index = 0; index < previous.length; index++) {
+        groupCostBytes[index / 2] += previous[index];
+      }
+      groupSize *= 2;
+    }
+
+    private void flushBuffer() throws IOException {
+      if (file == null) {
+        file =
+            FileChannel.open(
+                Files.createTempFile("splits", null),
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
+      }
+      buffer.writeTo(Channels.newOutputStream(file));
+      fileBytes += buffer.size();
+      buffer.reset();
+    }
+
+    /** The mapping outlives the deleted file, until the list is garbage. */
+    MemorySegment finishContent() throws IOException {
+      if (file == null) {
+        return MemorySegment.ofArray(buffer.toByteArray());
+      }
+      flushBuffer();
+      return file.map(FileChannel.MapMode.READ_ONLY, 0, fileBytes, Arena.ofAuto());
+    }
+
+    @Override
+    public void close() throws IOException {
+      deflater.close();
+      if (file != null) {
+        file.close();
+      }
+    }
+  }
+}

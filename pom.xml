@@ -14,6 +14,7 @@
     <module>plan</module>
     <module>filesystem</module>
     <module>format</module>
+    <module>connector/hive</module>
     <module>exec</module>
     <module>rpc</module>
     <module>sql</module>
@@ -35,6 +36,7 @@
     <!-- Modules with a main class set this to false and get their runtime class path in target/lib. -->
     <distribution.skip>true</distribution.skip>
     <test.heap>2g</test.heap>
+    <aws.version>2.59.7</aws.version>
     <jackson.version>2.22.3</jackson.version>
   </properties>
 

@@ -36,7 +36,7 @@
     </dependency>
     <dependency>
       <groupId>io.willow</groupId>
-      <artifactId>willow-format</artifactId>
+      <artifactId>willow-connector-hive</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

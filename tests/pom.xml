@@ -73,5 +73,11 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>com.github.davidmoten</groupId>
+      <artifactId>aws-lightweight-client-java</artifactId>
+      <version>0.1.24</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -4,11 +4,11 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.DataFile;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A node's access to users' files, restricted to the cluster's allowed paths. */
@@ -43,7 +43,8 @@ public final class ExternalStorage implements FileStore {
     if (s3Store == null) {
       s3Store =
           new S3FileStore(
-              configuration, allowedPaths.stream().filter(ExternalStorage::isS3Location).toList());
+              new S3Client(configuration, () -> S3Credentials.ofConfiguration(configuration)),
+              allowedPaths.stream().filter(ExternalStorage::isS3Location).toList());
     }
     return s3Store;
   }
@@ -71,24 +72,38 @@ public final class ExternalStorage implements FileStore {
   }
 
   @Override
-  public List<DataFile> listFiles(String location) throws IOException {
-    List<DataFile> files = getStore(location).listFiles(location);
-    if (files.size() > MAX_FILE_COUNT) {
-      throw new WillowException(
-          ErrorCode.LIMIT_EXCEEDED, location + " has more than " + MAX_FILE_COUNT + " files");
-    }
-    return files;
+  public @Nullable FileEntry findEntry(String location) throws IOException {
+    return getStore(location).findEntry(location);
   }
 
   @Override
-  public StagedFile stageFile(String location, InputStream content, long length)
-      throws IOException {
-    return getStore(location).stageFile(location, content, length);
+  public Stream<FileEntry> listDirectory(String directory) throws IOException {
+    return getStore(directory).listDirectory(directory);
   }
 
   @Override
-  public void deleteStagedFiles(String directory) throws IOException {
-    getStore(directory).deleteStagedFiles(directory);
+  public OutputFile createFile(String location) throws IOException {
+    return getStore(location).createFile(location);
+  }
+
+  @Override
+  public boolean writeIfAbsent(String location, byte[] content) throws IOException {
+    return getStore(location).writeIfAbsent(location, content);
+  }
+
+  @Override
+  public boolean moveFile(String source, String target) throws IOException {
+    return getStore(source).moveFile(source, target);
+  }
+
+  @Override
+  public void deleteVersion(DataFile file) throws IOException {
+    getStore(file.location()).deleteVersion(file);
+  }
+
+  @Override
+  public void deleteEmptyDirectory(String directory) throws IOException {
+    getStore(directory).deleteEmptyDirectory(directory);
   }
 
   @Override

@@ -5,38 +5,121 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.DataFile;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A namespace of users' files. Thread-safe; every method blocks. */
+/**
+ * A namespace of users' files. Thread-safe; every method blocks. Methods that create a file also
+ * create its parent directories.
+ */
 public interface FileStore extends FileOpener {
-  /** The most files that one table may have. */
-  int MAX_FILE_COUNT = 1_000_000;
-
-  /**
-   * Returns the file at {@code location}, or all files beneath it, in name order. Hidden files and
-   * directories are left out.
-   */
-  List<DataFile> listFiles(String location) throws IOException;
-
   /** Returns {@code location} as it is spelled at the start of its files' locations. */
   String normalizeLocation(String location);
 
   /** Throws {@code PERMISSION_DENIED} unless {@code location} is under an allowed path. */
   void checkAllowed(String location) throws IOException;
 
-  /**
-   * Writes the content of a future file at {@code location}, and creates its parent directories.
-   */
-  StagedFile stageFile(String location, InputStream content, long length) throws IOException;
+  /** Returns the file or directory at {@code location}, or null if there is none. */
+  @Nullable FileEntry findEntry(String location) throws IOException;
 
-  /** Deletes the files that any process has staged in {@code directory}. */
-  void deleteStagedFiles(String directory) throws IOException;
+  /**
+   * Returns the direct children of {@code directory}, none if it does not exist. The files are in
+   * name order. The stream is lazy, holds no resource, and throws {@link UncheckedIOException}.
+   */
+  Stream<FileEntry> listDirectory(String directory) throws IOException;
+
+  /** Starts a file at a location that nobody else uses. It is durable once it is finished. */
+  OutputFile createFile(String location) throws IOException;
+
+  /**
+   * Atomically and durably creates a small file, unless one exists. After false or an exception,
+   * the existing file may be this call's own, because a reply can be lost.
+   */
+  boolean writeIfAbsent(String location, byte[] content) throws IOException;
+
+  /**
+   * Makes {@code source} appear atomically at {@code target}, and removes it. Returns false if
+   * {@code source} does not exist.
+   */
+  boolean moveFile(String source, String target) throws IOException;
 
   /** Deletes the file at {@code location} if it exists. */
   void deleteFile(String location) throws IOException;
 
-  /** Makes the publication of the files in {@code directory} durable. */
+  /** Deletes {@code file} unless its location now has another version. */
+  void deleteVersion(DataFile file) throws IOException;
+
+  /** Deletes {@code directory} if it exists and has no entries. */
+  default void deleteEmptyDirectory(String directory) throws IOException {}
+
+  /** Makes the creation, movement and deletion of the entries of {@code directory} durable. */
   default void syncDirectory(String directory) throws IOException {}
+
+  /** Deletes everything beneath {@code directory}, and the directory. */
+  default void deleteDirectory(String directory) throws IOException {
+    ConcurrentIo.forEach(
+        listDirectory(directory),
+        entry -> {
+          if (entry.isDirectory()) {
+            deleteDirectory(entry.location());
+          } else {
+            deleteFile(entry.location());
+          }
+        });
+    deleteEmptyDirectory(directory);
+  }
+
+  /** Creates a file with all of {@code content}, and returns its length. */
+  default long writeFile(String location, InputStream content) throws IOException {
+    byte[] buffer = new byte[256 << 10];
+    long length = 0;
+    try (OutputFile file = createFile(location)) {
+      for (int count; (count = content.readNBytes(buffer, 0, buffer.length)) > 0; ) {
+        file.write(
+            ByteBuffer.wrap(buffer, 0, count + (-count & (OutputFile.BLOCK_BYTES - 1))), count);
+        length += count;
+      }
+      file.finish(0);
+    }
+    return length;
+  }
+
+  /** Returns the content of a small file. */
+  default byte[] readFile(DataFile file) throws IOException {
+    try (InputFile input = open(file)) {
+      ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.length()));
+      input.read(0, content);
+      return content.array();
+    }
+  }
+
+  /**
+   * Returns the file at {@code location}, or all files beneath it, in name order. Hidden files and
+   * directories are left out.
+   */
+  default List<DataFile> listFiles(String location) throws IOException {
+    FileEntry root = findEntry(location);
+    if (root == null) {
+      throw new WillowException(ErrorCode.FILE_NOT_FOUND, "Path " + location + " does not exist");
+    }
+    if (!root.isDirectory()) {
+      return List.of(root.toDataFile());
+    }
+    List<DataFile> files = new ArrayList<>();
+    for (FileEntry entry : listDirectory(location).toList()) {
+      rejectTransactionLog(entry.getName(), location);
+      if (!isHidden(entry.getName()) && !entry.getName().endsWith("_$folder$")) {
+        files.addAll(
+            entry.isDirectory() ? listFiles(entry.location()) : List.of(entry.toDataFile()));
+      }
+    }
+    files.sort(Comparator.comparing(DataFile::location));
+    return files;
+  }
 
   /**
    * Throws if {@code name} is the transaction log that says which files at {@code location} count.

@@ -1,34 +1,31 @@
 package io.willow.filesystem;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.DataFile;
-import java.io.EOFException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
-import java.nio.file.DirectoryStream;
-import java.nio.file.FileSystemLoopException;
-import java.nio.file.FileVisitOption;
-import java.nio.file.FileVisitResult;
+import java.nio.file.DirectoryNotEmptyException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
-import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The local files beneath a set of allowed paths. Symbolic links cannot lead out of them. */
 final class LocalFileStore implements FileStore {
-  private static final int MAX_DIRECTORY_DEPTH = 64;
-  private static final String STAGED_PREFIX = ".willow-staged-";
+  private static final int MAX_CREATE_ATTEMPTS = 5;
 
   private final List<Path> allowedPaths;
 
@@ -47,99 +44,120 @@ final class LocalFileStore implements FileStore {
   }
 
   @Override
-  public List<DataFile> listFiles(String location) throws IOException {
-    Path root = Path.of(normalizeLocation(location));
-    if (Files.notExists(resolveAllowed(root))) {
-      throw new WillowException(ErrorCode.FILE_NOT_FOUND, "Path " + root + " does not exist");
-    }
-    List<DataFile> files = new ArrayList<>();
-    SimpleFileVisitor<Path> visitor =
-        new SimpleFileVisitor<>() {
-          @Override
-          public FileVisitResult preVisitDirectory(Path path, BasicFileAttributes attributes) {
-            FileStore.rejectTransactionLog(String.valueOf(path.getFileName()), location);
-            return isSkipped(path) ? FileVisitResult.SKIP_SUBTREE : FileVisitResult.CONTINUE;
-          }
+  public @Nullable FileEntry findEntry(String location) throws IOException {
+    checkAllowed(location);
+    return readEntry(Path.of(normalizeLocation(location)));
+  }
 
-          @Override
-          public FileVisitResult visitFile(Path path, BasicFileAttributes attributes)
-              throws IOException {
-            if (attributes.isSymbolicLink() && !isSkipped(path)) {
-              throw new WillowException(
-                  ErrorCode.FILE_NOT_FOUND, "Symbolic link " + path + " has no target");
-            }
-            if (attributes.isRegularFile() && !isSkipped(path)) {
-              files.add(LocalInputFile.describe(path));
-            }
-            return files.size() > MAX_FILE_COUNT
-                ? FileVisitResult.TERMINATE
-                : FileVisitResult.CONTINUE;
-          }
-
-          private boolean isSkipped(Path path) {
-            return !path.equals(root) && FileStore.isHidden(String.valueOf(path.getFileName()));
-          }
-        };
+  private static @Nullable FileEntry readEntry(Path path) throws IOException {
     try {
-      Files.walkFileTree(root, Set.of(FileVisitOption.FOLLOW_LINKS), MAX_DIRECTORY_DEPTH, visitor);
+      BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
+      if (attributes.isDirectory()) {
+        return FileEntry.ofDirectory(path.toString());
+      }
+      return attributes.isRegularFile()
+          ? new FileEntry(
+              path.toString(),
+              false,
+              attributes.size(),
+              LocalInputFile.getVersion(attributes),
+              attributes.lastModifiedTime().toMillis())
+          : null;
+    } catch (NoSuchFileException e) {
+      String name = String.valueOf(path.getFileName());
+      if (Files.isSymbolicLink(path) && !name.startsWith(".") && !name.startsWith("_")) {
+        throw new WillowException(
+            ErrorCode.FILE_NOT_FOUND, "Symbolic link " + path + " has no target", e);
+      }
+      return null;
     } catch (AccessDeniedException e) {
-      throw new WillowException(
-          ErrorCode.PERMISSION_DENIED, "No permission to list " + e.getFile(), e);
-    } catch (FileSystemLoopException e) {
-      throw new WillowException(
-          ErrorCode.INVALID_ARGUMENT, "Symbolic link " + e.getFile() + " forms a cycle", e);
+      throw newPermissionError("list", e);
     }
-    files.sort(Comparator.comparing(DataFile::location));
-    return files;
   }
 
   @Override
-  public StagedFile stageFile(String location, InputStream content, long length)
-      throws IOException {
+  public Stream<FileEntry> listDirectory(String directory) throws IOException {
+    checkAllowed(directory);
+    Path path = Path.of(normalizeLocation(directory));
+    try {
+      return SortedNames.listNames(path)
+          .flatMap(
+              name ->
+                  ConcurrentIo.callUnchecked(
+                      () -> Stream.ofNullable(readEntry(path.resolve(name)))));
+    } catch (NoSuchFileException | NotDirectoryException _) {
+      return Stream.empty();
+    } catch (AccessDeniedException e) {
+      throw newPermissionError("list", e);
+    }
+  }
+
+  @Override
+  public OutputFile createFile(String location) throws IOException {
     Path path = resolveAllowed(Path.of(location));
-    Path temporaryPath = path.resolveSibling(STAGED_PREFIX + UUID.randomUUID());
-    try {
-      Files.createDirectories(path.getParent());
-      try (FileChannel channel =
-          FileChannel.open(
-              temporaryPath, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
-        long copiedBytes = content.transferTo(Channels.newOutputStream(channel));
-        if (copiedBytes != length) {
-          throw new EOFException(
-              "Received %d bytes for %s, expected %d".formatted(copiedBytes, path, length));
-        }
-        channel.force(true);
-      }
-      return new TemporaryFile(temporaryPath, path);
-    } catch (AccessDeniedException e) {
-      throw new WillowException(ErrorCode.PERMISSION_DENIED, "No permission to write " + path, e);
-    } catch (IOException | RuntimeException e) {
-      Files.deleteIfExists(temporaryPath);
-      throw e;
-    }
+    return createInParent(path, () -> new LocalOutputFile(path));
   }
 
-  private record TemporaryFile(Path path, Path finalPath) implements StagedFile {
-    @Override
-    public void publish() throws IOException {
-      Files.move(path, finalPath, StandardCopyOption.ATOMIC_MOVE);
-    }
-
-    @Override
-    public void discard() throws IOException {
-      Files.deleteIfExists(path);
+  @Override
+  public boolean writeIfAbsent(String location, byte[] content) throws IOException {
+    Path path = resolveAllowed(Path.of(location));
+    Path temporaryPath = path.resolveSibling("." + UUID.randomUUID());
+    try {
+      writeFile(temporaryPath.toString(), new ByteArrayInputStream(content));
+      // Unlike a rename, a link fails if its name exists.
+      Files.createLink(path, temporaryPath);
+      return true;
+    } catch (FileAlreadyExistsException _) {
+      return false;
+    } finally {
+      Files.deleteIfExists(temporaryPath);
+      LocalOutputFile.syncDirectory(requireNonNull(path.getParent()));
     }
   }
 
   @Override
-  public void deleteStagedFiles(String directory) throws IOException {
-    Path path = resolveAllowed(Path.of(directory));
-    if (Files.isDirectory(path)) {
-      try (DirectoryStream<Path> files = Files.newDirectoryStream(path, STAGED_PREFIX + "*")) {
-        for (Path file : files) {
-          Files.deleteIfExists(file);
+  public boolean moveFile(String source, String target) throws IOException {
+    Path sourcePath = resolveAllowed(Path.of(source));
+    Path targetPath = resolveAllowed(Path.of(target));
+    return Files.exists(sourcePath)
+        && createInParent(
+            targetPath,
+            () -> {
+              try {
+                Files.move(sourcePath, targetPath, StandardCopyOption.ATOMIC_MOVE);
+                return true;
+              } catch (NoSuchFileException e) {
+                if (Files.exists(sourcePath)) {
+                  throw e;
+                }
+                return false;
+              }
+            });
+  }
+
+  /** Repeats {@code creation} if another process removes the parent while it is empty. */
+  private static <T> T createInParent(Path path, ConcurrentIo.Call<T> creation) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        createDirectories(requireNonNull(path.getParent()));
+        return creation.call();
+      } catch (NoSuchFileException e) {
+        if (attempt == MAX_CREATE_ATTEMPTS) {
+          throw e;
         }
+      } catch (AccessDeniedException e) {
+        throw newPermissionError("write", e);
       }
+    }
+  }
+
+  /** Like {@link Files#createDirectories}, but durable. */
+  private static void createDirectories(Path directory) throws IOException {
+    Path parent = directory.getParent();
+    if (parent != null && !Files.isDirectory(directory)) {
+      createDirectories(parent);
+      Files.createDirectories(directory);
+      LocalOutputFile.syncDirectory(parent);
     }
   }
 
@@ -150,10 +168,36 @@ final class LocalFileStore implements FileStore {
   }
 
   @Override
-  public void syncDirectory(String directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(resolveAllowed(Path.of(directory)))) {
-      channel.force(true);
+  public void deleteVersion(DataFile file) throws IOException {
+    if (findEntry(file.location()) instanceof FileEntry entry && entry.toDataFile().equals(file)) {
+      deleteFile(file.location());
     }
+  }
+
+  @Override
+  public void deleteEmptyDirectory(String directory) throws IOException {
+    checkAllowed(directory);
+    try {
+      if (Files.isDirectory(Path.of(directory), LinkOption.NOFOLLOW_LINKS)) {
+        Files.deleteIfExists(Path.of(directory));
+      }
+    } catch (DirectoryNotEmptyException _) {
+      // The directory is in use.
+    }
+  }
+
+  @Override
+  public void syncDirectory(String directory) throws IOException {
+    try {
+      LocalOutputFile.syncDirectory(resolveAllowed(Path.of(directory)));
+    } catch (NoSuchFileException _) {
+      // A deleted directory has no entries to sync.
+    }
+  }
+
+  private static WillowException newPermissionError(String action, AccessDeniedException cause) {
+    return new WillowException(
+        ErrorCode.PERMISSION_DENIED, "No permission to " + action + " " + cause.getFile(), cause);
   }
 
   @Override
@@ -175,9 +219,13 @@ final class LocalFileStore implements FileStore {
   private static Path resolveLinks(Path path) throws IOException {
     Path absolutePath = path.toAbsolutePath().normalize();
     Path parent = absolutePath.getParent();
-    if (parent == null || Files.exists(absolutePath)) {
+    try {
       return absolutePath.toRealPath();
+    } catch (FileSystemException e) {
+      if (parent == null) {
+        throw e;
+      }
+      return resolveLinks(parent).resolve(absolutePath.getFileName());
     }
-    return resolveLinks(parent).resolve(absolutePath.getFileName());
   }
 }

@@ -70,8 +70,11 @@ public final class LocalInputFile implements InputFile {
   /** Returns the current version of {@code path}. */
   public static DataFile describe(Path path) throws IOException {
     BasicFileAttributes attributes = Files.readAttributes(path, BasicFileAttributes.class);
-    long modifiedNanos = attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS);
-    return new DataFile(path.toString(), attributes.size(), Long.toString(modifiedNanos));
+    return new DataFile(path.toString(), attributes.size(), getVersion(attributes));
+  }
+
+  static String getVersion(BasicFileAttributes attributes) {
+    return Long.toString(attributes.lastModifiedTime().to(TimeUnit.NANOSECONDS));
   }
 
   @Override

@@ -10,8 +10,8 @@ public interface OutputFile extends Closeable {
   int BLOCK_BYTES = 4096;
 
   /**
-   * Appends the first {@code length} bytes of {@code buffer}. The buffer is direct, its address is
-   * aligned to {@link #BLOCK_BYTES} and its limit is {@code length} rounded up likewise. Only the
+   * Appends the first {@code length} bytes of {@code buffer}. A direct buffer's address is aligned
+   * to {@link #BLOCK_BYTES} and any buffer's limit is {@code length} rounded up likewise. Only the
    * last call has a {@code length} that is not a multiple of {@link #BLOCK_BYTES}.
    */
   void write(ByteBuffer buffer, int length) throws IOException;

@@ -3,72 +3,95 @@ package io.willow.filesystem;
 import static java.net.HttpURLConnection.HTTP_BAD_REQUEST;
 import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_MOVED_PERM;
+import static java.net.HttpURLConnection.HTTP_MULT_CHOICE;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_NOT_IMPLEMENTED;
+import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.Objects.requireNonNullElse;
 
-import com.github.davidmoten.aws.lw.client.Client;
-import com.github.davidmoten.aws.lw.client.Credentials;
-import com.github.davidmoten.aws.lw.client.MaxAttemptsExceededException;
-import com.github.davidmoten.aws.lw.client.Request;
-import com.github.davidmoten.aws.lw.client.Response;
-import com.github.davidmoten.aws.lw.client.xml.XmlElement;
-import com.github.davidmoten.aws.lw.client.xml.XmlParseException;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
-import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
-import java.util.Objects;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
+import java.net.URI;
+import java.time.Duration;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.identity.spi.AwsCredentialsIdentity;
+import software.amazon.awssdk.identity.spi.AwsSessionCredentialsIdentity;
 
 /**
- * Sends path-style S3 requests, retries them and classifies their errors. The endpoint and the
- * credentials come from the node's configuration only, never from the environment or an instance
- * metadata service.
- *
- * <p>The library's retries are off because they see only the status. S3 also reports transient
- * errors in the body of a 200 or 400 response, and a body can be truncated.
+ * Signs and sends path-style S3 requests, retries them and classifies their errors. Bodies are
+ * streamed, so a request needs little heap; the SDK's client would cost a small worker 24 MB more.
  */
 final class S3Client {
   static final String SCHEME = "s3://";
 
-  private static final int MAX_ATTEMPTS = 6;
+  /** An endpoint that never answers is more likely a wrong setting than an outage. */
+  private static final int MAX_ATTEMPTS_WITHOUT_REPLY = 6;
+
   private static final long INITIAL_BACKOFF_MILLIS = 100;
-  private static final int TIMEOUT_SECONDS = 20;
+  private static final long MAX_BACKOFF_MILLIS = 10_000;
+  private static final int TIMEOUT_MILLIS = 20_000;
+
+  /** A socket's writes have no timeout of their own. */
+  private static final int UPLOAD_TIMEOUT_SECONDS = 300;
+
+  private static final int MAX_DOCUMENT_BYTES = 16 << 20;
+  private static final int MAX_ERROR_BYTES = 4096;
   private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
 
-  /** One attempt of a request. */
-  interface Attempt<T> {
-    T run() throws IOException;
+  static {
+    // The default keeps five idle connections, so most concurrent requests would need a handshake.
+    System.getProperties().putIfAbsent("http.maxConnections", "128");
   }
 
-  private final Client client;
-
-  S3Client(Properties configuration) {
-    String endpoint = getSetting(configuration, "s3.endpoint");
-    String accessKey = getSetting(configuration, "s3.access-key");
-    String secretKey = getSetting(configuration, "s3.secret-key");
-    String sessionToken = configuration.getProperty("s3.session-token");
-    client =
-        Client.s3()
-            .region(configuration.getProperty("s3.region", "us-east-1"))
-            .credentials(
-                sessionToken == null
-                    ? Credentials.of(accessKey, secretKey)
-                    : Credentials.of(accessKey, secretKey, sessionToken))
-            .baseUrlFactory((_, _) -> endpoint)
-            .connectTimeout(TIMEOUT_SECONDS, SECONDS)
-            .readTimeout(TIMEOUT_SECONDS, SECONDS)
-            .retryMaxAttempts(1)
-            .build();
+  /** Consumes a successful reply. */
+  @FunctionalInterface
+  interface ReplyReader<T> {
+    T readReply(HttpURLConnection connection, InputStream body) throws IOException;
   }
 
-  private static String getSetting(Properties configuration, String key) {
+  /** The object does not exist, or does not satisfy the request's condition. Not retried. */
+  static final class ConditionFailedException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    ConditionFailedException(String message) {
+      super(message);
+    }
+  }
+
+  private final AwsV4HttpSigner signer = AwsV4HttpSigner.create();
+  private final URI endpoint;
+  private final String region;
+  private final Duration retryTimeout;
+  private final Supplier<S3Credentials> credentials;
+  private volatile boolean hasEndpointReplied;
+
+  S3Client(Properties configuration, Supplier<S3Credentials> credentials) {
+    this.credentials = credentials;
+    endpoint = URI.create(getSetting(configuration, "s3.endpoint").replaceFirst("/$", ""));
+    region = configuration.getProperty("s3.region", "us-east-1");
+    retryTimeout =
+        Duration.ofSeconds(
+            Long.parseLong(configuration.getProperty("s3.retry-timeout-seconds", "600")));
+  }
+
+  static String getSetting(Properties configuration, String key) {
     String value = configuration.getProperty(key);
     if (value == null) {
       throw new WillowException(
@@ -78,77 +101,156 @@ final class S3Client {
     return value;
   }
 
-  /** Returns a GET request for the bucket or object at {@code location}. */
-  Request newRequest(String location) {
-    return client.path(location.split("://", 2)[1].split("/", -1));
+  /** Returns the ETag of the reply, or an empty string. */
+  String sendRequest(S3Request request) throws IOException {
+    return sendRequest(
+        () -> request,
+        (connection, _) -> requireNonNullElse(connection.getHeaderField("ETag"), ""));
   }
 
-  Response sendRequest(String location, Request request) throws IOException {
-    return callWithRetries(location, () -> sendOnce(location, request));
-  }
-
-  XmlElement requestXml(String location, Request request) throws IOException {
-    return callWithRetries(
-        location,
-        () -> {
-          Response response = sendOnce(location, request);
-          XmlElement root = XmlElement.parse(response.contentUtf8());
-          if (root.name().equals("Error")) {
-            throw newStatusError(location, response.statusCode(), response.content());
+  S3Document requestDocument(S3Request request) throws IOException {
+    return sendRequest(
+        () -> request,
+        (connection, body) -> {
+          byte[] content = body.readNBytes(MAX_DOCUMENT_BYTES);
+          S3Document document = S3Document.parse(content);
+          if (document.name().equals("Error")) {
+            throw newStatusError(request.location, connection.getResponseCode(), content);
           }
-          return root;
+          return document;
         });
   }
 
-  private static Response sendOnce(String location, Request request) throws IOException {
-    Response response = request.response();
-    if (!response.isOk()) {
-      throw newStatusError(location, response.statusCode(), response.content());
-    }
-    return response;
-  }
-
-  /** Retries I/O errors, except {@link NoSuchFileException}, with exponential backoff. */
-  <T> T callWithRetries(String location, Attempt<T> attempt) throws IOException {
+  /** Retries I/O errors and throttling with exponential backoff, each time with a new request. */
+  <T> T sendRequest(Supplier<S3Request> requests, ReplyReader<T> reader) throws IOException {
+    long startNanos = System.nanoTime();
+    long backoffMillis = INITIAL_BACKOFF_MILLIS;
     for (int attemptCount = 1; ; attemptCount++) {
+      S3Request request = requests.get();
       try {
-        return attempt.run();
-      } catch (NoSuchFileException e) {
+        return sendOnce(request, reader);
+      } catch (ConditionFailedException e) {
         throw e;
-      } catch (IOException
-          | UncheckedIOException
-          | XmlParseException
-          | MaxAttemptsExceededException e) {
-        if (attemptCount == MAX_ATTEMPTS) {
+      } catch (IOException e) {
+        if (System.nanoTime() - startNanos > retryTimeout.toNanos()
+            || (!hasEndpointReplied && attemptCount >= MAX_ATTEMPTS_WITHOUT_REPLY)) {
           throw new IOException(
               "The S3 request for %s failed %d times: %s"
-                  .formatted(
-                      location,
-                      attemptCount,
-                      Objects.requireNonNullElse(e.getCause(), e).getMessage()),
+                  .formatted(request.location, attemptCount, e.getMessage()),
               e);
         }
       }
-      long backoffMillis = INITIAL_BACKOFF_MILLIS << (attemptCount - 1);
       try {
         Thread.sleep(ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis));
-      } catch (InterruptedException e) {
+      } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
-        throw new InterruptedIOException("The S3 request for " + location + " was interrupted");
+        throw new InterruptedIOException(
+            "The S3 request for " + request.location + " was interrupted");
       }
+      backoffMillis = Math.min(MAX_BACKOFF_MILLIS, 2 * backoffMillis);
     }
   }
 
+  private <T> T sendOnce(S3Request request, ReplyReader<T> reader) throws IOException {
+    HttpURLConnection connection = openConnection(request);
+    try {
+      if (request.method == SdkHttpMethod.PUT || request.method == SdkHttpMethod.POST) {
+        writeBody(connection, request);
+      }
+      int status = connection.getResponseCode();
+      hasEndpointReplied = true;
+      if (status >= HTTP_MULT_CHOICE) {
+        try (InputStream body =
+            requireNonNullElse(connection.getErrorStream(), InputStream.nullInputStream())) {
+          throw newStatusError(request.location, status, body.readNBytes(MAX_ERROR_BYTES));
+        }
+      }
+      try (InputStream body = connection.getInputStream()) {
+        return reader.readReply(connection, body);
+      }
+    } catch (SocketException | SocketTimeoutException e) {
+      connection.disconnect();
+      throw e;
+    }
+  }
+
+  private static void writeBody(HttpURLConnection connection, S3Request request)
+      throws IOException {
+    connection.setDoOutput(true);
+    connection.setFixedLengthStreamingMode(request.bodyLength);
+    connection.setRequestProperty("Content-Type", "application/octet-stream");
+    CompletableFuture<Boolean> isWritten = new CompletableFuture<>();
+    var _ =
+        isWritten
+            .completeOnTimeout(false, UPLOAD_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .thenAccept(
+                isComplete -> {
+                  if (!isComplete) {
+                    Thread.startVirtualThread(connection::disconnect);
+                  }
+                });
+    try (OutputStream output = connection.getOutputStream()) {
+      request.body.writeTo(output);
+    } finally {
+      isWritten.complete(true);
+    }
+  }
+
+  private HttpURLConnection openConnection(S3Request request) throws IOException {
+    SdkHttpRequest.Builder unsigned =
+        SdkHttpRequest.builder()
+            .uri(endpoint)
+            .encodedPath(endpoint.getRawPath() + S3Request.encodePath(request.location))
+            .method(request.method);
+    request.parameters.forEach(unsigned::putRawQueryParameter);
+    request.headers.forEach(unsigned::putHeader);
+    SdkHttpRequest signed =
+        signer
+            .sign(
+                builder ->
+                    builder
+                        .identity(getIdentity())
+                        .request(unsigned.build())
+                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                        .putProperty(AwsV4HttpSigner.REGION_NAME, region)
+                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
+                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false))
+            .request();
+    HttpURLConnection connection = (HttpURLConnection) signed.getUri().toURL().openConnection();
+    connection.setRequestMethod(request.method.name());
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout(TIMEOUT_MILLIS);
+    connection.setReadTimeout(TIMEOUT_MILLIS);
+    signed.forEachHeader((name, values) -> connection.setRequestProperty(name, values.getFirst()));
+    return connection;
+  }
+
+  private AwsCredentialsIdentity getIdentity() {
+    S3Credentials current = credentials.get();
+    return current.sessionToken().isEmpty()
+        ? AwsCredentialsIdentity.create(current.accessKey(), current.secretKey())
+        : AwsSessionCredentialsIdentity.create(
+            current.accessKey(), current.secretKey(), current.sessionToken());
+  }
+
   /** Throws an error that fails the job, and returns any other. */
-  static IOException newStatusError(String location, int statusCode, byte[] body) {
+  private IOException newStatusError(String location, int statusCode, byte[] body) {
     // The body can repeat the request's session token, so only its error code is reported.
     Matcher matcher = ERROR_CODE.matcher(new String(body, UTF_8));
     String code = matcher.find() ? matcher.group(1) : "";
     String status = ("status " + statusCode + " " + code).strip();
     String refusal = "S3 refused the request for " + location + " (" + status + "); ";
     return switch (code) {
-      case "RequestTimeout" -> new IOException(status);
-      case "NoSuchUpload" -> new NoSuchFileException(location, null, "its upload was aborted");
+      case "RequestTimeout", "BadDigest", "IncompleteBody" -> new IOException(status);
+      case "ExpiredToken", "TokenRefreshRequired" -> {
+        if (credentials.get().isRefreshed()) {
+          yield new IOException(status);
+        }
+        throw new WillowException(
+            ErrorCode.PERMISSION_DENIED,
+            refusal + "renew s3.session-token, or choose a provider with s3.credentials");
+      }
       case "NoSuchBucket" ->
           throw new WillowException(
               ErrorCode.FILE_NOT_FOUND, "The bucket of " + location + " does not exist");
@@ -157,11 +259,13 @@ final class S3Client {
               ErrorCode.PERMISSION_DENIED, refusal + "restore the archived object");
       default ->
           switch (statusCode) {
+            case HTTP_NOT_FOUND, HTTP_PRECON_FAILED ->
+                new ConditionFailedException(location + ": " + status);
             case HTTP_FORBIDDEN ->
                 throw new WillowException(
                     ErrorCode.PERMISSION_DENIED,
                     refusal + "check s3.access-key, s3.secret-key and their permissions");
-            case HTTP_MOVED_PERM, HTTP_BAD_REQUEST, HTTP_NOT_FOUND ->
+            case HTTP_MOVED_PERM, HTTP_BAD_REQUEST, HTTP_NOT_IMPLEMENTED ->
                 throw new WillowException(
                     ErrorCode.INVALID_ARGUMENT,
                     refusal + "check s3.endpoint, s3.region and s3.session-token");

@@ -1,46 +1,36 @@
 package io.willow.filesystem;
 
 import static io.willow.filesystem.S3Client.SCHEME;
-import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
-import static java.net.HttpURLConnection.HTTP_OK;
-import static java.net.HttpURLConnection.HTTP_PARTIAL;
-import static java.net.HttpURLConnection.HTTP_PRECON_FAILED;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static software.amazon.awssdk.http.SdkHttpMethod.DELETE;
+import static software.amazon.awssdk.http.SdkHttpMethod.GET;
+import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
 
-import com.github.davidmoten.aws.lw.client.HttpMethod;
-import com.github.davidmoten.aws.lw.client.Request;
-import com.github.davidmoten.aws.lw.client.ResponseInputStream;
-import com.github.davidmoten.aws.lw.client.xml.XmlElement;
-import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.filesystem.S3Client.ConditionFailedException;
 import io.willow.plan.DataFile;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.URLDecoder;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Properties;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
-import org.apache.commons.io.IOUtils;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
-/** An S3-compatible object store. */
+/** An S3-compatible object store. A directory is a prefix of keys that ends with a slash. */
 final class S3FileStore implements FileStore {
-  private static final int READ_BYTES = 1 << 20;
-  private static final int MAX_ERROR_BYTES = 4096;
   private static final int MAX_PAGE_KEYS = 1000;
 
   private final S3Client client;
   private final List<String> allowedLocations;
 
-  S3FileStore(Properties configuration, List<String> allowedLocations) {
+  S3FileStore(S3Client client, List<String> allowedLocations) {
+    this.client = client;
     this.allowedLocations = allowedLocations.stream().map(this::normalizeLocation).toList();
-    client = new S3Client(configuration);
   }
 
   @Override
@@ -61,195 +51,154 @@ final class S3FileStore implements FileStore {
   }
 
   @Override
-  public List<DataFile> listFiles(String location) throws IOException {
+  public @Nullable FileEntry findEntry(String location) throws IOException {
     checkAllowed(location);
-    String root = normalizeLocation(location);
-    List<DataFile> files = new ArrayList<>();
-    visitObjects(
-        root + "/",
-        MAX_PAGE_KEYS,
-        object -> {
-          String path = object.location().substring(root.length() + 1);
-          List<String> names = List.of(path.split("/"));
-          names.forEach(name -> FileStore.rejectTransactionLog(name, location));
-          boolean isDirectory = path.isEmpty() || path.endsWith("/") || path.endsWith("_$folder$");
-          if (!isDirectory && names.stream().noneMatch(FileStore::isHidden)) {
-            files.add(object);
-          }
-          return files.size() <= MAX_FILE_COUNT;
-        });
-    if (files.isEmpty()) {
-      // A key sorts before all other keys that start with it.
-      visitObjects(
-          root,
-          1,
-          object -> {
-            if (object.location().equals(root)) {
-              files.add(object);
-            }
-            return false;
-          });
+    String path = normalizeLocation(location);
+    if (path.equals(getBucketLocation(path))) {
+      return FileEntry.ofDirectory(path);
     }
-    files.sort(Comparator.comparing(DataFile::location));
-    return files;
+    // A key sorts before all other keys that start with it.
+    Optional<FileEntry> entry =
+        listEntries(path, 1).findFirst().filter(first -> first.location().equals(path));
+    // Some tools mark a directory with an empty object of its name.
+    if (entry.isPresent() && (entry.get().isDirectory() || entry.get().length() > 0)) {
+      return entry.get();
+    }
+    return listEntries(path + "/", 1).findAny().isPresent()
+        ? FileEntry.ofDirectory(path)
+        : entry.orElse(null);
   }
 
-  /**
-   * Visits the objects whose location starts with {@code prefix}, until the visitor returns false.
-   */
-  private void visitObjects(String prefix, int pageKeyCount, Predicate<DataFile> visitor)
-      throws IOException {
-    Supplier<Request> newRequest =
-        () ->
-            newListRequest(prefix)
-                .query("list-type", "2")
-                .query("max-keys", Integer.toString(pageKeyCount));
-    Request request = newRequest.get();
-    while (true) {
-      XmlElement page = client.requestXml(prefix, request);
-      UnaryOperator<String> keyDecoder = getKeyDecoder(page);
-      for (XmlElement object : page.childrenWithName("Contents")) {
-        String location = getBucketLocation(prefix) + "/" + keyDecoder.apply(object.content("Key"));
-        long length = Long.parseLong(object.content("Size"));
-        if (!visitor.test(new DataFile(location, length, object.content("ETag")))) {
-          return;
-        }
-      }
-      // Any page may have fewer keys than requested, or none.
-      if (!isTruncated(page)) {
-        return;
-      }
-      request = newRequest.get().query("continuation-token", page.content("NextContinuationToken"));
-    }
+  @Override
+  public Stream<FileEntry> listDirectory(String directory) throws IOException {
+    checkAllowed(directory);
+    String prefix = normalizeLocation(directory) + "/";
+    return listEntries(prefix, MAX_PAGE_KEYS)
+        .filter(entry -> entry.location().length() > prefix.length());
   }
 
-  /** Asks for URL-encoded keys, because XML cannot hold every character and its parser trims. */
-  private Request newListRequest(String prefix) {
+  private Stream<FileEntry> listEntries(String prefix, int pageKeyCount) throws IOException {
+    // Any page may have fewer keys than requested, or none.
+    return Stream.iterate(
+            Optional.of(requestPage(prefix, pageKeyCount, "")),
+            Optional::isPresent,
+            page ->
+                page.filter(previous -> previous.getText("IsTruncated").equals("true"))
+                    .map(previous -> previous.getText("NextContinuationToken"))
+                    .map(
+                        token ->
+                            ConcurrentIo.callUnchecked(
+                                () -> requestPage(prefix, pageKeyCount, token))))
+        .flatMap(page -> parseEntries(getBucketLocation(prefix), page.orElseThrow()).stream());
+  }
+
+  private S3Document requestPage(String prefix, int keyCount, String token) throws IOException {
     String bucket = getBucketLocation(prefix);
-    return client
-        .newRequest(bucket)
-        .query("prefix", prefix.substring(bucket.length()).replaceFirst("^/", ""))
-        .query("encoding-type", "url");
+    S3Request request =
+        new S3Request(GET, bucket)
+            .withParameter("list-type", "2")
+            .withParameter("prefix", prefix.substring(bucket.length() + 1))
+            .withParameter("delimiter", "/")
+            // XML cannot hold every character.
+            .withParameter("encoding-type", "url")
+            .withParameter("max-keys", Integer.toString(keyCount));
+    return client.requestDocument(
+        token.isEmpty() ? request : request.withParameter("continuation-token", token));
   }
 
-  /** Not every server evaluates {@code encoding-type}; one that does says so in each page. */
-  private static UnaryOperator<String> getKeyDecoder(XmlElement page) {
-    boolean isEncoded =
-        page.childrenWithName("EncodingType").stream()
-            .anyMatch(type -> type.content().equals("url"));
-    return key -> isEncoded ? URLDecoder.decode(key, UTF_8) : key;
+  private static List<FileEntry> parseEntries(String bucket, S3Document page) {
+    // Not every server evaluates encoding-type; one that does says so in each page.
+    boolean isEncoded = page.getText("EncodingType").equals("url");
+    UnaryOperator<String> toLocation =
+        key -> bucket + "/" + (isEncoded ? URLDecoder.decode(key, UTF_8) : key);
+    List<FileEntry> entries = new ArrayList<>();
+    for (S3Document element : page.children()) {
+      if (element.name().equals("Contents")) {
+        entries.add(
+            new FileEntry(
+                toLocation.apply(element.getText("Key")),
+                false,
+                Long.parseLong(element.getText("Size")),
+                element.getText("ETag"),
+                Instant.parse(element.getText("LastModified")).toEpochMilli()));
+      } else if (element.name().equals("CommonPrefixes")) {
+        String prefix = toLocation.apply(element.getText("Prefix"));
+        entries.add(FileEntry.ofDirectory(prefix.substring(0, prefix.length() - 1)));
+      }
+    }
+    return entries;
   }
 
   private static String getBucketLocation(String location) {
     return SCHEME + location.substring(SCHEME.length()).split("/", 2)[0];
   }
 
-  private static boolean isTruncated(XmlElement page) {
-    return page.content("IsTruncated").equals("true");
-  }
-
   @Override
   public InputFile open(DataFile file) {
     checkAllowed(file.location());
-    return new InputFile() {
-      @Override
-      public void read(long position, ByteBuffer target) throws IOException {
-        long end = position + target.remaining();
-        if (target.hasRemaining()) {
-          client.callWithRetries(file.location(), () -> readRemaining(file, end, target));
-        }
-      }
-
-      @Override
-      public int getPreferredReadBytes() {
-        return READ_BYTES;
-      }
-
-      @Override
-      public void close() {}
-    };
-  }
-
-  /**
-   * Fills {@code target} with the bytes before {@code end}, so a retry resumes a truncated body.
-   */
-  private ByteBuffer readRemaining(DataFile file, long end, ByteBuffer target) throws IOException {
-    long start = end - target.remaining();
-    Request request =
-        client
-            .newRequest(file.location())
-            .header("Range", "bytes=" + start + "-" + (end - 1))
-            .header("If-Match", file.version());
-    try (ResponseInputStream response = request.responseInputStream()) {
-      int status = response.statusCode();
-      // Not every server evaluates If-Match.
-      boolean hasOtherVersion =
-          response
-              .header("ETag")
-              .filter(tag -> !unquoteTag(tag).equals(unquoteTag(file.version())))
-              .isPresent();
-      if (status == HTTP_PRECON_FAILED || status == HTTP_NOT_FOUND || hasOtherVersion) {
-        throw new WillowException(
-            ErrorCode.FILE_CHANGED,
-            file.location() + " changed or was deleted while the job was running");
-      }
-      if (status != HTTP_PARTIAL && !(status == HTTP_OK && start == 0)) {
-        throw S3Client.newStatusError(
-            file.location(), status, response.readNBytes(MAX_ERROR_BYTES));
-      }
-      IOUtils.readFully(Channels.newChannel(response), target);
-      return target;
-    }
-  }
-
-  private static String unquoteTag(String entityTag) {
-    return entityTag.replaceAll("^W/|\"", "");
+    return new S3InputFile(client, file);
   }
 
   @Override
-  public StagedFile stageFile(String location, InputStream content, long length)
-      throws IOException {
+  public OutputFile createFile(String location) throws IOException {
     checkAllowed(location);
-    Request start = client.newRequest(location).query("uploads").method(HttpMethod.POST);
-    S3Upload upload =
-        new S3Upload(client, location, client.requestXml(location, start).content("UploadId"));
-    try {
-      upload.uploadParts(content, length);
-      return upload;
-    } catch (IOException | RuntimeException e) {
-      upload.discard();
-      throw e;
-    }
+    return new S3Upload(client, location);
   }
 
   @Override
-  public void deleteStagedFiles(String directory) throws IOException {
-    checkAllowed(directory);
-    String prefix = normalizeLocation(directory) + "/";
-    Request request = newListRequest(prefix);
-    while (true) {
-      // The library signs a parameter without a value correctly only if it is the last.
-      XmlElement page = client.requestXml(prefix, request.query("uploads"));
-      UnaryOperator<String> keyDecoder = getKeyDecoder(page);
-      for (XmlElement upload : page.childrenWithName("Upload")) {
-        String location = getBucketLocation(prefix) + "/" + keyDecoder.apply(upload.content("Key"));
-        if (location.startsWith(prefix) && location.indexOf('/', prefix.length()) < 0) {
-          new S3Upload(client, location, upload.content("UploadId")).discard();
-        }
-      }
-      if (!isTruncated(page)) {
-        return;
-      }
-      request =
-          newListRequest(prefix)
-              .query("key-marker", keyDecoder.apply(page.content("NextKeyMarker")))
-              .query("upload-id-marker", page.content("NextUploadIdMarker"));
+  public boolean writeIfAbsent(String location, byte[] content) throws IOException {
+    checkAllowed(location);
+    CRC32C checksum = new CRC32C();
+    checksum.update(content);
+    try {
+      client.sendRequest(
+          new S3Request(PUT, location)
+              .withHeader("If-None-Match", "*")
+              .withHeader(S3Upload.CHECKSUM_HEADER, S3Upload.encodeChecksum(checksum))
+              .withBody(content));
+      return true;
+    } catch (ConditionFailedException _) {
+      return false;
     }
+  }
+
+  /** The server copies the bytes. Its limit for one request, 5 GB, is above any written file. */
+  @Override
+  public boolean moveFile(String source, String target) throws IOException {
+    checkAllowed(source);
+    checkAllowed(target);
+    try {
+      client.requestDocument(
+          new S3Request(PUT, target).withHeader("x-amz-copy-source", S3Request.encodePath(source)));
+    } catch (ConditionFailedException _) {
+      return false;
+    } catch (WillowException e) {
+      // Some servers report a missing source as an invalid argument.
+      if (findEntry(source) != null) {
+        throw e;
+      }
+      return false;
+    }
+    deleteFile(source);
+    return true;
   }
 
   @Override
   public void deleteFile(String location) throws IOException {
-    checkAllowed(location);
-    client.sendRequest(location, client.newRequest(location).method(HttpMethod.DELETE));
+    sendDeletion(new S3Request(DELETE, location));
+  }
+
+  @Override
+  public void deleteVersion(DataFile file) throws IOException {
+    sendDeletion(new S3Request(DELETE, file.location()).withHeader("If-Match", file.version()));
+  }
+
+  private void sendDeletion(S3Request request) throws IOException {
+    checkAllowed(request.location);
+    try {
+      client.sendRequest(request);
+    } catch (ConditionFailedException _) {
+      // The object is gone already.
+    }
   }
 }

@@ -1,63 +1,196 @@
 package io.willow.filesystem;
 
-import com.github.davidmoten.aws.lw.client.HttpMethod;
-import com.github.davidmoten.aws.lw.client.Request;
-import com.github.davidmoten.aws.lw.client.xml.builder.Xml;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static software.amazon.awssdk.http.SdkHttpMethod.DELETE;
+import static software.amazon.awssdk.http.SdkHttpMethod.HEAD;
+import static software.amazon.awssdk.http.SdkHttpMethod.POST;
+import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
+
+import io.willow.columnar.WillowException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.NoSuchFileException;
-import org.apache.commons.io.IOUtils;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A multipart upload, which is invisible until it is completed. The library's multipart stream is
- * not used because it buffers without bound and commits whatever it was given.
+ * A new object, whose parts are uploaded concurrently while the rest is written. S3 needs parts of
+ * 5 MB, and a retry needs their bytes again, which is more than a task's minimum reservation. The
+ * bytes therefore pass through a temporary file. The server verifies a checksum of each part.
  */
-final class S3Upload implements StagedFile {
-  /** S3 needs at least 5 MB. Its limit of 10,000 parts allows 78 GB, and files have 128 MB. */
-  private static final int PART_BYTES = 8 << 20;
+final class S3Upload implements OutputFile {
+  static final String CHECKSUM_HEADER = "x-amz-checksum-crc32c";
+
+  /** S3's limit of 10,000 parts allows 48 GB, and files have 128 MB. */
+  private static final int PART_BYTES = 5 << 20;
+
+  private static final int COPY_BYTES = 32 << 10;
+
+  /** Bounds the sockets and copy buffers of this process. */
+  private static final Semaphore REQUEST_PERMITS = new Semaphore(64, true);
 
   private final S3Client client;
   private final String location;
-  private final String uploadId;
-  private final Xml parts = Xml.create("CompleteMultipartUpload");
+  private final Path spoolPath;
+  private final LocalOutputFile spool;
+  private final ExecutorService uploads = Executors.newVirtualThreadPerTaskExecutor();
+  private final CRC32C partChecksum = new CRC32C();
 
-  S3Upload(S3Client client, String location, String uploadId) {
+  /** The XML element of each part. */
+  private final List<Future<String>> parts = new ArrayList<>();
+
+  private @Nullable Future<String> uploadId;
+  private long partStart;
+  private long length;
+  private boolean isFinished;
+
+  S3Upload(S3Client client, String location) throws IOException {
     this.client = client;
     this.location = location;
-    this.uploadId = uploadId;
+    spoolPath = Path.of(System.getProperty("java.io.tmpdir"), "upload-" + UUID.randomUUID());
+    spool = new LocalOutputFile(spoolPath);
   }
 
-  void uploadParts(InputStream content, long length) throws IOException {
-    for (long offset = 0; offset == 0 || offset < length; offset += PART_BYTES) {
-      String partNumber = Long.toString(offset / PART_BYTES + 1);
-      byte[] body = IOUtils.readFully(content, (int) Math.min(PART_BYTES, length - offset));
-      Request upload = newRequest(HttpMethod.PUT).query("partNumber", partNumber).requestBody(body);
-      String tag = client.sendRequest(location, upload).firstHeader("ETag").orElseThrow();
-      Xml part = parts.element("Part");
-      part.element("PartNumber").content(partNumber);
-      part.element("ETag").content(tag);
+  @Override
+  public void write(ByteBuffer buffer, int byteCount) throws IOException {
+    if (length - partStart >= PART_BYTES) {
+      startPart();
+    }
+    partChecksum.update(buffer.slice(buffer.position(), byteCount));
+    spool.write(buffer, byteCount);
+    length += byteCount;
+  }
+
+  private void startPart() {
+    if (uploadId == null) {
+      S3Request creation =
+          new S3Request(POST, location)
+              .withParameter("uploads", "")
+              .withHeader("x-amz-checksum-algorithm", "CRC32C");
+      uploadId = uploads.submit(() -> client.requestDocument(creation).getText("UploadId"));
+    }
+    Future<String> id = uploadId;
+    String number = Integer.toString(parts.size() + 1);
+    String checksum = encodeChecksum(partChecksum);
+    S3Request request = takePendingBytes().withParameter("partNumber", number);
+    parts.add(
+        uploads.submit(
+            () ->
+                "<Part><PartNumber>%s</PartNumber><ETag>%s</ETag><ChecksumCRC32C>%s</ChecksumCRC32C></Part>"
+                    .formatted(
+                        number,
+                        sendBytes(request.withParameter("uploadId", awaitResult(id))),
+                        checksum)));
+  }
+
+  private S3Request takePendingBytes() {
+    long start = partStart;
+    long end = length;
+    S3Request request =
+        new S3Request(PUT, location)
+            .withHeader(CHECKSUM_HEADER, encodeChecksum(partChecksum))
+            .withBody(end - start, output -> copyRange(start, end, output));
+    partStart = end;
+    partChecksum.reset();
+    return request;
+  }
+
+  private void copyRange(long start, long end, OutputStream output) throws IOException {
+    byte[] buffer = new byte[COPY_BYTES];
+    try (RandomAccessFile input = new RandomAccessFile(spoolPath.toFile(), "r")) {
+      input.seek(start);
+      for (long position = start; position < end; position += COPY_BYTES) {
+        int count = (int) Math.min(COPY_BYTES, end - position);
+        input.readFully(buffer, 0, count);
+        output.write(buffer, 0, count);
+      }
     }
   }
 
-  @Override
-  public void publish() throws IOException {
-    client.requestXml(
-        location,
-        newRequest(HttpMethod.POST)
-            .header("Content-Type", "application/xml")
-            .requestBody(parts.toString()));
-  }
-
-  @Override
-  public void discard() throws IOException {
+  private String sendBytes(S3Request request) throws IOException {
     try {
-      client.sendRequest(location, newRequest(HttpMethod.DELETE));
-    } catch (NoSuchFileException _) {
-      // The upload has been completed or aborted.
+      REQUEST_PERMITS.acquire();
+    } catch (InterruptedException _) {
+      throw new InterruptedIOException("The upload of " + location + " was aborted");
+    }
+    try {
+      return client.sendRequest(request);
+    } finally {
+      REQUEST_PERMITS.release();
     }
   }
 
-  private Request newRequest(HttpMethod method) {
-    return client.newRequest(location).query("uploadId", uploadId).method(method);
+  static String encodeChecksum(CRC32C checksum) {
+    return Base64.getEncoder()
+        .encodeToString(
+            ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array());
+  }
+
+  @Override
+  public void finish(long rowCount) throws IOException {
+    if (uploadId == null) {
+      sendBytes(takePendingBytes());
+    } else {
+      startPart();
+      completeUpload(awaitResult(uploadId));
+    }
+    isFinished = true;
+  }
+
+  private void completeUpload(String id) throws IOException {
+    StringBuilder body = new StringBuilder("<CompleteMultipartUpload>");
+    for (Future<String> part : parts) {
+      body.append(awaitResult(part));
+    }
+    body.append("</CompleteMultipartUpload>");
+    try {
+      client.requestDocument(
+          new S3Request(POST, location)
+              .withParameter("uploadId", id)
+              .withBody(body.toString().getBytes(UTF_8)));
+    } catch (S3Client.ConditionFailedException _) {
+      // The upload is unknown. If only the reply to its completion was lost, the object exists.
+      client.sendRequest(new S3Request(HEAD, location));
+    }
+  }
+
+  private <T> T awaitResult(Future<T> future) throws IOException {
+    try {
+      return future.get();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("The upload of " + location + " was aborted");
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof WillowException error) {
+        throw error;
+      }
+      throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    uploads.shutdownNow();
+    spool.close();
+    if (!isFinished && uploadId != null && uploadId.state() == Future.State.SUCCESS) {
+      S3Request abortion =
+          new S3Request(DELETE, location).withParameter("uploadId", uploadId.resultNow());
+      // The cause may be an outage, which the task need not wait for.
+      Thread.startVirtualThread(new FutureTask<>(() -> client.sendRequest(abortion)));
+    }
   }
 }

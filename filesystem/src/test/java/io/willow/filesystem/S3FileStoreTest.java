@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.willow.plan.DataFile;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -89,7 +89,7 @@ class S3FileStoreTest {
     replies.add(
         new Reply(400, "<Error><Code>ExpiredToken</Code><Token-0>hidden</Token-0></Error>", 0));
 
-    assertThatThrownBy(() -> storage.listFiles("s3://bucket/logs"))
+    assertThatThrownBy(() -> listFiles("s3://bucket/logs"))
         .hasMessageContainingAll("ExpiredToken", "s3.session-token")
         .hasMessageNotContaining("hidden")
         .hasNoCause();
@@ -97,9 +97,9 @@ class S3FileStoreTest {
 
   @Test
   void followsContinuationTokens() throws IOException {
-    replies.addAll(List.of(newListing("logs/_SUCCESS", true), newListing("logs/a", false)));
+    replies.addAll(List.of(newListing("logs/", true), newListing("logs/a", false)));
 
-    assertThat(storage.listFiles("s3a://bucket/logs/")).containsExactly(FILE);
+    assertThat(listFiles("s3a://bucket/logs/")).containsExactly(FILE);
     assertThat(requests.getLast().getRequestURI()).hasParameter("continuation-token", "next");
   }
 
@@ -125,7 +125,7 @@ class S3FileStoreTest {
     replies.addAll(
         List.of(new Reply(200, "<ListBucketResult><Is", 0), newListing("logs/a", false)));
 
-    assertThat(storage.listFiles("s3://bucket/logs")).containsExactly(FILE);
+    assertThat(listFiles("s3://bucket/logs")).containsExactly(FILE);
   }
 
   @Test
@@ -134,55 +134,57 @@ class S3FileStoreTest {
     String encoded = plain.body.replace("<Contents>", "<EncodingType>url</EncodingType><Contents>");
     replies.addAll(List.of(plain, new Reply(200, encoded, 0)));
 
-    assertThat(storage.listFiles("s3://bucket/logs").getFirst().location()).endsWith("/a%2B+");
-    assertThat(storage.listFiles("s3://bucket/logs").getFirst().location()).endsWith("/a+ ");
+    assertThat(listFiles("s3://bucket/logs").getFirst().location()).endsWith("/a%2B+");
+    assertThat(listFiles("s3://bucket/logs").getFirst().location()).endsWith("/a+ ");
     assertThat(requests.getLast().getRequestURI()).hasParameter("encoding-type", "url");
   }
 
   @Test
   void findsASingleObjectAfterAnEmptyPage() throws IOException {
-    for (boolean isTruncated : new boolean[] {false, true}) {
-      replies.add(
-          new Reply(200, newListing("", isTruncated).body.replaceAll("<Contents>.*", ""), 0));
-    }
+    replies.add(new Reply(200, newListing("", true).body.replaceAll("<Contents>.*", ""), 0));
     replies.add(newListing("logs/a", true));
 
-    assertThat(storage.listFiles(FILE.location())).containsExactly(FILE);
+    assertThat(storage.findEntry(FILE.location()).toDataFile()).isEqualTo(FILE);
   }
 
   @Test
   void retriesTransientErrorsThatOnlyTheBodyReports() throws IOException {
     replies.addAll(
         List.of(
-            new Reply(200, "<Result><UploadId>1</UploadId></Result>", 0),
             newError(400, "RequestTimeout"),
             new Reply(200, " ", 0),
             newError(200, "InternalError"),
-            new Reply(200, "  <CompleteMultipartUploadResult/>", 0)));
+            new Reply(200, "  <CopyObjectResult/>", 0),
+            new Reply(200, " ", 0)));
 
-    storage.stageFile(FILE.location(), InputStream.nullInputStream(), 0).publish();
+    assertThat(storage.moveFile(FILE.location(), "s3://bucket/logs/b")).isTrue();
 
     assertThat(replies).isEmpty();
   }
 
   @Test
-  void exportToAnEmptyPrefixNeedsNoPermissionToListUploads() throws IOException {
-    Reply hiddenFile = newListing("logs/_SUCCESS", false);
-    replies.addAll(
-        List.of(hiddenFile, hiddenFile, newError(403, "AccessDenied"), hiddenFile, hiddenFile));
+  void sendsAChecksumAndRepeatsARejectedUpload() throws IOException {
+    replies.addAll(List.of(newError(400, "BadDigest"), new Reply(200, " ", 0)));
 
-    new ExportDirectory(storage, "s3://bucket/logs").close();
+    storage.writeFile(FILE.location(), new ByteArrayInputStream("123456789".getBytes(UTF_8)));
 
-    assertThat(replies).isEmpty();
+    // 0xE3069283 is the check value of CRC-32C.
+    assertThat(requests)
+        .map(request -> request.getRequestHeaders().getFirst("x-amz-checksum-crc32c"))
+        .containsExactly("4waSgw==", "4waSgw==");
   }
 
   @Test
   void sendsNoRequestOutsideTheAllowedPrefix() {
     for (String location :
         List.of("s3://bucket/logs2", "s3://bucket/logs/../x", "s3://other/logs")) {
-      assertThatThrownBy(() -> storage.listFiles(location)).hasMessageContaining("--allow-path");
+      assertThatThrownBy(() -> listFiles(location)).hasMessageContaining("--allow-path");
     }
     assertThat(requests).isEmpty();
+  }
+
+  private List<DataFile> listFiles(String directory) throws IOException {
+    return storage.listDirectory(directory).map(FileEntry::toDataFile).toList();
   }
 
   private static Reply newError(int status, String code) {
@@ -194,7 +196,7 @@ class S3FileStoreTest {
         """
         <ListBucketResult><IsTruncated>%s</IsTruncated>
         <NextContinuationToken>next</NextContinuationToken>
-        <Contents><Key>%s</Key><Size>6</Size><ETag>&quot;v1&quot;</ETag></Contents>
+        <Contents><Key>%s</Key><Size>6</Size><LastModified>2026-03-01T00:00:00.000Z</LastModified><ETag>&quot;v1&quot;</ETag></Contents>
         </ListBucketResult>
         """
             .formatted(isTruncated, key);

@@ -25,13 +25,16 @@ class ArchitectureTest {
           Map.entry("plan", "memory columnar"),
           Map.entry("filesystem", "memory columnar plan"),
           Map.entry("format", "memory columnar plan filesystem"),
+          Map.entry("connector", "memory columnar plan filesystem format"),
           Map.entry("exec", "memory columnar plan filesystem format"),
           Map.entry("rpc", "memory columnar plan"),
           Map.entry("sql", "columnar plan"),
           Map.entry("scheduler", "memory columnar plan"),
           Map.entry("worker", "memory columnar plan filesystem format exec rpc"),
           Map.entry("api", ""),
-          Map.entry("coordinator", "memory columnar plan filesystem format rpc sql scheduler api"),
+          Map.entry(
+              "coordinator",
+              "memory columnar plan filesystem format connector rpc sql scheduler api"),
           Map.entry("client", "api"),
           Map.entry("cli", "api client scheduler memory"));
 

@@ -1,16 +1,14 @@
 package io.willow.coordinator.service;
 
-import static java.util.Objects.requireNonNull;
-
 import io.willow.api.ApiException;
 import io.willow.api.ExportRequest;
 import io.willow.columnar.WillowException;
+import io.willow.connector.hive.ExportDirectory;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.driver.QueryOutput;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableVersion;
-import io.willow.filesystem.ExportDirectory;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.format.parquet.write.ParquetWriter;
 import io.willow.rpc.control.WrittenBlock;
@@ -59,7 +57,11 @@ final class TableExporter {
 
   void exportTable(ExportRequest request) {
     String name = request.name().toLowerCase(Locale.ROOT);
-    try (ExportDirectory directory = new ExportDirectory(storage, request.directory())) {
+    try (ExportDirectory directory =
+        new ExportDirectory(storage, request.directory(), request.id() + "/" + name)) {
+      if (directory.isComplete()) {
+        return;
+      }
       JobSpec job = new JobSpec("export " + name, new JobSpec.Export(name), null, List.of(name), 0);
       try (QuerySession session = new QuerySession(access, submitter.submitQuery(job, Map.of()))) {
         stageWithRetries(session, directory);
@@ -71,8 +73,6 @@ final class TableExporter {
     } catch (DirectoryNotEmptyException e) {
       throw new ApiException(
           ApiException.Kind.CONFLICT, "The export directory " + e.getFile() + " is not empty", e);
-    } catch (ExportDirectory.ConcurrentExportException e) {
-      throw new ApiException(ApiException.Kind.CONFLICT, requireNonNull(e.getMessage()), e);
     } catch (IOException | UncheckedIOException e) {
       throw new ApiException(
           ApiException.Kind.INTERNAL,

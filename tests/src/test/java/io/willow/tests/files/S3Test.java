@@ -4,16 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.willow.filesystem.ExportDirectory;
 import io.willow.filesystem.ExternalStorage;
-import io.willow.filesystem.StagedFile;
+import io.willow.filesystem.FileEntry;
 import io.willow.plan.DataFile;
 import io.willow.tests.DuckDbOracle;
 import io.willow.tests.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
@@ -40,7 +38,7 @@ class S3Test {
     storage = newStorage(SeaweedServer.SECRET_KEY);
     // SeaweedFS 4.18 can lose a new upload while it removes its empty upload directory
     // (seaweedfs/seaweedfs#10270). An upload that stays pending prevents that removal.
-    var _ = storage.stageFile(ROOT + "/pending/a", new ByteArrayInputStream(new byte[1]), 1);
+    server.startPendingUpload();
     cluster =
         TestCluster.start(
             "--workers=2",
@@ -81,33 +79,18 @@ class S3Test {
   }
 
   @Test
-  void stagedObjectIsVisibleOnlyBetweenPublicationAndDeletion() throws IOException {
-    StagedFile file =
-        storage.stageFile(ROOT + "/staged/a", new ByteArrayInputStream(new byte[9]), 9);
-    assertThat(storage.listFiles(ROOT + "/staged")).isEmpty();
-    file.publish();
-    assertThat(storage.listFiles(ROOT + "/staged")).hasSize(1);
-    storage.deleteFile(ROOT + "/staged/a");
-    assertThat(storage.listFiles(ROOT + "/staged")).isEmpty();
-  }
+  void eachStepOfACommitTakesEffectOnce() throws IOException {
+    assertThat(storage.writeIfAbsent(ROOT + "/steps/a b+", new byte[9])).isTrue();
+    assertThat(storage.writeIfAbsent(ROOT + "/steps/a b+", new byte[1])).isFalse();
+    assertThat(storage.moveFile(ROOT + "/steps/a b+", ROOT + "/steps/b")).isTrue();
+    assertThat(storage.moveFile(ROOT + "/steps/a b+", ROOT + "/steps/c")).isFalse();
+    DataFile moved = storage.findEntry(ROOT + "/steps/b").toDataFile();
+    assertThat(storage.readFile(moved)).hasSize(9);
 
-  @Test
-  void exportReplacesAndFencesAnInterruptedOne() throws IOException {
-    String firstFile = ROOT + "/interrupted/part-00000.parquet";
-    writeObject("/interrupted/part-00001.parquet", "old");
-    writeObject("/interrupted/part-incomplete-1.parquet", "marker");
-    StagedFile oldUpload = storage.stageFile(firstFile, new ByteArrayInputStream(new byte[1]), 1);
+    writeObject("/steps/b", "another version");
+    storage.deleteVersion(moved);
 
-    try (ExportDirectory export = new ExportDirectory(storage, ROOT + "/interrupted")) {
-      export.stageFile(0, 1, new ByteArrayInputStream(new byte[9]), 9);
-      export.publishFiles();
-    }
-
-    assertThatThrownBy(oldUpload::publish).isInstanceOf(NoSuchFileException.class);
-    assertThat(storage.listFiles(ROOT + "/interrupted"))
-        .singleElement()
-        .extracting(DataFile::location, DataFile::length)
-        .containsExactly(firstFile, 9L);
+    assertThat(storage.listDirectory(ROOT + "/steps")).map(FileEntry::getName).containsExactly("b");
   }
 
   @Test
@@ -140,7 +123,6 @@ class S3Test {
   }
 
   private static void writeObject(String path, String text) throws IOException {
-    byte[] bytes = text.getBytes(UTF_8);
-    storage.stageFile(ROOT + path, new ByteArrayInputStream(bytes), bytes.length).publish();
+    storage.writeFile(ROOT + path, new ByteArrayInputStream(text.getBytes(UTF_8)));
   }
 }

@@ -61,17 +61,22 @@ final class SeaweedServer implements AutoCloseable {
 
   /** Waits until the server accepts requests. */
   void createBucket() {
-    Client.s3()
+    createClient().path(BUCKET).method(HttpMethod.PUT).execute();
+  }
+
+  void startPendingUpload() {
+    createClient().path(BUCKET, "pending").query("uploads").method(HttpMethod.POST).execute();
+  }
+
+  private Client createClient() {
+    return Client.s3()
         .region("us-east-1")
         .accessKey(ACCESS_KEY)
         .secretKey(SECRET_KEY)
         .baseUrlFactory((_, _) -> endpoint)
         .retryMaxAttempts(120)
         .retryMaxInterval(500, TimeUnit.MILLISECONDS)
-        .build()
-        .path(BUCKET)
-        .method(HttpMethod.PUT)
-        .execute();
+        .build();
   }
 
   @Override

@@ -132,8 +132,8 @@ class RecoveryTest {
 
   @Test
   void failedExportLeavesNoFileAndCanBeRepeated() throws IOException {
-    Path directory = cluster.getFilesDirectory().resolve("export");
-    Path conflict = Files.createDirectories(directory.resolve("part-00000.parquet"));
+    Path directory = Files.createDirectories(cluster.getFilesDirectory().resolve("export"));
+    Path conflict = Files.createFile(directory.resolve(".willow"));
     ExportRequest request = new ExportRequest("t", directory.toString());
 
     assertThatThrownBy(() -> cluster.getClient().exportTable(request))
@@ -141,9 +141,14 @@ class RecoveryTest {
     Files.delete(conflict);
     assertThat(directory).isEmptyDirectory();
 
-    Files.createFile(directory.resolve(".willow-staged-by-killed-process"));
     cluster.getClient().exportTable(request);
-    assertThat(directory.toFile().list()).containsOnly("part-00000.parquet", "part-00001.parquet");
+    // A client repeats a request whose reply it has not received.
+    cluster.getClient().exportTable(request);
+    assertThat(directory.toFile().list())
+        .containsOnly(".willow", "part-00000.parquet", "part-00001.parquet");
+    assertThatThrownBy(
+            () -> cluster.getClient().exportTable(new ExportRequest("t", directory.toString())))
+        .hasMessageContaining("not empty");
   }
 
   @Test

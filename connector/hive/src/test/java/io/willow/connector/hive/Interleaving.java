@@ -1,4 +1,4 @@
-package io.willow.filesystem;
+package io.willow.connector.hive;
 
 import java.util.List;
 import java.util.SplittableRandom;

@@ -80,4 +80,28 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- With a range per JVM, no cluster takes the port of a node that another test restarts. -->
+    <profile>
+      <id>concurrent-forks</id>
+      <activation>
+        <property>
+          <name>forkCount</name>
+        </property>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <environmentVariables>
+                <WILLOW_PORT_RANGE>${surefire.forkNumber}100-${surefire.forkNumber}999</WILLOW_PORT_RANGE>
+              </environmentVariables>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -16,14 +18,23 @@ import java.util.stream.IntStream;
  * port of a node that is restarting.
  */
 final class PortAllocator {
-  private static final int FIRST_PORT = 10_000;
-  private static final int LAST_PORT = 15_999;
+  private static final String RANGE_VARIABLE = "WILLOW_PORT_RANGE";
+  private static final Pattern RANGE = Pattern.compile("(\\d{1,5})-(\\d{1,5})");
 
+  private final String range = System.getenv().getOrDefault(RANGE_VARIABLE, "10000-15999");
   private final Deque<Integer> candidates;
 
   PortAllocator(List<CoordinatorAddress> coordinators) {
+    Matcher bounds = RANGE.matcher(range);
+    if (!bounds.matches()) {
+      throw new IllegalArgumentException(RANGE_VARIABLE + " must be FIRST-LAST, not " + range);
+    }
     List<Integer> ports =
-        new ArrayList<>(IntStream.rangeClosed(FIRST_PORT, LAST_PORT).boxed().toList());
+        new ArrayList<>(
+            IntStream.rangeClosed(
+                    Integer.parseInt(bounds.group(1)), Integer.parseInt(bounds.group(2)))
+                .boxed()
+                .toList());
     coordinators.forEach(
         address ->
             ports.removeAll(List.of(address.rpcPort(), address.raftPort(), address.httpPort())));
@@ -39,7 +50,7 @@ final class PortAllocator {
         return port;
       }
     }
-    throw new IOException("no port from " + FIRST_PORT + " to " + LAST_PORT + " is free");
+    throw new IOException("no port in " + range + " is free; set " + RANGE_VARIABLE);
   }
 
   private static boolean isFree(int port) throws IOException {

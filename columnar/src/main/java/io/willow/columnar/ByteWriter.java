@@ -3,6 +3,7 @@ package io.willow.columnar;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.willow.memory.NativeMemory;
+import io.willow.memory.Page;
 import io.willow.memory.Scratch;
 
 /**
@@ -10,8 +11,8 @@ import io.willow.memory.Scratch;
  * construction is contiguous and may move; finished values stay valid until scratch is released.
  */
 public final class ByteWriter {
-  /** The largest value that can be built. */
-  public static final int MAX_VALUE_BYTES = 64 << 20;
+  /** The largest value that can be built: the largest page, less room for the rest of a batch. */
+  public static final int MAX_VALUE_BYTES = Page.MAX_BYTES - (24 << 20);
 
   private static final int MAX_CHUNK_BYTES = 4096;
 

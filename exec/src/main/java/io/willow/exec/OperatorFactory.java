@@ -19,6 +19,7 @@ import io.willow.exec.stream.LimitOperator;
 import io.willow.exec.stream.ProjectOperator;
 import io.willow.exec.stream.UnionOperator;
 import io.willow.exec.stream.ValuesOperator;
+import io.willow.exec.window.SortedAggregateOperator;
 import io.willow.exec.window.SortedLookupOperator;
 import io.willow.exec.window.WindowOperator;
 import io.willow.plan.PlanNode;
@@ -112,6 +113,8 @@ public final class OperatorFactory {
       case PlanNode.SortedLookup lookup ->
           new SortedLookupOperator(
               context, createOperator(lookup.input()), createOperator(lookup.table()), lookup);
+      case PlanNode.SortedAggregate aggregate ->
+          new SortedAggregateOperator(context, createInput(aggregate), aggregate);
       case PlanNode.Window window -> new WindowOperator(context, createInput(window), window);
     };
   }

@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 public enum AggregateFunction {
   /** Counts the rows in which none of its zero or more arguments is NULL. */
   COUNT,
+  /** The planner's form of a distinct count over a window. */
+  COUNT_DISTINCT,
   COUNT_IF,
   SUM("try_sum"),
   AVG("mean", "try_avg"),
@@ -61,9 +63,14 @@ public enum AggregateFunction {
     this.aliases = List.of(aliases);
   }
 
+  /** Returns whether the result contains every value of its group. */
+  public boolean isCollection() {
+    return this == COLLECT_LIST || this == COLLECT_SET || this == STRING_AGG;
+  }
+
   /** Returns the lower-case names under which SQL calls this function. */
   public List<String> getSqlNames() {
-    if (this == RANKED_PERCENTILE || this == RANKED_PERCENTILE_APPROX) {
+    if (this == COUNT_DISTINCT || this == RANKED_PERCENTILE || this == RANKED_PERCENTILE_APPROX) {
       return List.of();
     }
     return Stream.concat(Stream.of(name().toLowerCase(Locale.ROOT)), aliases.stream()).toList();
@@ -123,7 +130,7 @@ public enum AggregateFunction {
   /** Returns the result type by Spark SQL's rules. */
   public DataType getResultType(List<DataType> argumentTypes) {
     return switch (this) {
-      case COUNT, COUNT_IF, APPROX_COUNT_DISTINCT -> DataType.BIGINT;
+      case COUNT, COUNT_DISTINCT, COUNT_IF, APPROX_COUNT_DISTINCT -> DataType.BIGINT;
       case SUM ->
           argumentTypes.getFirst().isInteger()
               ? DataType.BIGINT

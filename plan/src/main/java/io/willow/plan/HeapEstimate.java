@@ -76,6 +76,8 @@ public final class HeapEstimate {
               join.residual() == null ? 0 : estimateExpressionBytes(List.of(join.residual()));
           case PlanNode.Aggregate aggregate ->
               (long) STATEFUL_CALL_BYTES * aggregate.calls().size();
+          case PlanNode.SortedAggregate aggregate ->
+              (long) STATEFUL_CALL_BYTES * aggregate.calls().size();
           case PlanNode.Window window -> (long) STATEFUL_CALL_BYTES * window.calls().size();
           default -> 0;
         };

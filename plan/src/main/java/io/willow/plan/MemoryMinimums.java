@@ -56,6 +56,9 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes, long maxValueBytes
           PlanNode.Union _ ->
           0;
       case PlanNode.Aggregate aggregate -> hash.getAggregationBytes(aggregate.step());
+      case PlanNode.SortedAggregate aggregate ->
+          new WindowMinimums(pageBytes, maxRowBytes, maxValueBytes)
+              .getSortedAggregateBytes(aggregate);
       case PlanNode.Segment _ -> SortMinimums.RANGE_PARTITIONER_BYTES;
       case PlanNode.SortedLookup lookup ->
           new WindowMinimums(pageBytes, maxRowBytes, maxValueBytes).getLookupBytes(lookup);

@@ -27,6 +27,8 @@ public sealed interface PlanNode {
       case Expand node -> new Expand(rewrite.apply(node.input), node.projections);
       case Aggregate node ->
           new Aggregate(rewrite.apply(node.input), node.keys, node.calls, node.step);
+      case SortedAggregate node ->
+          new SortedAggregate(rewrite.apply(node.input), node.keys, node.calls, node.labels);
       case Sort node -> new Sort(rewrite.apply(node.input), node.keys);
       case TopN node -> new TopN(rewrite.apply(node.input), node.keys, node.limit, node.offset);
       case PartitionTopN node ->
@@ -156,6 +158,21 @@ public sealed interface PlanNode {
                               ? call.getIntermediateTypes().stream()
                               : Stream.of(call.type())))
           .toList();
+    }
+  }
+
+  /**
+   * A single-step aggregation of rows that are sorted by {@code keys}. Lists, sets and strings take
+   * their values in arrival order and spill, so their calls have no orderings.
+   *
+   * @param labels names each call in error messages
+   */
+  record SortedAggregate(
+      PlanNode input, List<Integer> keys, List<AggregateCall> calls, List<String> labels)
+      implements Unary {
+    @Override
+    public List<DataType> types() {
+      return new Aggregate(input, keys, calls, Aggregate.Step.SINGLE).types();
     }
   }
 

@@ -57,6 +57,11 @@ public final class PlanPrinter {
               + aggregate.keys()
               + " "
               + aggregate.calls().stream().map(PlanPrinter::formatAggregate).toList();
+      case PlanNode.SortedAggregate aggregate ->
+          "keys="
+              + aggregate.keys()
+              + " "
+              + aggregate.calls().stream().map(PlanPrinter::formatAggregate).toList();
       case PlanNode.Join join ->
           join.joinType()
               + " "

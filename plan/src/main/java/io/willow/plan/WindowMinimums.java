@@ -6,6 +6,7 @@ import io.willow.columnar.row.RowLayout;
 import io.willow.memory.Page;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The minimum reservation of a window operator, which is all that it ever pins: one page for each
@@ -29,12 +30,47 @@ public record WindowMinimums(int pageBytes, long maxRowBytes, long maxValueBytes
       // The rows, the partition ends and the peer group ends.
       bytes += getPageBytes(types) + 2L * pageBytes;
     }
-    return bytes + node.calls().stream().mapToLong(this::getCallBytes).sum();
+    return bytes + node.calls().stream().mapToLong(this::getCallBytes).sum() + getSorterBytes(node);
+  }
+
+  /**
+   * Returns the part of the minimum that covers two sorts, which the calls use one after another.
+   */
+  public long getSorterBytes(PlanNode.Window node) {
+    long narrowBytes =
+        new SortMinimums(pageBytes, MemoryMinimums.DEFAULT_MAX_ROW_BYTES).getSortBytes();
+    return node.calls().stream()
+        .flatMap(call -> Stream.ofNullable(call.aggregate()))
+        .filter(call -> call.function() == AggregateFunction.COUNT_DISTINCT)
+        .mapToLong(
+            call ->
+                narrowBytes
+                    + (call.getArgumentTypes().getFirst().physicalType() == PhysicalType.VIEW
+                        ? new SortMinimums(pageBytes, maxRowBytes).getSortBytes()
+                        : narrowBytes))
+        .max()
+        .orElse(0);
   }
 
   /** Covers a cursor over the table's keys and one over its rows. */
   public long getLookupBytes(PlanNode.SortedLookup node) {
     return pageBytes + getPageBytes(node.table().types());
+  }
+
+  /** Covers two copies of a key, the page that all collections share, and each other state. */
+  public long getSortedAggregateBytes(PlanNode.SortedAggregate node) {
+    long bytes = 2 * getPageBytes(node.types().subList(0, node.keys().size())) + pageBytes;
+    for (AggregateCall call : node.calls()) {
+      if (!call.function().isCollection()) {
+        boolean holdsValues =
+            call.type().physicalType() == PhysicalType.VIEW
+                || call.getArgumentTypes().stream()
+                    .anyMatch(type -> type.physicalType() == PhysicalType.VIEW);
+        // The encoding of a value takes up to twice its size.
+        bytes += holdsValues ? 2 * getPageBytes(call.getArgumentTypes()) : MAX_STATE_BYTES;
+      }
+    }
+    return bytes;
   }
 
   private long getCallBytes(WindowCall call) {
@@ -55,6 +91,11 @@ public record WindowMinimums(int pageBytes, long maxRowBytes, long maxValueBytes
   /** Covers the arguments, the running state and a cursor over spooled states. */
   private long getAggregateBytes(AggregateCall aggregate) {
     long argumentBytes = getPageBytes(aggregate.getArgumentTypes());
+    if (aggregate.function() == AggregateFunction.COUNT_DISTINCT) {
+      // The values, the previous value, and a cursor at each end of the frame.
+      return 2 * getPageBytes(List.of(aggregate.getArgumentTypes().getFirst(), DataType.BIGINT))
+          + 2L * pageBytes;
+    }
     return argumentBytes
         + 2
             * Math.max(

@@ -1,8 +1,6 @@
 package io.willow.exec.accumulator;
 
 import io.willow.columnar.DataType;
-import io.willow.columnar.ErrorCode;
-import io.willow.columnar.WillowException;
 import io.willow.memory.Scratch;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
@@ -18,6 +16,8 @@ public final class Accumulators {
     List<DataType> types = call.getArgumentTypes();
     return switch (function) {
       case COUNT -> new CountAccumulator(scratch);
+      case COUNT_DISTINCT ->
+          throw new IllegalArgumentException("COUNT_DISTINCT has no accumulator");
       case COUNT_IF -> CountAccumulator.createConditional(scratch);
       case SUM -> createSum(call, scratch);
       case AVG -> CountedAccumulator.createAverage(createSum(call, scratch), call.type(), scratch);
@@ -42,16 +42,6 @@ public final class Accumulators {
           RANKED_PERCENTILE_APPROX ->
           new CollectingAccumulator(call, heap, scratch);
     };
-  }
-
-  /** Throws if one group or frame has collected too much. */
-  public static void checkCollectedBytes(int totalBytes) {
-    if (totalBytes > CollectingAccumulator.MAX_GROUP_BYTES) {
-      throw new WillowException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "The values that an array or string aggregation collects for one group exceed the limit"
-              + " of %d bytes".formatted(CollectingAccumulator.MAX_GROUP_BYTES));
-    }
   }
 
   private static SumAccumulator createSum(AggregateCall call, Scratch scratch) {

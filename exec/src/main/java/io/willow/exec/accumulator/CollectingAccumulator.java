@@ -20,17 +20,16 @@ import io.willow.memory.Scratch;
 import io.willow.plan.AggregateCall;
 
 /**
- * The functions that need all values of a group in order. Each row with a value becomes an entry:
- * its length, its encoded ORDER BY keys, its encoded arguments and, if there are keys, the offset
- * of the arguments. Entries are collected in any order and sorted as byte strings for the result.
+ * The functions that need their values in order and in memory: those of a window frame, and the few
+ * that a ranked percentile keeps. Each row with a value becomes an entry: its length, its encoded
+ * ORDER BY keys, its encoded arguments and, if there are keys, the offset of the arguments. Entries
+ * are collected in any order and sorted as byte strings for the result.
  *
  * <p>The state is the address of the last chunk of entries and the total size of the entries. A
  * chunk is the address of the previous chunk, its used size, its capacity and its bytes. The BINARY
  * intermediate is the concatenated entries.
  */
 final class CollectingAccumulator implements Accumulator {
-  /** The limit on one group's entries, which has room for one encoded value of 8 MiB. */
-  static final int MAX_GROUP_BYTES = 9_000_000;
 
   private static final int TOTAL_OFFSET = 8;
   private static final int USED_OFFSET = 8;
@@ -113,7 +112,7 @@ final class CollectingAccumulator implements Accumulator {
 
   private void append(long state, long entries, int bytes) {
     int totalBytes = getInt(state + TOTAL_OFFSET) + bytes;
-    Accumulators.checkCollectedBytes(totalBytes);
+
     long chunk = getLong(state);
     if (chunk == 0 || getInt(chunk + CAPACITY_OFFSET) - getInt(chunk + USED_OFFSET) < bytes) {
       chunk = allocateChunk(chunk, Math.max(bytes, Math.min(totalBytes, MAX_SPARE_CHUNK_BYTES)));

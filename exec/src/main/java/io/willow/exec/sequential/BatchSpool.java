@@ -3,6 +3,7 @@ package io.willow.exec.sequential;
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
+import io.willow.columnar.RowDescriptions;
 import io.willow.columnar.Selection;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
@@ -16,6 +17,7 @@ import io.willow.memory.NativeMemory;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
+import io.willow.plan.PlanNode;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -36,6 +38,8 @@ final class BatchSpool implements AutoCloseable {
   private long stringAddress;
   private long maxRowBytes;
   private long maxValueBytes;
+  private int widestColumn = -1;
+  private String widestRowKey = "";
 
   BatchSpool(List<DataType> types, Reservation reservation, int pageBytes) {
     this.types = types;
@@ -59,6 +63,9 @@ final class BatchSpool implements AutoCloseable {
     long sliceBytes = 0;
     for (int index = 0; index < batch.rowCount(); index++) {
       int rowBytes = Selection.get(sizes, index);
+      if (rowBytes > maxRowBytes && rowBytes > MAX_SLICE_BYTES) {
+        recordWidestRow(batch, batch.rowAt(index));
+      }
       maxRowBytes = Math.max(maxRowBytes, rowBytes);
       if (index > start && sliceBytes + rowBytes > MAX_SLICE_BYTES) {
         appendSlice(batch.slice(start, index - start), sliceBytes, scratch);
@@ -69,6 +76,28 @@ final class BatchSpool implements AutoCloseable {
     }
     appendSlice(batch.slice(start, batch.rowCount() - start), sliceBytes, scratch);
     scratch.release(mark);
+  }
+
+  private void recordWidestRow(Batch batch, int row) {
+    widestRowKey = RowDescriptions.describeKey(batch, row);
+    int maxLength = -1;
+    for (int column = 0; column < batch.columnCount(); column++) {
+      Vector vector = batch.column(column);
+      if (vector.physicalType() == PhysicalType.VIEW
+          && !vector.isNull(row)
+          && StringView.length(vector.valueAddress(row)) > maxLength) {
+        maxLength = StringView.length(vector.valueAddress(row));
+        widestColumn = column;
+      }
+    }
+  }
+
+  /**
+   * Describes the largest value of the widest row, which {@code node} produced; "" if all rows are
+   * small.
+   */
+  String describeWidestRow(PlanNode node) {
+    return widestColumn < 0 ? "" : RowSizeError.describeColumn(node, widestColumn) + widestRowKey;
   }
 
   private void appendSlice(Batch slice, long sliceBytes, Scratch scratch) {

@@ -1,7 +1,5 @@
 package io.willow.exec.sequential;
 
-import io.willow.columnar.ErrorCode;
-import io.willow.columnar.WillowException;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.OperatorFactory;
@@ -18,7 +16,6 @@ import io.willow.plan.Stage;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -51,8 +48,11 @@ public final class SequentialExecution implements AutoCloseable {
   /** Passes the stage's rows to {@code writer}, which is called again if its memory is short. */
   public <T> T runStage(Stage stage, BiFunction<OperatorContext, Operator, T> writer) {
     BatchSpool rows = materializeNode(NodeSplitter.splitNodes(stage.root()));
+    RowSizeError error = new RowSizeError();
+    error.addCandidate(rows.maxRowBytes(), rows.describeWidestRow(stage.root()));
     return runStep(
         "output",
+        error,
         rows.maxRowBytes(),
         rows.maxValueBytes(),
         minimums -> minimums.getOutputBytes(stage.output(), stage.root().types()),
@@ -63,9 +63,12 @@ public final class SequentialExecution implements AutoCloseable {
     IdentityHashMap<PlanNode, BatchSpool> inputs = new IdentityHashMap<>();
     long rowBytes = node instanceof PlanNode.Exchange ? maxExchangeRowBytes : 0;
     long valueBytes = 0;
+    RowSizeError error = new RowSizeError();
+    error.addCandidate(rowBytes, "");
     for (PlanNode input : node.inputs()) {
       BatchSpool spool = materializeNode(input);
       inputs.put(input, spool);
+      error.addCandidate(spool.maxRowBytes(), spool.describeWidestRow(input));
       rowBytes = Math.max(rowBytes, spool.maxRowBytes());
       valueBytes = Math.max(valueBytes, spool.maxValueBytes());
     }
@@ -73,6 +76,7 @@ public final class SequentialExecution implements AutoCloseable {
     spools.add(output);
     runStep(
         node.getClass().getSimpleName(),
+        error,
         rowBytes,
         valueBytes,
         minimums -> minimums.getNodeBytes(node, sources::getSplits),
@@ -97,6 +101,7 @@ public final class SequentialExecution implements AutoCloseable {
    */
   private <T> T runStep(
       String name,
+      RowSizeError error,
       long inputRowBytes,
       long inputValueBytes,
       ToLongFunction<MemoryMinimums> minimum,
@@ -111,24 +116,17 @@ public final class SequentialExecution implements AutoCloseable {
               task.pageBytes(), inputRowBytes + extraBytes, inputValueBytes + extraBytes);
       try {
         return runWithGrowingScratch(
-            task.unassignedMinimumBytes() - minimum.applyAsLong(minimums), minimums, step);
+            Math.min(Page.MAX_BYTES, task.unassignedMinimumBytes() - minimum.applyAsLong(minimums)),
+            minimums,
+            step);
       } catch (MinimumTooSmallException _) {
         tooSmallBytes = extraBytes;
-      } catch (ScratchExhaustedException _) {
+      } catch (ScratchExhaustedException failure) {
+        error.addCandidate(failure.requestedBytes(), failure.subject());
         tooLargeBytes = extraBytes;
       }
     }
-    throw new WillowException(
-        ErrorCode.LIMIT_EXCEEDED,
-        String.format(
-            Locale.ROOT,
-            "A row exceeds the row size limit in the %s operator, whose widest input row has %.1f"
-                + " MB. This worker has %d MB for a row and the values computed from it; a sorted,"
-                + " joined or aggregated row may take a third of that. Select fewer large values"
-                + " per row, or increase --worker-memory",
-            name,
-            inputRowBytes / (double) (1 << 20),
-            task.unassignedMinimumBytes() >> 20));
+    throw error.createException(name, task.unassignedMinimumBytes());
   }
 
   /** Scratch is pinned, and whatever is not pinned stays available to the JVM. */
@@ -138,12 +136,14 @@ public final class SequentialExecution implements AutoCloseable {
       throw new ScratchExhaustedException(task.scratch().capacityBytes(), 0, maxScratchBytes);
     }
     for (long bytes = minimums.maxRowBytes() + INITIAL_SCRATCH_SLACK_BYTES;
-        bytes < maxScratchBytes;
-        bytes *= 2) {
+        bytes < maxScratchBytes; ) {
       try {
         return runWithScratch(Page.roundDownSize(bytes), minimums, step);
-      } catch (ScratchExhaustedException _) {
-        // The next iteration has more.
+      } catch (ScratchExhaustedException failure) {
+        if (failure.requestedBytes() > maxScratchBytes) {
+          throw failure;
+        }
+        bytes = Math.max(2 * bytes, failure.requiredCapacityBytes() + INITIAL_SCRATCH_SLACK_BYTES);
       }
     }
     return runWithScratch(Page.roundDownSize(maxScratchBytes), minimums, step);

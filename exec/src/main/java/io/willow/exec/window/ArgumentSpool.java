@@ -2,11 +2,14 @@ package io.willow.exec.window;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
+import io.willow.columnar.Vector;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowGather;
 import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.row.RowSpool;
 import io.willow.columnar.row.RowSpoolReader;
+import io.willow.exec.BatchSink;
+import io.willow.exec.sort.ExternalSorter;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import java.util.List;
@@ -15,16 +18,44 @@ import java.util.List;
 final class ArgumentSpool {
   private static final int MAX_BLOCK_ROWS = 1024;
 
+  private final WindowStorage storage;
   private final RowLayout layout;
   private final RowSpool spool;
   private final RowSpoolReader reader;
   private final Scratch scratch;
 
   ArgumentSpool(WindowStorage storage, List<DataType> types) {
+    this.storage = storage;
     this.layout = new RowLayout(types);
     this.spool = storage.createSpool(layout);
     this.reader = storage.openReader(spool);
     this.scratch = storage.getScratch();
+  }
+
+  /** Returns a vector in which the selected rows of {@code rows} count from {@code firstIndex}. */
+  static Vector numberRows(Batch rows, long firstIndex, Scratch scratch) {
+    Vector indexes = Vector.allocate(DataType.BIGINT, rows.rowLimit(), scratch);
+    for (int index = 0; index < rows.rowCount(); index++) {
+      LongArrays.set(indexes.values(), rows.rowAt(index), firstIndex + index);
+    }
+    return indexes;
+  }
+
+  /**
+   * Pushes all rows to {@code sink}, sorted by all columns. The sink may leave scratch allocated.
+   */
+  void sortRows(BatchSink sink) {
+    try (ExternalSorter sorter = storage.openSorter(layout)) {
+      for (long position = 0; position < getRowCount(); storage.getTask().safePoint()) {
+        long mark = scratch.mark();
+        Batch block = readFirstRows(position, getRowCount());
+        sorter.add(block);
+        position += block.rowCount();
+        scratch.release(mark);
+      }
+      reader.close();
+      sorter.emit(sink);
+    }
   }
 
   void append(Batch arguments) {

@@ -20,7 +20,6 @@ import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -76,13 +75,9 @@ final class CollectingEvaluator implements WindowEvaluator {
   @Override
   public void collect(Batch rows) {
     frames.collect(rows);
-    Vector rowIndexes = Vector.allocate(DataType.BIGINT, rows.rowLimit(), scratch);
-    for (int index = 0; index < rows.rowCount(); index++) {
-      LongArrays.set(rowIndexes.values(), rows.rowAt(index), arguments.getRowCount() + index);
-    }
-    Vector[] columns = Arrays.copyOf(rows.columns(), rows.columnCount() + 1);
-    columns[rows.columnCount()] = rowIndexes;
-    arguments.append(input.project(rows.withColumns(columns)));
+    arguments.append(
+        input.project(
+            rows.appendColumns(ArgumentSpool.numberRows(rows, arguments.getRowCount(), scratch))));
   }
 
   @Override
@@ -156,7 +151,6 @@ final class CollectingEvaluator implements WindowEvaluator {
         NestedEncoding.writeElement(block.column(0), block.rowAt(index), writer);
       }
     }
-    Accumulators.checkCollectedBytes(writer.length());
   }
 
   /** Each value but the first is preceded by its row's separator. */
@@ -173,13 +167,9 @@ final class CollectingEvaluator implements WindowEvaluator {
             if (block.column(0).isNull(row)) {
               continue;
             }
-            if (!result.isNull(0) && block.columnCount() > 1 && !block.column(1).isNull(row)) {
-              writer.writeView(block.column(1).valueAddress(row));
-            }
-            writer.writeView(block.column(0).valueAddress(row));
+            CollectionAggregator.writeString(block, row, result.isNull(0), writer);
             Validity.setValid(result.validity(), 0);
           }
-          Accumulators.checkCollectedBytes(writer.length());
         });
     writer.finish(result.valueAddress(0));
     return result;

@@ -2,6 +2,7 @@ package io.willow.exec.window;
 
 import io.willow.memory.Scratch;
 import io.willow.plan.AggregateCall;
+import io.willow.plan.AggregateFunction;
 import io.willow.plan.PlanNode;
 import io.willow.plan.WindowCall;
 import io.willow.plan.WindowCall.Bound;
@@ -66,6 +67,9 @@ record EvaluatorFactory(WindowStorage storage, PlanNode.Window node) {
           storage, aggregate.arguments().getFirst().index(), call.frame().start());
     }
     FrameLocator frames = new FrameLocator(storage, node, call.frame());
+    if (aggregate.function() == AggregateFunction.COUNT_DISTINCT) {
+      return new DistinctCountEvaluator(storage, aggregate, frames);
+    }
     if (PercentileEvaluator.supports(aggregate)) {
       return new PercentileEvaluator(storage, aggregate, frames);
     }

@@ -5,7 +5,6 @@ import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.row.RowBuffer;
-import io.willow.exec.accumulator.Accumulators;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import java.util.Set;
@@ -49,7 +48,7 @@ final class FrameSet {
     while (entry < entriesEnd) {
       entry = copyIfInFrame(entry, 0, frameStart, merged);
     }
-    Accumulators.checkCollectedBytes(merged.length());
+
     entries = buffer.allocate(Math.max(1, merged.length()));
     entriesEnd = entries + merged.length();
     NativeMemory.copy(merged.address(), entries, merged.length());

@@ -16,6 +16,12 @@ import java.util.List;
  * spooled. Methods may leave scratch allocated.
  */
 sealed interface FrameState {
+  static FrameState create(WindowStorage storage, Accumulator accumulator) {
+    return accumulator.isSelfContained()
+        ? new Direct(storage, accumulator)
+        : new Serialized(storage, accumulator);
+  }
+
   RowLayout getLayout();
 
   /** Returns the current row, valid until the state changes. */

@@ -26,7 +26,7 @@ public record SortedLookupOperator(
         new WindowMinimums(context.getPageBytes(), context.maxRowBytes(), context.maxValueBytes())
             .getLookupBytes(node);
     Scratch scratch = context.getScratch();
-    try (WindowStorage storage = new WindowStorage(context.task(), minimumBytes)) {
+    try (WindowStorage storage = new WindowStorage(context, minimumBytes)) {
       SpooledTable spooled = new SpooledTable(storage, node.table().types());
       table.produce(spooled::appendRows);
       storage.finishWriting();

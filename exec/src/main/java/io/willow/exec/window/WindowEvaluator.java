@@ -15,6 +15,9 @@ interface WindowEvaluator {
    */
   default void collect(Batch rows) {}
 
+  /** Follows the last {@link #collect} before rows are evaluated, and releases its scratch. */
+  default void finishCollecting() {}
+
   /** Returns a bound on the scratch that evaluating one of the collected rows needs. */
   default long getScratchBytesPerRow(long maxPartitionRows) {
     return StringView.BYTES;

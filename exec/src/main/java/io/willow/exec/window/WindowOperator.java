@@ -11,10 +11,10 @@ public record WindowOperator(OperatorContext context, Operator input, PlanNode.W
     implements Operator {
   @Override
   public void produce(BatchSink sink) {
-    long minimumBytes =
-        new WindowMinimums(context.getPageBytes(), context.maxRowBytes(), context.maxValueBytes())
-            .getWindowBytes(node);
-    try (WindowStorage storage = new WindowStorage(context.task(), minimumBytes)) {
+    WindowMinimums minimums =
+        new WindowMinimums(context.getPageBytes(), context.maxRowBytes(), context.maxValueBytes());
+    long minimumBytes = minimums.getWindowBytes(node) - minimums.getSorterBytes(node);
+    try (WindowStorage storage = new WindowStorage(context, minimumBytes)) {
       WindowProcessor processor = new WindowProcessor(storage, node, sink);
       input.produce(processor::add);
       processor.flush();

@@ -81,6 +81,7 @@ final class WindowProcessor {
     partitions.finishRecording(rowCount);
     peers.finishRecording(rowCount);
     storage.finishWriting();
+    evaluators.forEach(WindowEvaluator::finishCollecting);
     int maxRows =
         Math.min(getMaxEvaluatedRows(), RowGather.getMaxBatchRows(spool.getLayout(), scratch));
     while (reader.getRemainingRowCount() > 0) {

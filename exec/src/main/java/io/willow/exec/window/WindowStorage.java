@@ -4,6 +4,9 @@ import io.willow.columnar.row.RowBuffer;
 import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.row.RowSpool;
 import io.willow.columnar.row.RowSpoolReader;
+import io.willow.columnar.sort.SortColumn;
+import io.willow.exec.OperatorContext;
+import io.willow.exec.sort.ExternalSorter;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
@@ -15,14 +18,18 @@ import java.util.List;
  * page within the minimum reservation, so there is never anything to revoke.
  */
 final class WindowStorage implements AutoCloseable {
+  private static final int SAFE_POINT_ROWS = 4096;
+
+  private final OperatorContext context;
   private final TaskContext task;
   private final Reservation reservation;
   private final List<RowSpool> spools = new ArrayList<>();
   private final List<RowSpoolReader> readers = new ArrayList<>();
   private final List<RowBuffer> buffers = new ArrayList<>();
 
-  WindowStorage(TaskContext task, long minimumBytes) {
-    this.task = task;
+  WindowStorage(OperatorContext context, long minimumBytes) {
+    this.context = context;
+    this.task = context.task();
     this.reservation = task.newReservation("window", minimumBytes);
   }
 
@@ -42,6 +49,24 @@ final class WindowStorage implements AutoCloseable {
   RowSpoolReader openReader(RowSpool spool) {
     readers.add(spool.openReader());
     return readers.getLast();
+  }
+
+  /**
+   * Opens a sorter by all columns. It has its own reservation: see {@link
+   * WindowMinimums#getSorterBytes}.
+   */
+  ExternalSorter openSorter(RowLayout layout) {
+    return new ExternalSorter(
+        layout.isFixedWidth() ? new OperatorContext(task) : context,
+        layout,
+        List.of(SortColumn.ascending(0)));
+  }
+
+  /** Passes a safe point at every few thousandth row of a long loop. */
+  void passSafePointAt(long rowIndex) {
+    if (rowIndex % SAFE_POINT_ROWS == 0) {
+      task.safePoint();
+    }
   }
 
   RowBuffer createBuffer() {

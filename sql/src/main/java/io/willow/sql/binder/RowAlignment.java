@@ -13,6 +13,7 @@ import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.logical.SortKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,7 +26,7 @@ import java.util.function.Function;
  * Makes the order-dependent measures of an aggregation agree on one order of its rows. Each would
  * otherwise order by its own value: {@code first(a), first(b)} could come from two rows, and the
  * elements of {@code collect_list(a), collect_list(b)} would not pair up. Measures that differ only
- * in their value become one measure of a struct.
+ * in their value become one measure of a struct, except that lists are each ordered by all values.
  */
 final class RowAlignment {
   private static final Set<AggregateFunction> ORDER_DEPENDENT_FUNCTIONS =
@@ -62,6 +63,17 @@ final class RowAlignment {
     Map<ColumnReference, Expression> results = new LinkedHashMap<>();
     valuesByTemplate.forEach(
         (template, values) -> {
+          if (template.function() == AggregateFunction.COLLECT_LIST) {
+            List<SortKey> order =
+                SortKey.removeRedundantKeys(
+                    Lists.concat(
+                        template.listOrderKeys(),
+                        Lists.map(values.values(), SortKey::createAscending)));
+            values.forEach(
+                (output, value) ->
+                    measures.put(output, replaceValue(template, value).withOrder(order)));
+            return;
+          }
           Measure merged =
               replaceValue(
                   template,
@@ -70,12 +82,7 @@ final class RowAlignment {
           measures.put(result, merged);
           for (ColumnReference output : values.keySet()) {
             measures.remove(output);
-            Expression field = NestedValues.createFieldAccess(result, getFieldName(output));
-            results.put(
-                output,
-                template.function() == AggregateFunction.COLLECT_LIST
-                    ? createCall(ScalarFunction.ARRAY_COMPACT, field)
-                    : field);
+            results.put(output, NestedValues.createFieldAccess(result, getFieldName(output)));
           }
         });
     return Project.appendColumns(

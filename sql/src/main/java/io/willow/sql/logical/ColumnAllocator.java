@@ -7,6 +7,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Assigns the column ids of one statement. */
@@ -16,6 +17,7 @@ public final class ColumnAllocator {
 
   private final Map<Object, Integer> firstIdsByDefinition = new HashMap<>();
   private final Map<Integer, Integer> originalIds = new HashMap<>();
+  private final Map<ColumnReference, String> outputNames = new HashMap<>();
   private int columnCount;
 
   public ColumnReference createColumn(DataType type) {
@@ -57,5 +59,14 @@ public final class ColumnAllocator {
   /** Returns whether {@code column} belongs to a CTE or view that has several references. */
   public boolean isRepeated(ColumnReference column) {
     return originalIds.containsKey(column.index());
+  }
+
+  /** Records the name that the statement's output gives to {@code column}, for error messages. */
+  public void setOutputName(ColumnReference column, String name) {
+    outputNames.putIfAbsent(column, name);
+  }
+
+  public Optional<String> findOutputName(ColumnReference column) {
+    return Optional.ofNullable(outputNames.get(column));
   }
 }

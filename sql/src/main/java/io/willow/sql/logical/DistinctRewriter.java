@@ -26,7 +26,7 @@ public record DistinctRewriter(ColumnAllocator allocator) {
         new ArrayList<>(
             measures.stream()
                 .filter(Measure::distinct)
-                .map(Measure::arguments)
+                .map(DistinctRewriter::listDistinctColumns)
                 .distinct()
                 .toList());
     if (copies.isEmpty()) {
@@ -74,7 +74,12 @@ public record DistinctRewriter(ColumnAllocator allocator) {
   }
 
   static int findCopy(Measure measure, List<List<ColumnReference>> copies) {
-    return measure.distinct() ? copies.indexOf(measure.arguments()) : 0;
+    return measure.distinct() ? copies.indexOf(listDistinctColumns(measure)) : 0;
+  }
+
+  /** The ORDER BY of a DISTINCT measure repeats its argument. */
+  private static List<ColumnReference> listDistinctColumns(Measure measure) {
+    return measure.arguments().stream().distinct().toList();
   }
 
   /** Each repetition of a columnar scan decodes only its own arguments and the shared keys. */

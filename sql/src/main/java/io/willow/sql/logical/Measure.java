@@ -10,6 +10,7 @@ import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.WindowCall;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +27,49 @@ public record Measure(
 
   /** The inverse of {@link #toCall}. */
   public static Measure fromCall(AggregateCall call, List<ColumnReference> layout) {
+    boolean distinct = call.function() == AggregateFunction.COUNT_DISTINCT;
     return new Measure(
-        call.function(),
+        distinct ? AggregateFunction.COUNT : call.function(),
         Lists.map(call.arguments(), argument -> layout.get(argument.index())),
         call.filterColumn() == AggregateCall.NO_FILTER ? null : layout.get(call.filterColumn()),
-        false,
+        distinct,
         call.orderings());
   }
 
   public Measure withFilter(@Nullable ColumnReference condition) {
     return new Measure(function, arguments, condition, distinct, orderings);
+  }
+
+  /** Returns the arguments without the ORDER BY keys. */
+  public List<ColumnReference> listValues() {
+    return arguments.subList(0, arguments.size() - orderings.size());
+  }
+
+  public List<SortKey> listOrderKeys() {
+    int start = arguments.size() - orderings.size();
+    return IntStream.range(0, orderings.size())
+        .mapToObj(
+            index ->
+                new SortKey(
+                    arguments.get(start + index),
+                    orderings.get(index).descending(),
+                    orderings.get(index).nullsFirst()))
+        .toList();
+  }
+
+  /** Returns the order in which a collection takes its rows: by its keys, then by its values. */
+  public List<SortKey> listTotalOrder() {
+    return SortKey.removeRedundantKeys(
+        Lists.concat(listOrderKeys(), Lists.map(listValues(), SortKey::createAscending)));
+  }
+
+  public Measure withOrder(List<SortKey> keys) {
+    return new Measure(
+        function,
+        Lists.concat(listValues(), Lists.map(keys, SortKey::column)),
+        filter,
+        distinct,
+        Lists.map(keys, key -> new AggregateCall.Ordering(key.descending(), key.nullsFirst())));
   }
 
   public DataType getType() {
@@ -72,7 +106,9 @@ public record Measure(
   /** Returns the call over an input with the columns {@code layout}. */
   public AggregateCall toCall(List<ColumnReference> layout) {
     return new AggregateCall(
-        function,
+        distinct && function == AggregateFunction.COUNT
+            ? AggregateFunction.COUNT_DISTINCT
+            : function,
         Lists.map(arguments, column -> new ColumnReference(layout.indexOf(column), column.type())),
         filter == null ? AggregateCall.NO_FILTER : layout.indexOf(filter),
         orderings);

@@ -64,9 +64,7 @@ final class FieldPusher {
 
   /** The copies of a window or limit would break ties differently if each had its own fields. */
   private void keepTieBreakingStructs(Relation relation) {
-    if ((relation instanceof Relation.Window window && allocator.isRepeated(window.output()))
-        || (relation instanceof Relation.Limit
-            && relation.columns().stream().allMatch(allocator::isRepeated))) {
+    if (CollectionSource.hasCopies(relation, allocator)) {
       relation.columns().forEach(fieldsByColumn::remove);
     }
     relation.inputs().forEach(this::keepTieBreakingStructs);

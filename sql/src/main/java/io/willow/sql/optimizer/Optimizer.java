@@ -46,9 +46,10 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
               + MAX_NODE_COUNT
               + " operators");
     }
+    Relation uncollected = CollectionRewriter.rewriteCollections(relation, outputs, allocator);
     Relation ordered =
         pushPredicates(
-            WindowOrderer.orderWindows(FieldPusher.pushFields(relation, allocator)), List.of());
+            WindowOrderer.orderWindows(FieldPusher.pushFields(uncollected, allocator)), List.of());
     Relation keyed =
         new JoinKeyDeriver(allocator, estimator)
             .deriveKeys(new WindowToJoinRewriter(allocator, estimator).rewriteWindows(ordered));

@@ -9,6 +9,7 @@ import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinType;
 import io.willow.plan.WindowCall;
 import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.DistinctRewriter;
 import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.PercentileRewriter;
@@ -56,12 +57,16 @@ record WindowToJoinRewriter(ColumnAllocator allocator, Estimator estimator) {
     }
     Map<ColumnReference, Expression> keys = new LinkedHashMap<>();
     window.partitionKeys().forEach(key -> keys.put(allocator.createColumn(key.type()), key));
-    Relation totals =
+    Aggregate totals =
         new Aggregate(
             Project.appendColumns(source, keys),
             List.copyOf(keys.keySet()),
             new LinkedHashMap<>(Map.of(window.output(), measure)));
-    return new Join(JoinType.PROBE_OUTER, window.input(), totals, Equality.equateCopies(keys));
+    return new Join(
+        JoinType.PROBE_OUTER,
+        window.input(),
+        measure.distinct() ? new DistinctRewriter(allocator).expandDistinct(totals) : totals,
+        Equality.equateCopies(keys));
   }
 
   /** Skips nodes that keep each row once and add only other columns, as earlier rewrites do. */

@@ -36,6 +36,9 @@ final class AggregatePlanner {
     if (outputs.isEmpty()) {
       return planner.planRelation(Relation.Values.SINGLE_ROW, Set.of());
     }
+    if (measures.stream().anyMatch(measure -> measure.function().isCollection())) {
+      return new SortedAggregatePlanner(planner, input, keys, results, measures).planAggregate();
+    }
     List<ColumnReference> layout =
         Stream.concat(keys.stream(), measures.stream().flatMap(Measure::streamColumns))
             .distinct()

@@ -51,6 +51,11 @@ public final class PhysicalPlanner {
   }
 
   public JobPlan planJob(Relation relation, Schema schema) {
+    for (int index = 0; values.size() == schema.fields().size() && index < values.size(); index++) {
+      if (values.get(index) instanceof ColumnReference column) {
+        allocator.setOutputName(column, schema.field(index).name());
+      }
+    }
     List<Stage> primary = planStages(relation, null);
     Map<FallbackTrigger, List<Stage>> fallbacks = new EnumMap<>(FallbackTrigger.class);
     if (Estimator.findLargestTableRows(relation) >= MIN_FALLBACK_TABLE_ROWS) {

@@ -44,7 +44,7 @@ record TaskSizing(
           growTo(
               maxRowBytes,
               Math.max(
-                  e.requiredCapacityBytes(),
+                  e.requiredCapacityBytes() + sharedScratchBytes,
                   Math.max(privateScratchBytes, sharedScratchBytes) / 2 * 3),
               Math.max(e.requiredCapacityBytes(), privateScratchBytes + 1));
       default -> null;
@@ -67,7 +67,9 @@ record TaskSizing(
         Math.max(maxRowBytes, rowBytes),
         Math.max(
             privateScratchBytes,
-            scratchBytes > sharedScratchBytes ? Page.roundUpSize(scratchBytes) : 0),
+            scratchBytes > sharedScratchBytes
+                ? Page.roundUpSize(Math.min(scratchBytes, Math.max(requiredBytes, Page.MAX_BYTES)))
+                : 0),
         Math.max(requiredScratchBytes, requiredBytes),
         sharedScratchBytes);
   }

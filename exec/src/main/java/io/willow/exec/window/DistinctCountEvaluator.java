@@ -1,0 +1,198 @@
+package io.willow.exec.window;
+
+import static io.willow.memory.NativeMemory.getByte;
+import static io.willow.memory.NativeMemory.getLong;
+import static io.willow.memory.NativeMemory.putLong;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
+import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.RowLayout;
+import io.willow.columnar.row.RowSpool;
+import io.willow.columnar.row.RowSpoolReader;
+import io.willow.exec.sort.ExternalSorter;
+import io.willow.memory.Scratch;
+import io.willow.plan.AggregateCall;
+import java.util.List;
+
+/**
+ * COUNT(DISTINCT) over any frames, in constant time per row after two spilling sorts.
+ *
+ * <p>Each row is linked to the previous and the next row that have its value. A row that enters or
+ * leaves the frame at one end changes the count if its link toward the other end leaves the frame.
+ */
+final class DistinctCountEvaluator implements WindowEvaluator {
+  private static final long NO_PREVIOUS = -1;
+  private static final long NO_NEXT = Long.MAX_VALUE;
+
+  /** The row index, the previous row and the next row. */
+  private static final RowLayout LINK_LAYOUT =
+      new RowLayout(List.of(DataType.BIGINT, DataType.BIGINT, DataType.BIGINT));
+
+  private final WindowStorage storage;
+  private final Scratch scratch;
+  private final AggregateInput input;
+  private final FrameLocator frames;
+
+  /** The value and the row index of each row that counts. */
+  private final ArgumentSpool values;
+
+  private final GroupDetector valueDetector;
+  private final RowSpool links;
+  private final RowSpoolReader startReader;
+  private final RowSpoolReader endReader;
+  private long rowCount;
+  private long start;
+  private long end;
+  private long distinctCount;
+
+  /** While linking: the last row in value order, whose next row is not yet known, and its link. */
+  private long pendingRow;
+
+  private long pendingPrevious;
+
+  DistinctCountEvaluator(WindowStorage storage, AggregateCall call, FrameLocator frames) {
+    List<DataType> types = List.of(call.getArgumentTypes().getFirst(), DataType.BIGINT);
+    this.storage = storage;
+    this.scratch = storage.getScratch();
+    this.input = new AggregateInput(call, scratch);
+    this.frames = frames;
+    this.values = new ArgumentSpool(storage, types);
+    this.valueDetector = new GroupDetector(storage, types, new int[] {0});
+    this.links = storage.createSpool(new RowLayout(List.of(), 2 * Long.BYTES));
+    this.startReader = storage.openReader(links);
+    this.endReader = storage.openReader(links);
+  }
+
+  @Override
+  public void collect(Batch rows) {
+    frames.collect(rows);
+    Batch arguments = input.applyFilter(input.project(rows));
+    Batch counted = Vectors.selectNonNull(arguments.column(0), arguments, scratch);
+    values.append(
+        counted.withColumns(counted.column(0), ArgumentSpool.numberRows(rows, rowCount, scratch)));
+    rowCount += rows.rowCount();
+  }
+
+  @Override
+  public void finishCollecting() {
+    try (ExternalSorter byRow = storage.openSorter(LINK_LAYOUT)) {
+      pendingRow = -1;
+      values.sortRows(batch -> addLinks(batch, byRow));
+      if (pendingRow >= 0) {
+        long mark = scratch.mark();
+        Batch last = allocateLinks(1);
+        setLink(last, 0, NO_NEXT);
+        byRow.add(last);
+        scratch.release(mark);
+      }
+      byRow.emit(this::appendLinks);
+    }
+    skipUncountedRows(rowCount);
+    links.unpinAll();
+    rowCount = 0;
+    start = 0;
+    end = 0;
+    distinctCount = 0;
+  }
+
+  private void addLinks(Batch sorted, ExternalSorter byRow) {
+    long isNewValue = scratch.allocateZeroed(sorted.rowCount());
+    valueDetector.markStarts(sorted, isNewValue);
+    Batch output = allocateLinks(sorted.rowCount());
+    int count = 0;
+    for (int index = 0; index < sorted.rowCount(); index++) {
+      long row = sorted.column(1).getLong(index);
+      boolean isFirst = getByte(isNewValue + index) != 0;
+      if (pendingRow >= 0) {
+        setLink(output, count++, isFirst ? NO_NEXT : row);
+      }
+      pendingPrevious = isFirst || pendingRow < 0 ? NO_PREVIOUS : pendingRow;
+      pendingRow = row;
+    }
+    byRow.add(output.slice(0, count));
+  }
+
+  private Batch allocateLinks(int count) {
+    return new Batch(
+        LINK_LAYOUT.getTypes().stream()
+            .map(type -> Vector.allocate(type, count, scratch))
+            .toArray(Vector[]::new),
+        count);
+  }
+
+  private void setLink(Batch output, int index, long next) {
+    LongArrays.set(output.column(0).values(), index, pendingRow);
+    LongArrays.set(output.column(1).values(), index, pendingPrevious);
+    LongArrays.set(output.column(2).values(), index, next);
+  }
+
+  private void appendLinks(Batch sorted) {
+    for (int index = 0; index < sorted.rowCount(); index++) {
+      skipUncountedRows(sorted.column(0).getLong(index));
+      appendLink(sorted.column(1).getLong(index), sorted.column(2).getLong(index));
+    }
+  }
+
+  /** Links such rows so that they seem to have a duplicate in every frame. */
+  private void skipUncountedRows(long endRow) {
+    while (links.getRowCount() < endRow) {
+      appendLink(Long.MAX_VALUE, -1);
+    }
+  }
+
+  private void appendLink(long previous, long next) {
+    long link = links.allocateRow(links.getLayout().getFixedBytes());
+    putLong(link, previous);
+    putLong(link + Long.BYTES, next);
+  }
+
+  @Override
+  public Vector evaluate(WindowBatch batch) {
+    long starts = frames.computeStarts(batch);
+    long ends = frames.computeEnds(batch, starts);
+    long results = LongArrays.allocate(batch.getRowCount(), scratch);
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      moveFrame(LongArrays.get(starts, row), LongArrays.get(ends, row));
+      LongArrays.set(results, row, distinctCount);
+    }
+    return Vector.flat(DataType.BIGINT, results, 0);
+  }
+
+  private void moveFrame(long newStart, long newEnd) {
+    if (newStart >= end || newEnd <= start) {
+      start = newStart;
+      end = newStart;
+      distinctCount = 0;
+    }
+    while (end < newEnd) {
+      distinctCount += countIfFirst(end++);
+      storage.passSafePointAt(end);
+    }
+    while (start > newStart) {
+      distinctCount += countIfLast(--start);
+    }
+    while (start < newStart) {
+      distinctCount -= countIfLast(start++);
+      storage.passSafePointAt(start);
+    }
+    while (end > newEnd) {
+      distinctCount -= countIfFirst(--end);
+    }
+  }
+
+  private int countIfFirst(long row) {
+    return getLong(endReader.getRow(row)) < start ? 1 : 0;
+  }
+
+  private int countIfLast(long row) {
+    return getLong(startReader.getRow(row) + Long.BYTES) >= end ? 1 : 0;
+  }
+
+  @Override
+  public long getScratchBytesPerRow(long maxPartitionRows) {
+    return 3L * Long.BYTES;
+  }
+}

@@ -5,6 +5,7 @@ import io.willow.exec.join.BloomBuildOperator;
 import io.willow.exec.join.BloomFilterOperator;
 import io.willow.exec.join.HashJoinOperator;
 import io.willow.exec.join.SharedJoinTable;
+import io.willow.exec.range.RangeJoinOperator;
 import io.willow.exec.scan.ScanOperator;
 import io.willow.exec.sort.KeySampleOperator;
 import io.willow.exec.sort.PartitionTopNOperator;
@@ -22,8 +23,10 @@ import io.willow.exec.stream.ValuesOperator;
 import io.willow.exec.window.SortedAggregateOperator;
 import io.willow.exec.window.SortedLookupOperator;
 import io.willow.exec.window.WindowOperator;
+import io.willow.plan.JoinInequality;
 import io.willow.plan.PlanNode;
 import java.util.IdentityHashMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the operator tree of one task. Operators take memory only when they start to produce. */
@@ -65,13 +68,7 @@ public final class OperatorFactory {
           new UnionOperator(union.inputs().stream().map(this::createOperator).toList());
       case PlanNode.Aggregate aggregate ->
           new HashAggregateOperator(context, createInput(aggregate), aggregate);
-      case PlanNode.Join join ->
-          new HashJoinOperator(
-              context,
-              createOperator(join.probe()),
-              createOperator(join.build()),
-              join,
-              findSharedTable(join));
+      case PlanNode.Join join -> createJoin(join);
       case PlanNode.BloomBuild build ->
           new BloomBuildOperator(context, createInput(build), build.wordCount());
       case PlanNode.BloomFilter filter ->
@@ -117,6 +114,28 @@ public final class OperatorFactory {
           new SortedAggregateOperator(context, createInput(aggregate), aggregate);
       case PlanNode.Window window -> new WindowOperator(context, createInput(window), window);
     };
+  }
+
+  private Operator createJoin(PlanNode.Join join) {
+    Operator probe = createOperator(join.probe());
+    Operator build = createOperator(join.build());
+    SharedJoinTable sharedTable = findSharedTable(join);
+    UnaryOperator<Operator> hashJoin =
+        rows -> new HashJoinOperator(context, probe, rows, join, sharedTable);
+    if (JoinInequality.findIndexable(join, context.maxRowBytes()).isEmpty()) {
+      return hashJoin.apply(build);
+    }
+    // The exchange's own id is that of the shared table.
+    RangeJoinOperator.SharedChoice sharedChoice =
+        sharedTable != null && join.build() instanceof PlanNode.Exchange exchange
+            ? sources
+                .stageResources()
+                .getOrCreate(
+                    -exchange.id(),
+                    RangeJoinOperator.SharedChoice.class,
+                    _ -> new RangeJoinOperator.SharedChoice())
+            : null;
+    return new RangeJoinOperator(context, probe, build, join, sharedChoice, hashJoin);
   }
 
   private Operator createInput(PlanNode.Unary node) {

@@ -4,11 +4,26 @@ import io.willow.columnar.DataType;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A scalar expression over the columns of one input. */
 public sealed interface Expression {
   DataType type();
+
+  /** Returns the expression with every column index replaced by its image under {@code mapping}. */
+  default Expression mapColumns(IntUnaryOperator mapping) {
+    return switch (this) {
+      case Literal literal -> literal;
+      case ColumnReference column ->
+          new ColumnReference(mapping.applyAsInt(column.index), column.type);
+      case Call call ->
+          new Call(
+              call.function,
+              call.arguments.stream().map(argument -> argument.mapColumns(mapping)).toList(),
+              call.type);
+    };
+  }
 
   /** The input column at {@code index}. */
   record ColumnReference(int index, DataType type) implements Expression {

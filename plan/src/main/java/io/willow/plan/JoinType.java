@@ -18,6 +18,11 @@ public enum JoinType {
     return this != BUILD_OUTER && this != FULL_OUTER && this != BUILD_SEMI && this != BUILD_ANTI;
   }
 
+  /** Returns whether an output row has columns of both inputs. */
+  public boolean emitsPairs() {
+    return this == INNER || this == PROBE_OUTER || this == BUILD_OUTER || this == FULL_OUTER;
+  }
+
   /** Returns the type that gives the same rows when the inputs change roles. */
   public JoinType swapInputs() {
     return switch (this) {

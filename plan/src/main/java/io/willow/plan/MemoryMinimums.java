@@ -1,6 +1,7 @@
 package io.willow.plan;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.row.PagedLongs;
 import java.util.List;
 import java.util.function.Function;
 
@@ -64,6 +65,12 @@ public record MemoryMinimums(int pageBytes, long maxRowBytes, long maxValueBytes
           new WindowMinimums(pageBytes, maxRowBytes, maxValueBytes).getLookupBytes(lookup);
       case PlanNode.BloomBuild build -> (long) build.wordCount() * Long.BYTES;
       case PlanNode.BloomFilter filter -> (long) filter.wordCount() * Long.BYTES;
+      case PlanNode.Join join when !JoinInequality.findIndexable(join, maxRowBytes).isEmpty() ->
+          // A cursor over each input, and then either join. The index takes three paged arrays.
+          2 * sort.getRowPageBytes()
+              + Math.max(
+                  hash.getJoinBytes(),
+                  sort.getSortBytes() + 3L * PagedLongs.MIN_PAGE_COUNT * pageBytes);
       case PlanNode.Join _ -> hash.getJoinBytes();
     };
   }

@@ -18,10 +18,40 @@ public final class WideRowMinimum {
   private WideRowMinimum() {}
 
   public static long getTaskBytes(Stage stage, Function<PlanNode.Scan, List<ScanSplit>> splits) {
-    return switch (stage.output()) {
-      case StageOutput.Hash _, StageOutput.Range _, StageOutput.Single _ ->
-          SHUFFLE_COPY_COUNT * computeRowBytes(stage.root(), splits);
-      case StageOutput.Table _, StageOutput.Result _ -> 0;
+    long shuffleBytes =
+        switch (stage.output()) {
+          case StageOutput.Hash _, StageOutput.Range _, StageOutput.Single _ ->
+              SHUFFLE_COPY_COUNT * computeRowBytes(stage.root(), splits);
+          case StageOutput.Table _, StageOutput.Result _ -> 0;
+        };
+    return Math.max(shuffleBytes, computeDecodedBytes(stage.root(), splits));
+  }
+
+  /** Returns 0 for text, whose row count is an estimate. */
+  public static long getMeanRowBytes(ScanSplit split) {
+    return split.format() instanceof FileFormat.Text || split.estimatedRowCount() == 0
+        ? 0
+        : split.estimatedBytes() / split.estimatedRowCount();
+  }
+
+  /** Returns the size of a row that a scan must decode, whatever happens to it afterwards. */
+  private static long computeDecodedBytes(
+      PlanNode node, Function<PlanNode.Scan, List<ScanSplit>> splits) {
+    return switch (node) {
+      case PlanNode.Scan scan ->
+          scan.filters().isEmpty()
+              ? splits.apply(scan).stream()
+                  .mapToLong(WideRowMinimum::getMeanRowBytes)
+                  .max()
+                  .orElse(0)
+              : 0;
+      // These may stop a scan, or give it a filter.
+      case PlanNode.Limit _, PlanNode.TopN _, PlanNode.Join _, PlanNode.BloomFilter _ -> 0;
+      default ->
+          node.inputs().stream()
+              .mapToLong(input -> computeDecodedBytes(input, splits))
+              .max()
+              .orElse(0);
     };
   }
 

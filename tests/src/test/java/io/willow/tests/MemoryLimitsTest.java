@@ -189,6 +189,24 @@ class MemoryLimitsTest {
   }
 
   @Test
+  void aValueThatNoWorkerCanDecodeIsRefusedOrNamed() throws SQLException {
+    oracle.createTable("one_huge_value", "SELECT repeat('x', 120000000) AS body");
+    var refused =
+        cluster
+            .runJobs("CREATE TABLE refused AS SELECT md5(body) AS m FROM one_huge_value")
+            .jobs()
+            .getFirst();
+    assertThat(refused.state()).as("%s", refused).isEqualTo(JobState.REFUSED);
+    var failed =
+        cluster
+            .runJobs(
+                "CREATE TABLE failed AS SELECT 1 AS i FROM one_huge_value WHERE md5(body) > ''")
+            .jobs()
+            .getFirst();
+    assertThat(failed.error()).contains("column body", "114.4 MB", "--worker-memory 1280m");
+  }
+
+  @Test
   void fullSpillDiskDelaysJobsThatFitAlone() throws SQLException {
     // Each job shuffles about 120 MB, so together they exceed the pool plus the disk.
     oracle.createTable(

@@ -14,6 +14,35 @@ public final class ValueOrder {
     return bits ^ ((bits >> 63) >>> 1);
   }
 
+  /**
+   * Returns an integer that never decreases as the value at {@code address} grows. It tells all
+   * values apart, except for strings beyond 8 bytes and 128-bit integers beyond 64 bits.
+   */
+  public static long toOrderedLong(PhysicalType type, long address) {
+    return switch (type) {
+      case BOOLEAN -> NativeMemory.getByte(address);
+      case INT32 -> NativeMemory.getInt(address);
+      case INT64 -> NativeMemory.getLong(address);
+      case FLOAT -> normalizeDouble(NativeMemory.getFloat(address));
+      case DOUBLE -> normalizeDouble(NativeMemory.getDouble(address));
+      case INT128 -> {
+        long low = NativeMemory.getLong(address);
+        long high = NativeMemory.getLong(address + Long.BYTES);
+        yield high == low >> 63 ? low : Long.MAX_VALUE ^ (high >> 63);
+      }
+      case VIEW -> readPrefix(StringView.dataAddress(address), StringView.length(address));
+    };
+  }
+
+  /** Returns the first 8 bytes of a string, padded with zeros, as an integer of the same order. */
+  private static long readPrefix(long data, int length) {
+    long word = 0;
+    for (int index = 0; index < Math.min(length, Long.BYTES); index++) {
+      word |= (NativeMemory.getByte(data + index) & 0xFFL) << (56 - 8 * index);
+    }
+    return word ^ Long.MIN_VALUE;
+  }
+
   /** Compares the values at two addresses; for VIEW, the addresses are those of views. */
   public static int compare(PhysicalType type, long left, long right) {
     return switch (type) {

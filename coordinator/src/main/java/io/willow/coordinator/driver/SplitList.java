@@ -2,6 +2,7 @@ package io.willow.coordinator.driver;
 
 import io.willow.coordinator.planning.Fingerprints;
 import io.willow.plan.ScanSplit;
+import io.willow.plan.WideRowMinimum;
 import io.willow.rpc.codec.RecordCodec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -124,7 +125,10 @@ public final class SplitList {
     return fingerprint;
   }
 
-  /** Returns at most one split, with the totals and the largest workspace of all, for admission. */
+  /**
+   * Returns, for admission, the split with the widest rows, and one with the totals of the others
+   * and the largest workspace.
+   */
   public List<ScanSplit> getSummary() {
     return summary;
   }
@@ -174,6 +178,7 @@ public final class SplitList {
     private long decodedBytes;
     private long rowCount;
     private @Nullable ScanSplit largestWorkspace;
+    private @Nullable ScanSplit widestRows;
     private long fingerprint;
     private String lastLocation = "";
 
@@ -205,25 +210,30 @@ public final class SplitList {
       lastLocation = location;
       decodedBytes += split.estimatedBytes();
       rowCount += split.estimatedRowCount();
+      if (widestRows == null
+          || WideRowMinimum.getMeanRowBytes(split) > WideRowMinimum.getMeanRowBytes(widestRows)) {
+        widestRows = split;
+      }
       if (largestWorkspace == null || split.workspaceBytes() > largestWorkspace.workspaceBytes()) {
         largestWorkspace = split;
       }
     }
 
     List<ScanSplit> summarizeSplits() {
-      return Stream.ofNullable(largestWorkspace)
-          .map(
-              split ->
-                  new ScanSplit(
-                      split.file(),
-                      split.format(),
-                      0,
-                      0,
-                      Map.of(),
-                      rowCount,
-                      decodedBytes,
-                      split.workspaceBytes()))
-          .toList();
+      if (largestWorkspace == null || widestRows == null) {
+        return List.of();
+      }
+      return List.of(
+          widestRows,
+          new ScanSplit(
+              largestWorkspace.file(),
+              largestWorkspace.format(),
+              0,
+              0,
+              Map.of(),
+              rowCount - widestRows.estimatedRowCount(),
+              decodedBytes - widestRows.estimatedBytes(),
+              largestWorkspace.workspaceBytes()));
     }
 
     private void makeRoomForGroups() {

@@ -2,6 +2,7 @@ package io.willow.worker.task;
 
 import io.willow.exec.OperatorContext;
 import io.willow.memory.MemoryManager;
+import io.willow.memory.Page;
 import io.willow.memory.TaskHandle;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskStatistics;
@@ -84,7 +85,8 @@ final class TaskAttempt {
     long maxBytes = memory.getMaxMinimumBytes();
     long minimumBytes = runner.computeMinimumBytes(sizing.maxRowBytes());
     long scratchBytes = sizing.fitScratchBytes(maxBytes - minimumBytes);
-    if (minimumBytes + scratchBytes > maxBytes) {
+    if (minimumBytes + scratchBytes > maxBytes
+        || Math.max(scratchBytes, sizing.maxRowBytes()) > Page.MAX_BYTES) {
       return memory.submit(
           createSpec(runner, maxBytes, 0),
           crashes.recordBody(id, resources.isIsolated(), runner::runSequentially));

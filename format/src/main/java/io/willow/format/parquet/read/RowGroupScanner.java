@@ -15,6 +15,7 @@ import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
+import io.willow.memory.ScratchExhaustedException;
 import io.willow.plan.MetadataColumns;
 import java.util.ArrayList;
 import java.util.List;
@@ -229,6 +230,8 @@ final class RowGroupScanner {
 
       return () ->
           spooled.openReader(spool.windows, getWindowBytes(spool.partCount), maxBatchBytes);
+    } catch (ScratchExhaustedException failure) {
+      throw failure.withSubject("a value of column " + context.columns().field(column).name());
     } finally {
       scratch.release(columnMark);
     }

@@ -1,0 +1,134 @@
+package io.willow.exec.range;
+
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Hashing;
+import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
+import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.sort.SortColumn;
+import io.willow.columnar.sort.ValueOrder;
+import io.willow.exec.BatchSink;
+import io.willow.exec.Operator;
+import io.willow.exec.OperatorContext;
+import io.willow.exec.sort.SortOperator;
+import io.willow.exec.stream.ProjectOperator;
+import io.willow.memory.Scratch;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.JoinInequality;
+import io.willow.plan.PlanNode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One input of a {@link SortedRangeJoin}. Sorting appends three BIGINT <em>coordinates</em> to each
+ * row: the hash of its keys, and a value for each inequality. Two rows can match only if their
+ * hashes are equal and neither value of the indexed row exceeds that of the streamed row.
+ */
+record RangeInput(
+    PlanNode.Join node, List<JoinInequality> inequalities, boolean isBuild, boolean isIndexed) {
+  static final int COORDINATE_COUNT = 3;
+
+  List<DataType> getTypes() {
+    return (isBuild ? node.build() : node.probe()).types();
+  }
+
+  List<DataType> getTypesWithCoordinates() {
+    return Stream.concat(
+            getTypes().stream(), Collections.nCopies(COORDINATE_COUNT, DataType.BIGINT).stream())
+        .toList();
+  }
+
+  /** Returns the index that the join's expressions give to this input's first column. */
+  int getFirstColumn() {
+    return isBuild ? node.probe().types().size() : 0;
+  }
+
+  /** Pushes the rows, with their coordinates, in the order of those. */
+  void sortRows(OperatorContext context, Operator rows, BatchSink sink) {
+    List<DataType> types = getTypes();
+    List<Expression> columns = new ArrayList<>();
+    types.forEach(type -> columns.add(new ColumnReference(columns.size(), type)));
+    inequalities.forEach(
+        inequality -> columns.add(isBuild ? inequality.buildValue() : inequality.probeValue()));
+    Scratch scratch = context.getScratch();
+    Operator located =
+        output ->
+            new ProjectOperator(context, rows, columns)
+                .produce(
+                    batch -> {
+                      long mark = scratch.mark();
+                      output.push(
+                          appendCoordinates(
+                              Vectors.compact(batch, scratch), types.size(), scratch));
+                      scratch.release(mark);
+                    });
+    new SortOperator(
+            context,
+            located,
+            getTypesWithCoordinates(),
+            IntStream.range(types.size(), types.size() + COORDINATE_COUNT)
+                .mapToObj(SortColumn::ascending)
+                .toList())
+        .produce(sink);
+  }
+
+  private Batch appendCoordinates(Batch batch, int columnCount, Scratch scratch) {
+    int count = batch.rowCount();
+    Vector[] columns = Arrays.copyOf(batch.columns(), columnCount + COORDINATE_COUNT);
+    for (int column = columnCount; column < columns.length; column++) {
+      columns[column] =
+          Vector.flat(DataType.BIGINT, scratch.allocateZeroed((long) Long.BYTES * count), 0);
+    }
+    int[] keys =
+        (isBuild ? node.buildKeys() : node.probeKeys())
+            .stream().mapToInt(Integer::intValue).toArray();
+    Hashing.hashColumns(batch, keys, columns[columnCount].values(), scratch);
+    for (int index = 0; index < inequalities.size(); index++) {
+      encodeValues(
+          inequalities.get(index),
+          batch.column(columnCount + index),
+          count,
+          columns[columnCount + 1 + index].values());
+    }
+    for (int key = 0; key < keys.length; key++) {
+      Vector values = batch.column(keys[key]);
+      for (int row = 0;
+          row < count && values.mayHaveNulls() && !node.nullSafeKeys().get(key);
+          row++) {
+        if (values.isNull(row)) {
+          LongArrays.set(columns[columnCount + 1].values(), row, getUnmatchableValue());
+        }
+      }
+    }
+    return batch.withColumns(columns);
+  }
+
+  private void encodeValues(JoinInequality inequality, Vector values, int count, long target) {
+    PhysicalType type = values.physicalType();
+    boolean isIndexedLess = inequality.isBuildLess() == (isBuild == isIndexed);
+    long complement = isIndexedLess ? 0 : -1;
+    boolean excludesTies =
+        !isIndexed
+            && inequality.isStrict()
+            && type != PhysicalType.VIEW
+            && type != PhysicalType.INT128;
+    for (int row = 0; row < count; row++) {
+      long value =
+          values.isNull(row)
+              ? getUnmatchableValue()
+              : ValueOrder.toOrderedLong(type, values.valueAddress(row)) ^ complement;
+      LongArrays.set(target, row, excludesTies && value != Long.MIN_VALUE ? value - 1 : value);
+    }
+  }
+
+  private long getUnmatchableValue() {
+    return isIndexed ? Long.MAX_VALUE : Long.MIN_VALUE;
+  }
+}

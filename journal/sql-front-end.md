@@ -1,4 +1,6 @@
-# The SQL front end: Calcite parses, and the binder and optimizer are ours
+# The SQL front end: our own binder and optimizer
+
+Calcite has since been replaced as the parser too: see [spark-grammar.md](spark-grammar.md).
 
 ## Problem
 

@@ -4,6 +4,7 @@ import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.requireValue;
+import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
@@ -30,13 +31,16 @@ import io.willow.sql.optimizer.Optimizer;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.StatementParser;
+import io.willow.sql.parser.TableScope;
 import io.willow.sql.physical.PhysicalPlanner;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,7 +75,7 @@ public final class SqlPlanner {
                 .planParsedStatement(StatementParser.parseStatement(sql, context.getParameters())));
   }
 
-  /** Calcite's parser recurses on prefix operators, and has no depth limit of its own. */
+  /** The generated parser recurses on prefix operators and CASE, and has no depth limit. */
   private static <T> T limitRecursion(Supplier<T> action) {
     try {
       return action.get();
@@ -84,14 +88,9 @@ public final class SqlPlanner {
     return switch (statement) {
       case Statement.Select select ->
           new PlannedStatement.Query(planResult(bindQuery(select.query())));
-      case Statement.Explain explain ->
-          new PlannedStatement.Explain(planResult(bindQuery(explain.query())), explain.analyze());
+      case Statement.Explain explain -> planExplain(explain);
       case Statement.CreateTable create -> planCreateTable(create);
-      case Statement.CreateView view ->
-          new PlannedStatement.CreateView(
-              view.text(),
-              requireDistinctNames(getSchema(bindQuery(view.query()))),
-              view.ifExists());
+      case Statement.CreateView view -> planView(view);
       case Statement.Insert insert -> planInsert(insert);
       case Statement.CreateTableLike like -> {
         CatalogEntry.Table source = getTable(like.source());
@@ -109,6 +108,38 @@ public final class SqlPlanner {
       case Statement.DeletePartitions delete -> planDeletion(delete);
       case Statement.Drop drop -> new PlannedStatement.Drop(drop.view(), drop.ifExists());
     };
+  }
+
+  /** The whole statement is validated, but the plan is that of its query, so nothing is written. */
+  private PlannedStatement planExplain(Statement.Explain explain) {
+    if (!(explain.explained() instanceof Statement.Select)) {
+      new SqlPlanner(context).planParsedStatement(explain.explained());
+    }
+    return new PlannedStatement.Explain(
+        planResult(bindQuery(requireNonNull(explain.explained().query()))), explain.analyze());
+  }
+
+  /** As in Spark, a view keeps the columns that its stars have when it is created. */
+  private PlannedStatement planView(Statement.CreateView view) {
+    BoundQuery query = bindQuery(view.query());
+    List<String> queryNames = Lists.map(query.columns(), NamedColumn::name);
+    Schema schema = requireDistinctNames(getSchema(query.applyAlias("", view.columns())));
+    List<String> names = Lists.map(schema.names(), TableScope::quoteName);
+    // The line break ends a trailing comment.
+    String subquery = " FROM (" + view.queryText() + "\n)";
+    String text = view.queryText();
+    if (view.query().hasStar()
+        && queryNames.stream().map(name -> name.toLowerCase(Locale.ROOT)).distinct().count()
+            == names.size()) {
+      text =
+          IntStream.range(0, names.size())
+              .mapToObj(
+                  index -> TableScope.quoteName(queryNames.get(index)) + " AS " + names.get(index))
+              .collect(Collectors.joining(", ", "SELECT ", subquery));
+    } else if (!view.columns().isEmpty()) {
+      text = "SELECT *" + subquery + " AS v(" + String.join(", ", names) + ")";
+    }
+    return new PlannedStatement.CreateView(view.prefix() + text, schema, view.ifExists());
   }
 
   private BoundQuery bindQuery(ParsedQuery query) {

@@ -101,6 +101,6 @@ class ArchitectureTest {
   void workerClassPathHasNoCoordinatorLibraries() {
     assertThat(TestCluster.HOME.resolve("target/lib/willow-worker").toFile().list())
         .isNotEmpty()
-        .noneMatch(name -> name.matches("(calcite|ratis|netty|grpc).*"));
+        .noneMatch(name -> name.matches("(spark|antlr|ratis|netty|grpc).*"));
   }
 }

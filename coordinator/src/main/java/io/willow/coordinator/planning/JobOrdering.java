@@ -111,7 +111,7 @@ public final class JobOrdering {
 
   private static List<Node> parseScript(
       RunRequest.JobSource source, Map<String, String> parameters) {
-    List<Script.Job> jobs = Script.splitJobs(source.sql());
+    List<Script.Job> jobs = Script.splitJobs(source.sql(), parameters);
     List<Node> nodes = new ArrayList<>();
     for (Script.Job job : jobs) {
       // A query, such as a data check, locks a name of its own for the next statement to wait on.

@@ -46,7 +46,7 @@ final class QueryRunner {
    */
   QueryResult executeQuery(QueryRequest request) {
     JobSubmitter.checkId(request.id());
-    List<Script.Job> statements = Script.splitJobs(request.sql());
+    List<Script.Job> statements = Script.splitJobs(request.sql(), request.parameters());
     int writeCount = 0;
     for (int index = 0; ; index++) {
       JobSpec job = createJob(statements.get(index).sql(), request.parameters());

@@ -18,17 +18,28 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
+import io.willow.sql.syntax.ExpressionNode.Star;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import org.apache.calcite.sql.SqlLiteral;
-import org.apache.calcite.sql.SqlSelectKeyword;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Binds one call of an aggregate function as an expression over one or more measures. */
 final class AggregateCallBinder {
-  private final AggregateSyntax syntax;
+  private static final Map<String, AggregateFunction> FUNCTIONS =
+      Arrays.stream(AggregateFunction.values())
+          .flatMap(
+              function -> function.getSqlNames().stream().map(name -> Map.entry(name, function)))
+          .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+
+  private final FunctionCall syntax;
   private final String name;
   private final ExpressionBinder binder;
   private final @Nullable Groups groups;
@@ -45,27 +56,55 @@ final class AggregateCallBinder {
    * with a measure's result.
    */
   AggregateCallBinder(
-      AggregateSyntax syntax,
+      FunctionCall syntax,
       ExpressionBinder binder,
       @Nullable Groups groups,
       Function<Measure, Expression> evaluator) {
     this.syntax = syntax;
-    this.name = syntax.getName();
+    this.name = syntax.name();
     this.binder = binder;
-    this.groups = syntax.call().getFunctionQuantifier() == null ? groups : null;
+    this.groups = syntax.distinct() ? null : groups;
     this.evaluator = evaluator;
     this.filter =
         syntax.filter() == null ? null : binder.assignColumn(binder.bindPredicate(syntax.filter()));
   }
 
+  static boolean isAggregate(FunctionCall call) {
+    return FUNCTIONS.containsKey(call.name())
+        || Set.of("mode", "skewness", "kurtosis").contains(call.name())
+        || call.name().startsWith("regr_");
+  }
+
+  /** Returns the arguments without the star of {@code count(*)}. */
+  static List<ExpressionNode> listArguments(FunctionCall call) {
+    return !call.distinct()
+            && call.arguments().size() == 1
+            && call.arguments().getFirst() instanceof Star star
+            && star.qualifier().isEmpty()
+            && star.excluded().isEmpty()
+        ? List.of()
+        : call.arguments();
+  }
+
+  private AggregateFunction getFunction() {
+    return switch (FUNCTIONS.get(name)) {
+      case null -> throw Errors.createUnsupported("This use of " + name);
+      case AggregateFunction.FIRST ->
+          syntax.ignoreNulls() ? AggregateFunction.MIN : AggregateFunction.FIRST;
+      case AggregateFunction.LAST ->
+          syntax.ignoreNulls() ? AggregateFunction.MAX : AggregateFunction.LAST;
+      case AggregateFunction function -> function;
+    };
+  }
+
   Expression bindCall() {
     List<Expression> values =
         Lists.map(
-            binder.bindArguments(syntax.getArguments()),
+            binder.bindArguments(listArguments(syntax)),
             value -> requireValue(binder.applyGrouping(value)));
     List<SortKey> keys = new OrderByBinder(binder, List.of()).bindItems(syntax.order());
-    if (syntax.isAggregate()
-        && syntax.call().getFunctionQuantifier() == null
+    if (isAggregate(syntax)
+        && !syntax.distinct()
         && FunctionMacros.findMacro(name, values.size()) instanceof FunctionMacros.Macro macro) {
       return expandMacro(macro, values);
     }
@@ -97,10 +136,7 @@ final class AggregateCallBinder {
 
   private Expression expandMacro(FunctionMacros.Macro macro, List<Expression> values) {
     return binder.bindWithAggregates(
-        inner ->
-            new AggregateCallBinder(
-                    AggregateSyntax.parse(inner), binder, null, this::evaluateMeasure)
-                .bindCall(),
+        inner -> new AggregateCallBinder(inner, binder, null, this::evaluateMeasure).bindCall(),
         () -> binder.expandMacro(macro, values));
   }
 
@@ -208,9 +244,8 @@ final class AggregateCallBinder {
   }
 
   private Measure createMeasure(List<Expression> operands, List<SortKey> keys) {
-    AggregateFunction function =
-        syntax.findFunction().orElseThrow(() -> Errors.createUnsupported("This use of " + name));
-    if (syntax.call().operandCount() == 0) {
+    AggregateFunction function = getFunction();
+    if (syntax.arguments().isEmpty()) {
       throw Errors.createInvalid(name + " needs an argument");
     }
     if (!keys.isEmpty()
@@ -235,12 +270,10 @@ final class AggregateCallBinder {
       arguments.add(binder.assignColumn(createCast(values.get(arguments.size()), type)));
     }
     keys.forEach(key -> arguments.add(key.column()));
-    SqlLiteral quantifier = syntax.call().getFunctionQuantifier();
     // Removing duplicates first keeps them from counting against the size limit of a set.
     boolean distinct =
         function == AggregateFunction.COLLECT_SET
-            || (quantifier != null
-                && quantifier.getValue() == SqlSelectKeyword.DISTINCT
+            || (syntax.distinct()
                 && function != AggregateFunction.MIN
                 && function != AggregateFunction.MAX);
     if (distinct

@@ -3,74 +3,62 @@ package io.willow.sql.binder;
 import static io.willow.sql.logical.Expressions.createInteger;
 import static io.willow.sql.logical.Expressions.requireValue;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
 import io.willow.sql.logical.GroupingSetRewriter;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.Constant;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
+import io.willow.sql.syntax.ExpressionNode.GroupingSets;
+import io.willow.sql.syntax.ExpressionNode.Star;
+import io.willow.sql.syntax.Node;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.QueryNode.Select;
+import io.willow.sql.syntax.SortItem;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlNumericLiteral;
-import org.apache.calcite.sql.SqlOperator;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlUtil;
-import org.apache.calcite.sql.fun.SqlStdOperatorTable;
-import org.jspecify.annotations.Nullable;
 
 /** Binds GROUP BY and the aggregate calls of a SELECT. */
 record AggregationBinder(ExpressionBinder binder, List<SortKey> inputOrder) {
   private static final int MAX_GROUPING_SETS = 4_096;
 
-  void bindAggregation(SqlSelect select, List<SqlNode> order) {
-    List<SqlCall> calls =
-        Stream.concat(
-                Stream.of(
-                    select.getSelectList(),
-                    select.getHaving(),
-                    select.getQualify(),
-                    select.getWindowList()),
-                order.stream())
+  void bindAggregation(Select select, List<SortItem> order) {
+    List<FunctionCall> calls =
+        Stream.concat(select.listOutputExpressions().stream(), order.stream().map(SortItem::key))
             .flatMap(AggregationBinder::findAggregateCalls)
             .toList();
-    if (calls.isEmpty() && select.getGroup() == null && select.getHaving() == null) {
+    if (calls.isEmpty() && select.groupBy().items().isEmpty() && select.having() == null) {
       return;
     }
     bindSessionWindow(select);
     List<List<Expression>> sets = List.of(List.of());
     Map<Expression, ColumnReference> keys = new LinkedHashMap<>();
-    for (SqlNode item : listGroupItems(select)) {
-      if (Operators.isMarker(item, "$sets")) {
-        // In GROUP BY a, b GROUPING SETS (...), the list only orders the bits of grouping_id.
-        sets.getFirst().forEach(key -> keys.put(key, assignKey(key)));
-        sets = List.of(List.of());
-      } else {
-        sets =
-            multiplySets(sets, binder.environment.locateErrors(item, () -> bindSets(item, select)));
-      }
+    for (ExpressionNode item : select.groupBy().declaredKeys()) {
+      bindSets(item, select).getFirst().forEach(key -> keys.put(key, assignKey(key)));
+    }
+    for (ExpressionNode item : listGroupItems(select)) {
+      sets =
+          multiplySets(sets, binder.environment.locateErrors(item, () -> bindSets(item, select)));
     }
     sets.forEach(set -> set.forEach(key -> keys.put(key, assignKey(key))));
     Map<Measure, ColumnReference> measureColumns = new LinkedHashMap<>();
-    Map<SqlNode, Expression> results = new HashMap<>();
+    IdentityHashMap<FunctionCall, Expression> results = new IdentityHashMap<>();
     boolean isPlain = sets.size() == 1 && sets.getFirst().containsAll(keys.keySet());
     AggregateCallBinder.Groups groups =
         isPlain ? new AggregateCallBinder.Groups(List.copyOf(keys.values()), inputOrder) : null;
@@ -78,14 +66,11 @@ record AggregationBinder(ExpressionBinder binder, List<SortKey> inputOrder) {
         measure ->
             measureColumns.computeIfAbsent(
                 measure, _ -> binder.environment.allocator().createColumn(measure.getType()));
-    for (SqlCall call : calls) {
+    for (FunctionCall call : calls) {
       results.put(
           call,
           binder.environment.locateErrors(
-              call,
-              () ->
-                  new AggregateCallBinder(AggregateSyntax.parse(call), binder, groups, evaluator)
-                      .bindCall()));
+              call, () -> new AggregateCallBinder(call, binder, groups, evaluator).bindCall()));
     }
     SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>();
     measureColumns.forEach((measure, column) -> measures.put(column, measure));
@@ -116,12 +101,12 @@ record AggregationBinder(ExpressionBinder binder, List<SortKey> inputOrder) {
   }
 
   /** The sessions are those of each combination of the other keys. */
-  private void bindSessionWindow(SqlSelect select) {
-    List<SqlNode> items = listGroupItems(select);
-    for (SqlNode item : items) {
-      if (item instanceof SqlCall call && FunctionCalls.getName(call).equals("session_window")) {
+  private void bindSessionWindow(Select select) {
+    List<ExpressionNode> items = listGroupItems(select);
+    for (ExpressionNode item : items) {
+      if (item instanceof FunctionCall call && call.name().equals("session_window")) {
         binder.timeWindows.addSessions(
-            binder.bindArguments(call.getOperandList()),
+            binder.bindArguments(call.arguments()),
             items.stream()
                 .filter(other -> !other.equals(item))
                 .flatMap(other -> bindSets(other, select).stream())
@@ -138,64 +123,56 @@ record AggregationBinder(ExpressionBinder binder, List<SortKey> inputOrder) {
     return binder.assignColumn(NestedReordering.sortMapEntries(requireValue(key)));
   }
 
-  /** Rewrites GROUP BY ALL, WITH ROLLUP and WITH CUBE as standard items. */
-  private List<SqlNode> listGroupItems(SqlSelect select) {
-    SqlNodeList items = requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY);
-    if (items.size() == 1 && binder.scope.isAllKeyword(items.getFirst())) {
-      return SelectBinder.listItems(select).stream()
-          .filter(item -> findAggregateCalls(item).findAny().isEmpty())
-          .map(SqlUtil::stripAs)
-          .filter(item -> !(item instanceof SqlNumericLiteral))
-          .toList();
+  /** Expands GROUP BY ALL. */
+  private List<ExpressionNode> listGroupItems(Select select) {
+    List<ExpressionNode> items = select.groupBy().items();
+    if (items.size() != 1 || !binder.scope.isAllKeyword(items.getFirst())) {
+      return items;
     }
-    for (SqlOperator operator : List.of(SqlStdOperatorTable.ROLLUP, SqlStdOperatorTable.CUBE)) {
-      if (items.size() > 1 && Operators.isMarker(items.getLast(), "$" + operator.getName())) {
-        return List.of(
-            operator.createCall(items.getParserPosition(), items.subList(0, items.size() - 1)));
-      }
-    }
-    return items;
+    return select.items().stream()
+        .filter(item -> findAggregateCalls(item).findAny().isEmpty())
+        .map(ExpressionNode::stripAlias)
+        .filter(item -> !(item instanceof Constant(_, Literal(Integer _, _))))
+        .toList();
   }
 
-  private List<List<Expression>> bindSets(SqlNode item, SqlSelect select) {
-    if (item instanceof SqlIdentifier name && name.isStar()) {
-      return List.of(Lists.map(binder.scope.expandStar(name, select), NamedColumn::value));
+  private List<List<Expression>> bindSets(ExpressionNode item, Select select) {
+    if (item instanceof Star star) {
+      return List.of(Lists.map(binder.scope.expandStar(star), NamedColumn::value));
     }
-    if (!item.isA(Set.of(SqlKind.GROUPING_SETS, SqlKind.ROLLUP, SqlKind.CUBE))) {
-      List<SqlNode> keys = item instanceof SqlNodeList list ? list : Operators.listRowFields(item);
+    if (!(item instanceof GroupingSets grouping)) {
       return List.of(
           Lists.map(
-              keys,
+              item.listRowFields(),
               key ->
-                  key instanceof SqlNumericLiteral position
+                  OrderByBinder.findPosition(key) instanceof Integer position
                       ? bindPosition(position, select)
                       : binder.bindExpression(key)));
     }
     List<List<Expression>> elements =
-        ((SqlCall) item)
-            .getOperandList().stream()
-                .flatMap(operand -> bindSets(operand, select).stream())
-                .toList();
-    if (item.getKind() == SqlKind.GROUPING_SETS) {
+        grouping.elements().stream()
+            .flatMap(element -> bindSets(element, select).stream())
+            .toList();
+    if (grouping.kind() == GroupingSets.Kind.SETS) {
       return elements;
     }
     List<List<Expression>> sets = List.of(List.of());
     for (List<Expression> element : elements) {
       sets =
-          item.getKind() == SqlKind.CUBE
+          grouping.kind() == GroupingSets.Kind.CUBE
               ? multiplySets(sets, List.of(element, List.of()))
               : Lists.concat(List.of(Lists.concat(sets.getFirst(), element)), sets);
     }
     return sets;
   }
 
-  private Expression bindPosition(SqlNumericLiteral position, SqlSelect select) {
+  private Expression bindPosition(int position, Select select) {
     List<Supplier<Expression>> items = new ArrayList<>();
-    for (SqlNode item : SelectBinder.listItems(select)) {
-      if (item instanceof SqlIdentifier name && name.isStar()) {
-        binder.scope.expandStar(name, select).forEach(column -> items.add(column::value));
+    for (ExpressionNode item : select.items()) {
+      if (item instanceof Star star) {
+        binder.scope.expandStar(star).forEach(column -> items.add(column::value));
       } else {
-        items.add(() -> binder.bindExpression(SqlUtil.stripAs(item)));
+        items.add(() -> binder.bindExpression(item.stripAlias()));
       }
     }
     return OrderByBinder.selectByPosition(items, position).get();
@@ -213,21 +190,11 @@ record AggregationBinder(ExpressionBinder binder, List<SortKey> inputOrder) {
         .toList();
   }
 
-  private static Stream<SqlCall> findAggregateCalls(@Nullable SqlNode node) {
+  private static Stream<FunctionCall> findAggregateCalls(Node node) {
     return switch (node) {
-      case SqlNodeList list -> list.stream().flatMap(AggregationBinder::findAggregateCalls);
-      case SqlCall call when call.getKind() == SqlKind.OVER -> {
-        AggregateSyntax function = AggregateSyntax.parse(call.operand(0));
-        yield Stream.concat(
-                function.getArguments().stream(),
-                Stream.of(function.filter(), call.<SqlNode>operand(1)))
-            .flatMap(AggregationBinder::findAggregateCalls);
-      }
-      case SqlCall call when !call.isA(SqlKind.QUERY) ->
-          AggregateSyntax.parse(call).isAggregate()
-              ? Stream.of(call)
-              : call.getOperandList().stream().flatMap(AggregationBinder::findAggregateCalls);
-      case null, default -> Stream.empty();
+      case QueryNode _ -> Stream.empty();
+      case FunctionCall call when AggregateCallBinder.isAggregate(call) -> Stream.of(call);
+      default -> node.listChildren().stream().flatMap(AggregationBinder::findAggregateCalls);
     };
   }
 }

@@ -12,7 +12,7 @@ public record BoundQuery(Relation relation, List<NamedColumn> columns, List<Sort
   }
 
   /** Applies a table alias and, unless {@code names} is empty, column aliases. */
-  BoundQuery applyAlias(String qualifier, List<String> names) {
+  public BoundQuery applyAlias(String qualifier, List<String> names) {
     if (!names.isEmpty() && names.size() != columns.size()) {
       throw Errors.createInvalid(
           qualifier + " has " + columns.size() + " columns but " + names.size() + " column names");

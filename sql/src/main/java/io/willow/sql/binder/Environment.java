@@ -4,14 +4,14 @@ import io.willow.columnar.WillowException;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.parser.ParsedQuery;
-import io.willow.sql.parser.TableScope;
+import io.willow.sql.parser.SessionSettings;
+import io.willow.sql.syntax.Node;
+import io.willow.sql.syntax.QueryNode.CommonTable;
+import io.willow.sql.syntax.QueryNode.With;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlWith;
-import org.apache.calcite.sql.SqlWithItem;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,45 +19,44 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outer the binder of the enclosing query's expression, inside a subquery
  * @param enclosingViews the views that are being expanded
- * @param isMacro whether {@code source} is the body of a macro, whose positions mean nothing to
- *     users
+ * @param isMacro whether the body of a macro is being bound, whose positions mean nothing to users
  */
 record Environment(
     PlanningContext context,
     ColumnAllocator allocator,
     ParsedQuery source,
-    Map<String, CommonTable> commonTables,
+    Map<String, VisibleTable> commonTables,
     @Nullable ExpressionBinder outer,
     List<String> enclosingViews,
     boolean isMacro) {
   /** A WITH item. Each reference binds it again; equal stages are merged later. */
-  record CommonTable(SqlWithItem item, Environment environment) {}
+  record VisibleTable(CommonTable item, Environment environment) {}
 
-  Environment withCommonTables(SqlWith with) {
+  Environment withCommonTables(With with) {
     Environment environment = this;
-    for (SqlNode node : with.withList) {
-      SqlWithItem item = (SqlWithItem) node;
-      if (item.recursive != null && item.recursive.booleanValue()) {
-        throw Errors.createUnsupported("WITH RECURSIVE");
-      }
-      Map<String, CommonTable> tables = new HashMap<>(environment.commonTables);
-      tables.put(TableScope.joinName(item.name.names), new CommonTable(item, environment));
+    for (CommonTable item : with.tables()) {
+      Map<String, VisibleTable> tables = new HashMap<>(environment.commonTables);
+      tables.put(item.name(), new VisibleTable(item, environment));
       environment =
           new Environment(context, allocator, source, tables, outer, enclosingViews, false);
     }
     return environment;
   }
 
+  SessionSettings getSettings() {
+    return source.getSettings();
+  }
+
   Environment withOuter(ExpressionBinder binder) {
     return new Environment(context, allocator, source, commonTables, binder, enclosingViews, false);
   }
 
-  Environment withMacro(ParsedQuery body) {
-    return new Environment(context, allocator, body, Map.of(), null, enclosingViews, true);
+  Environment enterMacro() {
+    return new Environment(context, allocator, source, Map.of(), null, enclosingViews, true);
   }
 
   /** Gives an error of {@code action} the position of {@code node}, unless it has one. */
-  <T> T locateErrors(SqlNode node, Supplier<T> action) {
+  <T> T locateErrors(Node node, Supplier<T> action) {
     try {
       return action.get();
     } catch (WillowException error) {

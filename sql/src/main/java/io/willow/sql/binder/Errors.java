@@ -3,8 +3,6 @@ package io.willow.sql.binder;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import java.util.List;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlNode;
 
 /** Creates binding errors. {@link Environment#locateErrors} adds their positions. */
 final class Errors {
@@ -16,11 +14,6 @@ final class Errors {
 
   static WillowException createUnsupported(String construct) {
     return new WillowException(ErrorCode.UNSUPPORTED, construct + " is not supported");
-  }
-
-  static WillowException createUnsupported(SqlNode node) {
-    return createUnsupported(
-        node instanceof SqlCall call ? call.getOperator().getName() : node.getKind().toString());
   }
 
   static void checkArgumentCount(String function, List<?> arguments, int minimum, int maximum) {

@@ -1,27 +1,41 @@
 package io.willow.sql.binder;
 
-import static io.willow.sql.logical.Expressions.createInteger;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.readsOnly;
 import static io.willow.sql.logical.Expressions.requireValue;
 import static io.willow.sql.logical.Expressions.splitConjuncts;
 import static io.willow.sql.logical.Expressions.substitute;
 
-import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
 import io.willow.plan.MetadataColumns;
-import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Project;
-import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.parser.IntervalLiteral;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.Alias;
+import io.willow.sql.syntax.ExpressionNode.Case;
+import io.willow.sql.syntax.ExpressionNode.Cast;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.Constant;
+import io.willow.sql.syntax.ExpressionNode.FieldAccess;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
+import io.willow.sql.syntax.ExpressionNode.GroupingSets;
+import io.willow.sql.syntax.ExpressionNode.IntervalConstant;
+import io.willow.sql.syntax.ExpressionNode.Lambda;
+import io.willow.sql.syntax.ExpressionNode.Operation;
+import io.willow.sql.syntax.ExpressionNode.Over;
+import io.willow.sql.syntax.ExpressionNode.Row;
+import io.willow.sql.syntax.ExpressionNode.Star;
+import io.willow.sql.syntax.ExpressionNode.Subquery;
+import io.willow.sql.syntax.QueryNode.Select;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,14 +44,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNumericLiteral;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlUnresolvedFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,10 +67,10 @@ final class ExpressionBinder {
 
   private final Map<Expression, ColumnReference> assignedColumns = new HashMap<>();
   private final Map<ColumnReference, Expression> pendingAssignments = new LinkedHashMap<>();
-  private final Map<SqlCall, Expression> boundValues = new HashMap<>();
+  private final IdentityHashMap<ExpressionNode, Expression> boundValues = new IdentityHashMap<>();
 
   private @Nullable WindowBinder windowBinder;
-  private @Nullable Function<SqlCall, Expression> aggregateBinder;
+  private @Nullable Function<FunctionCall, Expression> aggregateBinder;
   private Relation relation;
 
   private int depth;
@@ -105,13 +111,13 @@ final class ExpressionBinder {
   }
 
   /** Makes the aliases and windows of {@code select} available. */
-  void enterSelectList(SqlSelect select) {
-    windowBinder = new WindowBinder(this, select.getWindowList());
+  void enterSelectList(Select select) {
+    windowBinder = new WindowBinder(this, select.windows());
     names.enterSelectList(select);
   }
 
   /** Gives the value of a subquery that an input of the relation computes. */
-  void setBoundValue(SqlCall subquery, Expression value) {
+  void setBoundValue(ExpressionNode subquery, Expression value) {
     boundValues.put(subquery, value);
   }
 
@@ -133,17 +139,17 @@ final class ExpressionBinder {
     return copy;
   }
 
-  Expression bindExpression(SqlNode node) {
+  Expression bindExpression(ExpressionNode node) {
     return environment.locateErrors(node, () -> applyGrouping(bindOperand(node)));
   }
 
-  Expression bindPredicate(SqlNode node) {
+  Expression bindPredicate(ExpressionNode node) {
     return environment.locateErrors(node, () -> Operators.requireBoolean(bindExpression(node)));
   }
 
   /** Binds {@code (a, b)} as two values and anything else as one. */
-  List<Expression> bindRow(SqlNode node) {
-    return Lists.map(Operators.listRowFields(node), this::bindExpression);
+  List<Expression> bindRow(ExpressionNode node) {
+    return Lists.map(node.listRowFields(), this::bindExpression);
   }
 
   /** Rewrites an expression over the FROM clause into one over the aggregation, if there is one. */
@@ -172,7 +178,7 @@ final class ExpressionBinder {
     return scope.columns().stream().filter(column -> columns.contains(column.value())).findFirst();
   }
 
-  static void checkDepth(int depth) {
+  private static void checkDepth(int depth) {
     if (depth > MAX_EXPRESSION_DEPTH) {
       throw new WillowException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -181,75 +187,76 @@ final class ExpressionBinder {
   }
 
   /** Binds a part of an expression, without {@link #applyGrouping}. */
-  Expression bindOperand(SqlNode node) {
+  Expression bindOperand(ExpressionNode node) {
     checkDepth(++depth);
-    Expression expression =
-        environment.locateErrors(
-            node,
-            () ->
-                switch (node) {
-                  case SqlIdentifier name ->
-                      lambdas.findParameter(name.names).orElseGet(() -> names.bindIdentifier(name));
-                  case SqlNumericLiteral number -> createInteger(number.intValue(true));
-                  case SqlLiteral literal ->
-                      literal.getValue() == null
-                          ? Expressions.UNTYPED_NULL
-                          : new Literal(literal.booleanValue(), DataType.BOOLEAN);
-                  case SqlCall call -> bindCall(call);
-                  default -> throw Errors.createUnsupported(node);
-                });
+    Expression expression = environment.locateErrors(node, () -> bindNode(node));
     depth--;
-    return environment.source().getSettings().keepsLastMapValue()
+    return environment.getSettings().keepsLastMapValue()
         ? DuplicateMapKeys.keepLastValues(expression)
         : expression;
   }
 
-  private Expression bindCall(SqlCall call) {
-    if (boundValues.getOrDefault(call, environment.source().findConstant(call))
-        instanceof Expression known) {
+  private Expression bindNode(ExpressionNode node) {
+    if (boundValues.get(node) instanceof Expression known) {
       return known;
     }
-    if (SubqueryBinder.hasSubqueryOperand(call) || call.isA(SqlKind.QUERY)) {
-      SubqueryBinder subqueries = new SubqueryBinder(this);
-      return rememberValue(
-          call,
-          call.isA(SqlKind.QUERY) ? subqueries.bindScalar(call) : subqueries.bindPredicate(call));
-    }
-    if (call.getKind() == SqlKind.OVER) {
-      if (windowBinder == null) {
-        throw Errors.createInvalid(
-            "A window function is allowed only in the select list, QUALIFY and ORDER BY");
-      }
-      return windowBinder.bindWindow(call);
-    }
-    if (AggregateSyntax.parse(call).isAggregate()) {
-      if (aggregateBinder != null) {
-        return aggregateBinder.apply(call);
-      }
-      Expression result = grouping == null ? null : grouping.results().get(call);
-      if (result == null) {
-        throw Errors.createInvalid("An aggregate function is not allowed here");
-      }
-      return result;
-    }
-    if (!lambdas.hasParameters() && names.findHiddenGroupingKey(call) instanceof Expression key) {
+    if (!lambdas.hasParameters() && names.findHiddenGroupingKey(node) instanceof Expression key) {
       return key;
     }
-    if (!(call.getOperator() instanceof SqlUnresolvedFunction)) {
-      return new Operators(this).bindOperator(call);
+    return switch (node) {
+      case Constant constant -> constant.literal();
+      case IntervalConstant interval -> IntervalLiteral.parseInterval(interval);
+      case ColumnName name ->
+          lambdas.findParameter(name.parts()).orElseGet(() -> names.bindIdentifier(name));
+      case Operation operation -> new Operators(this).bindOperation(operation);
+      case Case branches -> new Operators(this).bindCase(branches);
+      case Cast cast -> FunctionCalls.bindCast(cast, bindOperand(cast.value()));
+      case FieldAccess access ->
+          NestedValues.createFieldAccess(bindOperand(access.value()), access.field());
+      case Row row -> NestedValues.bindNamedFields(row.fields(), /* zips= */ false, this);
+      case FunctionCall call ->
+          AggregateCallBinder.isAggregate(call) ? bindAggregate(call) : bindCall(call);
+      case Subquery subquery -> rememberValue(node, new SubqueryBinder(this).bindValue(subquery));
+      case Over over -> {
+        if (windowBinder == null) {
+          throw Errors.createInvalid(
+              "A window function is allowed only in the select list, QUALIFY and ORDER BY");
+        }
+        yield windowBinder.bindWindow(over);
+      }
+      case Lambda _ ->
+          throw Errors.createInvalid("A lambda is allowed only as an argument of a function");
+      case Star _ -> throw Errors.createInvalid("* is not allowed here");
+      case Alias _ -> throw Errors.createInvalid("An alias is not allowed here");
+      case GroupingSets _ -> throw Errors.createInvalid("Grouping sets are not allowed here");
+    };
+  }
+
+  private Expression bindAggregate(FunctionCall call) {
+    if (aggregateBinder != null) {
+      return aggregateBinder.apply(call);
     }
-    String name = FunctionCalls.getName(call);
-    if (call.getFunctionQuantifier() != null) {
+    Expression result = grouping == null ? null : grouping.results().get(call);
+    if (result == null) {
+      throw Errors.createInvalid("An aggregate function is not allowed here");
+    }
+    return result;
+  }
+
+  private Expression bindCall(FunctionCall call) {
+    String name = call.name();
+    if (call.hasAggregateClauses()) {
       throw Errors.createInvalid(name + " is not an aggregate function");
     }
-    if (new Operators(this).bindArithmeticFunction(call) instanceof Expression result) {
+    if (new Operators(this).bindArithmeticFunction(name, call.arguments())
+        instanceof Expression result) {
       return result;
     }
     if (HigherOrderFunctions.hasLambda(call)) {
       return lambdas.bindCall(call);
     }
     if (name.equals("struct") || name.equals("arrays_zip")) {
-      return NestedValues.bindNamedFields(call, this);
+      return NestedValues.bindNamedFields(call.arguments(), name.equals("arrays_zip"), this);
     }
     if (Set.of("rand", "random", "uuid", "monotonically_increasing_id").contains(name)) {
       return rememberValue(call, RandomFunctions.bindCall(call, this));
@@ -257,7 +264,7 @@ final class ExpressionBinder {
     if (name.equals("input_file_name")) {
       return rememberValue(call, ScanMetadata.bindColumn(MetadataColumns.FILE_NAME, this));
     }
-    List<Expression> arguments = bindArguments(call.getOperandList());
+    List<Expression> arguments = bindArguments(call.arguments());
     if (FunctionMacros.findMacro(name, arguments.size()) instanceof FunctionMacros.Macro macro) {
       return expandMacro(macro, arguments);
     }
@@ -272,49 +279,34 @@ final class ExpressionBinder {
   /**
    * An alias, or a position in GROUP BY, can lead to a call that has extended the relation before.
    */
-  private Expression rememberValue(SqlCall call, Expression value) {
+  private Expression rememberValue(ExpressionNode call, Expression value) {
     setBoundValue(call, value);
     return value;
   }
 
   /** Binds the operands of a function, among which a star stands for its columns. */
-  List<Expression> bindArguments(List<SqlNode> operands) {
+  List<Expression> bindArguments(List<ExpressionNode> operands) {
     return operands.stream()
         .flatMap(
             operand ->
-                findStarColumns(operand) instanceof List<NamedColumn> columns
-                    ? columns.stream().map(NamedColumn::value)
+                operand instanceof Star star
+                    ? scope.expandStar(star).stream().map(NamedColumn::value)
                     : Stream.of(bindOperand(operand)))
         .toList();
   }
 
-  @Nullable List<NamedColumn> findStarColumns(SqlNode node) {
-    return node instanceof SqlIdentifier name && (name.isStar() || Operators.isMarker(name, "$all"))
-        ? scope.expandStar(name.names.subList(0, name.names.size() - 1))
-        : null;
-  }
-
   Expression expandMacro(FunctionMacros.Macro macro, List<Expression> arguments) {
-    return bindSelectItem(macro.parseBody(), macro.createScope(arguments));
-  }
-
-  /** Binds the only select item of a query that was parsed separately. */
-  Expression bindSelectItem(ParsedQuery query, Scope parameters) {
-    if (!(query.getRoot() instanceof SqlSelect select)
-        || select.getSelectList().size() != 1
-        || select.getFrom() != null) {
-      throw Errors.createInvalid("Expected one expression");
-    }
     Environment caller = environment;
-    environment = caller.withMacro(query);
-    Expression result = lambdas.bindWithParameters(select.getSelectList().getFirst(), parameters);
+    environment = caller.enterMacro();
+    Expression result = lambdas.bindWithParameters(macro.parseBody(), macro.createScope(arguments));
     environment = caller;
     return result;
   }
 
   /** Runs {@code action}, during which {@code binder} gives the value of each aggregate call. */
-  Expression bindWithAggregates(Function<SqlCall, Expression> binder, Supplier<Expression> action) {
-    Function<SqlCall, Expression> previous = aggregateBinder;
+  Expression bindWithAggregates(
+      Function<FunctionCall, Expression> binder, Supplier<Expression> action) {
+    Function<FunctionCall, Expression> previous = aggregateBinder;
     aggregateBinder = binder;
     Expression result = action.get();
     aggregateBinder = previous;

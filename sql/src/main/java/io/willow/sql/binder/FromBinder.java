@@ -2,7 +2,6 @@ package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.requireValue;
-import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
@@ -18,28 +17,29 @@ import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.parser.TableScope;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.RelationNode;
+import io.willow.sql.syntax.RelationNode.AliasedRelation;
+import io.willow.sql.syntax.RelationNode.JoinKind;
+import io.willow.sql.syntax.RelationNode.JoinedRelation;
+import io.willow.sql.syntax.RelationNode.Pivot;
+import io.willow.sql.syntax.RelationNode.Sample;
+import io.willow.sql.syntax.RelationNode.TableFunction;
+import io.willow.sql.syntax.RelationNode.TableName;
+import io.willow.sql.syntax.RelationNode.Unpivot;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlJoin;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlPivot;
-import org.apache.calcite.sql.SqlUnpivot;
-import org.apache.calcite.sql.SqlUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a FROM clause. */
 final class FromBinder {
   private FromBinder() {}
 
-  static BoundQuery bindFrom(@Nullable SqlNode node, Environment environment) {
+  static BoundQuery bindFrom(@Nullable RelationNode node, Environment environment) {
     if (node == null) {
       return new BoundQuery(Relation.Values.SINGLE_ROW, List.of());
     }
@@ -47,46 +47,39 @@ final class FromBinder {
         node,
         () ->
             switch (node) {
-              case SqlIdentifier name -> bindTable(name.names, environment);
-              case SqlPivot pivot -> new Pivots(pivot.query, environment).bindPivot(pivot);
-              case SqlUnpivot unpivot ->
-                  new Pivots(unpivot.query, environment).bindUnpivot(unpivot);
-              case SqlJoin join -> bindJoin(join, environment);
-              case SqlCall call when call.getKind() == SqlKind.TABLESAMPLE ->
+              case TableName table -> bindTable(table.parts(), environment);
+              case Pivot pivot -> new Pivots(pivot.input(), environment).bindPivot(pivot);
+              case Unpivot unpivot -> new Pivots(unpivot.input(), environment).bindUnpivot(unpivot);
+              case JoinedRelation join -> bindJoin(join, environment);
+              case Sample sample ->
                   RandomFunctions.bindSample(
-                      call,
-                      new ExpressionBinder(bindFrom(call.operand(0), environment), environment));
-              case SqlCall call when call.getKind() == SqlKind.AS ->
-                  applyAlias(bindFrom(call.operand(0), environment), call);
-              case SqlCall call when call.getKind() == SqlKind.COLLECTION_TABLE ->
+                      sample,
+                      new ExpressionBinder(bindFrom(sample.input(), environment), environment));
+              case AliasedRelation alias -> applyAlias(bindFrom(alias.input(), environment), alias);
+              case TableFunction function ->
                   Generators.bindGenerator(
-                      call.operand(0),
+                      function.call(),
                       new ExpressionBinder(bindFrom(null, environment), environment));
-              default -> QueryBinder.bindQuery(node, environment);
+              case QueryNode query -> QueryBinder.bindQuery(query, environment);
             });
   }
 
-  private static BoundQuery applyAlias(BoundQuery query, SqlNode node) {
-    if (node.getKind() != SqlKind.AS) {
-      return query;
-    }
-    List<SqlNode> operands = ((SqlCall) node).getOperandList();
-    return query.applyAlias(
-        ((SqlIdentifier) operands.get(1)).getSimple(),
-        SqlIdentifier.simpleNames(operands.subList(2, operands.size())));
+  private static BoundQuery applyAlias(BoundQuery query, RelationNode node) {
+    return node instanceof AliasedRelation alias
+        ? query.applyAlias(alias.name(), alias.columns())
+        : query;
   }
 
   private static BoundQuery bindTable(List<String> parts, Environment environment) {
     String writtenName = TableScope.joinName(parts);
-    Environment.CommonTable commonTable = environment.commonTables().get(writtenName);
+    Environment.VisibleTable commonTable = environment.commonTables().get(writtenName);
     if (commonTable != null) {
-      SqlNodeList names = commonTable.item().columnList;
       return environment
           .allocator()
           .expandDefinition(
-              commonTable.item(),
-              () -> QueryBinder.bindQuery(commonTable.item().query, commonTable.environment()))
-          .applyAlias(writtenName, names == null ? List.of() : SqlIdentifier.simpleNames(names));
+              List.of(environment.source(), commonTable.item().query().span()),
+              () -> QueryBinder.bindQuery(commonTable.item().query(), commonTable.environment()))
+          .applyAlias(writtenName, commonTable.item().columns());
     }
     TableScope scope = environment.source().getScope();
     String name = scope.resolveName(parts);
@@ -113,10 +106,7 @@ final class FromBinder {
             columns);
       }
       case CatalogEntry.View view ->
-          bindView(
-              name,
-              requireNonNull(StatementParser.parseStatement(view.query(), Map.of()).query()),
-              environment);
+          bindView(name, StatementParser.parseView(view.query()), environment);
     };
   }
 
@@ -135,39 +125,43 @@ final class FromBinder {
         .applyAlias(name, List.of());
   }
 
-  private static BoundQuery bindJoin(SqlJoin join, Environment environment) {
-    BoundQuery left = bindFrom(join.getLeft(), environment);
-    SqlNode rightTable = SqlUtil.stripAs(join.getRight());
+  private static BoundQuery bindJoin(JoinedRelation join, Environment environment) {
+    BoundQuery left = bindFrom(join.left(), environment);
+    RelationNode rightTable =
+        join.right() instanceof AliasedRelation alias ? alias.input() : join.right();
     List<Expression> conjuncts = new ArrayList<>();
     BoundQuery right;
-    if (rightTable.getKind() == SqlKind.LATERAL) {
+    if (join.isLateral()) {
       ExpressionBinder leftBinder = new ExpressionBinder(left, environment);
-      SqlCall lateral = ((SqlCall) rightTable).operand(0);
-      if (join.getJoinType().generatesNullsOnLeft()) {
-        throw Errors.createUnsupported(join.getJoinType() + " JOIN LATERAL");
+      if (join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL) {
+        throw Errors.createUnsupported(join.kind() + " JOIN LATERAL");
       }
-      if (lateral.getKind() == SqlKind.COLLECTION_TABLE && join.getCondition() == null) {
+      // Spark drops the rows for which a generator gives nothing, also in a LEFT JOIN.
+      if (rightTable instanceof TableFunction function
+          && (join.kind() == JoinKind.INNER || join.kind() == JoinKind.LEFT)
+          && join.condition() == null
+          && !join.isNatural()
+          && join.usingColumns().isEmpty()) {
         BoundQuery generated =
-            applyAlias(Generators.bindGenerator(lateral.operand(0), leftBinder), join.getRight());
+            applyAlias(Generators.bindGenerator(function.call(), leftBinder), join.right());
         return new BoundQuery(
             generated.relation(), Lists.concat(left.columns(), generated.columns()));
       }
-      BoundQuery subquery =
-          applyAlias(bindFrom(lateral, environment.withOuter(leftBinder)), join.getRight());
+      BoundQuery subquery = bindFrom(join.right(), environment.withOuter(leftBinder));
       Decorrelator.Result result =
           new Decorrelator(environment.allocator(), left.relation())
               .decorrelate(subquery.relation());
       right = new BoundQuery(result.relation(), subquery.columns());
       conjuncts.addAll(result.conjuncts());
     } else {
-      right = bindFrom(join.getRight(), environment);
+      right = bindFrom(join.right(), environment);
     }
     return joinInputs(join, left, right, conjuncts, environment);
   }
 
   /** Joins on {@code conjuncts}, to which it adds the equalities of USING, and on any ON clause. */
   private static BoundQuery joinInputs(
-      SqlJoin join,
+      JoinedRelation join,
       BoundQuery left,
       BoundQuery right,
       List<Expression> conjuncts,
@@ -180,7 +174,7 @@ final class FromBinder {
       List<Expression> values = List.of(findUsingColumn(left, name), findUsingColumn(right, name));
       conjuncts.add(createCall(ScalarFunction.EQUAL, values));
       Expression merged =
-          switch (join.getJoinType()) {
+          switch (join.kind()) {
             case FULL -> createCall(ScalarFunction.COALESCE, values);
             case RIGHT -> values.getLast();
             default -> values.getFirst();
@@ -202,18 +196,15 @@ final class FromBinder {
                 outputs.add(
                     new NamedColumn(column.qualifier(), column.name(), column.value(), true)));
     outputs.addAll(Lists.filter(visible, isShared.negate()));
-    SqlNode condition = sharedNames.isEmpty() ? join.getCondition() : null;
 
     List<Relation> inputs = List.of(left.relation(), right.relation());
     Relation relation =
         new JoinConditionBinder(columns, environment)
             .createJoin(
                 getJoinType(join),
-                join.getJoinType() == org.apache.calcite.sql.JoinType.RIGHT
-                    ? inputs.reversed()
-                    : inputs,
+                join.kind() == JoinKind.RIGHT ? inputs.reversed() : inputs,
                 conjuncts,
-                condition);
+                join.condition());
 
     return new BoundQuery(Project.appendColumns(relation, mergedValues), outputs);
   }
@@ -225,18 +216,18 @@ final class FromBinder {
             () -> Errors.createInvalid("The USING column " + name + " is not in both inputs"));
   }
 
-  private static JoinType getJoinType(SqlJoin join) {
-    return switch (join.getJoinType()) {
-      case INNER, CROSS, COMMA -> JoinType.INNER;
+  private static JoinType getJoinType(JoinedRelation join) {
+    return switch (join.kind()) {
+      case INNER -> JoinType.INNER;
       case LEFT, RIGHT -> JoinType.PROBE_OUTER;
       case FULL -> JoinType.FULL_OUTER;
-      case LEFT_SEMI_JOIN -> JoinType.PROBE_SEMI;
-      case LEFT_ANTI_JOIN -> JoinType.PROBE_ANTI;
-      default -> throw Errors.createUnsupported(join.getJoinType() + " JOIN");
+      case SEMI -> JoinType.PROBE_SEMI;
+      case ANTI -> JoinType.PROBE_ANTI;
     };
   }
 
-  private static List<String> listSharedNames(SqlJoin join, BoundQuery left, BoundQuery right) {
+  private static List<String> listSharedNames(
+      JoinedRelation join, BoundQuery left, BoundQuery right) {
     if (join.isNatural()) {
       return left.columns().stream()
           .map(NamedColumn::name)
@@ -244,8 +235,6 @@ final class FromBinder {
           .filter(name -> new Scope(right.columns()).findColumn(List.of(name)).isPresent())
           .toList();
     }
-    return join.getCondition() instanceof SqlNodeList names
-        ? SqlIdentifier.simpleNames(names)
-        : List.of();
+    return join.usingColumns();
   }
 }

@@ -15,39 +15,21 @@ import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.TypeParser;
+import io.willow.sql.syntax.ExpressionNode.Cast;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlCall;
 
 /** Resolves scalar functions by name. Those without a fixed signature are typed here. */
 final class FunctionCalls {
   private FunctionCalls() {}
 
-  static String getName(SqlCall call) {
-    return call.getOperator().getName().toLowerCase(Locale.ROOT);
-  }
-
   static Expression createFunctionCall(
       String name, List<Expression> arguments, Environment environment) {
     return switch (name) {
-      case "cast", "try_cast" -> {
-        if (arguments.size() != 2
-            || !(arguments.getLast() instanceof Literal type)
-            || type.value() != null) {
-          throw Errors.createInvalid("Expected " + name + "(value AS type)");
-        }
-        Expression cast = createCheckedCast(arguments.getFirst(), type.type());
-        yield name.equals("cast")
-                || cast instanceof Literal
-                || Interval.find(arguments.getFirst()) != null
-            ? cast
-            : new Call(
-                ScalarFunction.TRY_CAST, List.of(requireValue(arguments.getFirst())), type.type());
-      }
       case "round", "bround", "truncate", "floor", "ceil" ->
           Arithmetic.createRounding(
               ScalarFunction.valueOf(name.toUpperCase(Locale.ROOT)), arguments);
@@ -89,8 +71,8 @@ final class FunctionCalls {
                 createCall(ScalarFunction.GREATEST, arguments.getFirst(), createInteger(0)),
                 Expressions.UNTYPED_NULL));
       }
-      case "from_json" -> JsonCalls.createFromJson(arguments);
-      case "to_json" -> JsonCalls.createToJson(arguments, environment.source().getSettings());
+      case "from_json" -> JsonCalls.createFromJson(arguments, environment.getSettings());
+      case "to_json" -> JsonCalls.createToJson(arguments, environment.getSettings());
       case "schema_of_json" -> {
         Errors.checkArgumentCount(name, arguments, 1, 1);
         yield createString(
@@ -163,6 +145,14 @@ final class FunctionCalls {
                   .orElseThrow(() -> Errors.createUnsupported("The function " + name)),
               arguments);
     };
+  }
+
+  /** Applies a CAST or TRY_CAST to its bound operand. */
+  static Expression bindCast(Cast syntax, Expression value) {
+    Expression cast = createCheckedCast(value, syntax.type());
+    return !syntax.isTry() || cast instanceof Literal || Interval.find(value) != null
+        ? cast
+        : new Call(ScalarFunction.TRY_CAST, List.of(requireValue(value)), syntax.type());
   }
 
   static Expression createCheckedCast(Expression value, DataType type) {

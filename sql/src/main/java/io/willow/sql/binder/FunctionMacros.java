@@ -3,8 +3,8 @@ package io.willow.sql.binder;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.plan.Expression;
-import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.StatementParser;
+import io.willow.sql.syntax.ExpressionNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -22,16 +22,13 @@ import org.jspecify.annotations.Nullable;
 final class FunctionMacros {
   private static final Pattern DEFINITION = Pattern.compile("(?m)^(\\w+)\\((.*?)\\) = (.*)");
   private static final Map<Overload, Macro> MACROS = loadMacros();
-  private static final Map<String, ParsedQuery> PARSED_BODIES = new ConcurrentHashMap<>();
+  private static final Map<String, ExpressionNode> PARSED_BODIES = new ConcurrentHashMap<>();
 
   private record Overload(String name, int parameterCount) {}
 
   record Macro(List<String> parameters, String body) {
-    /** Returns a query whose only select item is the body. */
-    ParsedQuery parseBody() {
-      return PARSED_BODIES.computeIfAbsent(
-          body,
-          _ -> requireNonNull(StatementParser.parseStatement("SELECT " + body, Map.of()).query()));
+    ExpressionNode parseBody() {
+      return PARSED_BODIES.computeIfAbsent(body, StatementParser::parseExpression);
     }
 
     Scope createScope(List<Expression> arguments) {

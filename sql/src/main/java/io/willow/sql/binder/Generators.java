@@ -13,15 +13,14 @@ import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
-import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlNode;
 
 /** Binds the functions that produce rows, such as {@code explode} and {@code range}. */
 final class Generators {
@@ -31,17 +30,18 @@ final class Generators {
 
   private Generators() {}
 
-  static boolean isGenerator(SqlNode node) {
-    return node instanceof SqlCall call && ParsedQuery.isGeneratorName(FunctionCalls.getName(call));
+  static boolean isGenerator(ExpressionNode node) {
+    return node instanceof FunctionCall call
+        && call.name().matches("stack|json_tuple|(inline|(pos)?explode)(_outer)?");
   }
 
   /** Extends the binder's relation, and returns it with only the generated columns named. */
-  static BoundQuery bindGenerator(SqlCall call, ExpressionBinder binder) {
-    String name = FunctionCalls.getName(call).replace("_outer", "");
-    boolean outer = FunctionCalls.getName(call).endsWith("_outer");
+  static BoundQuery bindGenerator(FunctionCall call, ExpressionBinder binder) {
+    String name = call.name().replace("_outer", "");
+    boolean outer = call.name().endsWith("_outer");
     List<Expression> arguments =
         Lists.map(
-            call.getOperandList(),
+            call.arguments(),
             operand -> {
               Expression value = binder.bindExpression(operand);
               return value instanceof Expression.Call ? requireValue(value) : value;

@@ -9,21 +9,22 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.ScalarFunction;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.calcite.sql.SqlNode;
 
 /**
  * What expressions above an aggregation may use.
  *
  * @param keys the output column of each GROUP BY expression
- * @param results the output column of each aggregate call; syntax nodes compare by identity
+ * @param results the output column of each aggregate call
  * @param setIndex the index in {@code sets} of each row's grouping set
  */
 record Grouping(
     Map<Expression, ColumnReference> keys,
-    Map<SqlNode, Expression> results,
+    IdentityHashMap<FunctionCall, Expression> results,
     List<List<Expression>> sets,
     Expression setIndex) {
   /** Returns one bit per argument, set where the row's grouping set lacks that key. */

@@ -13,6 +13,9 @@ import io.willow.plan.Expression.Call;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
+import io.willow.sql.syntax.ExpressionNode.Lambda;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -20,9 +23,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlNode;
 
 /** Binds the functions that take lambdas. All of them reduce to TRANSFORM or REDUCE. */
 final class HigherOrderFunctions {
@@ -52,10 +52,8 @@ final class HigherOrderFunctions {
     this.binder = binder;
   }
 
-  /** The parser delivers {@code x -> body} as the operands {@code x, $lambda, body}. */
-  static boolean hasLambda(SqlCall call) {
-    return call.getOperandList().stream()
-        .anyMatch(operand -> Operators.isMarker(operand, "$lambda"));
+  static boolean hasLambda(FunctionCall call) {
+    return call.arguments().stream().anyMatch(Lambda.class::isInstance);
   }
 
   boolean isInsideLambda() {
@@ -70,12 +68,12 @@ final class HigherOrderFunctions {
     return parameterScopes.stream().flatMap(scope -> scope.findColumn(names).stream()).findFirst();
   }
 
-  Expression bindCall(SqlCall call) {
-    String name = FunctionCalls.getName(call);
+  Expression bindCall(FunctionCall call) {
+    String name = call.name();
     if (!NAMES.contains(name)) {
       throw Errors.createUnsupported("A lambda argument of " + name);
     }
-    List<SqlNode> operands = call.getOperandList();
+    List<ExpressionNode> operands = call.arguments();
     Expression collection = requireValue(binder.bindOperand(operands.getFirst()));
     TypeKind kind = name.matches("map_.*|transform_.*") ? TypeKind.MAP : TypeKind.ARRAY;
     NestedValues.requireKind(name, collection, kind);
@@ -139,10 +137,10 @@ final class HigherOrderFunctions {
   /**
    * {@code operands} are the initial state, the merging lambda and optionally a finishing lambda.
    */
-  private Expression bindReduce(Expression array, List<SqlNode> operands) {
+  private Expression bindReduce(Expression array, List<ExpressionNode> operands) {
     Expression initial = requireValue(binder.bindOperand(operands.getFirst()));
     DataType type = initial.type();
-    int mergeEnd = Math.min(4, operands.size());
+    int mergeEnd = Math.min(2, operands.size());
     Expression merge =
         createLambda(
             List.of(type, array.type().elementType()),
@@ -165,7 +163,7 @@ final class HigherOrderFunctions {
             Expressions.UNTYPED_NULL);
   }
 
-  private Expression bindMapZip(List<Expression> maps, List<SqlNode> lambda) {
+  private Expression bindMapZip(List<Expression> maps, List<ExpressionNode> lambda) {
     Expression keys =
         createCall(
             ScalarFunction.ARRAY_UNION,
@@ -184,28 +182,26 @@ final class HigherOrderFunctions {
             parameters -> bindLambda(lambda, lookUpKey.apply(parameters.getLast()))));
   }
 
-  private Expression bindLambda(List<SqlNode> syntax, List<Expression> values) {
-    if (syntax.size() != 3 || !Operators.isMarker(syntax.get(1), "$lambda")) {
+  private Expression bindLambda(List<ExpressionNode> syntax, List<Expression> values) {
+    if (syntax.size() != 1 || !(syntax.getFirst() instanceof Lambda lambda)) {
       throw Errors.createInvalid("Expected a lambda such as x -> x + 1 as the last argument");
     }
+    if (lambda.parameters().size() > values.size()) {
+      throw Errors.createInvalid(
+          "Expected at most " + values.size() + " parameter names before ->");
+    }
     List<NamedColumn> parameters = new ArrayList<>();
-    for (SqlNode parameter : Operators.listRowFields(syntax.getFirst())) {
-      if (!(parameter instanceof SqlIdentifier name)
-          || !name.isSimple()
-          || parameters.size() == values.size()) {
-        throw Errors.createInvalid(
-            "Expected at most " + values.size() + " parameter names before ->");
-      }
-      parameters.add(new NamedColumn("", name.getSimple(), values.get(parameters.size())));
+    for (String name : lambda.parameters()) {
+      parameters.add(new NamedColumn("", name, values.get(parameters.size())));
     }
     lambdaDepth++;
-    Expression body = bindWithParameters(syntax.getLast(), new Scope(parameters));
+    Expression body = bindWithParameters(lambda.body(), new Scope(parameters));
     lambdaDepth--;
     return body;
   }
 
   /** Binds a node that is outside the enclosing lambdas, whose parameters it must not see. */
-  Expression bindWithoutParameters(SqlNode node) {
+  Expression bindWithoutParameters(ExpressionNode node) {
     List<Scope> hiddenScopes = List.copyOf(parameterScopes);
     parameterScopes.clear();
     Expression value = binder.bindOperand(node);
@@ -213,7 +209,7 @@ final class HigherOrderFunctions {
     return value;
   }
 
-  Expression bindWithParameters(SqlNode node, Scope parameters) {
+  Expression bindWithParameters(ExpressionNode node, Scope parameters) {
     parameterScopes.push(parameters);
     Expression value = binder.bindOperand(node);
     parameterScopes.pop();

@@ -8,13 +8,12 @@ import io.willow.sql.logical.Decorrelator;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.Subquery;
+import io.willow.sql.syntax.Node;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the ON clause of a join whose inputs have {@code columns}. */
@@ -23,7 +22,7 @@ record JoinConditionBinder(List<NamedColumn> columns, Environment environment) {
       JoinType type,
       List<Relation> inputs,
       List<Expression> boundConjuncts,
-      @Nullable SqlNode condition) {
+      @Nullable ExpressionNode condition) {
     List<Expression> conjuncts = new ArrayList<>(boundConjuncts);
     if (type == JoinType.INNER) {
       ExpressionBinder binder =
@@ -49,7 +48,7 @@ record JoinConditionBinder(List<NamedColumn> columns, Environment environment) {
   }
 
   /** Replaces one of {@code sides} by a relation that also computes {@code subquery}. */
-  private Expression bindOverOneInput(SqlCall subquery, List<Relation> sides) {
+  private Expression bindOverOneInput(Subquery subquery, List<Relation> sides) {
     for (int index = 1; index >= 0; index--) {
       ExpressionBinder binder = createBinder(sides.get(index));
       Expression value = binder.assignColumn(binder.bindExpression(subquery));
@@ -68,14 +67,9 @@ record JoinConditionBinder(List<NamedColumn> columns, Environment environment) {
     return new ExpressionBinder(new BoundQuery(relation, columns), environment);
   }
 
-  private static Stream<SqlCall> streamSubqueries(@Nullable SqlNode node) {
-    return switch (node) {
-      case SqlCall call when call.isA(SqlKind.QUERY) || SubqueryBinder.hasSubqueryOperand(call) ->
-          Stream.of(call);
-      case SqlCall call ->
-          call.getOperandList().stream().flatMap(JoinConditionBinder::streamSubqueries);
-      case SqlNodeList list -> list.stream().flatMap(JoinConditionBinder::streamSubqueries);
-      case null, default -> Stream.empty();
-    };
+  private static Stream<Subquery> streamSubqueries(Node node) {
+    return node instanceof Subquery subquery
+        ? Stream.of(subquery)
+        : node.listChildren().stream().flatMap(JoinConditionBinder::streamSubqueries);
   }
 }

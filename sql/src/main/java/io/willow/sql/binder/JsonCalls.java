@@ -10,7 +10,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.FunctionSettings;
+import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.parser.TypeParser;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,7 @@ final class JsonCalls {
 
   private JsonCalls() {}
 
-  static Expression createFromJson(List<Expression> arguments) {
+  static Expression createFromJson(List<Expression> arguments, SessionSettings settings) {
     Errors.checkArgumentCount("from_json", arguments, 2, 3);
     Map<String, String> options = readOptions(arguments.subList(2, arguments.size()));
     return new Call(
@@ -39,10 +39,11 @@ final class JsonCalls {
         Lists.concat(
             List.of(createCast(arguments.getFirst(), DataType.VARCHAR)), listPatterns(options)),
         requireStringKeys(
-            TypeParser.parseSchema(FunctionCalls.requireConstantString(arguments.get(1)))));
+            TypeParser.parseSchema(
+                FunctionCalls.requireConstantString(arguments.get(1)), settings)));
   }
 
-  static Expression createToJson(List<Expression> arguments, FunctionSettings settings) {
+  static Expression createToJson(List<Expression> arguments, SessionSettings settings) {
     Errors.checkArgumentCount("to_json", arguments, 1, 2);
     Map<String, String> options = readOptions(arguments.subList(1, arguments.size()));
     Expression omitsNullFields =

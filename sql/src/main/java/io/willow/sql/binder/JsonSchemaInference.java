@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.willow.columnar.DataType;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.Token;
+import io.willow.sql.parser.TableScope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -66,7 +66,7 @@ final class JsonSchemaInference {
             field ->
                 (field.getKey().matches("[a-zA-Z_]\\w*")
                         ? field.getKey()
-                        : Token.quoteName(field.getKey()))
+                        : TableScope.quoteName(field.getKey()))
                     + ": "
                     + inferCommonType(field.getValue()))
         .collect(joining(", ", "STRUCT<", ">"));

@@ -1,24 +1,24 @@
 package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createString;
-import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.sql.logical.Relation;
-import io.willow.sql.parser.Token;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.Alias;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
+import io.willow.sql.syntax.ExpressionNode.Subquery;
+import io.willow.sql.syntax.Node;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.QueryNode.Select;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlSelect;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,53 +27,48 @@ import org.jspecify.annotations.Nullable;
  */
 final class NameResolver {
   private final ExpressionBinder binder;
-  private final Map<String, SqlNode> aliases = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<String, ExpressionNode> aliases = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private boolean prefersAliases;
 
   NameResolver(ExpressionBinder binder) {
     this.binder = binder;
   }
 
-  void enterSelectList(SqlSelect select) {
-    for (SqlNode item : select.getSelectList()) {
-      if (item instanceof SqlCall call && call.getKind() == SqlKind.AS) {
-        aliases.putIfAbsent(call.<SqlIdentifier>operand(1).getSimple(), call.operand(0));
+  void enterSelectList(Select select) {
+    for (ExpressionNode item : select.items()) {
+      if (item instanceof Alias alias && alias.names().size() == 1) {
+        aliases.putIfAbsent(alias.names().getFirst(), alias.value());
       }
     }
-    for (SqlNode key : requireNonNullElse(select.getGroup(), SqlNodeList.EMPTY)) {
+    for (ExpressionNode key : select.groupBy().items()) {
       // Spark names a time window after its function.
-      if (TimeWindows.isTimeWindow(key)) {
-        aliases.putIfAbsent(FunctionCalls.getName((SqlCall) key), key);
+      if (key instanceof FunctionCall call && TimeWindows.isTimeWindow(call)) {
+        aliases.putIfAbsent(call.name(), key);
       }
     }
   }
 
-  void enterOrderBy(SqlSelect select) {
+  void enterOrderBy(Select select) {
     prefersAliases = true;
-    for (SqlNode item : select.getSelectList()) {
-      if (item instanceof SqlIdentifier name && !name.isSimple() && !name.isStar()) {
-        aliases.putIfAbsent(name.names.getLast(), name);
+    for (ExpressionNode item : select.items()) {
+      if (item instanceof ColumnName name && !name.isSimple()) {
+        aliases.putIfAbsent(name.parts().getLast(), name);
       }
     }
   }
 
-  Expression bindIdentifier(SqlIdentifier identifier) {
-    if (Operators.isMarker(identifier, "$lambda")) {
-      throw Errors.createInvalid("A lambda is allowed only as an argument of a function");
-    }
-    List<String> names = Operators.isMarker(identifier, "$all") ? List.of("all") : identifier.names;
-    Token token = binder.environment.source().getFirstToken(identifier);
-    boolean mayBeString = identifier.isSimple() && token.kind() == Token.Kind.DOUBLE_QUOTED;
-    // In x + 1 AS x, and in IF(type = "click", 1, 0) AS click, the alias is not defined yet.
+  Expression bindIdentifier(ColumnName identifier) {
+    List<String> names = identifier.parts();
+    boolean mayBeString = binder.environment.source().mayBeString(identifier);
+    // In x + 1 AS x, the alias is not defined yet.
     boolean followsAlias =
-        aliases.get(names.getFirst()) instanceof SqlNode definition
-            && definition.getParserPosition().getEndLineNum()
-                < identifier.getParserPosition().getLineNum();
+        aliases.get(names.getFirst()) instanceof ExpressionNode definition
+            && definition.span().end() <= identifier.span().start();
     return (followsAlias && !isTableQualified(names) && (prefersAliases || !hasUsableColumn(names))
             ? bindAlias(names)
             : binder.scope.findColumn(names))
         .or(() -> findOuterColumn(names))
-        .or(() -> mayBeString ? Optional.of(createString(token.text())) : bindAlias(names))
+        .or(() -> mayBeString ? Optional.of(createString(names.getFirst())) : bindAlias(names))
         .orElseGet(() -> bindPredefinedName(String.join(".", names)));
   }
 
@@ -81,9 +76,13 @@ final class NameResolver {
    * Returns {@code call} if it is a GROUP BY expression over a column that an alias hides, as in
    * {@code SELECT lower(x) AS x ... GROUP BY lower(x) HAVING lower(x) = 'a'}.
    */
-  @Nullable Expression findHiddenGroupingKey(SqlCall call) {
+  @Nullable Expression findHiddenGroupingKey(ExpressionNode call) {
     Grouping grouping = binder.grouping;
-    if (grouping == null || prefersAliases || !mentionsAlias(call)) {
+    if (grouping == null
+        || prefersAliases
+        || call instanceof ColumnName
+        || call instanceof Subquery
+        || !mentionsAlias(call)) {
       return null;
     }
     try {
@@ -98,14 +97,11 @@ final class NameResolver {
     }
   }
 
-  private boolean mentionsAlias(@Nullable SqlNode node) {
-    return switch (node) {
-      case SqlIdentifier name -> aliases.containsKey(name.names.getFirst());
-      case SqlNodeList list -> list.stream().anyMatch(this::mentionsAlias);
-      case SqlCall call when !call.isA(SqlKind.QUERY) ->
-          Operators.flattenOperands(call).stream().anyMatch(this::mentionsAlias);
-      case null, default -> false;
-    };
+  private boolean mentionsAlias(Node node) {
+    return node instanceof ColumnName name
+        ? aliases.containsKey(name.parts().getFirst())
+        : !(node instanceof QueryNode)
+            && node.listChildren().stream().anyMatch(this::mentionsAlias);
   }
 
   private boolean isTableQualified(List<String> names) {
@@ -129,7 +125,7 @@ final class NameResolver {
 
   /** Reads {@code names} as an alias and struct fields. */
   private Optional<Expression> bindAlias(List<String> names) {
-    SqlNode definition = aliases.remove(names.getFirst());
+    ExpressionNode definition = aliases.remove(names.getFirst());
     if (definition == null) {
       return Optional.empty();
     }

@@ -16,52 +16,51 @@ import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.Alias;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.Constant;
+import io.willow.sql.syntax.ExpressionNode.FieldAccess;
+import io.willow.sql.syntax.ExpressionNode.Operation;
+import io.willow.sql.syntax.ExpressionNode.Star;
+import io.willow.sql.syntax.Operator;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
 
 /** Constructs structs and accesses their fields. */
 final class NestedValues {
   private NestedValues() {}
 
   /** Binds a row, {@code struct} or {@code arrays_zip}, whose operands also name the fields. */
-  static Expression bindNamedFields(SqlCall call, ExpressionBinder binder) {
-    boolean zips = FunctionCalls.getName(call).equals("arrays_zip");
+  static Expression bindNamedFields(
+      List<ExpressionNode> operands, boolean zips, ExpressionBinder binder) {
     List<String> names = new ArrayList<>();
     List<Expression> values = new ArrayList<>();
-    for (Iterator<SqlNode> operands = call.getOperandList().iterator(); operands.hasNext(); ) {
-      SqlNode operand = operands.next();
-      if (Operators.isMarker(operand, "$as") && !names.isEmpty() && operands.hasNext()) {
-        names.set(names.size() - 1, operands.next().toString());
-      } else if (binder.findStarColumns(operand) instanceof List<NamedColumn> columns) {
+    for (ExpressionNode operand : operands) {
+      if (operand instanceof Star star) {
+        List<NamedColumn> columns = binder.scope.expandStar(star);
         names.addAll(Lists.map(columns, NamedColumn::name));
         values.addAll(Lists.map(columns, NamedColumn::value));
       } else {
         String defaultName = zips ? Integer.toString(names.size()) : "col" + (names.size() + 1);
-        names.add(findFieldName(operand, binder.environment.source()).orElse(defaultName));
-        values.add(binder.bindOperand(operand));
+        names.add(findFieldName(operand).orElse(defaultName));
+        values.add(binder.bindOperand(operand.stripAlias()));
       }
     }
     return zips ? zipArrays(names, values) : createStruct(names, values);
   }
 
-  /** Returns the name of a column, or of the field or constant key that {@code node} reads. */
-  private static Optional<String> findFieldName(SqlNode node, ParsedQuery source) {
+  /** Returns an alias, or the name of the column, field or constant key that {@code node} reads. */
+  private static Optional<String> findFieldName(ExpressionNode node) {
     return switch (node) {
-      case SqlIdentifier name -> Optional.of(name.names.getLast());
-      case SqlCall call when call.getKind() == SqlKind.DOT ->
-          findFieldName(call.operand(1), source);
-      case SqlCall call
-          when call.getKind() == SqlKind.ITEM
-              && call.operand(1) instanceof SqlCall index
-              && source.findConstant(index) instanceof Literal(String key, _) ->
+      case Alias alias -> Optional.of(alias.names().getFirst());
+      case ColumnName name -> Optional.of(name.parts().getLast());
+      case FieldAccess access -> Optional.of(access.field());
+      case Operation item
+          when item.operator() == Operator.SUBSCRIPT
+              && item.operands().getLast() instanceof Constant(_, Literal(String key, _)) ->
           Optional.of(key);
       default -> Optional.empty();
     };

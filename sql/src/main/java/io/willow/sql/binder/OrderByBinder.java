@@ -1,52 +1,56 @@
 package io.willow.sql.binder;
 
+import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.Constant;
+import io.willow.sql.syntax.SortItem;
+import java.util.ArrayList;
 import java.util.List;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNumericLiteral;
+import org.jspecify.annotations.Nullable;
 
 /** Binds ORDER BY items, which may give names or positions of {@code outputs}, or ALL of them. */
 record OrderByBinder(ExpressionBinder binder, List<NamedColumn> outputs) {
-  List<SortKey> bindItems(List<SqlNode> items) {
-    return items.stream()
-        .flatMap(item -> binder.environment.locateErrors(item, () -> bindSortKeys(item)).stream())
-        .toList();
-  }
-
-  private List<SortKey> bindSortKeys(SqlNode item) {
-    SqlKind kind = item.getKind();
-    if (kind == SqlKind.DESCENDING || kind == SqlKind.NULLS_FIRST || kind == SqlKind.NULLS_LAST) {
-      return Lists.map(
-          bindSortKeys(((SqlCall) item).operand(0)),
-          key ->
-              new SortKey(
-                  key.column(),
-                  key.descending() || kind == SqlKind.DESCENDING,
-                  kind == SqlKind.NULLS_FIRST));
+  List<SortKey> bindItems(List<SortItem> items) {
+    List<SortKey> keys = new ArrayList<>();
+    for (SortItem item : items) {
+      for (ColumnReference column :
+          binder.environment.locateErrors(
+              item.key(), () -> Lists.map(bindValues(item.key()), binder::assignColumn))) {
+        keys.add(new SortKey(column, item.descending(), item.nullsFirst()));
+      }
     }
-    List<Expression> values =
-        switch (item) {
-          case SqlNumericLiteral position when !outputs.isEmpty() ->
-              List.of(selectByPosition(outputs, position).value());
-          case SqlIdentifier _ when !outputs.isEmpty() && new Scope(outputs).isAllKeyword(item) ->
-              Lists.map(outputs, NamedColumn::value);
-          case SqlIdentifier name when name.isSimple() ->
-              List.of(
-                  new Scope(outputs)
-                      .findColumn(name.names)
-                      .orElseGet(() -> binder.bindExpression(item)));
-          default -> List.of(binder.bindExpression(item));
-        };
-    return Lists.map(values, value -> SortKey.createAscending(binder.assignColumn(value)));
+    return keys;
   }
 
-  static <T> T selectByPosition(List<T> items, SqlNumericLiteral literal) {
-    int position = literal.intValue(true);
+  private List<Expression> bindValues(ExpressionNode key) {
+    Scope scope = new Scope(outputs);
+    if (!outputs.isEmpty() && findPosition(key) instanceof Integer position) {
+      return List.of(selectByPosition(outputs, position).value());
+    }
+    if (!outputs.isEmpty() && scope.isAllKeyword(key)) {
+      return Lists.map(outputs, NamedColumn::value);
+    }
+    return List.of(
+        key instanceof ColumnName name && name.isSimple()
+            ? scope.findColumn(name.parts()).orElseGet(() -> binder.bindExpression(key))
+            : binder.bindExpression(key));
+  }
+
+  /** Only a literal of type INT is a position. */
+  static @Nullable Integer findPosition(ExpressionNode key) {
+    return key instanceof Constant(_, Literal(Integer position, DataType type))
+            && type.equals(DataType.INTEGER)
+        ? position
+        : null;
+  }
+
+  static <T> T selectByPosition(List<T> items, int position) {
     if (position < 1 || position > items.size()) {
       throw Errors.createInvalid(
           "Position " + position + " is not in the select list of " + items.size() + " columns");

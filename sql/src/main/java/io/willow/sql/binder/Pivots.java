@@ -17,6 +17,13 @@ import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.Alias;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
+import io.willow.sql.syntax.RelationNode;
+import io.willow.sql.syntax.RelationNode.Pivot;
+import io.willow.sql.syntax.RelationNode.Unpivot;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -25,11 +32,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlPivot;
-import org.apache.calcite.sql.SqlUnpivot;
 
 /** Binds one PIVOT as filtered aggregates, or one UNPIVOT as an expansion. */
 final class Pivots {
@@ -40,62 +42,41 @@ final class Pivots {
   private final Map<ColumnReference, Expression> results = new LinkedHashMap<>();
   private final Map<ColumnReference, Expression> nullIfAbsentResults = new LinkedHashMap<>();
 
-  Pivots(SqlNode input, Environment environment) {
+  Pivots(RelationNode input, Environment environment) {
     binder = new ExpressionBinder(FromBinder.bindFrom(input, environment), environment);
   }
 
-  BoundQuery bindPivot(SqlPivot pivot) {
-    List<Expression> axes = Lists.map(pivot.axisList, this::consumeColumns);
-    pivot.forEachNameValues(
-        (alias, items) -> {
-          List<Expression> values =
-              Lists.map(requireSize(items, axes.size()), binder::bindExpression);
-          // Without an alias, Calcite passes the text of the items.
-          String name =
-              alias.equals(String.join("_", Lists.map(items, SqlNode::toString)))
-                  ? formatValues(values)
-                  : alias;
-          ColumnReference matches =
-              binder.assignColumn(
-                  createConjunction(
-                      IntStream.range(0, axes.size())
-                          .mapToObj(
-                              index ->
-                                  createCall(
-                                      ScalarFunction.IS_NOT_DISTINCT_FROM,
-                                      axes.get(index),
-                                      values.get(index)))
-                          .toList()));
-          ColumnReference anyMatch = addMeasure(Measure.create(AggregateFunction.MAX, matches));
-          pivot.forEachAgg(
-              (suffix, aggregate) -> {
-                Expression value =
-                    binder.bindWithAggregates(
-                        call -> bindAggregate(call, matches),
-                        () -> binder.bindExpression(aggregate));
-                if (!Expressions.readsOnly(value, measures.keySet())) {
-                  throw Errors.createInvalid(
-                      "A column in PIVOT must be inside an aggregate function");
-                }
-                ColumnReference result =
-                    binder.environment.allocator().createColumn(requireValue(value).type());
-                results.put(result, requireValue(value));
-                nullIfAbsentResults.put(
-                    result,
-                    createCall(
-                        ScalarFunction.IF,
-                        anyMatch,
-                        requireValue(value),
-                        Expressions.UNTYPED_NULL));
-                outputs.add(
-                    new NamedColumn(
-                        "",
-                        pivot.aggList.size() == 1
-                            ? name
-                            : name + "_" + (suffix == null ? outputs.size() : suffix),
-                        result));
-              });
-        });
+  BoundQuery bindPivot(Pivot pivot) {
+    List<Expression> axes = Lists.map(pivot.columns(), this::consumeColumns);
+    for (ExpressionNode item : pivot.values()) {
+      List<Expression> values =
+          Lists.map(
+              requireSize(item.stripAlias().listRowFields(), axes.size()), binder::bindExpression);
+      String name = item instanceof Alias alias ? alias.names().getFirst() : formatValues(values);
+      ColumnReference matches =
+          binder.assignColumn(
+              createConjunction(
+                  IntStream.range(0, axes.size())
+                      .mapToObj(
+                          index ->
+                              createCall(
+                                  ScalarFunction.IS_NOT_DISTINCT_FROM,
+                                  axes.get(index),
+                                  values.get(index)))
+                      .toList()));
+      ColumnReference anyMatch = addMeasure(Measure.create(AggregateFunction.MAX, matches));
+      for (ExpressionNode aggregate : pivot.aggregates()) {
+        String suffix =
+            aggregate instanceof Alias alias
+                ? alias.names().getFirst()
+                : Integer.toString(outputs.size());
+        outputs.add(
+            new NamedColumn(
+                "",
+                pivot.aggregates().size() == 1 ? name : name + "_" + suffix,
+                addResult(aggregate.stripAlias(), matches, anyMatch)));
+      }
+    }
     List<ColumnReference> keys =
         Lists.map(listKeptColumns(), column -> binder.assignColumn(column.value()));
     Relation aggregate =
@@ -116,6 +97,22 @@ final class Pivots {
         Lists.concat(listKeptColumns(), outputs));
   }
 
+  private ColumnReference addResult(
+      ExpressionNode aggregate, ColumnReference matches, ColumnReference anyMatch) {
+    Expression value =
+        requireValue(
+            binder.bindWithAggregates(
+                call -> bindAggregate(call, matches), () -> binder.bindExpression(aggregate)));
+    if (!Expressions.readsOnly(value, measures.keySet())) {
+      throw Errors.createInvalid("A column in PIVOT must be inside an aggregate function");
+    }
+    ColumnReference result = binder.environment.allocator().createColumn(value.type());
+    results.put(result, value);
+    nullIfAbsentResults.put(
+        result, createCall(ScalarFunction.IF, anyMatch, value, Expressions.UNTYPED_NULL));
+    return result;
+  }
+
   private static String formatValues(List<Expression> values) {
     String text =
         String.join(
@@ -127,12 +124,11 @@ final class Pivots {
     return values.size() == 1 ? text : "{" + text + "}";
   }
 
-  private Expression bindAggregate(SqlCall call, ColumnReference filter) {
-    AggregateSyntax syntax = AggregateSyntax.parse(call);
+  private Expression bindAggregate(FunctionCall syntax, ColumnReference filter) {
     if (syntax.filter() != null) {
       throw Errors.createUnsupported("FILTER in PIVOT");
     }
-    consumed.addAll(binder.bindArguments(syntax.getArguments()));
+    consumed.addAll(binder.bindArguments(AggregateCallBinder.listArguments(syntax)));
     if (!Collections.disjoint(findColumns(consumed.stream()), measures.keySet())) {
       throw Errors.createInvalid("An aggregate function is not allowed here");
     }
@@ -147,24 +143,25 @@ final class Pivots {
     return column;
   }
 
-  BoundQuery bindUnpivot(SqlUnpivot unpivot) {
+  BoundQuery bindUnpivot(Unpivot unpivot) {
     List<Expression> labels = new ArrayList<>();
     List<List<Expression>> tuples = new ArrayList<>();
-    unpivot.forEachNameValues(
-        (columns, label) -> {
-          tuples.add(
-              Lists.map(requireSize(columns, unpivot.measureList.size()), this::consumeColumns));
-          labels.add(
-              createString(
-                  String.join("_", Lists.map(label == null ? columns : label, this::formatLabel))));
-        });
+    for (ExpressionNode source : unpivot.sources()) {
+      List<ExpressionNode> columns = source.stripAlias().listRowFields();
+      tuples.add(
+          Lists.map(requireSize(columns, unpivot.valueColumns().size()), this::consumeColumns));
+      List<String> names =
+          source instanceof Alias alias
+              ? alias.names()
+              : Lists.map(columns, column -> ((ColumnName) column).parts().getLast());
+      labels.add(createString(String.join("_", names)));
+    }
     List<NamedColumn> kept = listKeptColumns();
     List<ColumnReference> keptColumns =
         List.copyOf(findColumns(kept.stream().map(NamedColumn::value)));
-    ColumnReference label =
-        addOutput(requireSize(unpivot.axisList, 1).getFirst(), DataType.VARCHAR);
+    ColumnReference label = addOutput(unpivot.nameColumn(), DataType.VARCHAR);
     List<ColumnReference> values = new ArrayList<>();
-    for (SqlNode name : unpivot.measureList) {
+    for (String name : unpivot.valueColumns()) {
       values.add(
           addOutput(
               name,
@@ -189,24 +186,18 @@ final class Pivots {
             ScalarFunction.OR,
             Lists.map(values, value -> createCall(ScalarFunction.IS_NOT_NULL, value)));
     return new BoundQuery(
-        Relation.Filter.create(expanded, unpivot.includeNulls ? List.of() : List.of(hasValue)),
+        Relation.Filter.create(expanded, unpivot.includesNulls() ? List.of() : List.of(hasValue)),
         Lists.concat(kept, outputs));
   }
 
-  private String formatLabel(SqlNode label) {
-    return label instanceof SqlIdentifier name
-        ? name.names.getLast()
-        : FunctionCalls.requireConstantString(binder.bindExpression(label));
-  }
-
-  private ColumnReference addOutput(SqlNode name, DataType type) {
+  private ColumnReference addOutput(String name, DataType type) {
     ColumnReference column = binder.environment.allocator().createColumn(type);
-    outputs.add(new NamedColumn("", name.toString(), column));
+    outputs.add(new NamedColumn("", name, column));
     return column;
   }
 
   /** Binds {@code node} and excludes the columns that it reads from the output. */
-  private Expression consumeColumns(SqlNode node) {
+  private Expression consumeColumns(ExpressionNode node) {
     consumed.add(binder.bindExpression(node));
     return consumed.getLast();
   }
@@ -217,7 +208,7 @@ final class Pivots {
         binder.scope.expandStar(List.of()), column -> !excluded.contains(column.value()));
   }
 
-  private static List<SqlNode> requireSize(List<SqlNode> items, int size) {
+  private static List<ExpressionNode> requireSize(List<ExpressionNode> items, int size) {
     if (items.size() != size) {
       throw Errors.createInvalid("Expected a tuple of " + size + " items, got " + items.size());
     }

@@ -5,17 +5,16 @@ import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SortKey;
 import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.QueryNode.InlineTable;
+import io.willow.sql.syntax.QueryNode.OrderedQuery;
+import io.willow.sql.syntax.QueryNode.Select;
+import io.willow.sql.syntax.QueryNode.SetOperation;
+import io.willow.sql.syntax.QueryNode.With;
+import io.willow.sql.syntax.SortItem;
 import java.util.List;
 import java.util.Map;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlDynamicParam;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlOrderBy;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlSetOperator;
-import org.apache.calcite.sql.SqlWith;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the names and types of a query, and builds its logical plan. */
@@ -29,36 +28,36 @@ public final class QueryBinder {
         new Environment(context, allocator, query, Map.of(), null, List.of(), false));
   }
 
-  static BoundQuery bindQuery(SqlNode node, Environment environment) {
+  static BoundQuery bindQuery(QueryNode node, Environment environment) {
     return bindOrderedQuery(node, List.of(), environment);
   }
 
   private static BoundQuery bindOrderedQuery(
-      SqlNode node, List<SqlNode> order, Environment environment) {
+      QueryNode node, List<SortItem> order, Environment environment) {
     return environment.locateErrors(
         node,
         () ->
             switch (node) {
-              case SqlWith with ->
-                  bindOrderedQuery(with.body, order, environment.withCommonTables(with));
-              case SqlSelect select -> new SelectBinder(select, order, environment).bindSelect();
-              case SqlOrderBy orderBy ->
+              case With with ->
+                  bindOrderedQuery(with.body(), order, environment.withCommonTables(with));
+              case Select select -> new SelectBinder(select, order, environment).bindSelect();
+              case OrderedQuery orderBy ->
                   applyOrder(
                       applyLimit(
-                          bindOrderedQuery(orderBy.query, orderBy.orderList, environment),
+                          bindOrderedQuery(orderBy.input(), orderBy.order(), environment),
                           orderBy,
                           environment),
                       order,
                       environment);
-              case SqlCall call when call.getOperator() instanceof SqlSetOperator ->
-                  applyOrder(SetOperations.bindSetOperation(call, environment), order, environment);
-              case SqlCall call when call.getKind() == SqlKind.VALUES ->
-                  applyOrder(SetOperations.bindValues(call, environment), order, environment);
-              default -> throw Errors.createUnsupported(node);
+              case SetOperation operation ->
+                  applyOrder(
+                      SetOperations.bindSetOperation(operation, environment), order, environment);
+              case InlineTable table ->
+                  applyOrder(SetOperations.bindValues(table, environment), order, environment);
             });
   }
 
-  static BoundQuery applyOrder(BoundQuery query, List<SqlNode> order, Environment environment) {
+  static BoundQuery applyOrder(BoundQuery query, List<SortItem> order, Environment environment) {
     if (order.isEmpty()) {
       return query;
     }
@@ -68,39 +67,31 @@ public final class QueryBinder {
   }
 
   private static BoundQuery applyLimit(
-      BoundQuery query, SqlOrderBy clause, Environment environment) {
-    if (clause.fetch == null && clause.offset == null) {
+      BoundQuery query, OrderedQuery clause, Environment environment) {
+    if (clause.limit() == null && clause.offset() == null) {
       return query;
     }
     return new BoundQuery(
         new Relation.Limit(
             query.relation(),
             query.order(),
-            readCount(clause.fetch, Relation.Limit.UNLIMITED, environment),
-            readCount(clause.offset, 0, environment)),
+            readCount(clause.limit(), Relation.Limit.UNLIMITED, environment),
+            readCount(clause.offset(), 0, environment)),
         query.columns(),
         query.order());
   }
 
   private static long readCount(
-      @Nullable SqlNode node, long defaultCount, Environment environment) {
-    return switch (node) {
-      case null -> defaultCount;
-      case SqlLiteral literal -> literal.longValue(true);
-      case SqlDynamicParam parameter -> {
-        ExpressionBinder binder =
-            new ExpressionBinder(FromBinder.bindFrom(null, environment), environment);
-        long count =
-            FunctionCalls.requireConstantLong(
-                binder.bindSelectItem(
-                    environment.source().getRowCountQuery(parameter.getIndex()),
-                    new Scope(List.of())));
-        if (count < 0) {
-          throw Errors.createInvalid("LIMIT and OFFSET must not be negative, got " + count);
-        }
-        yield Math.min(count, Relation.Limit.UNLIMITED);
-      }
-      default -> throw Errors.createUnsupported(node);
-    };
+      @Nullable ExpressionNode node, long defaultCount, Environment environment) {
+    if (node == null) {
+      return defaultCount;
+    }
+    ExpressionBinder binder =
+        new ExpressionBinder(FromBinder.bindFrom(null, environment), environment);
+    long count = FunctionCalls.requireConstantLong(binder.bindExpression(node));
+    if (count < 0) {
+      throw Errors.createInvalid("LIMIT and OFFSET must not be negative, got " + count);
+    }
+    return Math.min(count, Relation.Limit.UNLIMITED);
   }
 }

@@ -13,11 +13,10 @@ import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
+import io.willow.sql.syntax.Node;
+import io.willow.sql.syntax.RelationNode.Sample;
 import java.util.List;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlLiteral;
-import org.apache.calcite.sql.SqlSampleSpec;
-import org.apache.calcite.sql.SqlSampleSpec.SqlTableSampleSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class RandomFunctions {
   private RandomFunctions() {}
 
-  static Expression bindCall(SqlCall call, ExpressionBinder binder) {
-    String name = FunctionCalls.getName(call);
-    Errors.checkArgumentCount(name, call.getOperandList(), 0, name.startsWith("rand") ? 1 : 0);
+  static Expression bindCall(FunctionCall call, ExpressionBinder binder) {
+    String name = call.name();
+    Errors.checkArgumentCount(name, call.arguments(), 0, name.startsWith("rand") ? 1 : 0);
     if (name.equals("monotonically_increasing_id")) {
       // Ordering by all columns gives each reader of a view the same ids, whichever columns it
       // reads.
@@ -39,8 +38,8 @@ final class RandomFunctions {
           ScalarFunction.SUBTRACT, addRowNumber(List.of(), order, binder), createLong(1));
     }
     Long seed =
-        call.operandCount() == 1
-            ? FunctionCalls.requireConstantLong(binder.bindOperand(call.operand(0)))
+        call.arguments().size() == 1
+            ? FunctionCalls.requireConstantLong(binder.bindOperand(call.arguments().getFirst()))
             : null;
     return hashRows(
         name.equals("uuid") ? ScalarFunction.SEEDED_UUID : ScalarFunction.SEEDED_RANDOM,
@@ -50,25 +49,16 @@ final class RandomFunctions {
   }
 
   /** Binds TABLESAMPLE over the binder's relation. */
-  static BoundQuery bindSample(SqlCall call, ExpressionBinder binder) {
-    SqlTableSampleSpec sample =
-        (SqlTableSampleSpec) call.<SqlLiteral>operand(1).getValueAs(SqlSampleSpec.class);
-    Expression random =
-        hashRows(
-            ScalarFunction.SEEDED_RANDOM,
-            sample.isRepeatable() ? Long.valueOf(sample.getRepeatableSeed()) : null,
-            call,
-            binder);
+  static BoundQuery bindSample(Sample sample, ExpressionBinder binder) {
+    Expression random = hashRows(ScalarFunction.SEEDED_RANDOM, sample.seed(), sample, binder);
     binder.addFilter(
         createCall(
-            ScalarFunction.LESS_THAN,
-            random,
-            new Literal(sample.sampleRate.doubleValue(), DataType.DOUBLE)));
+            ScalarFunction.LESS_THAN, random, new Literal(sample.fraction(), DataType.DOUBLE)));
     return new BoundQuery(binder.getRelation(), binder.scope.columns());
   }
 
   private static Expression hashRows(
-      ScalarFunction function, @Nullable Long givenSeed, SqlCall call, ExpressionBinder binder) {
+      ScalarFunction function, @Nullable Long givenSeed, Node call, ExpressionBinder binder) {
     Expression seed =
         createLong(givenSeed != null ? givenSeed : deriveSeed(call, binder.environment));
     // A row's position is fixed for one job, but a given seed must also survive a rewritten table.
@@ -85,11 +75,10 @@ final class RandomFunctions {
   }
 
   /** Each call has its own seed. A stored view has its own text, so an offset is not unique. */
-  private static long deriveSeed(SqlCall call, Environment environment) {
+  private static long deriveSeed(Node call, Environment environment) {
     List<String> views = environment.enclosingViews();
     long viewHash = views.isEmpty() ? 0 : views.getLast().hashCode();
-    return ((environment.context().getStartTime().toEpochMilli() << 22)
-            + environment.source().getFirstToken(call).offset())
+    return ((environment.context().getStartTime().toEpochMilli() << 22) + call.span().start())
         ^ Hashing.hashLong(viewHash);
   }
 

@@ -5,13 +5,12 @@ import static io.willow.sql.logical.Expressions.requireValue;
 import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.Star;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlSelect;
 
 /** Resolves dotted names, in any letter case, among the columns of one FROM clause. */
 record Scope(List<NamedColumn> columns) {
@@ -42,27 +41,19 @@ record Scope(List<NamedColumn> columns) {
     return Optional.empty();
   }
 
-  /** Expands a star of {@code select}, without the columns of an EXCEPT clause that follows it. */
-  List<NamedColumn> expandStar(SqlIdentifier star, SqlSelect select) {
-    List<NamedColumn> expanded = new ArrayList<>(expandStar(getPrefix(star)));
-    List<SqlNode> items = select.getSelectList();
-    SqlNode next = items.get(Math.min(items.indexOf(star) + 1, items.size() - 1));
-    if (next instanceof SqlCall clause && Operators.isMarker(clause, "$except")) {
-      for (SqlNode excluded : clause.getOperandList()) {
-        if (!(excluded instanceof SqlIdentifier name)
-            || !expanded.removeIf(
-                column ->
-                    column.name().equalsIgnoreCase(name.names.getLast())
-                        && column.matchesQualifier(String.join(".", getPrefix(name))))) {
-          throw Errors.createInvalid(excluded + " in EXCEPT is not a column of " + star);
-        }
+  /** Expands a star, without the columns of its EXCEPT clause. */
+  List<NamedColumn> expandStar(Star star) {
+    List<NamedColumn> expanded = new ArrayList<>(expandStar(star.qualifier()));
+    for (List<String> excluded : star.excluded()) {
+      String qualifier = String.join(".", excluded.subList(0, excluded.size() - 1));
+      if (!expanded.removeIf(
+          column ->
+              column.name().equalsIgnoreCase(excluded.getLast())
+                  && column.matchesQualifier(qualifier))) {
+        throw Errors.createInvalid(String.join(".", excluded) + " in EXCEPT is not a column of *");
       }
     }
     return expanded;
-  }
-
-  private static List<String> getPrefix(SqlIdentifier name) {
-    return name.names.subList(0, name.names.size() - 1);
   }
 
   /** Expands {@code *} after {@code prefix}, which is empty or names a table or a struct. */
@@ -88,7 +79,10 @@ record Scope(List<NamedColumn> columns) {
   }
 
   /** Returns whether {@code item} is the ALL of GROUP BY or ORDER BY, and not a column's name. */
-  boolean isAllKeyword(SqlNode item) {
-    return Operators.isMarker(item, "$all") && findColumn(List.of("all")).isEmpty();
+  boolean isAllKeyword(ExpressionNode item) {
+    return item instanceof ColumnName name
+        && name.isSimple()
+        && name.parts().getFirst().equalsIgnoreCase("all")
+        && findColumn(name.parts()).isEmpty();
   }
 }

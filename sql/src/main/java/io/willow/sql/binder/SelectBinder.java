@@ -7,39 +7,45 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.Alias;
+import io.willow.sql.syntax.ExpressionNode.Cast;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.FieldAccess;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
+import io.willow.sql.syntax.ExpressionNode.Operation;
+import io.willow.sql.syntax.ExpressionNode.Star;
+import io.willow.sql.syntax.Operator;
+import io.willow.sql.syntax.QueryNode.Select;
+import io.willow.sql.syntax.SortItem;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlUtil;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the clauses of one SELECT in their order of evaluation. */
 final class SelectBinder {
-  private final SqlSelect select;
-  private final List<SqlNode> order;
+  private final Select select;
+  private final List<SortItem> order;
   private final BoundQuery from;
   private final ExpressionBinder binder;
 
-  SelectBinder(SqlSelect select, List<SqlNode> order, Environment environment) {
+  SelectBinder(Select select, List<SortItem> order, Environment environment) {
     this.select = select;
     this.order = order;
-    this.from = FromBinder.bindFrom(select.getFrom(), environment);
+    this.from = FromBinder.bindFrom(select.from(), environment);
     this.binder = new ExpressionBinder(from, environment);
   }
 
   BoundQuery bindSelect() {
-    applyFilter(select.getWhere());
+    applyFilter(select.where());
     binder.enterSelectList(select);
     new AggregationBinder(binder, from.order()).bindAggregation(select, order);
-    applyFilter(select.getHaving());
+    applyFilter(select.having());
     List<NamedColumn> outputs = new ArrayList<>();
     Map<ColumnReference, Map<String, ColumnReference>> namesByColumn = new HashMap<>();
     for (NamedColumn item : bindItems()) {
@@ -48,11 +54,11 @@ final class SelectBinder {
           new NamedColumn(
               "", name, assignOutput(new NamedColumn("", name, item.value()), namesByColumn)));
     }
-    applyFilter(select.getQualify());
+    applyFilter(select.qualify());
     binder.names.enterOrderBy(select);
     List<SortKey> keys = new OrderByBinder(binder, outputs).bindItems(order);
     Relation relation = binder.getRelation();
-    if (select.isDistinct()) {
+    if (select.distinct()) {
       List<ColumnReference> columns =
           Lists.map(outputs, output -> binder.assignColumn(output.value()));
       relation = Aggregate.createDistinct(binder.getRelation(), columns);
@@ -84,76 +90,62 @@ final class SelectBinder {
         output.name(), _ -> names.isEmpty() && !isOuter ? column : binder.copyColumn(column));
   }
 
-  /** Returns the select list without the EXCEPT clauses of its stars. */
-  static List<SqlNode> listItems(SqlSelect select) {
-    return Lists.filter(select.getSelectList(), item -> !Operators.isMarker(item, "$except"));
-  }
-
   /**
    * As in Spark, windows and random values apply to a generator's output wherever they are listed,
    * but to its input if the query aggregates.
    */
   private List<NamedColumn> bindItems() {
-    List<SqlNode> items = listItems(select);
-    List<SqlNode> bindingOrder = new ArrayList<>(items);
-    bindingOrder.sort(Comparator.comparing(item -> isGenerator(item) == (binder.grouping != null)));
-    Map<SqlNode, List<NamedColumn>> columns = new HashMap<>();
-    for (SqlNode item : bindingOrder) {
+    List<ExpressionNode> items = select.items();
+    List<ExpressionNode> bindingOrder = new ArrayList<>(items);
+    bindingOrder.sort(
+        Comparator.comparing(
+            item -> Generators.isGenerator(item.stripAlias()) == (binder.grouping != null)));
+    IdentityHashMap<ExpressionNode, List<NamedColumn>> columns = new IdentityHashMap<>();
+    for (ExpressionNode item : bindingOrder) {
       columns.put(item, binder.environment.locateErrors(item, () -> bindItem(item)));
     }
     return items.stream().map(columns::get).flatMap(List::stream).toList();
   }
 
-  private List<NamedColumn> bindItem(SqlNode item) {
-    SqlNode value = SqlUtil.stripAs(item);
-    if (value instanceof SqlIdentifier identifier && identifier.isStar()) {
+  private List<NamedColumn> bindItem(ExpressionNode item) {
+    if (item instanceof Star star) {
       return Lists.map(
-          binder.scope.expandStar(identifier, select),
+          binder.scope.expandStar(star),
           column -> new NamedColumn("", column.name(), binder.applyGrouping(column.value())));
     }
-    if (!isGenerator(item)) {
-      return List.of(new NamedColumn("", deriveName(item), binder.bindExpression(value)));
+    ExpressionNode value = item.stripAlias();
+    List<String> names = item instanceof Alias alias ? alias.names() : List.of();
+    if (Generators.isGenerator(value)) {
+      return Generators.bindGenerator((FunctionCall) value, binder).applyAlias("", names).columns();
     }
-    List<String> names = item.getKind() == SqlKind.AS ? List.of(deriveName(item)) : List.of();
-    if (!Generators.isGenerator(value)) {
-      List<SqlNode> parts = Operators.listRowFields(value);
-      value = parts.getFirst();
-      names = Lists.map(((SqlCall) parts.getLast()).getOperandList(), SqlNode::toString);
+    if (names.size() > 1) {
+      throw Errors.createInvalid("Only a generator can have several aliases");
     }
-    return Generators.bindGenerator((SqlCall) value, binder).applyAlias("", names).columns();
-  }
-
-  /** A generator with a list of aliases is parsed as a row of the call and a marker. */
-  private static boolean isGenerator(SqlNode item) {
-    SqlNode value = SqlUtil.stripAs(item);
-    List<SqlNode> parts = Operators.listRowFields(value);
-    boolean hasAliasList = parts.size() == 2 && Operators.isMarker(parts.getLast(), "$as");
-    return Generators.isGenerator(hasAliasList ? parts.getFirst() : value);
+    return List.of(new NamedColumn("", deriveName(item), binder.bindExpression(value)));
   }
 
   /** Returns an empty string for an item without a name. */
-  private static String deriveName(SqlNode item) {
+  private static String deriveName(ExpressionNode item) {
     return switch (item) {
-      case SqlIdentifier identifier -> identifier.names.getLast();
-      case SqlCall call when TimeWindows.isTimeWindow(call) -> FunctionCalls.getName(call);
-      case SqlCall call when call.getKind() == SqlKind.AS || call.getKind() == SqlKind.DOT ->
-          deriveName(call.operand(1));
-      case SqlCall call
-          when call.operandCount() > 0
-              && (FunctionCalls.getName(call)
-                      .matches("(try_)?cast|date|timestamp|string|(big)?int|double")
-                  || Operators.isMarker(call.getOperandList().getLast(), "$cast")) ->
-          deriveName(call.operand(0));
+      case Alias alias -> alias.names().getFirst();
+      case ColumnName name -> name.parts().getLast();
+      case FieldAccess access -> access.field();
+      case Cast cast -> deriveName(cast.value());
+      case FunctionCall call when TimeWindows.isTimeWindow(call) -> call.name();
+      case FunctionCall call
+          when call.arguments().size() == 1
+              && call.name().matches("date|timestamp|string|(big)?int|double") ->
+          deriveName(call.arguments().getFirst());
       default -> "";
     };
   }
 
-  private void applyFilter(@Nullable SqlNode condition) {
+  private void applyFilter(@Nullable ExpressionNode condition) {
     if (condition == null) {
       return;
     }
-    if (condition.getKind() == SqlKind.AND) {
-      ((SqlCall) condition).getOperandList().forEach(this::applyFilter);
+    if (condition instanceof Operation chain && chain.operator() == Operator.AND) {
+      chain.operands().forEach(this::applyFilter);
     } else if (!binder.environment.locateErrors(
         condition, () -> new SubqueryBinder(binder).tryFilteringJoin(condition))) {
       binder.addFilter(binder.bindPredicate(condition));

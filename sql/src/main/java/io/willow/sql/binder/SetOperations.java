@@ -15,24 +15,23 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.QueryNode.InlineTable;
+import io.willow.sql.syntax.QueryNode.SetOperation;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlSetOperator;
 
 /** Binds UNION, INTERSECT, EXCEPT and VALUES, whose inputs are cast to common types. */
 final class SetOperations {
   private SetOperations() {}
 
-  static BoundQuery bindValues(SqlCall values, Environment environment) {
+  static BoundQuery bindValues(InlineTable values, Environment environment) {
     List<BoundQuery> rows = new ArrayList<>();
-    for (SqlNode row : values.getOperandList()) {
+    for (ExpressionNode row : values.rows()) {
       ExpressionBinder binder =
           new ExpressionBinder(FromBinder.bindFrom(null, environment), environment);
       List<NamedColumn> columns = new ArrayList<>();
@@ -53,15 +52,44 @@ final class SetOperations {
         union.columns());
   }
 
-  static BoundQuery bindSetOperation(SqlCall call, Environment environment) {
-    BoundQuery union =
-        createUnion(
-            Lists.map(
-                call.getOperandList(), operand -> QueryBinder.bindQuery(operand, environment)),
-            environment.allocator());
-    boolean keepsDuplicates = ((SqlSetOperator) call.getOperator()).isAll();
+  /** A chain of hundreds of operations is a left-deep tree, so it is walked without recursion. */
+  static BoundQuery bindSetOperation(SetOperation last, Environment environment) {
+    List<SetOperation> chain = new ArrayList<>(List.of(last));
+    while (chain.getLast().left() instanceof SetOperation previous) {
+      chain.add(previous);
+    }
+    List<BoundQuery> inputs = new ArrayList<>();
+    inputs.add(QueryBinder.bindQuery(chain.getLast().left(), environment));
+    for (SetOperation operation : chain.reversed()) {
+      BoundQuery right = QueryBinder.bindQuery(operation.right(), environment);
+      // Inputs of equal types share one union. Others are cast pair by pair, as in Spark.
+      if (operation.kind() == SetOperation.Kind.UNION
+          && operation.keepsDuplicates()
+          && listTypes(right).equals(listTypes(inputs.getFirst()))) {
+        inputs.add(right);
+      } else {
+        BoundQuery left = concatenateInputs(inputs, environment);
+        inputs.clear();
+        inputs.add(applyOperation(operation, left, right, environment));
+      }
+    }
+    return concatenateInputs(inputs, environment);
+  }
+
+  private static List<DataType> listTypes(BoundQuery query) {
+    return Lists.map(query.columns(), column -> column.value().type());
+  }
+
+  private static BoundQuery concatenateInputs(List<BoundQuery> inputs, Environment environment) {
+    return inputs.size() == 1 ? inputs.getFirst() : createUnion(inputs, environment.allocator());
+  }
+
+  private static BoundQuery applyOperation(
+      SetOperation operation, BoundQuery left, BoundQuery right, Environment environment) {
+    BoundQuery union = createUnion(List.of(left, right), environment.allocator());
+    boolean keepsDuplicates = operation.keepsDuplicates();
     List<ColumnReference> columns = union.relation().columns();
-    if (call.getKind() == SqlKind.UNION) {
+    if (operation.kind() == SetOperation.Kind.UNION) {
       return keepsDuplicates
           ? union
           : new BoundQuery(Aggregate.createDistinct(union.relation(), columns), union.columns());
@@ -83,7 +111,9 @@ final class SetOperations {
                 rightColumns.put(environment.allocator().createColumn(column.type()), column));
     return new BoundQuery(
         new Join(
-            call.getKind() == SqlKind.INTERSECT ? JoinType.PROBE_SEMI : JoinType.PROBE_ANTI,
+            operation.kind() == SetOperation.Kind.INTERSECT
+                ? JoinType.PROBE_SEMI
+                : JoinType.PROBE_ANTI,
             sets.getFirst(),
             Project.create(sets.getLast(), List.of(), rightColumns),
             Equality.equateCopies(rightColumns)),

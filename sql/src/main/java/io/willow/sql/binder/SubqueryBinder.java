@@ -24,37 +24,36 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.AnyComparison;
+import io.willow.sql.syntax.ExpressionNode.Exists;
+import io.willow.sql.syntax.ExpressionNode.Operation;
+import io.willow.sql.syntax.ExpressionNode.ScalarSubquery;
+import io.willow.sql.syntax.ExpressionNode.Subquery;
+import io.willow.sql.syntax.Operator;
+import io.willow.sql.syntax.QueryNode;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.fun.SqlQuantifyOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Turns subqueries in expressions into joins with the enclosing query's relation. */
 record SubqueryBinder(ExpressionBinder binder) {
-  static boolean hasSubqueryOperand(SqlCall call) {
-    return call.isA(Set.of(SqlKind.EXISTS, SqlKind.IN, SqlKind.NOT_IN, SqlKind.SOME, SqlKind.ALL))
-        && call.getOperandList().getLast().isA(SqlKind.QUERY);
-  }
-
   /** Applies a filter condition as a semi or anti join, if it is one. */
-  boolean tryFilteringJoin(SqlNode condition) {
-    boolean negated = condition.getKind() == SqlKind.NOT;
-    SqlNode operand = negated ? ((SqlCall) condition).operand(0) : condition;
-    if (!(operand instanceof SqlCall call)
-        || !hasSubqueryOperand(call)
-        || !(call.getKind() == SqlKind.EXISTS || (call.getKind() == SqlKind.IN && !negated))) {
+  boolean tryFilteringJoin(ExpressionNode condition) {
+    boolean negated = condition instanceof Operation not && not.operator() == Operator.NOT;
+    ExpressionNode operand = negated ? ((Operation) condition).operands().getFirst() : condition;
+    boolean isMembership =
+        operand instanceof AnyComparison any && any.comparison() == Operator.EQUAL;
+    if (!(operand instanceof Subquery call)
+        || !(call instanceof Exists || (isMembership && !negated))) {
       return false;
     }
-    BoundQuery subquery = bindSubquery(call.getOperandList().getLast());
+    BoundQuery subquery = bindSubquery(call.query());
     addJoin(
         negated ? JoinType.PROBE_ANTI : JoinType.PROBE_SEMI,
         subquery.relation(),
@@ -63,25 +62,28 @@ record SubqueryBinder(ExpressionBinder binder) {
     return true;
   }
 
-  Expression bindPredicate(SqlCall call) {
-    BoundQuery subquery = bindSubquery(call.getOperandList().getLast());
+  Expression bindValue(Subquery subquery) {
+    return subquery instanceof ScalarSubquery
+        ? bindScalar(subquery.query())
+        : bindPredicate(subquery);
+  }
+
+  private Expression bindPredicate(Subquery call) {
+    BoundQuery subquery = bindSubquery(call.query());
     List<Expression> comparisons = bindComparisons(call, subquery);
     Expression anyTrue = addMarkJoin(subquery.relation(), comparisons);
-    if (call.getKind() == SqlKind.EXISTS) {
+    if (call instanceof Exists) {
       return anyTrue;
     }
-    Expression result =
-        new Call(
-            ScalarFunction.CASE,
-            List.of(
-                anyTrue,
-                Expressions.TRUE,
-                addUnknownTest(subquery.relation(), comparisons),
-                new Literal(null, DataType.BOOLEAN),
-                Expressions.FALSE),
-            DataType.BOOLEAN);
-    return Operators.negateIf(
-        call.getKind() == SqlKind.NOT_IN || call.getKind() == SqlKind.ALL, result);
+    return new Call(
+        ScalarFunction.CASE,
+        List.of(
+            anyTrue,
+            Expressions.TRUE,
+            addUnknownTest(subquery.relation(), comparisons),
+            new Literal(null, DataType.BOOLEAN),
+            Expressions.FALSE),
+        DataType.BOOLEAN);
   }
 
   /** Returns whether any row of {@code subquery} compares as NULL. */
@@ -126,7 +128,7 @@ record SubqueryBinder(ExpressionBinder binder) {
             List.of(createCall(ScalarFunction.EQUAL, hasNull.apply(0), alwaysTrue), isUnknown)));
   }
 
-  Expression bindScalar(SqlNode query) {
+  private Expression bindScalar(QueryNode query) {
     BoundQuery subquery = bindSubquery(query);
     if (subquery.columns().size() != 1) {
       throw Errors.createInvalid(
@@ -189,26 +191,20 @@ record SubqueryBinder(ExpressionBinder binder) {
     return substitute(value, results);
   }
 
-  private BoundQuery bindSubquery(SqlNode query) {
+  private BoundQuery bindSubquery(QueryNode query) {
     return QueryBinder.bindQuery(query, binder.environment.withOuter(binder));
   }
 
-  /** {@code x op ALL} is bound as the negation of {@code x not-op SOME}. */
-  private List<Expression> bindComparisons(SqlCall call, BoundQuery subquery) {
-    if (call.getKind() == SqlKind.EXISTS) {
+  private List<Expression> bindComparisons(Subquery call, BoundQuery subquery) {
+    if (!(call instanceof AnyComparison any)) {
       return List.of();
     }
-    List<Expression> values = binder.bindRow(call.operand(0));
+    List<Expression> values = binder.bindRow(any.value());
     if (values.size() != subquery.columns().size()) {
       throw Errors.createInvalid(
           "The subquery has " + subquery.columns().size() + " columns, expected " + values.size());
     }
-    SqlKind kind =
-        call.getOperator() instanceof SqlQuantifyOperator quantifier
-            ? quantifier.comparisonKind
-            : SqlKind.EQUALS;
-    ScalarFunction comparison =
-        Operators.getComparison(call.getKind() == SqlKind.ALL ? kind.negateNullSafe() : kind);
+    ScalarFunction comparison = Operators.getFunction(any.comparison());
     return IntStream.range(0, values.size())
         .mapToObj(
             index ->

@@ -18,12 +18,11 @@ import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlNode;
 
 /** Binds {@code window} and {@code session_window}, which give a struct of a start and an end. */
 final class TimeWindows {
@@ -42,8 +41,8 @@ final class TimeWindows {
     this.binder = binder;
   }
 
-  static boolean isTimeWindow(SqlNode node) {
-    return node instanceof SqlCall call && FunctionCalls.getName(call).matches("(session_)?window");
+  static boolean isTimeWindow(FunctionCall call) {
+    return call.name().matches("(session_)?window");
   }
 
   Expression bindCall(String name, List<Expression> arguments) {

@@ -3,7 +3,6 @@ package io.willow.sql.binder;
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.requireValue;
-import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
 import io.willow.plan.AggregateFunction;
@@ -21,63 +20,52 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
+import io.willow.sql.syntax.ExpressionNode.Over;
+import io.willow.sql.syntax.WindowDefinition;
+import io.willow.sql.syntax.WindowDefinition.FrameBound;
+import io.willow.sql.syntax.WindowDefinition.FrameClause;
+import io.willow.sql.syntax.WindowDefinition.Reference;
+import io.willow.sql.syntax.WindowDefinition.Specification;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlWindow;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the window functions of one SELECT. */
 final class WindowBinder {
   private final ExpressionBinder binder;
-  private final Map<String, SqlWindow> namedWindows = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final Map<String, WindowDefinition> namedWindows;
 
   /** An alias may lead to the same call again. */
-  private final Map<SqlNode, Expression> results = new HashMap<>();
+  private final IdentityHashMap<Over, Expression> results = new IdentityHashMap<>();
 
-  WindowBinder(ExpressionBinder binder, List<SqlNode> definitions) {
+  WindowBinder(ExpressionBinder binder, Map<String, WindowDefinition> namedWindows) {
     this.binder = binder;
-    definitions.forEach(
-        definition ->
-            namedWindows.put(
-                requireNonNull(((SqlWindow) definition).getDeclName()).getSimple(),
-                resolveWindow(definition)));
+    this.namedWindows = namedWindows;
   }
 
-  Expression bindWindow(SqlCall over) {
+  Expression bindWindow(Over over) {
     if (results.containsKey(over)) {
       return results.get(over);
     }
-    SqlWindow window = resolveWindow(over.operand(1));
+    Specification window = resolveWindow(over.window(), new HashSet<>());
     List<ColumnReference> partitionKeys =
-        Lists.map(
-            window.getPartitionList(), key -> binder.assignColumn(binder.bindExpression(key)));
-    List<SortKey> orderKeys = new OrderByBinder(binder, List.of()).bindItems(window.getOrderList());
+        Lists.map(window.partitionKeys(), key -> binder.assignColumn(binder.bindExpression(key)));
+    List<SortKey> orderKeys = new OrderByBinder(binder, List.of()).bindItems(window.order());
     List<ColumnReference> operands = new ArrayList<>();
-    Frame frame =
-        window.getLowerBound() == null && orderKeys.isEmpty()
-            ? WindowCall.WHOLE_PARTITION
-            : new Frame(
-                window.isRows(),
-                window.getLowerBound() == null
-                    ? WindowCall.WHOLE_PARTITION.start()
-                    : bindBound(window.getLowerBound(), window.isRows(), orderKeys, operands),
-                bindBound(window.getUpperBound(), window.isRows(), orderKeys, operands));
+    Frame frame = bindFrame(window.frame(), orderKeys, operands);
     if (frame.start().kind() == BoundKind.UNBOUNDED_FOLLOWING
         || frame.end().kind() == BoundKind.UNBOUNDED_PRECEDING) {
       throw Errors.createInvalid(
           "A frame cannot start at UNBOUNDED FOLLOWING or end at UNBOUNDED PRECEDING");
     }
-    AggregateSyntax syntax = AggregateSyntax.parse(over.operand(0));
-    Function function = findFunction(syntax.getName());
+    FunctionCall syntax = over.call();
+    Function function = findFunction(syntax.name());
     AggregateCallBinder.Groups groups =
         frame.equals(WindowCall.WHOLE_PARTITION)
             ? new AggregateCallBinder.Groups(partitionKeys, List.of())
@@ -160,41 +148,46 @@ final class WindowBinder {
         .orElse(Function.AGGREGATE);
   }
 
-  private SqlWindow resolveWindow(SqlNode node) {
-    if (node instanceof SqlIdentifier name) {
-      return Optional.ofNullable(namedWindows.get(name.getSimple()))
-          .orElseThrow(() -> Errors.createInvalid("Window " + name + " is not defined"));
+  private Specification resolveWindow(WindowDefinition definition, Set<String> visitedNames) {
+    if (definition instanceof Reference(String name)) {
+      if (!namedWindows.containsKey(name) || !visitedNames.add(name)) {
+        throw Errors.createInvalid("Window " + name + " is not defined");
+      }
+      return resolveWindow(namedWindows.get(name), visitedNames);
     }
-    SqlWindow window = (SqlWindow) node;
-    if (window.getRefName() == null) {
+    Specification window = (Specification) definition;
+    if (window.base() == null) {
       return window;
     }
-    SqlWindow base = resolveWindow(window.getRefName());
-    SqlWindow merged = SqlNode.clone(window.getLowerBound() == null ? base : window);
-    merged.setPartitionList(
-        (window.getPartitionList().isEmpty() ? base : window).getPartitionList());
-    merged.setOrderList((window.getOrderList().isEmpty() ? base : window).getOrderList());
-    return merged;
+    Specification base = resolveWindow(new Reference(window.base()), visitedNames);
+    return new Specification(
+        null,
+        base.partitionKeys(),
+        (window.order().isEmpty() ? base : window).order(),
+        (window.frame() == null ? base : window).frame());
+  }
+
+  private Frame bindFrame(
+      @Nullable FrameClause clause, List<SortKey> orderKeys, List<ColumnReference> operands) {
+    if (clause == null) {
+      return orderKeys.isEmpty()
+          ? WindowCall.WHOLE_PARTITION
+          : new Frame(
+              false, WindowCall.WHOLE_PARTITION.start(), new Bound(BoundKind.CURRENT_ROW, 0, -1));
+    }
+    return new Frame(
+        clause.rows(),
+        bindBound(clause.start(), clause.rows(), orderKeys, operands),
+        bindBound(clause.end(), clause.rows(), orderKeys, operands));
   }
 
   private Bound bindBound(
-      @Nullable SqlNode bound,
-      boolean rows,
-      List<SortKey> orderKeys,
-      List<ColumnReference> operands) {
-    if (!(bound instanceof SqlCall call)) {
-      return new Bound(
-          bound == null || SqlWindow.isCurrentRow(bound)
-              ? BoundKind.CURRENT_ROW
-              : SqlWindow.isUnboundedPreceding(bound)
-                  ? BoundKind.UNBOUNDED_PRECEDING
-                  : BoundKind.UNBOUNDED_FOLLOWING,
-          0,
-          -1);
+      FrameBound bound, boolean rows, List<SortKey> orderKeys, List<ColumnReference> operands) {
+    BoundKind kind = bound.kind();
+    if (bound.offset() == null) {
+      return new Bound(kind, 0, -1);
     }
-    BoundKind kind =
-        call.getKind() == SqlKind.PRECEDING ? BoundKind.PRECEDING : BoundKind.FOLLOWING;
-    Expression offset = binder.bindExpression(call.operand(0));
+    Expression offset = binder.bindExpression(bound.offset());
     Expression amount =
         Interval.find(offset) instanceof Interval interval
             ? Arithmetic.createOperation(
@@ -231,13 +224,13 @@ final class WindowBinder {
   }
 
   private WindowCall bindCall(
-      Function namedFunction, AggregateSyntax syntax, Frame frame, List<ColumnReference> operands) {
-    String name = syntax.getName();
+      Function namedFunction, FunctionCall syntax, Frame frame, List<ColumnReference> operands) {
+    String name = syntax.name();
     Function function = namedFunction;
-    if (syntax.filter() != null || syntax.call().getFunctionQuantifier() != null) {
+    if (syntax.filter() != null || syntax.distinct()) {
       throw Errors.createInvalid(name + " takes neither FILTER nor DISTINCT");
     }
-    List<Expression> values = Lists.map(syntax.getArguments(), binder::bindExpression);
+    List<Expression> values = Lists.map(syntax.arguments(), binder::bindExpression);
     List<Expression> arguments = List.of();
     long offset = 0;
     switch (function) {

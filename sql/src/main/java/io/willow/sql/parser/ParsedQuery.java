@@ -2,100 +2,52 @@ package io.willow.sql.parser;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.plan.Expression;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
+import io.willow.sql.syntax.ExpressionNode.Star;
+import io.willow.sql.syntax.Node;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.RelationNode.Sample;
+import io.willow.sql.syntax.RelationNode.TableName;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.apache.calcite.sql.SqlCall;
-import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlJoin;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlLiteral;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.SqlNodeList;
-import org.apache.calcite.sql.SqlPivot;
-import org.apache.calcite.sql.SqlSampleSpec.SqlTableSampleSpec;
-import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlUnpivot;
-import org.apache.calcite.sql.SqlWith;
-import org.apache.calcite.sql.SqlWithItem;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
-/** Calcite's syntax tree of a query, with the constants and source tokens that it refers to. */
+/** The syntax tree of a query, with the text and the session that it was parsed in. */
 public final class ParsedQuery {
-  static final String CONSTANT_FUNCTION = "$constant";
-
-  private static final Pattern GENERATOR =
-      Pattern.compile("(?i)range|stack|json_tuple|(inline|(pos)?explode)(_outer)?");
-
-  private static final Pattern RANDOM_FUNCTION = Pattern.compile("(?i)rand|random|uuid");
-
-  private final SqlNode root;
-  private final TokenStream source;
-  private final List<Token> lineTokens;
-  private final List<Expression> constants;
-  private final List<ParsedQuery> rowCountQueries;
+  private final QueryNode root;
+  private final SourceText source;
+  private final SessionSettings settings;
   private final TableScope scope;
-  private final FunctionSettings settings;
 
-  ParsedQuery(
-      SqlNode root,
-      TokenStream source,
-      List<Token> lineTokens,
-      List<Expression> constants,
-      List<ParsedQuery> rowCountQueries,
-      Session session) {
-    this.rowCountQueries = rowCountQueries;
-    this.scope = session.getTableScope();
-    this.settings = session.getFunctionSettings();
+  ParsedQuery(QueryNode root, ParseContext context, TableScope scope) {
     this.root = root;
-    this.source = source;
-    this.lineTokens = lineTokens;
-    this.constants = constants;
+    this.source = context.source;
+    this.settings = context.settings;
+    this.scope = scope;
   }
 
-  /** Returns whether the function {@code name} produces rows. */
-  public static boolean isGeneratorName(String name) {
-    return GENERATOR.matcher(name).matches();
-  }
-
-  public SqlNode getRoot() {
+  public QueryNode getRoot() {
     return root;
   }
 
-  /** Returns the constant that {@code call} stands for, if any. */
-  public @Nullable Expression findConstant(SqlCall call) {
-    return call.getOperator().getName().equals(CONSTANT_FUNCTION)
-        ? constants.get(call.<SqlLiteral>operand(0).intValue(true))
-        : null;
+  public WillowException createError(ErrorCode code, Node node, String message) {
+    return source.createError(code, node.span().start(), message);
   }
 
-  /** Returns the first token of {@code node} after any opening parentheses. */
-  public Token getFirstToken(SqlNode node) {
-    int line = Math.max(0, node.getParserPosition().getLineNum() - 1);
-    while (line + 1 < lineTokens.size() && lineTokens.get(line).isAnyOf("(")) {
-      line++;
-    }
-    return lineTokens.get(line);
+  /** Returns whether {@code name} is a string if no column has that name. */
+  public boolean mayBeString(ColumnName name) {
+    return settings.unknownQuotedNamesAreStrings()
+        && name.isSimple()
+        && source.text().startsWith("\"", name.span().start());
   }
 
-  public WillowException createError(ErrorCode code, SqlNode node, String message) {
-    return source.createError(code, getFirstToken(node), message);
-  }
-
-  /** Returns {@code SELECT expression} for a LIMIT or OFFSET that became a dynamic parameter. */
-  public ParsedQuery getRowCountQuery(int parameterIndex) {
-    return rowCountQueries.get(parameterIndex);
-  }
-
-  public FunctionSettings getSettings() {
+  public SessionSettings getSettings() {
     return settings;
   }
 
@@ -124,22 +76,36 @@ public final class ParsedQuery {
 
   /** Returns whether the query, or a temporary view that it reads, has unseeded random values. */
   boolean isNondeterministic() {
-    return hasRandomCall(root)
+    return containsNode(root, ParsedQuery::isUnseeded)
         || listTransitiveInputs().stream()
             .map(scope.temporaryViews()::get)
-            .anyMatch(view -> view != null && hasRandomCall(view.root));
+            .anyMatch(view -> view != null && containsNode(view.root, ParsedQuery::isUnseeded));
   }
 
-  private static boolean hasRandomCall(@Nullable SqlNode node) {
-    return switch (node) {
-      case SqlNodeList list -> list.stream().anyMatch(ParsedQuery::hasRandomCall);
-      case SqlLiteral literal ->
-          literal.getValue() instanceof SqlTableSampleSpec sample && !sample.isRepeatable();
-      case SqlCall call when call.getOperandList().isEmpty() ->
-          RANDOM_FUNCTION.matcher(call.getOperator().getName()).matches();
-      case SqlCall call -> call.getOperandList().stream().anyMatch(ParsedQuery::hasRandomCall);
-      case null, default -> false;
-    };
+  private static boolean isUnseeded(Node node) {
+    return (node instanceof Sample sample && sample.seed() == null)
+        || (node instanceof FunctionCall call
+            && call.arguments().isEmpty()
+            && call.name().matches("rand|random|uuid"));
+  }
+
+  static boolean callsRand(Node root) {
+    return containsNode(
+        root, node -> node instanceof FunctionCall call && call.name().matches("rand(om)?"));
+  }
+
+  /** Returns whether the query's columns can change with those of its tables. */
+  public boolean hasStar() {
+    return containsNode(
+        root,
+        node ->
+            node instanceof QueryNode.Select select
+                && select.items().stream().anyMatch(Star.class::isInstance));
+  }
+
+  private static boolean containsNode(Node root, Predicate<Node> predicate) {
+    return predicate.test(root)
+        || root.listChildren().stream().anyMatch(child -> containsNode(child, predicate));
   }
 
   boolean readsTemporaryView() {
@@ -148,46 +114,30 @@ public final class ParsedQuery {
 
   private Set<String> listDirectInputs() {
     Set<String> names = new LinkedHashSet<>();
-    collectTableNames(root, false, Set.of(), names);
+    collectTableNames(root, Set.of(), names);
     return names;
   }
 
-  private void collectTableNames(
-      @Nullable SqlNode node, boolean isTable, Set<String> localNames, Set<String> names) {
+  private void collectTableNames(Node node, Set<String> localNames, Set<String> names) {
     switch (node) {
-      case SqlIdentifier identifier when isTable -> {
-        if (!localNames.contains(TableScope.joinName(identifier.names))) {
-          names.add(scope.resolveName(identifier.names));
+      case TableName table -> {
+        if (!localNames.contains(TableScope.joinName(table.parts()))) {
+          names.add(scope.resolveName(table.parts()));
         }
       }
-      case SqlWith with -> {
+      case QueryNode.With with -> {
         Set<String> visibleNames = new HashSet<>(localNames);
-        for (SqlNode item : with.withList) {
-          collectTableNames(((SqlWithItem) item).query, false, visibleNames, names);
-          visibleNames.add(TableScope.joinName(((SqlWithItem) item).name.names));
+        for (QueryNode.CommonTable table : with.tables()) {
+          collectTableNames(table.query(), visibleNames, names);
+          visibleNames.add(table.name());
         }
-        collectTableNames(with.body, false, visibleNames, names);
+        collectTableNames(with.body(), visibleNames, names);
       }
-      case SqlNodeList list ->
-          list.forEach(item -> collectTableNames(item, false, localNames, names));
-      case SqlCall call -> {
-        List<SqlNode> tables =
-            switch (call) {
-              case SqlSelect select -> Stream.ofNullable(select.getFrom()).toList();
-              case SqlPivot pivot -> List.of(pivot.query);
-              case SqlUnpivot unpivot -> List.of(unpivot.query);
-              case SqlJoin join -> List.of(join.getLeft(), join.getRight());
-              default ->
-                  isTable && call.isA(Set.of(SqlKind.AS, SqlKind.TABLESAMPLE))
-                      ? List.of(call.<SqlNode>operand(0))
-                      : List.of();
-            };
-        call.getOperandList().stream()
-            .filter(Objects::nonNull)
-            .forEach(
-                operand -> collectTableNames(operand, tables.contains(operand), localNames, names));
+      default -> {
+        for (Node child : node.listChildren()) {
+          collectTableNames(child, localNames, names);
+        }
       }
-      case null, default -> {}
     }
   }
 }

@@ -3,9 +3,12 @@ package io.willow.sql.parser;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.Token;
+import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
 
 /**
  * Cuts a file of statements into jobs. The text of each job starts with the SET, USE and temporary
@@ -14,6 +17,10 @@ import java.util.Set;
 public final class Script {
   private static final int MAX_STATEMENT_COUNT = 5_000;
   private static final int MAX_TOTAL_JOB_CHARACTERS = 16 << 20;
+
+  /** Saves parsing the statements that cannot change the session. */
+  private static final Pattern JOB_KEYWORD =
+      Pattern.compile("(?i)(SELECT|WITH|INSERT|MERGE|UPDATE|DELETE|CREATE\\s++TABLE)\\b");
 
   /** {@code sql} ends with {@code statement}, at the line number that it has in the script. */
   public record Job(String sql, String statement) {}
@@ -29,31 +36,28 @@ public final class Script {
   private Script() {}
 
   /** Returns at least one job. Parsing a job reports its errors, including those of the script. */
-  public static List<Job> splitJobs(String script) {
+  public static List<Job> splitJobs(String script, Map<String, String> parameters) {
     List<Job> whole = List.of(new Job(script, script));
     try {
-      List<Part> parts = script.contains(";") ? splitStatements(script) : List.of();
-      List<Job> jobs = parts.size() > 1 ? createJobs(parts) : whole;
+      List<Part> parts = splitStatements(script);
+      List<Job> jobs = parts.size() > 1 ? createJobs(parts, new Session(parameters)) : whole;
       return jobs.isEmpty() ? whole : jobs;
     } catch (WillowException invalid) {
       return whole;
     }
   }
 
-  private static List<Job> createJobs(List<Part> parts) {
+  private static List<Job> createJobs(List<Part> parts, Session session) {
     List<Job> jobs = new ArrayList<>();
     StringBuilder prefix = new StringBuilder();
-    Set<String> temporaryViews = new HashSet<>();
     int prefixLineCount = 0;
     long totalLength = 0;
     for (Part part : parts) {
       String text =
           new Part(part.text, part.line - prefixLineCount, part.column).formatAtPosition();
-      TokenStream tokens = new TokenStream(part.text);
-      if (SessionParser.isSessionStatement(tokens, temporaryViews)) {
-        SessionParser.trackTemporaryViews(tokens, temporaryViews);
+      if (tryApplyStatement(part, session)) {
         prefix.append(text).append(';');
-        prefixLineCount += countLineBreaks(text);
+        prefixLineCount += SourceText.countLineBreaks(text);
       } else {
         jobs.add(new Job(prefix + text, part.text));
       }
@@ -65,17 +69,40 @@ public final class Script {
     return jobs;
   }
 
+  /** An invalid statement becomes a job, which fails and so skips the rest of its file. */
+  private static boolean tryApplyStatement(Part part, Session session) {
+    if (JOB_KEYWORD.matcher(part.text).lookingAt()) {
+      return false;
+    }
+    try {
+      ParseContext context = session.createContext(part.text);
+      ParserRuleContext tree = StatementParser.parseTree(context);
+      return new SessionStatements(context, session).tryApplyStatement(tree);
+    } catch (WillowException | StackOverflowError invalid) {
+      return false;
+    }
+  }
+
   /**
    * Returns the statements, with their comments blanked so that no variable is substituted there.
    */
   static List<Part> splitStatements(String script) {
-    TokenStream tokens = new TokenStream(script);
-    String source = tokens.getTextWithoutComments();
+    if (!script.contains(";") && !script.contains("${")) {
+      return List.of(new Part(script, 0, 0));
+    }
+    List<Token> tokens = new SourceText(script).readTokens();
+    String source = blankComments(script, tokens);
+    tokens.removeIf(SourceText::isComment);
     List<Part> parts = new ArrayList<>();
     int line = 0;
     int previousStart = 0;
-    while (!tokens.isAtEnd()) {
-      if (tokens.acceptKeywords(";")) {
+    for (int index = 0; index < tokens.size(); index++) {
+      int start = tokens.get(index).getStartIndex();
+      while (index < tokens.size() && tokens.get(index).getType() != SqlBaseLexer.SEMICOLON) {
+        index++;
+      }
+      int end = index < tokens.size() ? tokens.get(index).getStartIndex() : source.length();
+      if (start == end) {
         continue;
       }
       if (parts.size() == MAX_STATEMENT_COUNT) {
@@ -83,22 +110,24 @@ public final class Script {
             ErrorCode.LIMIT_EXCEEDED,
             "The script has more than " + MAX_STATEMENT_COUNT + " statements");
       }
-      int start = tokens.peekToken(0).offset();
-      while (!tokens.isAtEnd() && !tokens.peekToken(0).isAnyOf(";")) {
-        tokens.readToken();
-      }
-      line += countLineBreaks(source.substring(previousStart, start));
+      line += SourceText.countLineBreaks(source.substring(previousStart, start));
       previousStart = start;
       parts.add(
           new Part(
-              source.substring(start, tokens.peekToken(0).offset()),
-              line,
-              start - source.lastIndexOf('\n', start) - 1));
+              source.substring(start, end), line, start - source.lastIndexOf('\n', start) - 1));
     }
-    return parts;
+    return parts.isEmpty() ? List.of(new Part("", 0, 0)) : parts;
   }
 
-  private static int countLineBreaks(String text) {
-    return (int) text.chars().filter(character -> character == '\n').count();
+  private static String blankComments(String script, List<Token> tokens) {
+    char[] characters = script.toCharArray();
+    for (Token token : tokens) {
+      for (int offset = token.getStartIndex();
+          SourceText.isComment(token) && offset <= token.getStopIndex();
+          offset++) {
+        characters[offset] = characters[offset] == '\n' ? '\n' : ' ';
+      }
+    }
+    return new String(characters);
   }
 }

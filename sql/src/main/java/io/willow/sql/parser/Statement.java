@@ -3,6 +3,7 @@ package io.willow.sql.parser;
 import io.willow.columnar.Field;
 import io.willow.plan.Expression;
 import io.willow.sql.PlannedStatement.IfExists;
+import io.willow.sql.logical.Lists;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,15 @@ public sealed interface Statement {
 
   record Select(ParsedQuery query) implements Statement {}
 
-  record Explain(ParsedQuery query, boolean analyze) implements Statement {}
+  record Explain(Statement explained, boolean analyze) implements Statement {
+    /** The target of an INSERT is read, for its columns. */
+    @Override
+    public List<String> listInputs() {
+      return explained instanceof Insert insert
+          ? Lists.union(insert.listInputs(), List.of(insert.target))
+          : explained.listInputs();
+    }
+  }
 
   /** Has either a query or column definitions. */
   record CreateTable(
@@ -62,7 +71,17 @@ public sealed interface Statement {
     STATIC_OVERWRITE
   }
 
-  record CreateView(String target, IfExists ifExists, String text, ParsedQuery query)
+  /**
+   * @param prefix the SET and USE statements that {@code queryText} needs in later jobs
+   * @param columns empty if the view has the query's column names
+   */
+  record CreateView(
+      String target,
+      IfExists ifExists,
+      String prefix,
+      String queryText,
+      List<String> columns,
+      ParsedQuery query)
       implements Statement {}
 
   /** {@code columns} is empty if the query supplies every column that has no partition constant. */

@@ -6,7 +6,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Resolves table names. The catalog is flat: {@code logs.events} is one name with a dot.
+ * Resolves table names. The catalog is flat: {@code logs.events} is one name with a dot. The
+ * default catalog and the default database are left out of names.
  *
  * @param database the qualifier of names that have none, or empty
  */
@@ -19,10 +20,26 @@ public record TableScope(String database, Map<String, ParsedQuery> temporaryView
     if (String.join(".", parts).equalsIgnoreCase(pathName) && findPath(pathName).isPresent()) {
       return pathName;
     }
+    if (parts.size() > 1) {
+      return qualifyName(resolveDatabase(parts.subList(0, parts.size() - 1)), parts.getLast());
+    }
     String name = joinName(parts);
-    return database.isEmpty() || name.contains(".") || temporaryViews.containsKey(name)
+    return name.contains(".") || temporaryViews.containsKey(name)
         ? name
-        : database + "." + name;
+        : qualifyName(database, name);
+  }
+
+  private static String qualifyName(String database, String name) {
+    return joinName(database.isEmpty() ? List.of(name) : List.of(database, name));
+  }
+
+  /** Returns the qualifier of the names in a database, which is empty for the default one. */
+  static String resolveDatabase(List<String> parts) {
+    return joinName(parts).replaceFirst("^spark_catalog(\\.|$)", "").replaceFirst("^default$", "");
+  }
+
+  public static String quoteName(String name) {
+    return "`" + name.replace("`", "``") + "`";
   }
 
   public static String joinName(List<String> parts) {

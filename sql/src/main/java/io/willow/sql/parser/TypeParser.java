@@ -1,31 +1,37 @@
 package io.willow.sql.parser;
 
 import static java.util.stream.Collectors.joining;
+import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
 import io.willow.columnar.DataType;
-import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.TypeKind;
 import io.willow.plan.IntervalUnit;
 import io.willow.plan.TypeCoercion;
-import java.util.List;
+import io.willow.sql.logical.Lists;
 import java.util.Locale;
+import java.util.Map;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser;
 
-/** Parses Spark SQL's type names. */
+/** Parses and formats Spark SQL's type names. */
 public final class TypeParser {
-  private TypeParser() {}
+  private final ParseContext context;
+
+  TypeParser(ParseContext context) {
+    this.context = context;
+  }
 
   /** Parses a nested type, or a field list such as {@code id INT, name STRING} as a struct. */
-  public static DataType parseSchema(String text) {
-    TokenStream tokens = new TokenStream(text);
-    DataType type =
-        tokens.peekToken(1).isAnyOf("<")
-            ? readType(tokens)
-            : DataType.struct(tokens.readList(() -> readField(tokens)));
-    if (!tokens.isAtEnd()) {
-      throw tokens.createSyntaxError("the end of the schema");
-    }
-    return type;
+  public static DataType parseSchema(String text, SessionSettings settings) {
+    ParseContext context = new ParseContext(text, settings, Map.of());
+    TypeParser types = new TypeParser(context);
+    return text.matches("(?s)\\s*\\w+\\s*<.*")
+        ? types.readType(context.parseText(SqlBaseParser::dataType))
+        : DataType.struct(
+            Lists.map(
+                context.parseText(SqlBaseParser::complexColTypeList).complexColType(),
+                types::readField));
   }
 
   /** Returns Spark's name of a type. */
@@ -50,80 +56,72 @@ public final class TypeParser {
     };
   }
 
-  static DataType readType(TokenStream tokens) {
-    Token name = tokens.readToken();
-    List<Integer> parameters = List.of();
-    if (tokens.acceptKeywords("(")) {
-      parameters = tokens.readList(() -> readInteger(tokens));
-      tokens.expectKeyword(")");
+  DataType readType(DataTypeContext tree) {
+    if (tree instanceof PrimitiveDataTypeContext primitive) {
+      NonTrivialPrimitiveTypeContext parameterized =
+          primitive.primitiveType().nonTrivialPrimitiveType();
+      if (parameterized != null) {
+        context.refuseIfPresent(parameterized.collateClause(), "A collation");
+      }
+      return switch (tree.start.getType()) {
+        case DECIMAL, DEC, NUMERIC -> readDecimal(tree, parameterized);
+        case TIMESTAMP ->
+            tree.stop.getType() == ZONE ? DataType.TIMESTAMP_NTZ : readSimpleType(tree);
+        default -> readSimpleType(tree);
+      };
     }
-    return switch (name.getKeyword()) {
+    ComplexDataTypeContext nested = (ComplexDataTypeContext) tree;
+    if (nested.dataType().isEmpty() && nested.complexColTypeList() == null) {
+      throw context.createUnsupported(tree, "The type " + context.getText(tree));
+    }
+    return switch (nested.complex.getType()) {
+      case ARRAY -> DataType.array(readType(nested.dataType(0)));
+      case MAP -> DataType.map(readType(nested.dataType(0)), readType(nested.dataType(1)));
+      default ->
+          DataType.struct(Lists.map(nested.complexColTypeList().complexColType(), this::readField));
+    };
+  }
+
+  /** Reads a type that its first word determines. */
+  DataType readSimpleType(ParserRuleContext tree) {
+    return switch (tree.start.getText().toUpperCase(Locale.ROOT)) {
       case "BOOLEAN", "BOOL" -> DataType.BOOLEAN;
       case "TINYINT", "BYTE" -> DataType.TINYINT;
       case "SMALLINT", "SHORT" -> DataType.SMALLINT;
       case "INT", "INTEGER" -> DataType.INTEGER;
       case "BIGINT", "LONG" -> DataType.BIGINT;
       case "FLOAT", "REAL" -> DataType.FLOAT;
-      case "DOUBLE" -> {
-        tokens.acceptKeywords("PRECISION");
-        yield DataType.DOUBLE;
-      }
-      case "DECIMAL", "DEC", "NUMERIC" -> {
-        int precision = parameters.isEmpty() ? 10 : parameters.getFirst();
-        int scale = parameters.size() < 2 ? 0 : parameters.get(1);
-        if (precision < 1 || precision > DataType.MAX_DECIMAL_PRECISION || scale > precision) {
-          throw tokens.createError(
-              ErrorCode.INVALID_QUERY,
-              name,
-              "DECIMAL needs a precision from 1 to 38 and a scale of at most the precision, got "
-                  + parameters);
-        }
-        yield DataType.decimal(precision, scale);
-      }
+      case "DOUBLE" -> DataType.DOUBLE;
       case "STRING", "VARCHAR", "CHAR", "CHARACTER", "TEXT" -> DataType.VARCHAR;
       case "BINARY", "VARBINARY", "BLOB" -> DataType.BINARY;
       case "DATE" -> DataType.DATE;
-      case "TIMESTAMP", "TIMESTAMP_NTZ", "TIMESTAMP_LTZ" -> {
-        tokens.acceptKeywords("WITHOUT", "TIME", "ZONE");
-        yield DataType.TIMESTAMP;
-      }
-      case "ARRAY", "MAP", "STRUCT" -> readNestedType(tokens, name.getKeyword());
-      default ->
-          throw tokens.createError(
-              ErrorCode.UNSUPPORTED, name, "Unsupported type: " + TokenStream.describeToken(name));
+      case "TIMESTAMP", "TIMESTAMP_LTZ" -> DataType.TIMESTAMP;
+      case "TIMESTAMP_NTZ" -> DataType.TIMESTAMP_NTZ;
+      default -> throw context.createUnsupported(tree, "The type " + context.getText(tree));
     };
   }
 
-  /** Reads {@code name [:] type}. As in Spark's file tables, NOT NULL is not enforced. */
-  static Field readField(TokenStream tokens) {
-    String name = tokens.readName();
-    tokens.acceptKeywords(":");
-    Field field = new Field(name, readType(tokens));
-    tokens.acceptKeywords("NOT", "NULL");
-    tokens.skipComment();
-    return field;
+  private DataType readDecimal(DataTypeContext tree, NonTrivialPrimitiveTypeContext parameters) {
+    ConstantBuilder constants = new ConstantBuilder(context);
+    long precision =
+        parameters == null
+            ? 0
+            : parameters.precision == null ? 10 : constants.readLong(parameters.precision);
+    long scale =
+        parameters == null || parameters.scale == null ? 0 : constants.readLong(parameters.scale);
+    if (precision < 1 || precision > DataType.MAX_DECIMAL_PRECISION || scale > precision) {
+      throw context.createInvalid(
+          tree,
+          "DECIMAL needs a precision from 1 to 38 and a scale of at most the precision, got "
+              + context.getText(tree));
+    }
+    return DataType.decimal((int) precision, (int) scale);
   }
 
-  private static DataType readNestedType(TokenStream tokens, String kind) {
-    tokens.expectKeyword("<");
-    DataType type;
-    if (kind.equals("STRUCT")) {
-      type = DataType.struct(tokens.readList(() -> readField(tokens)));
-    } else if (kind.equals("ARRAY")) {
-      type = DataType.array(readType(tokens));
-    } else {
-      DataType keyType = readType(tokens);
-      tokens.expectKeyword(",");
-      type = DataType.map(keyType, readType(tokens));
-    }
-    tokens.expectClosingAngle();
-    return type;
-  }
-
-  private static int readInteger(TokenStream tokens) {
-    if (!tokens.peekToken(0).text().matches("\\d{1,9}")) {
-      throw tokens.createSyntaxError("an integer");
-    }
-    return Integer.parseInt(tokens.readToken().text());
+  /** Reads any of the grammar's rules that start with a name and a type. */
+  Field readField(ParserRuleContext tree) {
+    return new Field(
+        context.readName(tree.getRuleContext(ErrorCapturingIdentifierContext.class, 0)),
+        readType(tree.getRuleContext(DataTypeContext.class, 0)));
   }
 }

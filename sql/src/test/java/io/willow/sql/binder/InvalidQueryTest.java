@@ -59,7 +59,7 @@ class InvalidQueryTest {
       delimiter = '|',
       textBlock =
           """
-          SELECT n,, s FROM t | column 9: Syntax error
+          SELECT n,, s FROM t | column 10: Syntax error
           SELECT missing FROM t | column 8: Column missing does not exist
           SELECT my_udf(n) FROM t | column 8: The function my_udf is not supported
           SELECT CAST(a AS INT) FROM t | column 8: Cannot cast ARRAY<INTEGER> to INTEGER

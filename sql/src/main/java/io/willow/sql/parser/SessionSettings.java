@@ -1,0 +1,119 @@
+package io.willow.sql.parser;
+
+import static java.util.stream.Collectors.joining;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The Spark settings that apply to a statement: those of SET, over the run's parameters. A setting
+ * that changes results is either applied or refused.
+ */
+public record SessionSettings(Map<String, String> values) {
+  static final SessionSettings DEFAULT = new SessionSettings(Map.of());
+
+  static final String TIME_ZONE = "spark.sql.session.timeZone";
+  private static final String OVERWRITE_MODE = "spark.sql.sources.partitionOverwriteMode";
+  private static final String QUOTED_IDENTIFIERS = "spark.sql.ansi.doubleQuotedIdentifiers";
+  private static final String RAW_STRINGS = "spark.sql.parser.escapedStringLiterals";
+  private static final String MAP_KEY_POLICY = "spark.sql.mapKeyDedupPolicy";
+  private static final String IGNORE_NULL_FIELDS = "spark.sql.jsonGenerator.ignoreNullFields";
+
+  /**
+   * The quoting rules of a view whose text sets none, as version 0.1 stored it: {@code "text"} is a
+   * column if one has that name, and an unknown escape keeps its backslash.
+   */
+  private static final String LENIENT = "lenient";
+
+  static final Map<String, String> STORED_VIEW_DEFAULTS =
+      Map.of(QUOTED_IDENTIFIERS, LENIENT, RAW_STRINGS, LENIENT);
+
+  /** The settings that a stored view keeps if they are set. */
+  private static final List<String> VIEW_SETTINGS = List.of(IGNORE_NULL_FIELDS, MAP_KEY_POLICY);
+
+  public SessionSettings {
+    values = Map.copyOf(values);
+  }
+
+  /** Refuses a value that changes results in a way that Willow does not implement. */
+  static void checkSetting(String name, String value) {
+    if (!value.matches("(?is)" + getSupportedValues(name))) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "The setting %s=%s changes results, and is not supported".formatted(name, value));
+    }
+  }
+
+  private static String getSupportedValues(String name) {
+    return switch (name) {
+      case TIME_ZONE -> "(Etc/)?(UTC|GMT)|Z|[+-]00:00";
+      case "spark.sql.ansi.enabled",
+          "spark.sql.decimalOperations.allowPrecisionLoss",
+          "spark.sql.chunkBase64String.enabled",
+          "spark.sql.groupByOrdinal",
+          "spark.sql.json.enablePartialResults",
+          "spark.sql.orderByOrdinal",
+          "spark.sql.variable.substitute" ->
+          "true";
+      case "spark.sql.ansi.relationPrecedence",
+          "spark.sql.caseSensitive",
+          "spark.sql.function.concatBinaryAsString",
+          "spark.sql.parquet.binaryAsString",
+          "spark.sql.parser.quotedRegexColumnNames",
+          RAW_STRINGS ->
+          "false";
+      case QUOTED_IDENTIFIERS, IGNORE_NULL_FIELDS -> "true|false";
+      case MAP_KEY_POLICY -> "exception|last_win";
+      case "spark.sql.columnNameOfCorruptRecord" -> "_corrupt_record";
+      case OVERWRITE_MODE -> "static|dynamic";
+      default -> name.startsWith("spark.sql.legacy.") ? "false|corrected|exception" : ".*";
+    };
+  }
+
+  public Optional<String> findValue(String name) {
+    return Optional.ofNullable(values.get(name));
+  }
+
+  private boolean hasValue(String name, String value) {
+    return value.equalsIgnoreCase(values.get(name));
+  }
+
+  /** Returns whether a duplicate map key takes its last value instead of failing. */
+  public boolean keepsLastMapValue() {
+    return hasValue(MAP_KEY_POLICY, "last_win");
+  }
+
+  /** Returns the default of the option {@code ignoreNullFields} of {@code to_json}. */
+  public boolean omitsNullJsonFields() {
+    return !hasValue(IGNORE_NULL_FIELDS, "false");
+  }
+
+  boolean overwritesStatically() {
+    return hasValue(OVERWRITE_MODE, "static");
+  }
+
+  boolean doubleQuotesAreNames() {
+    return hasValue(QUOTED_IDENTIFIERS, "true") || unknownQuotedNamesAreStrings();
+  }
+
+  boolean unknownQuotedNamesAreStrings() {
+    return hasValue(QUOTED_IDENTIFIERS, LENIENT);
+  }
+
+  boolean keepsUnknownEscapes() {
+    return hasValue(RAW_STRINGS, LENIENT);
+  }
+
+  /** Returns the statements with which a stored view's text keeps its meaning in later jobs. */
+  String formatViewPrefix() {
+    return "SET %s=%s; SET %s=false; "
+            .formatted(QUOTED_IDENTIFIERS, doubleQuotesAreNames(), RAW_STRINGS)
+        + VIEW_SETTINGS.stream()
+            .filter(values::containsKey)
+            .map(name -> "SET " + name + "=" + values.get(name) + "; ")
+            .collect(joining());
+  }
+}

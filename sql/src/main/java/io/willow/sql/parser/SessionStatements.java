@@ -1,0 +1,154 @@
+package io.willow.sql.parser;
+
+import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.QueryNode.Select;
+import io.willow.sql.syntax.RelationNode.AliasedRelation;
+import java.util.List;
+import java.util.Map;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the statements that start no job: they change the session, or Willow needs none. */
+record SessionStatements(ParseContext context, Session session) {
+  /** Attached files are listed by each job, and statistics come from their footers. */
+  static boolean isMaintenance(ParserRuleContext tree) {
+    return switch (tree) {
+      case AnalyzeContext _,
+          AnalyzeTablesContext _,
+          RefreshTableContext _,
+          RefreshResourceContext _,
+          RepairTableContext _,
+          RecoverPartitionsContext _,
+          UncacheTableContext _,
+          ClearCacheContext _,
+          CommentTableContext _,
+          CommentNamespaceContext _,
+          CreateNamespaceContext _,
+          SetTablePropertiesContext _,
+          UnsetTablePropertiesContext _ ->
+          true;
+      case AddTablePartitionContext add ->
+          add.partitionSpecLocation().stream().allMatch(item -> item.locationSpec() == null);
+      default -> false;
+    };
+  }
+
+  /** Returns false, and changes nothing, if the statement is a job. */
+  boolean tryApplyStatement(ParserRuleContext tree) {
+    switch (tree) {
+      case SetConfigurationContext _, SetQuotedConfigurationContext _ -> applySet(tree);
+      case SetTimeZoneContext zone -> {
+        if (zone.timezone() == null || zone.timezone().stringLit() == null) {
+          throw context.createUnsupported(tree, "SET TIME ZONE without a quoted zone");
+        }
+        String name = new ConstantBuilder(context).readString(zone.timezone().stringLit());
+        setVariable(tree, SessionSettings.TIME_ZONE, name);
+      }
+      case ResetConfigurationContext _, ResetQuotedConfigurationContext _ ->
+          session.resetVariable(stripBackquotes(getTextAfterKeyword(tree)));
+      case UseContext use -> useDatabase(use.identifierReference());
+      case UseNamespaceContext use -> useDatabase(use.identifierReference());
+      case CacheTableContext cache -> applyCache(cache);
+      case CreateViewContext view when view.TEMPORARY() != null -> createView(view);
+      case CreateTempViewUsingContext view ->
+          defineView(
+              qualifyViewName(view.GLOBAL(), List.of(context.readName(view.tableIdentifier()))),
+              new CreateBuilder(context, session).buildFileQuery(view));
+      case DropViewContext drop -> {
+        return dropView(drop.identifierReference());
+      }
+      case DropTableContext drop -> {
+        return dropView(drop.identifierReference());
+      }
+      default -> {
+        return isMaintenance(tree);
+      }
+    }
+    context.checkExtensionsAreUsed();
+    return true;
+  }
+
+  private void applySet(ParserRuleContext tree) {
+    String[] parts = getTextAfterKeyword(tree).split("\\s*=\\s*", 2);
+    if (parts.length < 2 || !parts[0].matches("\\S+")) {
+      throw context.createError(
+          ErrorCode.SYNTAX_ERROR, tree, "Syntax error: expected SET name=value");
+    }
+    setVariable(tree, stripBackquotes(parts[0]), stripBackquotes(parts[1]));
+  }
+
+  private void setVariable(ParserRuleContext tree, String name, String value) {
+    try {
+      session.setVariable(name, value);
+    } catch (WillowException refused) {
+      throw context.createError(refused.code(), tree, String.valueOf(refused.getMessage()));
+    }
+  }
+
+  private String getTextAfterKeyword(ParserRuleContext tree) {
+    return context.source.text().substring(tree.start.getStopIndex() + 1).strip();
+  }
+
+  private static String stripBackquotes(String text) {
+    return text.replaceFirst("(?s)^`([^`]*)`$", "$1");
+  }
+
+  private void useDatabase(IdentifierReferenceContext name) {
+    session.useDatabase(TableScope.resolveDatabase(context.readParts(name)));
+  }
+
+  private void applyCache(CacheTableContext tree) {
+    String name = TableScope.joinName(context.readParts(tree.identifierReference()));
+    if (tree.query() != null) {
+      defineView(name, new QueryBuilder(context).buildQuery(tree.query()));
+    }
+    if (getViews().get(name) instanceof ParsedQuery query && query.isNondeterministic()) {
+      throw context.createError(
+          ErrorCode.UNSUPPORTED,
+          tree.identifierReference(),
+          "CACHE TABLE with uuid(), or rand() or TABLESAMPLE without a seed, is not supported: each"
+              + " statement would get different values. Use CREATE TABLE AS");
+    }
+  }
+
+  private void createView(CreateViewContext tree) {
+    List<String> parts = context.readParts(tree.identifierReference());
+    if (parts.size() > 1) {
+      throw context.createInvalid(tree, "The name of a temporary view cannot have a database");
+    }
+    String name = qualifyViewName(tree.GLOBAL(), parts);
+    if (tree.REPLACE() == null && getViews().containsKey(name)) {
+      throw context.createError(
+          ErrorCode.TABLE_ALREADY_EXISTS,
+          tree,
+          "The temporary view " + name + " already exists. Write CREATE OR REPLACE");
+    }
+    QueryNode query = new QueryBuilder(context).buildQuery(tree.query());
+    List<String> columns = new CreateBuilder(context, session).readViewColumns(tree);
+    defineView(
+        name,
+        columns.isEmpty()
+            ? query
+            : Select.createAll(new AliasedRelation(query.span(), query, name, columns)));
+  }
+
+  private static String qualifyViewName(@Nullable Object globalKeyword, List<String> parts) {
+    return (globalKeyword == null ? "" : "global_temp.") + TableScope.joinName(parts);
+  }
+
+  private void defineView(String name, QueryNode query) {
+    getViews().put(name, new ParsedQuery(query, context, session.getTableScope()));
+  }
+
+  private boolean dropView(IdentifierReferenceContext name) {
+    return getViews().remove(TableScope.joinName(context.readParts(name))) != null;
+  }
+
+  private Map<String, ParsedQuery> getViews() {
+    return session.getTableScope().temporaryViews();
+  }
+}

@@ -1,0 +1,169 @@
+package io.willow.sql.syntax;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.Expression.Literal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An expression as it is written. */
+public sealed interface ExpressionNode extends Node {
+  default ExpressionNode stripAlias() {
+    return this instanceof Alias alias ? alias.value : this;
+  }
+
+  /** Returns the fields of {@code (a, b)}, or else this expression alone. */
+  default List<ExpressionNode> listRowFields() {
+    return this instanceof Row row ? row.fields : List.of(this);
+  }
+
+  /** A number, string, boolean, NULL or parameter. {@code DATE '...'} is a {@link Cast}. */
+  record Constant(Span span, Literal literal) implements ExpressionNode {}
+
+  /**
+   * {@code INTERVAL 'text' firstUnit TO lastUnit}. Without units, {@code text} has pairs of an
+   * amount and a unit, such as {@code 1 day 2 hours}.
+   */
+  record IntervalConstant(
+      Span span, String text, @Nullable String firstUnit, @Nullable String lastUnit)
+      implements ExpressionNode {}
+
+  /** {@code parts} are a qualifier, a column and struct fields, of which only the binder knows. */
+  record ColumnName(Span span, List<String> parts) implements ExpressionNode {
+    public boolean isSimple() {
+      return parts.size() == 1;
+    }
+  }
+
+  /** {@code qualifier.* EXCEPT (excluded)}. */
+  record Star(Span span, List<String> qualifier, List<List<String>> excluded)
+      implements ExpressionNode {}
+
+  /** Only a generator has several {@code names}. */
+  record Alias(Span span, ExpressionNode value, List<String> names) implements ExpressionNode {
+    @Override
+    public List<Node> listChildren() {
+      return List.of(value);
+    }
+  }
+
+  record Operation(Span span, Operator operator, List<ExpressionNode> operands)
+      implements ExpressionNode {
+    @Override
+    public List<Node> listChildren() {
+      return List.copyOf(operands);
+    }
+  }
+
+  /** {@code name} is lower-case. {@code order} is that of WITHIN GROUP. */
+  record FunctionCall(
+      Span span,
+      String name,
+      List<ExpressionNode> arguments,
+      boolean distinct,
+      @Nullable ExpressionNode filter,
+      List<SortItem> order,
+      boolean ignoreNulls)
+      implements ExpressionNode {
+    public FunctionCall(Span span, String name, List<ExpressionNode> arguments) {
+      this(span, name, arguments, false, null, List.of(), false);
+    }
+
+    public boolean hasAggregateClauses() {
+      return distinct || filter != null || !order.isEmpty() || ignoreNulls;
+    }
+
+    @Override
+    public List<Node> listChildren() {
+      return Nodes.flattenParts(arguments, filter, order);
+    }
+  }
+
+  /** The call is not a child, because it is no aggregate of the enclosing SELECT. */
+  record Over(Span span, FunctionCall call, WindowDefinition window) implements ExpressionNode {
+    @Override
+    public List<Node> listChildren() {
+      return Nodes.flattenParts(call.listChildren(), window);
+    }
+  }
+
+  record Cast(Span span, ExpressionNode value, DataType type, boolean isTry)
+      implements ExpressionNode {
+    @Override
+    public List<Node> listChildren() {
+      return List.of(value);
+    }
+  }
+
+  /** With an {@code operand}, the conditions are values to compare it with. */
+  record Case(
+      Span span,
+      @Nullable ExpressionNode operand,
+      List<ExpressionNode> conditions,
+      List<ExpressionNode> results,
+      ExpressionNode otherwise)
+      implements ExpressionNode {
+    @Override
+    public List<Node> listChildren() {
+      return Nodes.flattenParts(operand, conditions, results, otherwise);
+    }
+  }
+
+  record FieldAccess(Span span, ExpressionNode value, String field) implements ExpressionNode {
+    @Override
+    public List<Node> listChildren() {
+      return List.of(value);
+    }
+  }
+
+  record Lambda(Span span, List<String> parameters, ExpressionNode body) implements ExpressionNode {
+    @Override
+    public List<Node> listChildren() {
+      return List.of(body);
+    }
+  }
+
+  /** {@code (a, b)}, or one grouping set. */
+  record Row(Span span, List<ExpressionNode> fields) implements ExpressionNode {
+    @Override
+    public List<Node> listChildren() {
+      return List.copyOf(fields);
+    }
+  }
+
+  /** An item of GROUP BY that stands for several grouping sets. */
+  record GroupingSets(Span span, Kind kind, List<ExpressionNode> elements)
+      implements ExpressionNode {
+    public enum Kind {
+      ROLLUP,
+      CUBE,
+      SETS
+    }
+
+    @Override
+    public List<Node> listChildren() {
+      return List.copyOf(elements);
+    }
+  }
+
+  sealed interface Subquery extends ExpressionNode {
+    QueryNode query();
+
+    @Override
+    default List<Node> listChildren() {
+      return List.of(query());
+    }
+  }
+
+  record ScalarSubquery(Span span, QueryNode query) implements Subquery {}
+
+  record Exists(Span span, QueryNode query) implements Subquery {}
+
+  /** {@code value comparison ANY (query)}. IN and ALL are expressed with it. */
+  record AnyComparison(Span span, ExpressionNode value, Operator comparison, QueryNode query)
+      implements Subquery {
+    @Override
+    public List<Node> listChildren() {
+      return List.of(value, query);
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package io.willow.sql.syntax;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A query, which may also be an item of a FROM clause. */
+public sealed interface QueryNode extends RelationNode {
+  /** {@code columns} is empty if the query's column names stay. */
+  record CommonTable(String name, List<String> columns, QueryNode query) {}
+
+  record With(Span span, List<CommonTable> tables, QueryNode body) implements QueryNode {
+    @Override
+    public List<Node> listChildren() {
+      return Nodes.flattenParts(tables.stream().map(CommonTable::query).toList(), body);
+    }
+  }
+
+  /**
+   * @param declaredKeys the list before GROUPING SETS, which only orders the bits of grouping_id
+   */
+  record GroupBy(List<ExpressionNode> items, List<ExpressionNode> declaredKeys) {
+    public static final GroupBy NONE = new GroupBy(List.of(), List.of());
+  }
+
+  record Select(
+      Span span,
+      boolean distinct,
+      List<ExpressionNode> items,
+      @Nullable RelationNode from,
+      @Nullable ExpressionNode where,
+      GroupBy groupBy,
+      @Nullable ExpressionNode having,
+      Map<String, WindowDefinition> windows,
+      @Nullable ExpressionNode qualify)
+      implements QueryNode {
+    /** Returns {@code SELECT items FROM from}. */
+    public static Select create(Span span, List<ExpressionNode> items, RelationNode from) {
+      return new Select(span, false, items, from, null, GroupBy.NONE, null, Map.of(), null);
+    }
+
+    /** Returns {@code SELECT * FROM from}. */
+    public static Select createAll(RelationNode from) {
+      Span span = from.span();
+      return create(span, List.of(new ExpressionNode.Star(span, List.of(), List.of())), from);
+    }
+
+    /** Returns the expressions that are evaluated after the aggregation. */
+    public List<Node> listOutputExpressions() {
+      return Nodes.flattenParts(items, having, qualify, windows.values());
+    }
+
+    @Override
+    public List<Node> listChildren() {
+      return Nodes.flattenParts(from, where, groupBy.items, listOutputExpressions());
+    }
+  }
+
+  record SetOperation(
+      Span span, Kind kind, boolean keepsDuplicates, QueryNode left, QueryNode right)
+      implements QueryNode {
+    public enum Kind {
+      UNION,
+      INTERSECT,
+      EXCEPT
+    }
+
+    @Override
+    public List<Node> listChildren() {
+      return List.of(left, right);
+    }
+  }
+
+  record InlineTable(Span span, List<ExpressionNode> rows) implements QueryNode {
+    @Override
+    public List<Node> listChildren() {
+      return List.copyOf(rows);
+    }
+  }
+
+  /** A query with any of ORDER BY, LIMIT and OFFSET. */
+  record OrderedQuery(
+      Span span,
+      QueryNode input,
+      List<SortItem> order,
+      @Nullable ExpressionNode limit,
+      @Nullable ExpressionNode offset)
+      implements QueryNode {
+    @Override
+    public List<Node> listChildren() {
+      return Nodes.flattenParts(input, order, limit, offset);
+    }
+  }
+}

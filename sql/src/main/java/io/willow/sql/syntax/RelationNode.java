@@ -1,0 +1,98 @@
+package io.willow.sql.syntax;
+
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An item of a FROM clause. */
+public sealed interface RelationNode extends Node
+    permits QueryNode,
+        RelationNode.TableName,
+        RelationNode.AliasedRelation,
+        RelationNode.TableFunction,
+        RelationNode.JoinedRelation,
+        RelationNode.Sample,
+        RelationNode.Pivot,
+        RelationNode.Unpivot {
+
+  record TableName(Span span, List<String> parts) implements RelationNode {}
+
+  /** {@code columns} is empty if the input's column names stay. */
+  record AliasedRelation(Span span, RelationNode input, String name, List<String> columns)
+      implements RelationNode {
+    @Override
+    public List<Node> listChildren() {
+      return List.of(input);
+    }
+  }
+
+  record TableFunction(Span span, FunctionCall call) implements RelationNode {
+    @Override
+    public List<Node> listChildren() {
+      return List.of(call);
+    }
+  }
+
+  enum JoinKind {
+    INNER,
+    LEFT,
+    RIGHT,
+    FULL,
+    SEMI,
+    ANTI
+  }
+
+  /** LATERAL VIEW is an inner, lateral join with a {@link TableFunction}. */
+  record JoinedRelation(
+      Span span,
+      JoinKind kind,
+      RelationNode left,
+      RelationNode right,
+      boolean isLateral,
+      boolean isNatural,
+      List<String> usingColumns,
+      @Nullable ExpressionNode condition)
+      implements RelationNode {
+    @Override
+    public List<Node> listChildren() {
+      return Nodes.flattenParts(left, right, condition);
+    }
+  }
+
+  record Sample(Span span, RelationNode input, double fraction, @Nullable Long seed)
+      implements RelationNode {
+    @Override
+    public List<Node> listChildren() {
+      return List.of(input);
+    }
+  }
+
+  /** Each of {@code aggregates} and {@code values} may have an alias. */
+  record Pivot(
+      Span span,
+      RelationNode input,
+      List<ExpressionNode> aggregates,
+      List<ExpressionNode> columns,
+      List<ExpressionNode> values)
+      implements RelationNode {
+    @Override
+    public List<Node> listChildren() {
+      return Nodes.flattenParts(input, aggregates, values);
+    }
+  }
+
+  /** Each of {@code sources} is a column or a row of columns, and may have an alias. */
+  record Unpivot(
+      Span span,
+      RelationNode input,
+      List<String> valueColumns,
+      String nameColumn,
+      List<ExpressionNode> sources,
+      boolean includesNulls)
+      implements RelationNode {
+    @Override
+    public List<Node> listChildren() {
+      return List.of(input);
+    }
+  }
+}

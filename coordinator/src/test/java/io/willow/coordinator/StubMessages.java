@@ -4,6 +4,7 @@ import io.willow.memory.Forecast;
 import io.willow.memory.MemoryCurve;
 import io.willow.memory.MemoryStatistics;
 import io.willow.memory.TaskStatistics;
+import io.willow.plan.InputCoverage;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.WorkerEvent;
@@ -49,6 +50,14 @@ public final class StubMessages {
 
   public static WorkerEvent.TaskSucceeded createSuccess(
       TaskAttemptId attempt, long[] partitionBytes, List<WrittenBlock> blocks) {
+    return createSuccess(attempt, partitionBytes, blocks, InputCoverage.ALL);
+  }
+
+  public static WorkerEvent.TaskSucceeded createSuccess(
+      TaskAttemptId attempt,
+      long[] partitionBytes,
+      List<WrittenBlock> blocks,
+      InputCoverage coverage) {
     return new WorkerEvent.TaskSucceeded(
         attempt,
         1,
@@ -57,6 +66,7 @@ public final class StubMessages {
         8,
         blocks,
         new TaskStatistics(
-            "", null, 0, 0, 1 << 20, MemoryCurve.ZERO, 100_000_000, 0, 0, 0, 0, 0, 0, 0));
+            "", null, 0, 0, 1 << 20, MemoryCurve.ZERO, 100_000_000, 0, 0, 0, 0, 0, 0, 0),
+        coverage);
   }
 }

@@ -19,6 +19,7 @@ public record ScanContext(
     Schema columns,
     ReadSettings settings,
     ScanFilter filter,
+    InputCursor cursor,
     Consumer<Batch> sink) {
   /** Returns the scratch that the vectors of one batch may take. */
   public long getBatchBytes() {

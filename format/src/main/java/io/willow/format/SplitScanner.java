@@ -34,13 +34,35 @@ public final class SplitScanner {
       ReadSettings settings,
       ScanFilter filter,
       Consumer<Batch> sink) {
+    scanSplits(
+        task, opener, splits, columns, settings, filter, InputCursor.createUnlimited(), 0, sink);
+  }
+
+  /**
+   * Scans only what {@code cursor} allows; split {@code i} is its segment {@code firstSegment + i}.
+   */
+  public static void scanSplits(
+      TaskContext task,
+      FileOpener opener,
+      List<ScanSplit> splits,
+      Schema columns,
+      ReadSettings settings,
+      ScanFilter filter,
+      InputCursor cursor,
+      int firstSegment,
+      Consumer<Batch> sink) {
     // The spool reserves its page separately.
     long minimumBytes =
         FileMinimums.getScanBytes(columns.size(), 0) + ScanSplit.getMinimumBytes(splits);
     try (Reservation reservation = task.newReservation("scan", minimumBytes)) {
-      ScanContext context = new ScanContext(task, reservation, columns, settings, filter, sink);
-      for (ScanSplit split : splits) {
-        scanSplit(context, opener, split);
+      ScanContext context =
+          new ScanContext(task, reservation, columns, settings, filter, cursor, sink);
+      for (int index = 0; index < splits.size(); index++) {
+        ScanSplit split = splits.get(index);
+        if (cursor.enterSegment(
+            firstSegment + index, !(split.format() instanceof FileFormat.Text))) {
+          scanSplit(context, opener, split);
+        }
       }
     }
   }

@@ -11,5 +11,11 @@ public interface TaskHandle<T extends @Nullable Object> {
   /** Ends the task with {@link TaskCancelledException}, at its next safe point if it started. */
   void cancel();
 
+  /** Returns how long the task has been paused now, or 0 if it is not. */
+  long getCurrentPauseNanos();
+
+  /** Lets a paused task run, although memory is short, because it is about to end. */
+  void resume();
+
   TaskStatistics getStatistics();
 }

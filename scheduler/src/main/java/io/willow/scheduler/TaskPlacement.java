@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Places a task on the worker where it is predicted to finish first, among its preferred workers
- * and a random sample of those with a free slot. Every operation takes constant time.
+ * and a random sample of those with a free slot. Placing a task takes constant time.
  */
 public final class TaskPlacement {
   private static final int SAMPLE_SIZE = 4;
@@ -31,6 +31,13 @@ public final class TaskPlacement {
 
   public boolean hasFreeSlot() {
     return !freeWorkers.isEmpty();
+  }
+
+  public int countIdleCores() {
+    return freeWorkers.stream()
+        .mapToInt(
+            worker -> Math.max(0, worker.coreCount - worker.taskCount - worker.foreignTaskCount))
+        .sum();
   }
 
   /** Returns a random worker that has a free slot, or null. */

@@ -7,6 +7,22 @@ public sealed interface TaskSlice {
   /** Returns the decoded size of the slice: estimated for splits, exact for partitions. */
   long inputBytes();
 
+  default TaskSlice withInputBytes(long bytes) {
+    return switch (this) {
+      case Splits splits -> new Splits(splits.first, splits.end, bytes);
+      case Partitions partitions -> new Partitions(partitions.first, partitions.end, bytes);
+      case Maps maps ->
+          new Maps(
+              maps.firstPartition,
+              maps.endPartition,
+              maps.exchangeIndex,
+              maps.firstMap,
+              maps.endMap,
+              maps.broadcastsOthers,
+              bytes);
+    };
+  }
+
   static long getMeanInputBytes(List<TaskSlice> slices) {
     return (long) slices.stream().mapToLong(TaskSlice::inputBytes).average().orElse(0);
   }

@@ -1,6 +1,7 @@
 package io.willow.worker;
 
 import io.willow.filesystem.ExternalStorage;
+import io.willow.format.InputCursor;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryManager;
 import io.willow.rpc.BlockId;
@@ -28,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
@@ -41,6 +43,8 @@ public final class Worker implements AutoCloseable {
   private static final Duration LONG_IDLE_DURATION = Duration.ofSeconds(30);
 
   private static final int LONG_IDLE_DELAY_MILLIS = 3_000;
+
+  private static final long DEFAULT_CHECKPOINT_SECONDS = 30;
 
   /** Below this limit the kernel's self-tuned socket buffers could exceed the worker's slack. */
   private static final long SMALL_WORKER_BYTES = 2L << 30;
@@ -90,7 +94,12 @@ public final class Worker implements AutoCloseable {
                 connections,
                 blockId -> broadcastEvent(new WorkerEvent.BlockCorrupt(blockId))),
             connections,
-            new ExternalStorage(config.toProperties()));
+            new ExternalStorage(config.toProperties()),
+            new InputCursor.Policy(
+                TimeUnit.SECONDS.toNanos(
+                    config.getLong(
+                        "worker.checkpoint.interval-seconds", DEFAULT_CHECKPOINT_SECONDS)),
+                config.getBoolean("worker.checkpoint.random")));
 
     CrashRecorder crashes =
         new CrashRecorder(
@@ -186,6 +195,7 @@ public final class Worker implements AutoCloseable {
           (isIdle ? IDLE_HEARTBEAT_INTERVAL.plusMillis(idleDelayMillis) : busyHeartbeatInterval)
               .toNanos());
       tasks.releaseIdleStages();
+      tasks.endLongPauses();
       boolean isLongIdle =
           isIdle && System.nanoTime() - lastJobCommandNanos > LONG_IDLE_DURATION.toNanos();
       idleDelayMillis = isLongIdle ? LONG_IDLE_DELAY_MILLIS : 0;

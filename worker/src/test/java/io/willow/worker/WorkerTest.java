@@ -6,6 +6,7 @@ import io.willow.columnar.DataType;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.TaskDemand;
 import io.willow.plan.Expression;
+import io.willow.plan.InputRange;
 import io.willow.plan.PlanNode;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.Stage;
@@ -108,6 +109,9 @@ class WorkerTest {
                   new TaskAssignment(
                       id,
                       inputs,
+                      InputRange.ALL,
+                      true,
+                      Map.of(),
                       new TaskResources(0, 0, new TaskDemand(0, 0), false),
                       List.of()))));
       return id;

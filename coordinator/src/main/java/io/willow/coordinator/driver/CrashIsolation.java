@@ -29,11 +29,13 @@ final class CrashIsolation {
     long lastLossMillis;
   }
 
+  private record Suspect(int stageId, int taskIndex) {}
+
   private final ControlContext context;
   private final StageGraph graph;
   private final Map<Task, Losses> lossesByTask = new HashMap<>();
   private final Map<StageExecution, Losses> delayedStages = new HashMap<>();
-  private final Set<Task> suspects = new HashSet<>();
+  private final Set<Suspect> suspects = new HashSet<>();
 
   /**
    * The tasks of a stage are alike, so these run one isolated task at a time until one succeeds.
@@ -80,8 +82,7 @@ final class CrashIsolation {
   /** Throws if the crash ends the job. */
   void onTaskCrashed(WorkerSession worker, WorkerEvent.TaskCrashed crash) {
     TaskAttemptId id = crash.attemptId();
-    Task task = graph.findTask(id);
-    if (task == null) {
+    if (graph.listParts(id).isEmpty()) {
       return;
     }
     if (crash.wasIsolated()) {
@@ -90,7 +91,7 @@ final class CrashIsolation {
           "Task %d of stage %d crashed %s while it ran alone, after an earlier crash: %s"
               .formatted(id.taskIndex(), id.stageId(), worker.getId(), crash.cause()));
     }
-    if (suspects.add(task)) {
+    if (suspects.add(new Suspect(id.stageId(), id.taskIndex()))) {
       suspectStages.add(graph.getStage(id.stageId()));
     }
   }
@@ -102,7 +103,8 @@ final class CrashIsolation {
   }
 
   boolean mustIsolate(StageExecution stage, Task task) {
-    return suspectStages.contains(stage) || suspects.contains(task);
+    return suspectStages.contains(stage)
+        || suspects.contains(new Suspect(stage.plan.id(), task.index));
   }
 
   boolean mayStartTask(StageExecution stage) {

@@ -213,7 +213,14 @@ public final class DriverManager implements WorkerRegistry.Listener {
   public void onTick() {
     diskPressure.resolveBlockedWrites();
     diskPressure.resumeIfPossible();
+    if (context.workers().hasDrainingWorkerWithTasks()) {
+      drivers.values().forEach(JobDriver::evacuateDrainingWorkers);
+    }
     if (runnableDrivers.isEmpty()) {
+      int idleCoreCount = context.workers().getPlacement().countIdleCores();
+      for (JobDriver driver : drivers.values()) {
+        idleCoreCount -= driver.divideStragglers(idleCoreCount);
+      }
       drivers.values().forEach(JobDriver::speculateStragglers);
     } else {
       // A worker's backoff or drain may have ended, which no driver observes.

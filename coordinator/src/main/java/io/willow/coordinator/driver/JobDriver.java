@@ -394,6 +394,19 @@ public final class JobDriver {
     }
   }
 
+  /** Asks at most {@code maxCount} long attempts to end early, and returns how many it asked. */
+  int divideStragglers(int maxCount) {
+    return phase == Phase.RUNNING
+        ? requireNonNull(prepared).execution().getDivision().divideStragglers(maxCount)
+        : 0;
+  }
+
+  void evacuateDrainingWorkers() {
+    if (phase == Phase.RUNNING) {
+      requireNonNull(prepared).execution().getDivision().evacuateDrainingWorkers();
+    }
+  }
+
   /** Returns whether the job is running and has started a task. */
   boolean isActive() {
     return phase == Phase.RUNNING && getCounters().startedTaskCount() > 0;
@@ -404,8 +417,12 @@ public final class JobDriver {
   }
 
   int getFailureCount(TaskAttemptId attemptId) {
-    Task task = prepared == null ? null : prepared.getGraph().findTask(attemptId);
-    return task == null ? 0 : task.failureCount;
+    return prepared == null
+        ? 0
+        : prepared.getGraph().listParts(attemptId).stream()
+            .mapToInt(part -> part.failureCount)
+            .max()
+            .orElse(0);
   }
 
   /** Gives up all intermediate data, and returns its size as measured so far. */
@@ -440,7 +457,11 @@ public final class JobDriver {
             .map(
                 output ->
                     new QueryOutput.Part(
-                        output.worker().getInfo().address(), output.id(), output.blocks()))
+                        output.worker().getInfo().address(),
+                        output.id(),
+                        output.blocks(),
+                        output.startPosition(),
+                        output.orderHash()))
             .toList());
   }
 

@@ -6,6 +6,8 @@ import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.ControlContext;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.memory.TaskDemand;
+import io.willow.plan.InputCoverage;
+import io.willow.plan.InputRange;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
@@ -63,6 +65,7 @@ final class JobExecution {
   private final Set<String> replicaWorkerIds = new HashSet<>();
   private final TaskInputs taskInputs;
   private final CrashIsolation isolation;
+  private final TaskDivision division;
   private final TaskPlacement placement;
   private final Runnable changeListener;
   private final Set<TaskAttemptId> corruptAttempts = new HashSet<>();
@@ -92,6 +95,7 @@ final class JobExecution {
     merges = new PushMerges(context, links, jobId, firstAttemptNumber);
     taskInputs = new TaskInputs(context);
     isolation = new CrashIsolation(context, graph);
+    division = new TaskDivision(context, graph, links);
     placement = context.workers().getPlacement();
   }
 
@@ -105,6 +109,10 @@ final class JobExecution {
 
   PushMerges getMerges() {
     return merges;
+  }
+
+  TaskDivision getDivision() {
+    return division;
   }
 
   CrashIsolation getIsolation() {
@@ -199,7 +207,8 @@ final class JobExecution {
     }
 
     TaskAttemptId id =
-        new TaskAttemptId(jobId, stage.plan.id(), task.index, firstAttemptNumber + task.startCount);
+        new TaskAttemptId(
+            jobId, stage.plan.id(), task.index, firstAttemptNumber + stage.takeAttemptIndex(task));
     long maxRowBytes =
         stage.producers.stream()
             .mapToLong(producer -> producer.statistics.maxRowBytes)
@@ -211,6 +220,9 @@ final class JobExecution {
         new TaskAssignment(
             id,
             inputs,
+            task.range,
+            stage.isDivisible,
+            TaskInputs.estimateRowCounts(stage, task.slice),
             new TaskResources(
                 rank.getTaskAge(task.slice.inputBytes(), stage.getMeanInputBytes()),
                 maxRowBytes,
@@ -234,7 +246,7 @@ final class JobExecution {
         .predictDemand(
             stage.statistics.profile,
             context.state().getProfiles().getProfile(stage.profileKey),
-            task.slice);
+            task.getSizedSlice());
   }
 
   private WorkerSession getSession(WorkerSlots slots) {
@@ -303,39 +315,77 @@ final class JobExecution {
             });
   }
 
-  /** The first success of a task becomes its output. Other attempts are cancelled. */
+  /** The first success for a range of a task becomes its output. Other attempts are cancelled. */
   void onTaskSucceeded(WorkerSession worker, WorkerEvent.TaskSucceeded result) {
     TaskAttemptId id = result.attemptId();
-    Task task = graph.findTask(id);
-    if (task == null) {
+    Task owner = graph.findTask(id);
+    Task.Attempt attempt = owner == null ? null : owner.findAttempt(id);
+    if (attempt == null
+        && (owner != null || graph.listParts(id).isEmpty() || !links.isAdoptable(worker, id))) {
       return;
     }
     StageExecution stage = graph.getStage(id.stageId());
-    Task.Attempt attempt = task.findAttempt(id);
     if (attempt != null) {
-      removeAttempt(stage, task, attempt);
+      removeAttempt(stage, requireNonNull(owner), attempt);
       isolation.onTaskSucceeded(stage, attempt);
-    } else if (!links.isAdoptable(worker, id)
-        || (task.output != null && task.output.id().equals(id))) {
-      return;
     }
-    if (task.output != null
+    InputCoverage coverage = result.coverage();
+    Task uncovered = division.findUncoveredPart(id, coverage.range());
+    if (uncovered == null
         || corruptAttempts.contains(id)
         || !result.blocks().stream()
-            .allMatch(block -> isDurable(block, worker, getEarliestStartMillis(attempt)))) {
+            .allMatch(block -> isDurable(block, worker, getEarliestStartMillis(attempt)))
+        || !checkRowOrder(stage, id, coverage)) {
       freeUnusedOutput(worker, id);
       return;
     }
-    stage.setOutput(task, new Task.Output(id, worker, result.blocks()));
+    cancelAttempts(stage, uncovered);
+    Task task = requireNonNull(division.extractPart(stage, uncovered, coverage));
+    stage.setOutput(
+        task,
+        new Task.Output(id, worker, result.blocks(), task.range.start(), coverage.orderHash()));
     result.blocks().forEach(block -> replicaWorkerIds.addAll(block.workerIds()));
-    cancelAttempts(stage, task);
     if (!task.isCounted) {
       task.isCounted = true;
       stage.statistics.addTask(
-          task.slice, attempt == null ? 0 : attempt.demand().getPeakBytes(), result);
+          task.getSizedSlice(), attempt == null ? 0 : attempt.demand().getPeakBytes(), result);
     }
     if (stage.isComplete()) {
       stage.producers.forEach(this::releaseIfConsumed);
+    }
+  }
+
+  /**
+   * Returns whether the other parts of the task saw the same rows at the same positions. If not, a
+   * recomputed input may differ in its partial aggregates, and the task starts again undivided.
+   */
+  private boolean checkRowOrder(StageExecution stage, TaskAttemptId id, InputCoverage coverage) {
+    List<Task> parts = List.copyOf(stage.getParts(id.taskIndex()));
+    if (parts.stream()
+        .allMatch(part -> part.output == null || part.output.orderHash() == coverage.orderHash())) {
+      return true;
+    }
+    for (Task part : parts) {
+      cancelAttempts(stage, part);
+      if (part.output != null) {
+        discardOutput(part.output.id());
+      }
+    }
+    stage.isDivisible = false;
+    stage.replaceParts(
+        parts, List.of(new Task(id.taskIndex(), parts.getFirst().slice, InputRange.ALL, 1)));
+    return false;
+  }
+
+  /** Replaces an attempt that had no positions to end at by parts of its whole range. */
+  void onTaskDivided(
+      StageExecution stage, Task task, Task.Attempt attempt, InputCoverage coverage) {
+    removeAttempt(stage, task, attempt);
+    if (coverage.cutPositions().isEmpty()) {
+      stage.isDivisible = false;
+    } else {
+      cancelAttempts(stage, task);
+      division.extractPart(stage, task, coverage);
     }
   }
 
@@ -473,15 +523,23 @@ final class JobExecution {
     if (adopted.epoch() != epoch || !links.isAdopting(worker)) {
       return;
     }
-    for (TaskAttemptId id : adopted.unfinishedAttempts()) {
-      Task task = graph.findTask(id);
-      if (task != null && task.output == null && links.isAdoptable(worker, id)) {
-        addAttempt(graph.getStage(id.stageId()), task, id, worker, /* isAdopted= */ true);
-      } else {
-        links.cancelAttempt(worker, id);
-      }
-    }
+    adopted.unfinishedAttempts().forEach((id, range) -> adoptAttempt(worker, id, range));
     links.endAdoption(worker);
+  }
+
+  private void adoptAttempt(WorkerSession worker, TaskAttemptId id, InputRange range) {
+    Task task = division.findUncoveredPart(id, range);
+    if (task == null
+        || !links.isAdoptable(worker, id)
+        || (!task.range.equals(range) && !task.attempts.isEmpty())) {
+      links.cancelAttempt(worker, id);
+      return;
+    }
+    StageExecution stage = graph.getStage(id.stageId());
+    Task part =
+        division.extractPart(
+            stage, task, new InputCoverage(range, task.share / 2, 0, List.of(), 0));
+    addAttempt(stage, requireNonNull(part), id, worker, /* isAdopted= */ true);
   }
 
   /** Duplicates attempts that take far longer than their siblings, using only idle cores. */
@@ -501,7 +559,8 @@ final class JobExecution {
         }
         Task.Attempt attempt = task.attempts.getFirst();
         long expectedMillis =
-            TimeUnit.NANOSECONDS.toMillis(stage.statistics.predictActiveNanos(task.slice));
+            TimeUnit.NANOSECONDS.toMillis(
+                stage.statistics.predictActiveNanos(task.getSizedSlice()));
         if (nowMillis - attempt.startedAtMillis()
             > Math.max(MIN_STRAGGLER_MILLIS, STRAGGLER_FACTOR * expectedMillis)) {
           String refusal =

@@ -3,10 +3,35 @@ package io.willow.coordinator.driver;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.WrittenBlock;
+import java.io.IOException;
 import java.util.List;
 
 /** The complete result of a query, whose rows are on workers until its job ends. */
 public record QueryOutput(PreparedJob.Result result, List<Part> parts) {
   /** The output of one task of the last stage: rows, or the temporary files of an export. */
-  public record Part(WorkerAddress worker, TaskAttemptId attemptId, List<WrittenBlock> blocks) {}
+  public record Part(
+      WorkerAddress worker,
+      TaskAttemptId attemptId,
+      List<WrittenBlock> blocks,
+      long startPosition,
+      long orderHash) {}
+
+  /**
+   * Returns the index of the part that starts where {@code lostPart} of an earlier output did. Its
+   * task may have been divided differently since.
+   *
+   * @throws IOException if the rows before it are no longer those of the earlier output
+   */
+  public int findReplacement(Part lostPart) throws IOException {
+    for (int index = 0; index < parts.size(); index++) {
+      Part part = parts.get(index);
+      if (part.attemptId().taskIndex() == lostPart.attemptId().taskIndex()
+          && part.startPosition() == lostPart.startPosition()
+          && (part.startPosition() == 0 || part.orderHash() == lostPart.orderHash())) {
+        return index;
+      }
+    }
+    throw new IOException(
+        "The rest of the result was recomputed in another order. Repeat the query");
+  }
 }

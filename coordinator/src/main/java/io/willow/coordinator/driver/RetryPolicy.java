@@ -3,6 +3,7 @@ package io.willow.coordinator.driver;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
+import io.willow.plan.InputCoverage;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerEvent;
 import java.util.HashMap;
@@ -40,14 +41,19 @@ final class RetryPolicy {
     if (task == null || attempt == null) {
       return;
     }
+    StageExecution stage = execution.getGraph().getStage(attempt.id().stageId());
+    if (event.failure() instanceof TaskFailure.Divided(InputCoverage coverage)) {
+      execution.onTaskDivided(stage, task, attempt, coverage);
+      return;
+    }
     LOG.info(
         "Attempt {} failed on {}: {}", attempt.id(), worker.getId(), event.failure().message());
-    StageExecution stage = execution.getGraph().getStage(attempt.id().stageId());
     execution.removeFailedAttempt(stage, task, attempt);
     execution.delayTask(
         stage, task, BASE_DELAY_MILLIS << Math.min(task.failureCount++, MAX_DELAY_DOUBLINGS));
     switch (event.failure()) {
       case TaskFailure.UserError error -> throw new WillowException(error.code(), error.message());
+      case TaskFailure.Divided _ -> throw new AssertionError(event);
       case TaskFailure.InputLost lost -> handleLostInput(worker, task, lost);
       case TaskFailure.DiskFull _ -> workers.suspendPlacement(worker, FULL_DISK_BACKOFF_MILLIS);
       case TaskFailure.ReplicaUnavailable _ ->

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.willow.api.StageStatus;
 import io.willow.coordinator.planning.Fingerprints;
 import io.willow.coordinator.state.StageLayout;
+import io.willow.plan.InputRange;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.MapLocations;
 import io.willow.scheduler.DemandPredictor;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +30,8 @@ final class StageExecution {
   /** Large tasks start first, so that a skewed one does not become the stage's tail. */
   private static final Comparator<Task> START_ORDER =
       Comparator.<Task>comparingLong(task -> -task.slice.inputBytes())
-          .thenComparingInt(task -> task.index);
+          .thenComparingInt(task -> task.index)
+          .thenComparingLong(task -> task.range.start());
 
   /** Matches the literals in a plan's text, and the digits in table names, but no column index. */
   private static final Pattern LITERAL = Pattern.compile("'[^']*'|(?<![#\\d])\\d+");
@@ -48,7 +49,13 @@ final class StageExecution {
   final List<StageExecution> consumers = new ArrayList<>();
   final StageStatistics statistics = new StageStatistics();
   private final NavigableSet<Task> pendingTasks = new TreeSet<>(START_ORDER);
-  private List<Task> tasks = List.of();
+
+  /** Ordered by index and then by range, which is the order of their output. */
+  private final List<Task> tasks = new ArrayList<>();
+
+  /** By task index. The parts of a task share a counter, which keeps their attempt IDs apart. */
+  private int[] attemptCounts = new int[0];
+
   private @Nullable StageLayout layout;
   private @Nullable MapLocations locations;
   private WorkEstimate work = WorkEstimate.ZERO;
@@ -62,6 +69,9 @@ final class StageExecution {
 
   /** Whether the job's result, or a consumer task that has yet to start, needs this stage. */
   boolean isNeeded;
+
+  /** Cleared if two parts of a task saw their rows in different orders. */
+  boolean isDivisible = true;
 
   /** Whether {@link PushMerges} may merge the output. Set before the first task starts. */
   boolean mayBePushed;
@@ -94,10 +104,10 @@ final class StageExecution {
   void setLayout(StageLayout newLayout) {
     layout = newLayout;
     List<TaskSlice> slices = newLayout.shape().tasks();
-    tasks =
-        IntStream.range(0, slices.size())
-            .mapToObj(index -> new Task(index, slices.get(index)))
-            .toList();
+    for (TaskSlice slice : slices) {
+      tasks.add(new Task(tasks.size(), slice, InputRange.ALL, 1));
+    }
+    attemptCounts = new int[slices.size()];
     pendingTasks.addAll(tasks);
     meanInputBytes = TaskSlice.getMeanInputBytes(slices);
   }
@@ -118,8 +128,50 @@ final class StageExecution {
     return getLayout().shape().partitionCount();
   }
 
+  /** Returns every part of every task. */
   List<Task> getTasks() {
     return tasks;
+  }
+
+  /** Returns the number of task indexes, which no division changes. */
+  int getSliceCount() {
+    return attemptCounts.length;
+  }
+
+  /** Returns a view of the parts of the task {@code taskIndex}. */
+  List<Task> getParts(int taskIndex) {
+    return tasks.subList(findFirstPart(taskIndex), findFirstPart(taskIndex + 1));
+  }
+
+  private int findFirstPart(int taskIndex) {
+    int low = Math.min(taskIndex, tasks.size());
+    int high = Math.min(taskIndex + tasks.size() - getSliceCount(), tasks.size());
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (tasks.get(middle).index < taskIndex) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Replaces adjacent parts, which have neither attempts nor outputs, by others of their range. */
+  void replaceParts(List<Task> oldParts, List<Task> newParts) {
+    List<Task> siblings = getParts(oldParts.getFirst().index);
+    int offset = siblings.indexOf(oldParts.getFirst());
+    for (Task part : oldParts) {
+      part.isReplaced = true;
+      pendingTasks.remove(part);
+    }
+    siblings.subList(offset, offset + oldParts.size()).clear();
+    siblings.addAll(offset, newParts);
+    newParts.forEach(this::updatePending);
+  }
+
+  int takeAttemptIndex(Task task) {
+    return attemptCounts[task.index]++;
   }
 
   int getOutputCount() {
@@ -162,6 +214,9 @@ final class StageExecution {
 
   /** Call after any change of the task's attempts or backoff. */
   void updatePending(Task task) {
+    if (task.isReplaced) {
+      return;
+    }
     if (task.output == null && task.attempts.isEmpty() && !task.isBackingOff) {
       pendingTasks.add(task);
     } else {
@@ -175,13 +230,18 @@ final class StageExecution {
       Map<WorkerAddress, Integer> workers = new LinkedHashMap<>();
       int[] workerIndexes = new int[tasks.size()];
       long[] attempts = new long[tasks.size()];
-      for (Task task : tasks) {
-        Task.Output output = requireNonNull(task.output);
-        workerIndexes[task.index] =
+      for (int index = 0; index < tasks.size(); index++) {
+        Task.Output output = requireNonNull(tasks.get(index).output);
+        workerIndexes[index] =
             workers.computeIfAbsent(output.worker().getInfo().address(), _ -> workers.size());
-        attempts[task.index] = output.id().attempt();
+        attempts[index] = output.id().attempt();
       }
-      locations = new MapLocations(List.copyOf(workers.keySet()), workerIndexes, attempts);
+      locations =
+          new MapLocations(
+              List.copyOf(workers.keySet()),
+              tasks.stream().mapToInt(task -> task.index).toArray(),
+              workerIndexes,
+              attempts);
     }
     return locations;
   }

@@ -126,12 +126,20 @@ final class StageGraph {
     return stages.get(stageId);
   }
 
-  /** Returns null for an attempt under a plan or layout that this driver does not have. */
-  @Nullable Task findTask(TaskAttemptId id) {
+  /** Returns no parts for an attempt under a plan or layout that this driver does not have. */
+  List<Task> listParts(TaskAttemptId id) {
     StageExecution stage = stages.get(id.stageId());
-    return stage == null || id.taskIndex() >= stage.getTasks().size()
-        ? null
-        : stage.getTasks().get(id.taskIndex());
+    return stage == null ? List.of() : stage.getParts(id.taskIndex());
+  }
+
+  /** Returns the task that has {@code id} as a running attempt or as its output. */
+  @Nullable Task findTask(TaskAttemptId id) {
+    for (Task part : listParts(id)) {
+      if (part.findAttempt(id) != null || (part.output != null && part.output.id().equals(id))) {
+        return part;
+      }
+    }
+    return null;
   }
 
   long getScanBytes() {
@@ -207,7 +215,7 @@ final class StageGraph {
                 new AdaptiveSlicing.Input(
                     index,
                     stage.plan.exchanges().get(index).divisibility(),
-                    stage.producers.get(index).getTasks().size(),
+                    stage.producers.get(index).getSliceCount(),
                     stage.producers.get(index).statistics.partitionBytes))
         .toList();
   }

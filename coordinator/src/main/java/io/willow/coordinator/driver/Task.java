@@ -2,6 +2,7 @@ package io.willow.coordinator.driver;
 
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.memory.TaskDemand;
+import io.willow.plan.InputRange;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.TaskSlice;
@@ -9,7 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A driver's record of one task. It has an output, or running attempts, or is waiting to start. */
+/**
+ * A driver's record of one task, or of one part of a task that was divided. It has an output, or
+ * running attempts, or is waiting to start.
+ */
 final class Task {
   /** An attempt that has been sent to a worker and has not ended. */
   record Attempt(
@@ -21,7 +25,12 @@ final class Task {
       boolean isIsolated) {}
 
   /** The one successful attempt that consumers read or the commit names. */
-  record Output(TaskAttemptId id, WorkerSession worker, List<WrittenBlock> blocks) {
+  record Output(
+      TaskAttemptId id,
+      WorkerSession worker,
+      List<WrittenBlock> blocks,
+      long startPosition,
+      long orderHash) {
     boolean dependsOn(String workerId) {
       for (WrittenBlock block : blocks) {
         if (block.workerIds().contains(workerId)) {
@@ -34,6 +43,13 @@ final class Task {
 
   final int index;
   final TaskSlice slice;
+
+  /** The ranges of the parts with one {@code index} tile {@link InputRange#ALL}. */
+  final InputRange range;
+
+  /** The estimated fraction of the slice's input in {@code range}. */
+  final double share;
+
   final List<Attempt> attempts = new ArrayList<>(1);
   @Nullable Output output;
   int startCount;
@@ -47,9 +63,29 @@ final class Task {
   /** Whether the stage's statistics include this task. A rerun is not counted again. */
   boolean isCounted;
 
-  Task(int index, TaskSlice slice) {
+  /** Whether other parts have taken over the range. */
+  boolean isReplaced;
+
+  /** When the running attempt may next be asked to end early. */
+  long nextEndRequestMillis;
+
+  Task(int index, TaskSlice slice, InputRange range, double share) {
     this.index = index;
     this.slice = slice;
+    this.range = range;
+    this.share = share;
+  }
+
+  /** Returns a task without attempts for a part of this one's range. */
+  Task createPart(long start, long end, double partShare) {
+    Task part = new Task(index, slice, new InputRange(start, end), partShare);
+    part.isCounted = isCounted;
+    return part;
+  }
+
+  /** Returns the slice with the size of this part. */
+  TaskSlice getSizedSlice() {
+    return share == 1 ? slice : slice.withInputBytes((long) (slice.inputBytes() * share));
   }
 
   @Nullable Attempt findAttempt(TaskAttemptId id) {

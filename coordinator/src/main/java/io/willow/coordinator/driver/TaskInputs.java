@@ -10,6 +10,7 @@ import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.TaskInput;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkerSlots;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,7 +56,7 @@ final class TaskInputs {
       StageExecution producer,
       TaskSlice slice) {
     int partitionCount = producer.getPartitionCount();
-    int mapCount = producer.getTasks().size();
+    int mapCount = producer.getSliceCount();
     if (exchange.isBroadcast()) {
       return new TaskInput.Shuffle(exchange.stageId(), 0, partitionCount, 0, mapCount, true);
     }
@@ -88,6 +89,38 @@ final class TaskInputs {
     return new TaskInput.Shuffle(exchange.stageId(), 0, 0, 0, 0, false);
   }
 
+  /** Estimates the rows that {@code slice} has of each partitioned exchange, by node ID. */
+  static Map<Integer, Long> estimateRowCounts(StageExecution stage, TaskSlice slice) {
+    Map<Integer, Long> rowCounts = new TreeMap<>();
+    for (int index = 0; index < stage.producers.size(); index++) {
+      PreparedStage.Exchange exchange = stage.plan.exchanges().get(index);
+      StageExecution producer = stage.producers.get(index);
+      long[] partitionBytes = producer.statistics.partitionBytes;
+      double bytes =
+          switch (slice) {
+            case TaskSlice.Partitions range -> sumRange(partitionBytes, range.first(), range.end());
+            case TaskSlice.Maps maps ->
+                sumRange(partitionBytes, maps.firstPartition(), maps.endPartition())
+                    * (maps.exchangeIndex() == index
+                        ? (maps.endMap() - maps.firstMap()) / (double) producer.getSliceCount()
+                        : 1);
+            case TaskSlice.Splits _ -> 0;
+          };
+      rowCounts.put(
+          exchange.nodeId(),
+          (long)
+              (bytes
+                  * producer.statistics.outputRows
+                  / Math.max(1, producer.statistics.outputBytes)));
+    }
+    return rowCounts;
+  }
+
+  private static double sumRange(long[] values, int first, int end) {
+    return Arrays.stream(values, Math.min(first, values.length), Math.min(end, values.length))
+        .sum();
+  }
+
   /** Replicas are looked up for each attempt, because repair moves them while a job runs. */
   private Map<BlockId, List<WorkerAddress>> locateBlocks(List<ScanSplit> splits) {
     Map<BlockId, List<WorkerAddress>> replicas = new LinkedHashMap<>();
@@ -115,7 +148,12 @@ final class TaskInputs {
     if (slice instanceof TaskSlice.Maps maps) {
       return List.of(
           requireNonNull(
-                  stage.producers.get(maps.exchangeIndex()).getTasks().get(maps.firstMap()).output)
+                  stage
+                      .producers
+                      .get(maps.exchangeIndex())
+                      .getParts(maps.firstMap())
+                      .getFirst()
+                      .output)
               .worker()
               .getSlots());
     }

@@ -172,6 +172,12 @@ final class WorkerLinks {
     requireNonNull(links.get(worker)).lostPlans.set(stageId);
   }
 
+  void endAttemptEarly(Task.Attempt attempt, long minRemainingMillis) {
+    attempt
+        .worker()
+        .send(new WorkerCommand.EndTaskEarly(jobId, epoch, attempt.id(), minRemainingMillis));
+  }
+
   void cancelAttempt(WorkerSession worker, TaskAttemptId id) {
     worker.send(new WorkerCommand.CancelTasks(jobId, epoch, List.of(id)));
   }

@@ -145,6 +145,12 @@ public final class WorkerRegistry {
         getTopology().findRingIndex(source) + 1 + offset, excludedDomains, count);
   }
 
+  public boolean hasDrainingWorkerWithTasks() {
+    return sessions.values().stream()
+        .anyMatch(
+            worker -> worker.getSlots().getTaskCount() > 0 && members.isDraining(worker.getId()));
+  }
+
   public boolean hasFullDisk() {
     return listAvailable().stream()
         .anyMatch(worker -> !hasDiskSpace(worker) && !worker.haveAllDisksFailed());

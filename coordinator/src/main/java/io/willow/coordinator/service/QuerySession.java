@@ -67,7 +67,9 @@ final class QuerySession implements AutoCloseable {
           throw e;
         }
         discardPart(part);
-        parts = awaitOutput().parts();
+        QueryOutput output = awaitOutput();
+        parts = output.parts();
+        index = output.findReplacement(part);
       }
     }
   }

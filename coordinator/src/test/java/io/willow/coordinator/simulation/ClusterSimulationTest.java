@@ -410,4 +410,23 @@ class ClusterSimulationTest {
     }
     cluster.time.runFor(15);
   }
+
+  @Test
+  void newDriverAdoptsThePartsOfDividedTasks() {
+    SimulatedCluster cluster = startReplacement();
+    cluster.continuations.isEnabled = true;
+    waitForWriteStage(cluster);
+    long mapAttemptCount = countAttemptsBeforeWriteStage(cluster);
+    cluster.consensus.leader.crash(60_000);
+    cluster.checkConvergence();
+    assertThat(cluster.continuations.earlyEndCount).isPositive();
+    assertThat(cluster.continuations.dividedCount).isPositive();
+    assertThat(countAttemptsBeforeWriteStage(cluster)).isEqualTo(mapAttemptCount);
+  }
+
+  private static long countAttemptsBeforeWriteStage(SimulatedCluster cluster) {
+    return cluster.checker.attempts.stream()
+        .filter(attempt -> attempt.stageId() < ModelJobs.WRITE_STAGE)
+        .count();
+  }
 }

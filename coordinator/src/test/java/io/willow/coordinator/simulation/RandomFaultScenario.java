@@ -31,6 +31,7 @@ final class RandomFaultScenario {
 
   void run() {
     cluster.isNetworkFaulty = true;
+    cluster.continuations.isEnabled = random.nextBoolean();
     for (int index = 0; index < RUN_COUNT; index++) {
       cluster.time.schedule(random.nextLong(DURATION_MILLIS), this::submitRandomRun);
     }

@@ -31,6 +31,7 @@ final class SimulatedCluster {
   final List<SimulatedCoordinator> coordinators;
   final List<SimulatedWorker> workers;
   final List<SimulatedNode> nodes = new ArrayList<>();
+  final ModelContinuations continuations = new ModelContinuations(this);
   final InvariantChecker checker = new InvariantChecker(this);
   final SimulatedConsensus consensus = new SimulatedConsensus(this);
   private final List<Route> blockedRoutes = new ArrayList<>();

@@ -1,6 +1,8 @@
 package io.willow.coordinator.simulation;
 
 import io.willow.coordinator.StubMessages;
+import io.willow.plan.InputCoverage;
+import io.willow.plan.InputRange;
 import io.willow.plan.ScanSplit;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
@@ -17,7 +19,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -33,7 +34,7 @@ final class SimulatedWorker extends SimulatedNode {
   private static final class HeldJob {
     final Map<Integer, WorkerCommand.DefineStage> stages = new TreeMap<>();
     final Map<Integer, MapLocations> locations = new HashMap<>();
-    final Set<TaskAttemptId> running = new LinkedHashSet<>();
+    final Map<TaskAttemptId, InputRange> running = new LinkedHashMap<>();
     final Map<TaskAttemptId, Output> outputs = new LinkedHashMap<>();
     final Map<TaskAttemptId, Merge> merges = new HashMap<>();
     long epoch;
@@ -193,6 +194,7 @@ final class SimulatedWorker extends SimulatedNode {
           process.schedule(cluster.drawTaskMillis(), () -> pushRows(job, push, target, channel));
         }
       }
+      case WorkerCommand.EndTaskEarly _ -> {} // Tasks end early at random instead.
       case WorkerCommand.CancelTasks cancel -> dropAttempts(job, cancel.attempts()::contains);
       case WorkerCommand.ReleaseStage release -> {
         dropAttempts(job, attempt -> attempt.stageId() == release.stageId());
@@ -215,13 +217,13 @@ final class SimulatedWorker extends SimulatedNode {
               .forEach(job.channel::send);
         }
         job.channel.send(
-            new WorkerEvent.JobAdopted(adopt.jobId(), job.epoch, List.copyOf(job.running)));
+            new WorkerEvent.JobAdopted(adopt.jobId(), job.epoch, new LinkedHashMap<>(job.running)));
       }
     }
   }
 
   private static void dropAttempts(HeldJob job, Predicate<TaskAttemptId> filter) {
-    job.running.removeIf(filter);
+    job.running.keySet().removeIf(filter);
     job.merges.keySet().removeIf(filter);
     job.outputs.keySet().removeIf(filter);
   }
@@ -239,11 +241,11 @@ final class SimulatedWorker extends SimulatedNode {
     }
     int partitionCount = job.stages.get(attempt.stageId()).partitionCount();
     Map<Integer, MapLocations> locations = Map.copyOf(job.locations);
-    job.running.add(attempt);
+    job.running.put(attempt, task.range());
     process.schedule(
         cluster.drawTaskMillis() * slowdownFactor,
         () -> {
-          if (job.running.remove(attempt)) {
+          if (job.running.remove(attempt) != null) {
             try {
               Output output = runTask(task, partitionCount, locations);
               job.outputs.put(attempt, output);
@@ -278,7 +280,15 @@ final class SimulatedWorker extends SimulatedNode {
             .addAll(fetchRows(attempt.jobId(), shuffle, locations.get(shuffle.stageId())));
       }
     }
-    List<Long> rows = ModelJobs.transformRows(attempt.jobId(), inputRows, broadcastRows);
+    InputCoverage coverage = cluster.continuations.chooseCoverage(task, inputRows);
+    if (coverage.range().end() == coverage.range().start()) {
+      throw new TaskFailureException(new TaskFailure.Divided(coverage));
+    }
+    List<Long> rows =
+        ModelJobs.transformRows(
+            attempt.jobId(),
+            cluster.continuations.selectRows(task, coverage, inputRows),
+            broadcastRows);
     if (getSpillBytes() + rows.size() * ROW_BYTES > spillBudgetBytes) {
       throw new TaskFailureException(new TaskFailure.DiskFull("spill budget exceeded"));
     }
@@ -287,7 +297,9 @@ final class SimulatedWorker extends SimulatedNode {
     List<WrittenBlock> blocks =
         attempt.stageId() == ModelJobs.WRITE_STAGE ? List.of(writeReplicas(task, rows)) : List.of();
     return new Output(
-        rows, partitionCount, StubMessages.createSuccess(attempt, partitionBytes, blocks));
+        rows,
+        partitionCount,
+        StubMessages.createSuccess(attempt, partitionBytes, blocks, coverage));
   }
 
   private List<Long> readSplit(TaskInput.Scan scan, ScanSplit split) {
@@ -309,11 +321,14 @@ final class SimulatedWorker extends SimulatedNode {
 
   private List<Long> fetchRows(long jobId, TaskInput.Shuffle shuffle, MapLocations locations) {
     List<Long> rows = new ArrayList<>();
-    for (int map = shuffle.firstMap(); map < shuffle.endMap(); map++) {
+    for (int map = locations.findFirstOutput(shuffle.firstMap());
+        map < locations.findFirstOutput(shuffle.endMap());
+        map++) {
       SimulatedWorker source =
           cluster.getWorker(locations.workers().get(locations.workerIndexes()[map]));
       TaskAttemptId attempt =
-          new TaskAttemptId(jobId, shuffle.stageId(), map, locations.attempts()[map]);
+          new TaskAttemptId(
+              jobId, shuffle.stageId(), locations.taskIndexes()[map], locations.attempts()[map]);
       cluster.fetchCount++;
       cluster.localFetchCount += source.equals(this) ? 1 : 0;
       HeldJob job = source.jobs.get(jobId);

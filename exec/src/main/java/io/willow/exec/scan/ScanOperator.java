@@ -6,6 +6,7 @@ import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.RuntimeFilter;
 import io.willow.filesystem.FileOpener;
+import io.willow.format.InputCursor;
 import io.willow.format.ScanFilter;
 import io.willow.format.SplitScanner;
 import io.willow.plan.PlanNode;
@@ -20,6 +21,8 @@ public final class ScanOperator implements Operator {
   private final List<ScanSplit> splits;
   private final FileOpener opener;
   private ScanFilter filter;
+  private InputCursor cursor = InputCursor.createUnlimited();
+  private int firstSegment;
 
   public ScanOperator(
       OperatorContext context, PlanNode.Scan node, List<ScanSplit> splits, FileOpener opener) {
@@ -28,6 +31,12 @@ public final class ScanOperator implements Operator {
     this.splits = splits;
     this.opener = opener;
     this.filter = new ScanPredicate(node.filters(), context.getScratch());
+  }
+
+  /** Makes the splits the segments of {@code newCursor} from {@code newFirstSegment} on. */
+  public void setCursor(InputCursor newCursor, int newFirstSegment) {
+    cursor = newCursor;
+    firstSegment = newFirstSegment;
   }
 
   @Override
@@ -45,6 +54,8 @@ public final class ScanOperator implements Operator {
         new Schema(node.columns()),
         node.settings(),
         filter,
+        cursor,
+        firstSegment,
         batch -> sink.push(batch.project(outputColumns)));
   }
 }

@@ -3,7 +3,9 @@ package io.willow.exec.sequential;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.OperatorFactory;
+import io.willow.exec.StageInput;
 import io.willow.exec.TaskSources;
+import io.willow.format.InputCursor;
 import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
@@ -36,6 +38,7 @@ public final class SequentialExecution implements AutoCloseable {
   private final long maxExchangeRowBytes;
   private final Reservation spoolReservation;
   private final List<BatchSpool> spools = new ArrayList<>();
+  private final IdentityHashMap<PlanNode, BatchSpool> cursorSpools = new IdentityHashMap<>();
 
   /** {@code maxExchangeRowBytes} is the size of the widest row in the task's shuffled inputs. */
   public SequentialExecution(TaskContext task, TaskSources sources, long maxExchangeRowBytes) {
@@ -46,8 +49,13 @@ public final class SequentialExecution implements AutoCloseable {
   }
 
   /** Passes the stage's rows to {@code writer}, which is called again if its memory is short. */
-  public <T> T runStage(Stage stage, BiFunction<OperatorContext, Operator, T> writer) {
-    BatchSpool rows = materializeNode(NodeSplitter.splitNodes(stage.root()));
+  public <T> T runStage(
+      Stage stage,
+      StageInput input,
+      InputCursor cursor,
+      BiFunction<OperatorContext, Operator, T> writer) {
+    PlanNode root = materializeCursorNodes(stage.root(), input, cursor);
+    BatchSpool rows = materializeNode(NodeSplitter.splitNodes(root), (_, operator) -> operator);
     RowSizeError error = new RowSizeError();
     error.addCandidate(rows.maxRowBytes(), rows.describeWidestRow(stage.root()));
     return runStep(
@@ -59,14 +67,32 @@ public final class SequentialExecution implements AutoCloseable {
         context -> writer.apply(context, new SpoolOperator(rows, context.task())));
   }
 
-  private BatchSpool materializeNode(PlanNode node) {
+  /** Replaces each cursor node with a leaf that stands for the spool of its selected rows. */
+  private PlanNode materializeCursorNodes(PlanNode node, StageInput input, InputCursor cursor) {
+    if (!input.isCursorNode(node)) {
+      return node.mapInputs(child -> materializeCursorNodes(child, input, cursor));
+    }
+    PlanNode leaf = new PlanNode.Values(node.types(), List.of());
+    cursorSpools.put(
+        leaf,
+        materializeNode(
+            NodeSplitter.splitNodes(input.getSource(node)),
+            (context, source) -> input.attachCursor(node, context, source, cursor)));
+    return leaf;
+  }
+
+  private BatchSpool materializeNode(
+      PlanNode node, BiFunction<OperatorContext, Operator, Operator> selectRows) {
+    if (cursorSpools.get(node) instanceof BatchSpool spool) {
+      return spool;
+    }
     IdentityHashMap<PlanNode, BatchSpool> inputs = new IdentityHashMap<>();
     long rowBytes = node instanceof PlanNode.Exchange ? maxExchangeRowBytes : 0;
     long valueBytes = 0;
     RowSizeError error = new RowSizeError();
     error.addCandidate(rowBytes, "");
     for (PlanNode input : node.inputs()) {
-      BatchSpool spool = materializeNode(input);
+      BatchSpool spool = materializeNode(input, (_, operator) -> operator);
       inputs.put(input, spool);
       error.addCandidate(spool.maxRowBytes(), spool.describeWidestRow(input));
       rowBytes = Math.max(rowBytes, spool.maxRowBytes());
@@ -86,8 +112,8 @@ public final class SequentialExecution implements AutoCloseable {
           inputs.forEach(
               (input, spool) ->
                   factory.replaceNode(input, new SpoolOperator(spool, context.task())));
-          factory
-              .createOperator(node)
+          selectRows
+              .apply(context, factory.createOperator(node))
               .produce(batch -> output.appendBatch(batch, context.getScratch()));
           return output;
         });

@@ -7,6 +7,7 @@ import io.willow.columnar.Vector;
 import io.willow.filesystem.InputFile;
 import io.willow.filesystem.RangeInputStream;
 import io.willow.format.HivePartitions;
+import io.willow.format.InputCursor;
 import io.willow.format.MalformedDataException;
 import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
@@ -112,17 +113,31 @@ public final class TextScanner {
     int columnCount = context.columns().size();
     int maxRows = Math.clamp(MAX_BATCH_VALUES / (columnCount + 1), 1, context.getMaxBatchRows());
     List<@Nullable Object[]> rows = new ArrayList<>();
-    long batchStart = 0;
-    for (Object[] row = new Object[columnCount];
-        reader.readRecord(row);
-        row = new Object[columnCount]) {
-      rows.add(row);
-      if (rows.size() == maxRows || input.getCharCount() - batchStart > MAX_BATCH_CHARS) {
-        pushRows(rows, filter);
-        batchStart = input.getCharCount();
+    InputCursor cursor = context.cursor();
+    for (long index = 0; index < cursor.getStartRow(); index++) {
+      if (!reader.readRecord(new Object[columnCount])) {
+        return;
       }
+      context.task().safePoint();
     }
-    pushRows(rows, filter);
+    long nextRow = cursor.getStartRow();
+    boolean hasRecords = true;
+    for (int stepRows;
+        hasRecords && (stepRows = Math.min(maxRows, cursor.claimRows(nextRow))) > 0; ) {
+      long batchEnd = input.getCharCount() + MAX_BATCH_CHARS;
+      while (hasRecords && rows.size() < stepRows && input.getCharCount() <= batchEnd) {
+        @Nullable Object[] row = new Object[columnCount];
+        hasRecords = reader.readRecord(row);
+        if (hasRecords) {
+          rows.add(row);
+        }
+      }
+      int rowCount = rows.size();
+      long startNanos = System.nanoTime();
+      pushRows(rows, filter);
+      cursor.finishStep(rowCount, startNanos);
+      nextRow += rowCount;
+    }
   }
 
   private void pushRows(List<@Nullable Object[]> rows, Residual filter) {

@@ -342,6 +342,23 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
     }
   }
 
+  @Override
+  public long getCurrentPauseNanos() {
+    return scheduled.getState() == TaskState.PAUSED
+        ? schedulerLock.call(_ -> schedulerLock.getNowNanos() - scheduled.getStateStartNanos())
+        : 0;
+  }
+
+  @Override
+  public void resume() {
+    schedulerLock.run(
+        scheduler -> {
+          if (scheduled.getState() == TaskState.PAUSED) {
+            scheduler.interrupt(scheduled);
+          }
+        });
+  }
+
   /** Returns true if the task was still queued, and so will never run. */
   private boolean dequeueOrInterrupt(TaskScheduler scheduler) {
     if (scheduled.getState() == TaskState.QUEUED) {

@@ -1,24 +1,46 @@
 package io.willow.rpc.control;
 
 import io.willow.rpc.WorkerAddress;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * The one attempt of each map task that consumers read. Both arrays are indexed by task index.
+ * The outputs of a stage that consumers read. A map task that was divided has one for each part.
+ * The arrays have one element per output.
  *
- * @param workerIndexes the index in {@code workers} of the worker that holds the task's output
- * @param attempts the task's {@link io.willow.rpc.TaskAttemptId#attempt()}
+ * @param taskIndexes ascending, and without a gap
+ * @param workerIndexes the index in {@code workers} of the worker that holds the output
+ * @param attempts the output's {@link io.willow.rpc.TaskAttemptId#attempt()}
  */
-public record MapLocations(List<WorkerAddress> workers, int[] workerIndexes, long[] attempts) {
+public record MapLocations(
+    List<WorkerAddress> workers, int[] taskIndexes, int[] workerIndexes, long[] attempts) {
   public MapLocations {
-    if (workerIndexes.length != attempts.length) {
+    if (workerIndexes.length != attempts.length || taskIndexes.length != attempts.length) {
       throw new IllegalArgumentException(
-          "workerIndexes has %d elements but attempts has %d"
-              .formatted(workerIndexes.length, attempts.length));
+          "taskIndexes, workerIndexes and attempts have %d, %d and %d elements"
+              .formatted(taskIndexes.length, workerIndexes.length, attempts.length));
     }
   }
 
+  /** Creates the locations of a stage in which each task has one output. */
+  public MapLocations(List<WorkerAddress> workers, int[] workerIndexes, long[] attempts) {
+    this(workers, IntStream.range(0, attempts.length).toArray(), workerIndexes, attempts);
+  }
+
   public int mapCount() {
-    return attempts.length;
+    return taskIndexes.length == 0 ? 0 : taskIndexes[taskIndexes.length - 1] + 1;
+  }
+
+  /** Returns the index of the first output of map {@code taskIndex} or a later one. */
+  public int findFirstOutput(int taskIndex) {
+    int index = Arrays.binarySearch(taskIndexes, taskIndex);
+    if (index < 0) {
+      return -index - 1;
+    }
+    while (index > 0 && taskIndexes[index - 1] == taskIndex) {
+      index--;
+    }
+    return index;
   }
 }

@@ -1,6 +1,7 @@
 package io.willow.rpc.control;
 
 import io.willow.columnar.ErrorCode;
+import io.willow.plan.InputCoverage;
 import io.willow.rpc.TaskAttemptId;
 import java.util.List;
 
@@ -26,6 +27,14 @@ public sealed interface TaskFailure {
 
   /** No replica of an input block is readable now, or no disk can take a copy. Retry later. */
   record ReplicaUnavailable(String message) implements TaskFailure {}
+
+  /** The attempt gave up so that its input can be divided; it has no output. */
+  record Divided(InputCoverage coverage) implements TaskFailure {
+    @Override
+    public String message() {
+      return "The task is divided";
+    }
+  }
 
   /** Any other failure. Another attempt may succeed. */
   record Internal(String message) implements TaskFailure {}

@@ -74,6 +74,14 @@ public sealed interface WorkerCommand {
    */
   record CancelTasks(long jobId, long epoch, List<TaskAttemptId> attempts) implements JobCommand {}
 
+  /**
+   * Asks an attempt to end early and return a continuation. It declines without an event if it has
+   * less than {@code minRemainingMillis} of work left, or if its continuation would repeat too
+   * much.
+   */
+  record EndTaskEarly(long jobId, long epoch, TaskAttemptId attemptId, long minRemainingMillis)
+      implements JobCommand {}
+
   /** Cancels all attempts of a stage, and drops its definition and map locations. */
   record ReleaseStage(long jobId, long epoch, int stageId) implements JobCommand {}
 

@@ -3,6 +3,8 @@ package io.willow.rpc.control;
 import io.willow.memory.Forecast;
 import io.willow.memory.MemoryStatistics;
 import io.willow.memory.TaskStatistics;
+import io.willow.plan.InputCoverage;
+import io.willow.plan.InputRange;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import java.util.List;
@@ -53,6 +55,7 @@ public sealed interface WorkerEvent {
    * @param encodedBytes the size of all partitions in memory or on disk
    * @param maxRowBytes an upper bound on the size of an output row
    * @param blocks the table files, in row order
+   * @param coverage the input that the output stands for, and the continuation if it ended early
    */
   record TaskSucceeded(
       TaskAttemptId attemptId,
@@ -61,7 +64,8 @@ public sealed interface WorkerEvent {
       long encodedBytes,
       long maxRowBytes,
       List<WrittenBlock> blocks,
-      TaskStatistics statistics)
+      TaskStatistics statistics,
+      InputCoverage coverage)
       implements TaskEnded {}
 
   record TaskFailed(TaskAttemptId attemptId, TaskFailure failure) implements TaskEnded {}
@@ -92,7 +96,7 @@ public sealed interface WorkerEvent {
    * Ends the answer to {@link WorkerCommand.AdoptJob}. An attempt that is neither in {@code
    * unfinishedAttempts} nor reported as succeeded does not exist on this worker.
    */
-  record JobAdopted(long jobId, long epoch, List<TaskAttemptId> unfinishedAttempts)
+  record JobAdopted(long jobId, long epoch, Map<TaskAttemptId, InputRange> unfinishedAttempts)
       implements WorkerEvent {}
 
   /** The epochs of jobs whose driver's channel is closed. Sent to all coordinators every 5 s. */

@@ -75,6 +75,7 @@ class RandomQueryTest {
         "--worker-memory=256m",
         "--set=worker.pool.bytes=" + (choices.nextInt(32, 128) << 20),
         "--set=memory.stress=" + (round % 3 != 2),
+        "--set=worker.checkpoint.random=" + (round % 3 != 1),
         // Without these, the small tables would only ever get broadcast joins and single tasks.
         "--set=planner.size-factor=" + SIZE_FACTORS.get(Math.floorMod(round, SIZE_FACTORS.size())),
         "--set=coordinator.max-task-bytes=" + choices.pickOne(List.of(10_000, 40_000, 400_000)));

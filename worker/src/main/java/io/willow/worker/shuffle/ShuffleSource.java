@@ -13,19 +13,21 @@ record ShuffleSource(WorkerAddress worker, DataRequest.FetchShuffle request) {
   static @Nullable ShuffleSource findSource(
       long jobId, TaskInput.Shuffle input, MapLocations locations, int workerIndex) {
     int[] workerIndexes = locations.workerIndexes();
+    int firstOutput = locations.findFirstOutput(input.firstMap());
+    int endOutput = locations.findFirstOutput(input.endMap());
     int count = 0;
-    for (int map = input.firstMap(); map < input.endMap(); map++) {
-      count += workerIndexes[map] == workerIndex ? 1 : 0;
+    for (int output = firstOutput; output < endOutput; output++) {
+      count += workerIndexes[output] == workerIndex ? 1 : 0;
     }
     if (count == 0) {
       return null;
     }
     int[] taskIndexes = new int[count];
     long[] attempts = new long[count];
-    for (int map = input.firstMap(), index = 0; index < count; map++) {
-      if (workerIndexes[map] == workerIndex) {
-        taskIndexes[index] = map;
-        attempts[index++] = locations.attempts()[map];
+    for (int output = firstOutput, index = 0; index < count; output++) {
+      if (workerIndexes[output] == workerIndex) {
+        taskIndexes[index] = locations.taskIndexes()[output];
+        attempts[index++] = locations.attempts()[output];
       }
     }
     return new ShuffleSource(

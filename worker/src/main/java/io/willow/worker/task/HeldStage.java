@@ -2,6 +2,7 @@ package io.willow.worker.task;
 
 import io.willow.exec.StageResources;
 import io.willow.memory.TaskStatistics;
+import io.willow.plan.InputCoverage;
 import io.willow.plan.Stage;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.codec.RecordCodec;
@@ -20,7 +21,8 @@ final class HeldStage {
       long maxRowBytes,
       boolean hasOutput,
       List<WrittenBlock> blocks,
-      TaskStatistics statistics) {}
+      TaskStatistics statistics,
+      InputCoverage coverage) {}
 
   /** A {@link WorkerCommand.DefineStage} without its plan. */
   record Definition(long jobId, int stageId, int partitionCount, byte[] driverState) {}

@@ -1,5 +1,6 @@
 package io.willow.worker.task;
 
+import io.willow.plan.InputRange;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
@@ -8,9 +9,10 @@ import io.willow.worker.shuffle.ShuffleStore;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /** What a worker holds of a job at one instant: the answer to {@link WorkerCommand.AdoptJob}. */
-record JobSnapshot(List<StageSnapshot> stages, List<TaskAttemptId> unfinishedAttempts) {
+record JobSnapshot(List<StageSnapshot> stages, Map<TaskAttemptId, InputRange> unfinishedAttempts) {
   record StageSnapshot(
       HeldStage.Definition definition, Map<TaskAttemptId, HeldStage.Success> succeededAttempts) {}
 
@@ -20,7 +22,9 @@ record JobSnapshot(List<StageSnapshot> stages, List<TaskAttemptId> unfinishedAtt
         stages.stream()
             .map(stage -> new StageSnapshot(stage.definition, Map.copyOf(stage.succeededAttempts)))
             .toList(),
-        stages.stream().flatMap(stage -> stage.unfinishedAttempts.keySet().stream()).toList());
+        stages.stream()
+            .flatMap(stage -> stage.unfinishedAttempts.values().stream())
+            .collect(Collectors.toMap(TaskAttempt::getId, TaskAttempt::getRange)));
   }
 
   /** Blocks: partition sizes may be on disk, and together they may exceed the heap. */
@@ -55,6 +59,7 @@ record JobSnapshot(List<StageSnapshot> stages, List<TaskAttemptId> unfinishedAtt
             success.encodedBytes(),
             success.maxRowBytes(),
             success.blocks(),
-            success.statistics()));
+            success.statistics(),
+            success.coverage()));
   }
 }

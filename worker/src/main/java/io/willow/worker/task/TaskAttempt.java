@@ -6,7 +6,9 @@ import io.willow.memory.Page;
 import io.willow.memory.TaskHandle;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskStatistics;
+import io.willow.plan.InputRange;
 import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskResources;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.worker.shuffle.TaskOutput;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TaskAttempt {
   private final TaskAttemptId id;
+  private final InputRange range;
   private final TaskResources resources;
   private final CrashRecorder crashes;
   private final TaskEnvironment environment;
@@ -29,13 +32,12 @@ final class TaskAttempt {
   private @Nullable TaskHandle<TaskResult> handle;
   private boolean isCancelled;
 
-  TaskAttempt(
-      TaskAttemptId id,
-      TaskResources resources,
-      TaskEnvironment environment,
-      CrashRecorder crashes) {
-    this.id = id;
-    this.resources = resources;
+  private volatile @Nullable TaskRunner startedRunner;
+
+  TaskAttempt(TaskAssignment assignment, TaskEnvironment environment, CrashRecorder crashes) {
+    id = assignment.attemptId();
+    range = assignment.range();
+    resources = assignment.resources();
     this.crashes = crashes;
     this.environment = environment;
   }
@@ -51,6 +53,7 @@ final class TaskAttempt {
 
   /** May wait for the spill disk. */
   void start(TaskRunner runner) {
+    startedRunner = runner;
     var _ = outcome.whenComplete((_, _) -> runner.close());
     submit(
         runner,
@@ -137,7 +140,8 @@ final class TaskAttempt {
                         result.output() == null ? 0 : result.output().getEncodedBytes(),
                         result.maxRowBytes(),
                         blocks,
-                        statistics))
+                        statistics,
+                        result.coverage()))
             .whenComplete(
                 (event, failure) -> {
                   if (failure == null) {
@@ -155,6 +159,28 @@ final class TaskAttempt {
     }
     environment.shuffle().addOutput(getId(), output);
     return environment.shuffle().readPartitionBytes(getId());
+  }
+
+  InputRange getRange() {
+    return range;
+  }
+
+  /** See {@link TaskRunner#requestEnd}. */
+  boolean requestEnd(long minRemainingNanos) {
+    TaskRunner runner = startedRunner;
+    return runner != null && runner.requestEnd(minRemainingNanos);
+  }
+
+  /** Ends a paused attempt early if it can, which frees its minimum, its stack and its slot. */
+  void endIfPausedFor(long minPausedNanos) {
+    TaskHandle<TaskResult> current = getHandle();
+    if (current != null && current.getCurrentPauseNanos() > minPausedNanos && requestEnd(0)) {
+      current.resume();
+    }
+  }
+
+  private synchronized @Nullable TaskHandle<TaskResult> getHandle() {
+    return handle;
   }
 
   void cancel() {

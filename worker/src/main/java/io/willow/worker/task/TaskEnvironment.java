@@ -1,6 +1,7 @@
 package io.willow.worker.task;
 
 import io.willow.filesystem.ExternalStorage;
+import io.willow.format.InputCursor;
 import io.willow.memory.MemoryManager;
 import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.shuffle.ShuffleStore;
@@ -12,4 +13,5 @@ public record TaskEnvironment(
     ShuffleStore shuffle,
     BlockStore blocks,
     ConnectionPool connections,
-    ExternalStorage externalStorage) {}
+    ExternalStorage externalStorage,
+    InputCursor.Policy checkpointPolicy) {}

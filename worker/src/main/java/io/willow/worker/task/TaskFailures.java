@@ -31,6 +31,7 @@ final class TaskFailures {
       case AdmissionRefusedException _ ->
           new TaskFailure.UserError(
               ErrorCode.LIMIT_EXCEEDED, "A row is too large for the worker's memory. " + message);
+      case TaskDividedException divided -> divided.getFailure();
       case InputLostException lost -> lost.getFailure();
       case ReplicaUnavailableException _, DiskFaultException _ ->
           new TaskFailure.ReplicaUnavailable(message);

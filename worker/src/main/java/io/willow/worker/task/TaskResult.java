@@ -1,5 +1,6 @@
 package io.willow.worker.task;
 
+import io.willow.plan.InputCoverage;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.worker.shuffle.TaskOutput;
 import java.util.List;
@@ -16,4 +17,17 @@ record TaskResult(
     long rowCount,
     long maxRowBytes,
     @Nullable TaskOutput output,
-    CompletableFuture<List<WrittenBlock>> blocks) {}
+    CompletableFuture<List<WrittenBlock>> blocks,
+    InputCoverage coverage) {
+  TaskResult(
+      long rowCount,
+      long maxRowBytes,
+      @Nullable TaskOutput output,
+      CompletableFuture<List<WrittenBlock>> blocks) {
+    this(rowCount, maxRowBytes, output, blocks, InputCoverage.ALL);
+  }
+
+  TaskResult withCoverage(InputCoverage newCoverage) {
+    return new TaskResult(rowCount, maxRowBytes, output, blocks, newCoverage);
+  }
+}

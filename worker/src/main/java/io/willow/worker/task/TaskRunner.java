@@ -3,10 +3,11 @@ package io.willow.worker.task;
 import io.willow.columnar.DataType;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
-import io.willow.exec.OperatorFactory;
+import io.willow.exec.StageInput;
 import io.willow.exec.sequential.SequentialExecution;
 import io.willow.exec.sort.RangePartitioner;
 import io.willow.exec.write.TableWriter;
+import io.willow.format.InputCursor;
 import io.willow.memory.TaskContext;
 import io.willow.plan.HeapEstimate;
 import io.willow.plan.MemoryMinimums;
@@ -26,6 +27,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Connects a stage's operators to one attempt's inputs and output. It may run more than once. */
 final class TaskRunner implements AutoCloseable {
@@ -45,6 +47,11 @@ final class TaskRunner implements AutoCloseable {
   private int nextFileIndex;
 
   private long writtenRowCount;
+
+  private volatile @Nullable InputCursor cursor;
+
+  /** A request that arrived while the task was queued. */
+  private volatile boolean mustEndEarly;
 
   TaskRunner(
       HeldStage heldStage,
@@ -71,29 +78,67 @@ final class TaskRunner implements AutoCloseable {
   }
 
   long computeMinimumBytes(long maxRowBytes) {
-    return new MemoryMinimums(environment.memory().pageBytes(), maxRowBytes)
-        .getTaskBytes(
-            heldStage.plan.loadValue(), createSources(storedAssignment.loadValue())::getSplits);
+    Stage stage = heldStage.plan.loadValue();
+    AssignedSources sources = createSources(storedAssignment.loadValue());
+    MemoryMinimums minimums = new MemoryMinimums(environment.memory().pageBytes(), maxRowBytes);
+    return minimums.getTaskBytes(stage, sources::getSplits)
+        + new StageInput(stage, sources, sources.assignment().range())
+            .getExtraMinimumBytes(minimums);
   }
 
   TaskResult run(OperatorContext context) throws IOException {
     Stage stage = heldStage.plan.loadValue(context.task());
-    AssignedSources sources = createSources(storedAssignment.loadValue(context.task()));
-    return writeRows(
-        stage,
-        sources,
-        context,
-        new OperatorFactory(context, sources).createOperator(stage.root()));
+    TaskAssignment assignment = storedAssignment.loadValue(context.task());
+    AssignedSources sources = createSources(assignment);
+    StageInput input = new StageInput(stage, sources, assignment.range());
+    boolean mayEndEarly = assignment.mayEndEarly() && input.isDivisible();
+    InputCursor newCursor =
+        input.createCursor(
+            assignment.exchangeRowCounts(),
+            mayEndEarly ? environment.checkpointPolicy() : InputCursor.Policy.NEVER);
+    cursor = mayEndEarly ? newCursor : null;
+    if (mustEndEarly) {
+      requestEnd(0);
+    }
+    Operator root = input.createOperator(context, newCursor);
+    Operator checkedRoot =
+        sink -> {
+          root.produce(sink);
+          if (newCursor.isUnordered() && newCursor.hasEndedEarly()) {
+            throw new TaskDividedException(newCursor.getCoverage());
+          }
+        };
+    return writeRows(stage, sources, context, checkedRoot).withCoverage(newCursor.getCoverage());
   }
 
-  /** Runs one operator at a time, each with the task's whole minimum. */
+  /** Runs one operator at a time, each with the task's whole minimum. It never ends early. */
   TaskResult runSequentially(TaskContext task) throws IOException {
     Stage stage = heldStage.plan.loadValue(task);
-    AssignedSources sources = createSources(storedAssignment.loadValue(task));
+    TaskAssignment assignment = storedAssignment.loadValue(task);
+    AssignedSources sources = createSources(assignment);
+    StageInput input = new StageInput(stage, sources, assignment.range());
+    InputCursor newCursor =
+        input.createCursor(assignment.exchangeRowCounts(), InputCursor.Policy.NEVER);
+    cursor = null;
     try (SequentialExecution execution =
-        new SequentialExecution(task, sources, sources.assignment().resources().maxRowBytes())) {
-      return execution.runStage(stage, (context, root) -> writeRows(stage, sources, context, root));
+        new SequentialExecution(task, sources, assignment.resources().maxRowBytes())) {
+      return execution
+          .runStage(
+              stage, input, newCursor, (context, root) -> writeRows(stage, sources, context, root))
+          .withCoverage(newCursor.getCoverage());
     }
+  }
+
+  /** See {@link InputCursor#requestEnd}. Returns whether ending now would keep its output. */
+  boolean requestEnd(long minRemainingNanos) {
+    if (minRemainingNanos == 0) {
+      mustEndEarly = true;
+    }
+    InputCursor current = cursor;
+    if (current != null) {
+      current.requestEnd(minRemainingNanos);
+    }
+    return current != null && !current.isUnordered();
   }
 
   @Override

@@ -28,6 +28,7 @@ public final class TaskService {
   /** Bridges the gap between a stage's tasks, so that its broadcast tables are built once. */
   private static final long STAGE_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  private static final long LONG_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long RECORD_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   private final TaskEnvironment environment;
@@ -79,6 +80,12 @@ public final class TaskService {
               .forEach(id -> cancelAttempt(job.stages.get(id.stageId()), id, blockingSteps));
           environment.shuffle().pushMerger().removeMerges(cancel.attempts()::contains);
         }
+        case WorkerCommand.EndTaskEarly end -> {
+          if (job.stages.get(end.attemptId().stageId()) instanceof HeldStage stage
+              && stage.unfinishedAttempts.get(end.attemptId()) instanceof TaskAttempt attempt) {
+            attempt.requestEnd(TimeUnit.MILLISECONDS.toNanos(end.minRemainingMillis()));
+          }
+        }
         case WorkerCommand.ReleaseStage release ->
             releaseStage(job, release.stageId(), blockingSteps);
         case WorkerCommand.EndJob end -> endJob(job, end, blockingSteps);
@@ -114,7 +121,7 @@ public final class TaskService {
     if (stage.unfinishedAttempts.containsKey(id) || stage.succeededAttempts.containsKey(id)) {
       return;
     }
-    TaskAttempt attempt = new TaskAttempt(id, assignment.resources(), environment, crashes);
+    TaskAttempt attempt = new TaskAttempt(assignment, environment, crashes);
     stage.unfinishedAttempts.put(id, attempt);
     stage.runningCount++;
     idleSinceNanos.remove(stage);
@@ -153,7 +160,8 @@ public final class TaskService {
               event.maxRowBytes(),
               event.partitionBytes().length > 0,
               event.blocks(),
-              event.statistics()));
+              event.statistics(),
+              event.coverage().withoutContinuation()));
       job.sendToDriver(event);
     }
   }
@@ -223,6 +231,11 @@ public final class TaskService {
         iterator.remove();
       }
     }
+  }
+
+  /** Hands attempts that have been paused for long back to their drivers. */
+  public synchronized void endLongPauses() {
+    runningAttempts.forEach(attempt -> attempt.endIfPausedFor(LONG_PAUSE_NANOS));
   }
 
   public synchronized Map<Long, Long> getJobEpochs() {

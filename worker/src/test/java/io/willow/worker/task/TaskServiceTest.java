@@ -2,6 +2,7 @@ package io.willow.worker.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.format.InputCursor;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryManager;
 import io.willow.memory.Reservation;
@@ -58,7 +59,8 @@ class TaskServiceTest {
                   new ShuffleStore("worker", memory, 1, 1024),
                   null,
                   null,
-                  null),
+                  null,
+                  InputCursor.Policy.NEVER),
               new CrashRecorder(directory, 1));
       byte[] planAboveHeapBudget = new byte[(int) (Runtime.getRuntime().maxMemory() / 32 + 1)];
       CompletableFuture<Void> command =

@@ -8,6 +8,7 @@ import io.willow.memory.MemoryCurve;
 import io.willow.memory.MemoryStatistics;
 import io.willow.memory.TaskState;
 import io.willow.memory.TaskStatistics;
+import io.willow.plan.InputCoverage;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
@@ -117,7 +118,7 @@ final class StubWorker {
                     target -> fleet.getWorker(target.worker().id()).receivePush(target.outputId()));
         case WorkerCommand.EndJob end -> partitionCounts.remove(end.jobId());
         case WorkerCommand.AdoptJob adopt ->
-            channel.send(new WorkerEvent.JobAdopted(adopt.jobId(), adopt.epoch(), List.of()));
+            channel.send(new WorkerEvent.JobAdopted(adopt.jobId(), adopt.epoch(), Map.of()));
         case WorkerCommand.ListBlocks list ->
             channel.send(new WorkerEvent.BlockList(list.requestId(), List.copyOf(blocks), true));
         case WorkerCommand.DeleteBlocks delete -> delete.blockIds().forEach(blocks::remove);
@@ -142,7 +143,14 @@ final class StubWorker {
             freedSlotNanos.add(System.nanoTime());
             channel.send(
                 new WorkerEvent.TaskSucceeded(
-                    id, 1, partitionBytes, 0, 0, writeBlocks(task), TASK_STATISTICS));
+                    id,
+                    1,
+                    partitionBytes,
+                    0,
+                    0,
+                    writeBlocks(task),
+                    TASK_STATISTICS,
+                    InputCoverage.ALL));
           });
     }
   }

@@ -18,9 +18,15 @@ final class BatchAssembler {
   private final int[] payloadColumns;
   private final Vector[] placeholders;
   private final int maxBatchRows;
+  private final long rowOffset;
+  private final long rowGroupRowCount;
   private long nextRow;
 
-  BatchAssembler(ScanContext context, Residual filter) {
+  /** {@code rowOffset} is the index in the split of the row group's first row. */
+  BatchAssembler(ScanContext context, Residual filter, long rowOffset, long rowGroupRowCount) {
+    this.rowOffset = rowOffset;
+    this.rowGroupRowCount = rowGroupRowCount;
+    nextRow = Math.max(0, context.cursor().getStartRow() - rowOffset);
     this.context = context;
     this.filter = filter;
     scratch = context.task().scratch();
@@ -39,8 +45,25 @@ final class BatchAssembler {
     return nextRow;
   }
 
-  /** Consumes at least one row before {@code endRow}, and pushes those that match. */
+  /** Returns where the scan of the row group ends, which the cursor may lower at any batch. */
+  long getEndRow() {
+    return Math.min(rowGroupRowCount, context.cursor().getEndRow() - rowOffset);
+  }
+
+  /**
+   * Consumes rows before {@code endRow}, unless the cursor ends here, and pushes those that match.
+   */
   void pushBatch(ColumnReader[] readers, long endRow) {
+    long firstRow = nextRow;
+    int maxRows = context.cursor().claimRows(rowOffset + firstRow);
+    if (maxRows > 0) {
+      long startNanos = System.nanoTime();
+      pushRows(readers, Math.min(endRow, firstRow + maxRows));
+      context.cursor().finishStep(nextRow - firstRow, startNanos);
+    }
+  }
+
+  private void pushRows(ColumnReader[] readers, long endRow) {
     long mark = scratch.mark();
     try {
       Vector[] vectors = placeholders.clone();

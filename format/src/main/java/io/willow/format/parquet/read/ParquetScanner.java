@@ -29,6 +29,9 @@ public final class ParquetScanner implements FooterReader.Visitor {
    */
   private BitSet orderedLeaves = new BitSet();
 
+  /** The index in the split of the first row of the first pending row group. */
+  private long firstRow;
+
   private ParquetScanner(ScanContext context, ScanSplit split, InputFile file) {
     this.context = context;
     this.file = file;
@@ -48,8 +51,9 @@ public final class ParquetScanner implements FooterReader.Visitor {
       context.task().safePoint();
       Residual filter = context.filter().bindStatistics(mapping.getStatistics(rowGroup));
       if (filter != null) {
-        new RowGroupScanner(context, file, rowGroup, mapping, filter).scanRows();
+        new RowGroupScanner(context, file, rowGroup, firstRow, mapping, filter).scanRows();
       }
+      firstRow += rowGroup.rowCount();
     }
     rowGroups.clear();
   }

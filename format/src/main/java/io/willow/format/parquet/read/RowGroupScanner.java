@@ -78,6 +78,7 @@ final class RowGroupScanner {
       ScanContext context,
       InputFile file,
       RowGroupMetadata rowGroup,
+      long firstRow,
       ColumnMapping mapping,
       Residual filter) {
     this.context = context;
@@ -86,7 +87,7 @@ final class RowGroupScanner {
     this.mapping = mapping;
     reservation = context.reservation();
     scratch = context.task().scratch();
-    assembler = new BatchAssembler(context, filter);
+    assembler = new BatchAssembler(context, filter, firstRow, rowGroup.rowCount());
     columnCount = context.columns().size();
   }
 
@@ -94,7 +95,7 @@ final class RowGroupScanner {
     // A batch may be in use downstream, so the buffers are freed after it.
     reservation.setRevocable(
         _ -> isRevoked |= reservation.pinnedBytes() > reservation.minimumBytes());
-    while (assembler.nextRow() < rowGroup.rowCount()) {
+    while (assembler.nextRow() < assembler.getEndRow()) {
       // An attempt that decoded and evicted much in vain is repeated only with more memory.
       boolean mayFit =
           refusedAtBytes <= MIN_SPOOL_BYTES
@@ -102,7 +103,7 @@ final class RowGroupScanner {
       if (!mayFit
           || (!tryScanDirectly(getPreferredWholePageBytes())
               && !(hasLargeChunk() && tryScanDirectly(SMALL_WHOLE_PAGE_BYTES)))) {
-        scanThroughSpool(Math.min(rowGroup.rowCount() - assembler.nextRow(), getSpoolRowCount()));
+        scanThroughSpool(Math.min(assembler.getEndRow() - assembler.nextRow(), getSpoolRowCount()));
       }
     }
   }
@@ -135,14 +136,14 @@ final class RowGroupScanner {
       for (int column = 0; column < columnCount; column++) {
         readers[column] = openColumn(readContext, column, getType(column));
       }
-      while (assembler.nextRow() < rowGroup.rowCount() && !isRevoked) {
+      while (assembler.nextRow() < assembler.getEndRow() && !isRevoked) {
         assembler.pushBatch(readers, rowGroup.rowCount());
         context.task().safePoint();
       }
     } catch (GrantRefusedException _) {
       // The assembler has counted exactly the rows that it pushed or filtered out.
     }
-    if (assembler.nextRow() == rowGroup.rowCount()) {
+    if (assembler.nextRow() == assembler.getEndRow()) {
       return true;
     }
     refusedAtBytes = assembler.nextRow() == firstRow ? reservation.reservedBytes() : 0;
@@ -169,7 +170,7 @@ final class RowGroupScanner {
       // The readers' windows take the memory that decoding no longer needs.
       ColumnReader[] readers =
           spooledColumns.stream().map(Supplier::get).toArray(ColumnReader[]::new);
-      while (assembler.nextRow() < endRow) {
+      while (assembler.nextRow() < Math.min(endRow, assembler.getEndRow())) {
         assembler.pushBatch(readers, endRow);
         context.task().safePoint();
       }

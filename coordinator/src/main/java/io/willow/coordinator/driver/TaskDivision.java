@@ -1,0 +1,131 @@
+package io.willow.coordinator.driver;
+
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.plan.InputCoverage;
+import io.willow.plan.InputRange;
+import io.willow.rpc.TaskAttemptId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the tasks of one job into parts. The ranges of a task's parts always tile its input, and
+ * an output is accepted only for a range that has none, so no row is repeated or dropped. Nothing
+ * is logged: a later driver rebuilds the parts from the ranges that workers report.
+ */
+final class TaskDivision {
+  private static final long MIN_ATTEMPT_MILLIS = 150;
+  private static final long MIN_REMAINING_MILLIS = 300;
+
+  /** Several parts per core even out wrong predictions without another round of requests. */
+  private static final int PARTS_PER_IDLE_CORE = 3;
+
+  /** A lost worker takes at most this much work of one continuation with it. */
+  private static final long MAX_PART_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  private final ControlContext context;
+  private final StageGraph graph;
+  private final WorkerLinks links;
+
+  TaskDivision(ControlContext context, StageGraph graph, WorkerLinks links) {
+    this.context = context;
+    this.graph = graph;
+    this.links = links;
+  }
+
+  /** Returns the part that lacks an output for all of {@code range}, or null. */
+  @Nullable Task findUncoveredPart(TaskAttemptId id, InputRange range) {
+    for (Task part : graph.listParts(id)) {
+      if (part.output == null && part.range.contains(range)) {
+        return part;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns a part with exactly the covered range, or null if that is empty. The rest of {@code
+   * task}, which has neither attempts nor an output, becomes pending parts.
+   */
+  @Nullable Task extractPart(StageExecution stage, Task task, InputCoverage coverage) {
+    InputRange covered = coverage.range();
+    if (covered.equals(task.range)) {
+      return task;
+    }
+    List<Long> bounds =
+        new ArrayList<>(List.of(task.range.start(), covered.start(), covered.end()));
+    if (stage.isDivisible) {
+      bounds.addAll(chooseCutPositions(coverage));
+    }
+    bounds.add(task.range.end());
+    long[] positions =
+        bounds.stream()
+            .mapToLong(Long::longValue)
+            .filter(position -> position <= task.range.end())
+            .distinct()
+            .toArray();
+    double otherShare =
+        Math.max(0, task.share - coverage.share()) / Math.max(1, positions.length - 2);
+    List<Task> parts = new ArrayList<>();
+    Task coveredPart = null;
+    for (int index = 1; index < positions.length; index++) {
+      boolean isCovered = positions[index] == covered.end();
+      parts.add(
+          task.createPart(
+              positions[index - 1], positions[index], isCovered ? coverage.share() : otherShare));
+      coveredPart = isCovered ? parts.getLast() : coveredPart;
+    }
+    stage.replaceParts(List.of(task), parts);
+    return coveredPart;
+  }
+
+  private List<Long> chooseCutPositions(InputCoverage coverage) {
+    List<Long> offered = coverage.cutPositions();
+    long usefulCount =
+        Math.max(
+            (long) PARTS_PER_IDLE_CORE * context.workers().getPlacement().countIdleCores(),
+            coverage.remainingNanos() / MAX_PART_NANOS + 1);
+    int partCount = (int) Math.min(offered.size() + 1, Math.max(2, usefulCount));
+    return IntStream.range(1, partCount)
+        .mapToObj(part -> offered.get((int) ((offered.size() + 1L) * part / partCount) - 1))
+        .toList();
+  }
+
+  /** Asks at most {@code maxCount} attempts to end early, and returns how many it asked. */
+  int divideStragglers(int maxCount) {
+    long nowMillis = context.loop().getElapsedMillis();
+    int requestCount = 0;
+    for (StageExecution stage : graph.getStages()) {
+      if (requestCount == maxCount || !stage.isDivisible || stage.isComplete()) {
+        continue;
+      }
+      for (Task task : stage.getTasks()) {
+        if (requestCount < maxCount
+            && !task.attempts.isEmpty()
+            && nowMillis >= task.nextEndRequestMillis) {
+          Task.Attempt attempt = task.attempts.getLast();
+          long elapsedMillis = nowMillis - attempt.startedAtMillis();
+          if (elapsedMillis >= MIN_ATTEMPT_MILLIS) {
+            // An attempt that declines leaves its turn to the others.
+            task.nextEndRequestMillis = nowMillis + Math.min(elapsedMillis / 2, 2_000);
+            links.endAttemptEarly(attempt, MIN_REMAINING_MILLIS);
+            requestCount++;
+          }
+        }
+      }
+    }
+    return requestCount;
+  }
+
+  /** Moves the remaining work of attempts on draining workers elsewhere. */
+  void evacuateDrainingWorkers() {
+    graph.getStages().stream()
+        .filter(stage -> stage.isDivisible && !stage.isComplete())
+        .flatMap(stage -> stage.getTasks().stream())
+        .flatMap(task -> task.attempts.stream())
+        .filter(attempt -> context.state().getMembers().isDraining(attempt.worker().getId()))
+        .forEach(attempt -> links.endAttemptEarly(attempt, 0));
+  }
+}

@@ -1,0 +1,45 @@
+package io.willow.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.api.JobState;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Jobs whose one small input file takes seconds of CPU time are divided among idle cores. */
+class ContinuationTest {
+  private static TestCluster cluster;
+  @AutoClose private static DuckDbOracle oracle;
+
+  @BeforeAll
+  static void createTables() throws SQLException {
+    cluster = TestCluster.getShared();
+    oracle = new DuckDbOracle(cluster);
+    oracle.createTable("few_rows", "SELECT i, i % 2 AS k FROM range(600) t(i)");
+  }
+
+  private static final String SLOW_ROWS =
+      " LATERAL VIEW explode(sequence(1, 12000)) AS x"
+          + " WHERE md5(CAST(i * 100000 + x AS STRING)) LIKE '000%'";
+  private static final String EXPECTED_ROWS =
+      "SELECT i, x::INT AS x FROM few_rows, range(1, 12001) t(x)"
+          + " WHERE md5((i * 100000 + x)::VARCHAR) LIKE '000%'";
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {"divided_scan; few_rows", "divided_groups; (SELECT i FROM few_rows GROUP BY i) g"})
+  void stragglerIsDivided(String table, String source) throws SQLException {
+    var job =
+        cluster
+            .runJobs("CREATE TABLE " + table + " AS SELECT i, x FROM " + source + SLOW_ROWS)
+            .jobs()
+            .getFirst();
+    assertThat(job.state()).as("%s", job).isEqualTo(JobState.COMMITTED);
+    assertThat(job.startedTaskCount()).isGreaterThan(3);
+    oracle.assertTableMatches(table, EXPECTED_ROWS);
+  }
+}

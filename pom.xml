@@ -33,6 +33,7 @@
     <!-- javac rejects add-exports together with the release option. -->
     <maven.compiler.source>25</maven.compiler.source>
     <maven.compiler.target>25</maven.compiler.target>
+    <compiler.platform.option>--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED</compiler.platform.option>
     <!-- Modules with a main class set this to false and get their runtime class path in target/lib. -->
     <distribution.skip>true</distribution.skip>
     <test.heap>2g</test.heap>
@@ -115,7 +116,7 @@
           <compilerArgs>
             <arg>-Xlint:-options</arg>
             <arg>-Xpkginfo:always</arg>
-            <arg>--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED</arg>
+            <arg>${compiler.platform.option}</arg>
           </compilerArgs>
         </configuration>
       </plugin>

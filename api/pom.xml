@@ -7,6 +7,11 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>willow-api</artifactId>
+  <properties>
+    <!-- The JDBC driver runs in users' JVMs, and needs no JDK internals. -->
+    <maven.compiler.release>17</maven.compiler.release>
+    <compiler.platform.option>-Xlint:-options</compiler.platform.option>
+  </properties>
 
   <dependencies>
     <dependency>

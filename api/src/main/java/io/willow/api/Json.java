@@ -19,11 +19,12 @@ public final class Json {
           .disableHtmlEscaping()
           .registerTypeHierarchyAdapter(
               Enum.class,
-              (JsonSerializer<Enum<?>>) (value, _, _) -> new JsonPrimitive(formatEnum(value)))
+              (JsonSerializer<Enum<?>>)
+                  (value, type, context) -> new JsonPrimitive(formatEnum(value)))
           .registerTypeHierarchyAdapter(
               Enum.class,
               (JsonDeserializer<Enum<?>>)
-                  (json, type, _) -> parseEnum(json.getAsString(), (Class<?>) type))
+                  (json, type, context) -> parseEnum(json.getAsString(), (Class<?>) type))
           .create();
 
   private Json() {}

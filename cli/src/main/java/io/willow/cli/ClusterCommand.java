@@ -30,9 +30,13 @@ final class ClusterCommand {
               split = ",",
               paramLabel = "HOST",
               description = "The hosts of the 1, 3 or 5 coordinators.")
-          List<String> hosts)
+          List<String> hosts,
+      @Option(
+              names = "--tls",
+              description = "Use TLS on loopback addresses too. Other addresses always use it.")
+          boolean requiresTls)
       throws IOException, InterruptedException {
-    cluster.getDirectory().initialize(hosts);
+    cluster.getDirectory().initialize(hosts, requiresTls);
   }
 
   @Command(name = "down", description = "Stop this host's nodes. Their data stays.")

@@ -19,6 +19,8 @@ final class ClusterOption {
           "The cluster's directory, or comma-separated coordinator URLs. Default: WILLOW_CLUSTER.")
   @Nullable String location;
 
+  private @Nullable ClusterAddress address;
+
   String getLocation() {
     if (location == null) {
       throw new IllegalArgumentException(
@@ -40,6 +42,9 @@ final class ClusterOption {
   }
 
   WillowClient createClient(Duration retryTimeout) throws IOException {
-    return new WillowClient(ClusterAddress.resolve(getLocation(), null), retryTimeout);
+    if (address == null) {
+      address = ClusterAddress.resolve(getLocation(), null);
+    }
+    return new WillowClient(address, retryTimeout);
   }
 }

@@ -208,7 +208,8 @@ final class ClusterUpCommand implements Callable<Integer> {
     }
     if (!directory.isInitialized()) {
       directory.initialize(
-          Collections.nCopies(requireNonNullElse(coordinatorCount, 3), settings.host()));
+          Collections.nCopies(requireNonNullElse(coordinatorCount, 3), settings.host()),
+          /* requiresTls= */ false);
     } else if (coordinatorCount != null && coordinatorCount != directory.readCoordinatorCount()) {
       throw new IllegalArgumentException(
           "--coordinators is "
@@ -241,7 +242,7 @@ final class ClusterUpCommand implements Callable<Integer> {
     if (directory.readCoordinatorCount() == 1
         || nodes.stream().filter(node -> node.role() == NodeStatus.Role.WORKER).count() < 2) {
       System.err.println(
-          "warning: with one worker or one coordinator, P3 does not hold: a lost disk can lose"
+          "warning: with one worker or one coordinator, a lost disk can lose"
               + " committed tables.");
     }
   }

@@ -22,7 +22,7 @@ class LocationsTest {
   void refusesAClusterDirectoryWithAComma(@TempDir Path parent) {
     ClusterDirectory directory = new ClusterDirectory(parent.resolve("a,b"));
 
-    assertThatThrownBy(() -> directory.initialize(List.of(ClusterDirectory.LOOPBACK_HOST)))
+    assertThatThrownBy(() -> directory.initialize(List.of(ClusterDirectory.LOOPBACK_HOST), false))
         .hasMessageContaining("comma");
   }
 

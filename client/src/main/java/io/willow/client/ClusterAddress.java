@@ -26,6 +26,9 @@ public final class ClusterAddress {
   final String token;
   final @Nullable SSLSocketFactory socketFactory;
 
+  /** The coordinator that answered last. Every client of this address tries it first. */
+  volatile int preferredIndex;
+
   private ClusterAddress(List<String> urls, String token, @Nullable Path certificate)
       throws IOException {
     this.urls = urls.stream().map(URI::create).toList();

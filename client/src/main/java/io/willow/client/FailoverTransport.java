@@ -1,30 +1,36 @@
 package io.willow.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.willow.api.ApiException;
 import io.willow.api.ApiException.Kind;
 import io.willow.api.Json;
 import io.willow.api.Liveness;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
-import javax.net.ssl.HttpsURLConnection;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends an idempotent request to the coordinators in turn until one answers.
- *
- * <p>Uses HttpURLConnection because java.net.http initializes TLS at construction, which would
- * dominate the run time of a short command.
+ * Sends an idempotent request to a coordinator that answers probes, and repeats it on another if
+ * that one fails. A frozen coordinator closes no connection, so only probes can reveal it.
  */
 final class FailoverTransport {
-  private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
-  private static final int PROBE_TIMEOUT_MILLIS = 3_000;
+  /** The head start of each coordinator's probe over the next one's. */
+  private static final int PROBE_STAGGER_MILLIS = 250;
+
+  /** Generous, because it only ends the wait when no coordinator answers. */
+  private static final int SELECTION_TIMEOUT_MILLIS = 5_000;
+
+  /** Doubles with each abandoned attempt, so that an overloaded cluster still completes one. */
+  private static final int PROBE_TIMEOUT_MILLIS = 1_500;
+
+  private static final int MAX_PROBE_TIMEOUT_MILLIS = 24_000;
   private static final int RETRY_DELAY_MILLIS = 100;
 
   /** {@code timeoutMillis} bounds each read of the response; 0 waits indefinitely. */
@@ -34,58 +40,139 @@ final class FailoverTransport {
     T read(InputStream body) throws IOException;
   }
 
+  private record LiveCoordinator(int index, String liveness) {}
+
   private final ClusterAddress address;
+  private final HttpConnector connector;
   private final Duration retryTimeout;
-  private volatile int preferredIndex;
 
   FailoverTransport(ClusterAddress address, Duration retryTimeout) {
     this.address = address;
     this.retryTimeout = retryTimeout;
+    connector = new HttpConnector(address);
   }
 
   <T> T send(Request request, ResponseReader<T> reader) {
-    int firstIndex = preferredIndex;
-    long firstFailureNanos = 0;
-    for (int attempt = 0; ; attempt++) {
-      int index = (firstIndex + attempt) % address.urls.size();
-      URI url = address.urls.get(index);
-      Exception failure;
+    return new Call(request).send(reader);
+  }
+
+  /** The attempts of one request. */
+  private final class Call {
+    private final Request request;
+    private int index = address.preferredIndex;
+    private int probeTimeoutMillis = PROBE_TIMEOUT_MILLIS;
+
+    /** Found while the previous attempt was abandoned. */
+    private @Nullable LiveCoordinator alternative;
+
+    Call(Request request) {
+      this.request = request;
+    }
+
+    <T> T send(ResponseReader<T> reader) {
+      int coordinatorCount = address.urls.size();
+      long firstFailureNanos = 0;
+      for (int attempt = 1; ; attempt++) {
+        Exception failure;
+        try {
+          LiveCoordinator coordinator =
+              alternative != null ? alternative : selectCoordinator(index, coordinatorCount);
+          alternative = null;
+          index = coordinator.index();
+          T response = reader.read(openResponse(coordinator));
+          address.preferredIndex = index;
+          return response;
+        } catch (IOException networkFailure) {
+          failure = networkFailure;
+        } catch (ApiException error) {
+          if (error.getKind() != Kind.UNAVAILABLE) {
+            throw error;
+          }
+          failure = error;
+        }
+        if (attempt == 1) {
+          firstFailureNanos = System.nanoTime();
+        }
+        if (attempt % coordinatorCount == 0 || Thread.currentThread().isInterrupted()) {
+          if (System.nanoTime() - firstFailureNanos >= retryTimeout.toNanos()) {
+            throw new ApiException(
+                Kind.UNAVAILABLE,
+                "no coordinator is available; "
+                    + address.urls.get(index)
+                    + ": "
+                    + failure.getMessage(),
+                failure);
+          }
+          delayRetry();
+        }
+        index = (index + 1) % coordinatorCount;
+      }
+    }
+
+    private InputStream openResponse(LiveCoordinator coordinator) throws IOException {
+      URI url = address.urls.get(coordinator.index());
+      LivenessMonitor monitor =
+          new LivenessMonitor(
+              () -> {
+                // A power loss closes no connection, and the next process will never answer the
+                // request.
+                if (isRestart(
+                    coordinator.liveness(), connector.probeCoordinator(url, probeTimeoutMillis))) {
+                  throw new IOException("the coordinator has restarted");
+                }
+              });
+      HttpURLConnection connection = connector.createConnection(url, request);
       try {
-        T response =
-            reader.read(
-                request.timeoutMillis() == 0
-                    ? openResponseWhileLive(url, request)
-                    : openResponse(createConnection(url, request), request));
-        preferredIndex = index;
-        return response;
-      } catch (IOException networkFailure) {
-        if (networkFailure.getCause() instanceof GeneralSecurityException) {
-          throw new ApiException(
-              Kind.UNAUTHENTICATED,
-              "the certificate of "
-                  + url
-                  + " is not trusted; set WILLOW_CERTIFICATE: "
-                  + networkFailure.getMessage(),
-              networkFailure);
-        }
-        failure = networkFailure;
-      } catch (ApiException error) {
-        if (error.getKind() != Kind.UNAVAILABLE) {
-          throw error;
-        }
-        failure = error;
+        return monitor.openStream(
+            () -> HttpConnector.openResponse(connection, request), this::findAlternative);
+      } catch (IOException failure) {
+        // The coordinator cancels a query whose connection closes.
+        ClientThreads.EXECUTOR.execute(connection::disconnect);
+        throw failure;
       }
-      if (attempt == 0) {
-        firstFailureNanos = System.nanoTime();
+    }
+
+    private boolean findAlternative() {
+      if (address.urls.size() == 1) {
+        return false;
       }
-      if ((attempt + 1) % address.urls.size() == 0) {
-        if (System.nanoTime() - firstFailureNanos >= retryTimeout.toNanos()) {
-          throw new ApiException(
-              Kind.UNAVAILABLE,
-              "no coordinator is available; " + url + ": " + failure.getMessage(),
-              failure);
+      try {
+        alternative = selectCoordinator(index + 1, address.urls.size() - 1);
+        probeTimeoutMillis = Math.min(2 * probeTimeoutMillis, MAX_PROBE_TIMEOUT_MILLIS);
+        return true;
+      } catch (IOException noneAnswers) {
+        return false;
+      }
+    }
+  }
+
+  /** Returns the first to answer of {@code count} coordinators, which are probed in list order. */
+  private LiveCoordinator selectCoordinator(int firstIndex, int count) throws IOException {
+    CompletionService<LiveCoordinator> probes =
+        new ExecutorCompletionService<>(ClientThreads.EXECUTOR);
+    for (int startedCount = 0, failedCount = 0; ; ) {
+      if (startedCount < count) {
+        int index = (firstIndex + startedCount++) % address.urls.size();
+        var unused =
+            probes.submit(
+                () ->
+                    new LiveCoordinator(
+                        index,
+                        connector.probeCoordinator(
+                            address.urls.get(index), SELECTION_TIMEOUT_MILLIS)));
+      }
+      try {
+        Future<LiveCoordinator> probe = probes.poll(PROBE_STAGGER_MILLIS, TimeUnit.MILLISECONDS);
+        if (probe != null) {
+          return probe.get();
         }
-        delayRetry();
+      } catch (ExecutionException e) {
+        IOException failure = ClientThreads.unwrapFailure(e);
+        if (++failedCount == count) {
+          throw failure;
+        }
+      } catch (InterruptedException e) {
+        throw ClientThreads.restoreInterrupt();
       }
     }
   }
@@ -94,23 +181,11 @@ final class FailoverTransport {
     try {
       Thread.sleep(RETRY_DELAY_MILLIS);
     } catch (InterruptedException interruption) {
-      Thread.currentThread().interrupt();
       throw new ApiException(
-          Kind.UNAVAILABLE, "interrupted while waiting for a coordinator", interruption);
+          Kind.UNAVAILABLE,
+          "interrupted while waiting for a coordinator",
+          ClientThreads.restoreInterrupt());
     }
-  }
-
-  private InputStream openResponseWhileLive(URI url, Request request) throws IOException {
-    String firstAnswer = probeCoordinator(url); // A short request never pays for parsing it.
-    LivenessMonitor.Probe probe =
-        () -> {
-          // A power loss closes no connection, and the next process will never answer the request.
-          if (isRestart(firstAnswer, probeCoordinator(url))) {
-            throw new IOException("the coordinator has restarted");
-          }
-        };
-    return new LivenessMonitor(probe)
-        .openStream(() -> openResponse(createConnection(url, request), request));
   }
 
   private static boolean isRestart(String firstAnswer, String answer) {
@@ -118,52 +193,5 @@ final class FailoverTransport {
         && Json.GSON
             .fromJson(answer, Liveness.class)
             .isRestartOf(Json.GSON.fromJson(firstAnswer, Liveness.class));
-  }
-
-  private String probeCoordinator(URI url) throws IOException {
-    Request probe = new Request("GET", "/health/live", null, PROBE_TIMEOUT_MILLIS);
-    try (InputStream body = openResponse(createConnection(url, probe), probe)) {
-      return new String(body.readAllBytes(), UTF_8);
-    }
-  }
-
-  private HttpURLConnection createConnection(URI url, Request request) throws IOException {
-    HttpURLConnection connection =
-        (HttpURLConnection) url.resolve(request.path()).toURL().openConnection();
-    if (address.socketFactory != null && connection instanceof HttpsURLConnection tlsConnection) {
-      tlsConnection.setSSLSocketFactory(address.socketFactory);
-    }
-    connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
-    connection.setReadTimeout(request.timeoutMillis());
-    connection.setInstanceFollowRedirects(false);
-    connection.setRequestMethod(request.method());
-    connection.setRequestProperty("Authorization", "Bearer " + address.token);
-    return connection;
-  }
-
-  private static InputStream openResponse(HttpURLConnection connection, Request request)
-      throws IOException {
-    if (request.body() != null) {
-      connection.setRequestProperty("Content-Type", "application/json");
-      connection.setDoOutput(true);
-      try (OutputStream output = connection.getOutputStream()) {
-        output.write(Json.GSON.toJson(request.body()).getBytes(UTF_8));
-      }
-    }
-    if (connection.getResponseCode() != HttpURLConnection.HTTP_OK) {
-      throw readError(connection);
-    }
-    return connection.getInputStream();
-  }
-
-  private static ApiException readError(HttpURLConnection connection) throws IOException {
-    try (InputStream input = connection.getErrorStream()) {
-      if (input == null || !"application/json".equals(connection.getContentType())) {
-        throw new IOException("HTTP status " + connection.getResponseCode());
-      }
-      ApiException.Body body =
-          Json.GSON.fromJson(new String(input.readAllBytes(), UTF_8), ApiException.Body.class);
-      return new ApiException(body.kind(), body.error());
-    }
   }
 }

@@ -8,23 +8,24 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 
 /**
  * Waits for a coordinator without a timeout, for as long as it answers probes. A frozen or
  * unreachable coordinator closes no connection, so only probes can end the wait.
  */
 final class LivenessMonitor {
-  private static final int PROBE_INTERVAL_MILLIS = 2_000;
+  private static final int PROBE_INTERVAL_MILLIS = 400;
   private static final int READ_AHEAD_BYTES = 256 << 10;
 
-  /** A request that has no response yet is repeated on another coordinator. */
-  private static final int MAX_FAILURES_BEFORE_RESPONSE = 2;
+  /** Applies if no other coordinator answers; otherwise one failure is enough. */
+  private static final int MAX_FAILURES_BEFORE_RESPONSE = 5;
 
   /** A partly read response cannot be repeated, so it outlasts a longer pause. */
-  private static final int MAX_FAILURES_DURING_RESPONSE = 6;
+  private static final int MAX_FAILURES_DURING_RESPONSE = 15;
 
   interface Probe {
     void checkLiveness() throws IOException;
@@ -42,40 +43,42 @@ final class LivenessMonitor {
     this.probeIntervalMillis = probeIntervalMillis;
   }
 
-  /** Returns the stream of {@code opener}. This call and each read throw if the probes fail. */
-  InputStream openStream(Callable<InputStream> opener) throws IOException {
-    return new MonitoredStream(awaitResult(startCall(opener), MAX_FAILURES_BEFORE_RESPONSE));
-  }
-
   /**
-   * Interrupting a virtual thread closes the socket that blocks it, so the call can be cancelled.
+   * Returns the stream of {@code opener}. This call and each read throw if the probes fail.
+   *
+   * @param canFailOver whether another coordinator answers
    */
-  private static <T> Future<T> startCall(Callable<T> call) {
-    FutureTask<T> task = new FutureTask<>(call);
-    Thread.startVirtualThread(task);
-    return task;
+  InputStream openStream(Callable<InputStream> opener, BooleanSupplier canFailOver)
+      throws IOException {
+    return new MonitoredStream(
+        awaitResult(
+            startCall(opener),
+            failureCount ->
+                failureCount >= MAX_FAILURES_BEFORE_RESPONSE || canFailOver.getAsBoolean()));
   }
 
-  private <T> T awaitResult(Future<T> call, int maxFailureCount) throws IOException {
+  private static <T> Future<T> startCall(Callable<T> call) {
+    return ClientThreads.EXECUTOR.submit(call);
+  }
+
+  private <T> T awaitResult(Future<T> call, IntPredicate isFailureCountFatal) throws IOException {
     try {
-      for (int failureCount = 0; failureCount < maxFailureCount; ) {
+      for (int failureCount = 0; ; ) {
         try {
           return call.get(probeIntervalMillis, TimeUnit.MILLISECONDS);
-        } catch (TimeoutException _) {
+        } catch (TimeoutException e) {
           failureCount = isLive() ? 0 : failureCount + 1;
+          if (failureCount > 0 && isFailureCountFatal.test(failureCount) && !call.isDone()) {
+            throw new IOException("the coordinator stopped responding", e);
+          }
         }
       }
-      throw new IOException("the coordinator stopped responding");
     } catch (ExecutionException e) {
-      if (e.getCause() instanceof RuntimeException cause) {
-        throw cause;
-      }
-      throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
+      throw ClientThreads.unwrapFailure(e);
     } catch (CancellationException e) {
       throw new IOException("the response is closed", e);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while waiting for the coordinator");
+    } catch (InterruptedException e) {
+      throw ClientThreads.restoreInterrupt();
     } finally {
       call.cancel(true);
     }
@@ -85,7 +88,7 @@ final class LivenessMonitor {
     try {
       probe.checkLiveness();
       return true;
-    } catch (IOException _) {
+    } catch (IOException e) {
       return false;
     }
   }
@@ -104,7 +107,9 @@ final class LivenessMonitor {
     private boolean fillChunk() throws IOException {
       if (!chunk.hasRemaining()) {
         try {
-          chunk = ByteBuffer.wrap(awaitResult(nextChunk, MAX_FAILURES_DURING_RESPONSE));
+          chunk =
+              ByteBuffer.wrap(
+                  awaitResult(nextChunk, count -> count >= MAX_FAILURES_DURING_RESPONSE));
         } catch (InterruptedIOException e) {
           throw e;
         } catch (IOException e) {
@@ -135,7 +140,13 @@ final class LivenessMonitor {
     @Override
     public void close() throws IOException {
       nextChunk.cancel(true);
-      source.close();
+      // Closing waits for a read in progress, which a frozen coordinator would never complete.
+      var unused =
+          startCall(
+              () -> {
+                source.close();
+                return true;
+              });
     }
   }
 }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FailoverTransportTest {
   private static final int RESPONSE_BYTE = 7;
+  private static final int HOUR_MILLIS = 3_600_000;
 
   private final List<HttpServer> servers = new ArrayList<>();
 
@@ -39,17 +41,7 @@ class FailoverTransportTest {
   void failsOverWhenTheCoordinatorFreezesDuringARequestWithoutTimeout(@TempDir Path directory)
       throws IOException {
     AtomicBoolean isFrozen = new AtomicBoolean();
-    String freezingUrl =
-        startServer(
-            exchange -> {
-              if (exchange.getRequestMethod().equals("POST")) {
-                isFrozen.set(true);
-              } else if (!isFrozen.get()) {
-                sendLiveness(exchange, 0);
-              }
-            });
-
-    assertFailover(directory, freezingUrl);
+    assertFailover(directory, startFreezingServer(isFrozen), 0, isFrozen::get);
 
     assertThat(isFrozen).isTrue();
   }
@@ -68,27 +60,70 @@ class FailoverTransportTest {
               }
             });
 
-    assertFailover(directory, restartingUrl);
+    assertFailover(directory, restartingUrl, 0, () -> restartCount.get() > 0);
 
     assertThat(restartCount).hasPositiveValue();
   }
 
-  private void assertFailover(Path directory, String failingUrl) throws IOException {
-    String healthyUrl = startServer(exchange -> sendResponse(exchange, new byte[] {RESPONSE_BYTE}));
+  @Test
+  void sendsNoRequestToAFrozenCoordinator(@TempDir Path directory) throws IOException {
+    AtomicInteger requestCount = new AtomicInteger();
+    assertFailover(
+        directory,
+        startServer(
+            exchange -> {
+              if (exchange.getRequestMethod().equals("POST")) {
+                requestCount.incrementAndGet();
+              }
+            }),
+        HOUR_MILLIS,
+        () -> true);
+    assertThat(requestCount).hasValue(0);
+  }
+
+  @Test
+  void failsOverLongBeforeTheTimeoutOfARequest(@TempDir Path directory) throws IOException {
+    AtomicBoolean isFrozen = new AtomicBoolean();
+    assertFailover(directory, startFreezingServer(isFrozen), HOUR_MILLIS, isFrozen::get);
+  }
+
+  private String startFreezingServer(AtomicBoolean isFrozen) throws IOException {
+    return startServer(
+        exchange -> {
+          if (exchange.getRequestMethod().equals("POST")) {
+            isFrozen.set(true);
+          } else if (!isFrozen.get()) {
+            sendLiveness(exchange, 0);
+          }
+        });
+  }
+
+  private void assertFailover(
+      Path directory, String failingUrl, int timeoutMillis, BooleanSupplier isSecondServerUp)
+      throws IOException {
+    String healthyUrl =
+        startServer(
+            exchange -> {
+              if (isSecondServerUp.getAsBoolean()) {
+                sendResponse(exchange, new byte[] {RESPONSE_BYTE});
+              }
+            });
     Files.write(directory.resolve(ClusterAddress.URLS_FILE), List.of(failingUrl, healthyUrl));
     Files.writeString(directory.resolve(ClusterAddress.TOKEN_FILE), "token");
 
     int response =
         new FailoverTransport(ClusterAddress.resolve(directory.toString(), null), Duration.ZERO)
-            .send(new FailoverTransport.Request("POST", "/", "body", 0), InputStream::read);
+            .send(
+                new FailoverTransport.Request("POST", "/", "body", timeoutMillis),
+                InputStream::read);
 
     assertThat(response).isEqualTo(RESPONSE_BYTE);
   }
 
   private String startServer(HttpHandler handler) throws IOException {
     HttpServer server =
-        HttpServer.create(
-            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", handler);
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext("/", handler);
     servers.add(server);
     server.start();
     return "http://127.0.0.1:" + server.getAddress().getPort();

@@ -29,16 +29,14 @@ class LivenessMonitorTest {
 
   @BeforeEach
   void startServer() throws IOException {
-    server =
-        HttpServer.create(
-            new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0),
-            0,
-            "/",
-            exchange -> {
-              exchange.sendResponseHeaders(200, 0);
-              exchange.getResponseBody().write(new byte[RESPONSE_BYTES]);
-              stalledExchange.complete(exchange);
-            });
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          exchange.getResponseBody().write(new byte[RESPONSE_BYTES]);
+          stalledExchange.complete(exchange);
+        });
     server.start();
   }
 
@@ -88,7 +86,7 @@ class LivenessMonitorTest {
     AtomicReference<LivenessMonitor.Probe> currentProbe = new AtomicReference<>(() -> {});
     InputStream response =
         new LivenessMonitor(() -> currentProbe.get().checkLiveness(), 10)
-            .openStream(url.toURL()::openStream);
+            .openStream(url.toURL()::openStream, () -> false);
     currentProbe.set(probe);
     return response;
   }

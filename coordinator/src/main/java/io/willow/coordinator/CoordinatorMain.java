@@ -17,6 +17,9 @@ public final class CoordinatorMain {
   private static final java.util.logging.Logger RATIS_LOG =
       java.util.logging.Logger.getLogger("org.apache.ratis");
 
+  private static final java.util.logging.Logger JETTY_LOG =
+      java.util.logging.Logger.getLogger("org.eclipse.jetty");
+
   /** It would log a stack trace every second while a follower is down. */
   private static final java.util.logging.Logger APPENDER_LOG =
       java.util.logging.Logger.getLogger("org.apache.ratis.server.leader.LogAppender");
@@ -46,6 +49,7 @@ public final class CoordinatorMain {
       throw new IllegalArgumentException("Usage: CoordinatorMain CONFIG_FILE");
     }
     RATIS_LOG.setLevel(Level.WARNING);
+    JETTY_LOG.setLevel(Level.WARNING);
     APPENDER_LOG.setFilter(CoordinatorMain::isAppenderWarningDue);
     NodeConfig config = NodeConfig.load(Path.of(arguments[0]));
     CoordinatorNode node = new CoordinatorNode(config, CoordinatorMain::haltProcess);

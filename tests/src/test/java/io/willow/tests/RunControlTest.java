@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.willow.api.JobState;
 import io.willow.api.JobStatus;
 import io.willow.api.QueryRequest;
+import io.willow.api.RunRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +77,39 @@ class RunControlTest {
     assertThat(cluster.awaitRun("retried").jobs())
         .extracting(JobStatus::state)
         .containsExactly(JobState.COMMITTED, JobState.COMMITTED, JobState.COMMITTED);
+  }
+
+  @Test
+  void queryIsCancelledWhenItsClientDisconnects() throws InterruptedException {
+    String id = UUID.randomUUID().toString();
+    Thread client =
+        Thread.ofPlatform()
+            .uncaughtExceptionHandler((_, _) -> {})
+            .start(
+                () ->
+                    cluster
+                        .getClient()
+                        .executeQuery(new QueryRequest(id, ENDLESS_QUERY, Map.of())));
+    Supplier<Stream<JobStatus>> jobs =
+        () -> cluster.getClient().listJobs(100).stream().filter(job -> job.runId().startsWith(id));
+    TestCluster.waitUntil(
+        "the query runs", () -> jobs.get().anyMatch(job -> job.startedTaskCount() > 0));
+    client.interrupt();
+    client.join();
+    TestCluster.waitUntil(
+        "the query is cancelled",
+        () -> jobs.get().allMatch(job -> job.state() == JobState.CANCELLED));
+  }
+
+  @Test
+  void runIdMayContainAnyCharacter() {
+    String id = "night/2027-03-01 a+b;c%20/../é?#";
+    cluster
+        .getClient()
+        .submitRun(
+            new RunRequest(
+                id, List.of(new RunRequest.JobSource("check", "SELECT 1")), 0, 0, Map.of()));
+    assertThat(cluster.awaitRun(id).id()).isEqualTo(id);
   }
 
   @Test

@@ -73,6 +73,17 @@ public final class TestCluster implements AutoCloseable {
     return new TestCluster(cluster -> cluster.environment.putAll(environment), options);
   }
 
+  /** Starts a cluster of three coordinators that uses TLS. */
+  public static TestCluster startWithTls(Map<String, String> environment, String... options) {
+    return new TestCluster(
+        cluster -> {
+          cluster.runCommand(
+              "cluster", "init", "--tls", "--coordinator-hosts=127.0.0.1,127.0.0.1,127.0.0.1");
+          cluster.environment.putAll(environment);
+        },
+        options);
+  }
+
   /** Starts the stopped cluster in the directory {@code cluster} of a tar archive. */
   public static TestCluster restore(Path archive) {
     return new TestCluster(cluster -> cluster.extractArchive(archive));

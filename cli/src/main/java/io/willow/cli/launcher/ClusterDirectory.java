@@ -38,7 +38,8 @@ public record ClusterDirectory(Path path) {
   }
 
   /** Creates the membership and credentials, with one coordinator per entry of {@code hosts}. */
-  public void initialize(List<String> hosts) throws IOException, InterruptedException {
+  public void initialize(List<String> hosts, boolean requiresTls)
+      throws IOException, InterruptedException {
     if (isInitialized()) {
       throw new IOException(path + " already holds a cluster");
     }
@@ -52,7 +53,7 @@ public record ClusterDirectory(Path path) {
     }
     Files.createDirectories(path);
     Credentials.createToken(this);
-    boolean tls = false;
+    boolean tls = requiresTls;
     for (String host : hosts) {
       tls |= !isLoopback(host);
     }

@@ -83,8 +83,7 @@ public final class WillowStatement extends BasePreparedStatement {
     if (queryId != null) {
       SqlExceptions.callClient(
           () ->
-              connection.client.cancelJob(
-                  connection.client.getRun(queryId, 0).jobs().getFirst().id()));
+              connection.client.cancelJob(connection.client.getRun(queryId, 0).jobs().get(0).id()));
     }
   }
 

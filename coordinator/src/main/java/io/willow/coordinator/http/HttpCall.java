@@ -4,23 +4,27 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.gson.JsonParseException;
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
 import io.willow.api.ApiException;
 import io.willow.api.ApiException.Kind;
 import io.willow.api.Json;
 import io.willow.api.QueryResult;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.eclipse.jetty.http.HttpFields;
+import org.eclipse.jetty.io.Content;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
 
 /** Reads one HTTP request and writes its response. */
-record HttpCall(HttpExchange exchange) {
+record HttpCall(Request request, Response response) {
   /** Holds the 20,000 jobs of a full queue at 3 KB of SQL each. */
   private static final int MAX_REQUEST_BYTES = 64 << 20;
 
   <T> T readJson(Class<T> type) throws IOException {
-    byte[] body = exchange.getRequestBody().readNBytes(MAX_REQUEST_BYTES + 1);
+    byte[] body = Content.Source.asInputStream(request).readNBytes(MAX_REQUEST_BYTES + 1);
     if (body.length > MAX_REQUEST_BYTES) {
       throw new ApiException(
           Kind.TOO_LARGE, "the request exceeds the limit of " + MAX_REQUEST_BYTES + " bytes");
@@ -34,19 +38,29 @@ record HttpCall(HttpExchange exchange) {
     }
   }
 
-  int readIntegerParameter(String name, int defaultValue) {
-    for (String pair : requireNonNullElse(exchange.getRequestURI().getQuery(), "").split("&")) {
-      if (pair.startsWith(name + "=")) {
-        String value = pair.substring(name.length() + 1);
-        if (!value.matches("\\d{1,9}")) {
-          throw new ApiException(
-              Kind.INVALID_REQUEST,
-              name + " must be an integer from 0 to 999999999, got '" + value + "'");
-        }
-        return Integer.parseInt(value);
-      }
+  String readParameter(String name, String defaultValue) {
+    return requireNonNullElse(Request.extractQueryParameters(request).getValue(name), defaultValue);
+  }
+
+  long readLongParameter(String name, long defaultValue) {
+    String value = readParameter(name, Long.toString(defaultValue));
+    if (!value.matches("\\d{1,15}")) {
+      throw new ApiException(
+          Kind.INVALID_REQUEST,
+          name + " must be a non-negative integer of at most 15 digits, got '" + value + "'");
     }
-    return defaultValue;
+    return Long.parseLong(value);
+  }
+
+  int readIntegerParameter(String name, int defaultValue) {
+    return Math.clamp(readLongParameter(name, defaultValue), 0, Integer.MAX_VALUE);
+  }
+
+  /** Runs {@code action}, whose thread is interrupted if the client closes its connection. */
+  <T> T callWhileConnected(Supplier<T> action) {
+    try (DisconnectMonitor _ = new DisconnectMonitor(request)) {
+      return action.get();
+    }
   }
 
   void sendJson(int status, Object value) throws IOException {
@@ -54,26 +68,26 @@ record HttpCall(HttpExchange exchange) {
   }
 
   void sendBytes(int status, String contentType, byte[] body) throws IOException {
-    sendHeaders(status, contentType, body.length).write(body);
+    setHeaders(status, contentType);
+    Content.Sink.write(response, /* last= */ true, ByteBuffer.wrap(body));
   }
 
   /** Sends the columns as the first line and then one line per row. */
   void sendResult(QueryResult result) throws IOException {
     try (result) {
-      OutputStream body = sendHeaders(200, "application/x-ndjson", 0);
+      setHeaders(200, "application/x-ndjson");
+      OutputStream body = Content.Sink.asOutputStream(response);
       body.write((Json.GSON.toJson(result.columns()) + "\n").getBytes(UTF_8));
       result.rows().transferTo(body);
     }
   }
 
-  private OutputStream sendHeaders(int status, String contentType, long contentLength)
-      throws IOException {
-    Headers headers = exchange.getResponseHeaders();
-    headers.set("Content-Type", contentType);
-    headers.set("Cache-Control", "no-store");
-    headers.set("X-Content-Type-Options", "nosniff");
-    headers.set("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
-    exchange.sendResponseHeaders(status, contentLength);
-    return exchange.getResponseBody();
+  private void setHeaders(int status, String contentType) {
+    response.setStatus(status);
+    HttpFields.Mutable headers = response.getHeaders();
+    headers.put("Content-Type", contentType);
+    headers.put("Cache-Control", "no-store");
+    headers.put("X-Content-Type-Options", "nosniff");
+    headers.put("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'");
   }
 }

@@ -3,10 +3,6 @@ package io.willow.coordinator.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import io.willow.api.ApiException;
 import io.willow.api.ApiException.Kind;
 import io.willow.api.CoordinatorApi;
@@ -14,23 +10,43 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.util.Base64;
-import java.util.concurrent.Executors;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 import javax.net.ssl.SSLContext;
+import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.io.EofException;
+import org.eclipse.jetty.server.AbstractConnectionFactory;
+import org.eclipse.jetty.server.Handler;
+import org.eclipse.jetty.server.HttpConfiguration;
+import org.eclipse.jetty.server.HttpConnectionFactory;
+import org.eclipse.jetty.server.Request;
+import org.eclipse.jetty.server.Response;
+import org.eclipse.jetty.server.SecureRequestCustomizer;
+import org.eclipse.jetty.server.Server;
+import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.component.LifeCycle;
+import org.eclipse.jetty.util.ssl.SslContextFactory;
+import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A coordinator's HTTP server: authenticates every request and maps failures to status codes. */
 public final class HttpEndpoint implements AutoCloseable {
-  private static final Logger LOGGER = Logger.getLogger(HttpEndpoint.class.getName());
+  private static final Logger LOG = LoggerFactory.getLogger(HttpEndpoint.class);
   private static final int ACCEPT_BACKLOG = 1024;
 
-  private final HttpServer server;
+  /** A request holds a thread while it waits for its job. */
+  private static final int MAX_THREADS = 8_192;
+
+  /** Another site cannot make a browser send this header, since no response allows it by CORS. */
+  private static final String SAME_ORIGIN_HEADER = "X-Willow-Request";
+
+  private final Server server = new Server(new QueuedThreadPool(MAX_THREADS, 4));
   private final byte[] token;
   private final Routes routes;
 
-  private HttpEndpoint(HttpServer server, String token, CoordinatorApi api) {
-    this.server = server;
+  private HttpEndpoint(String token, CoordinatorApi api) {
     this.token = token.getBytes(UTF_8);
     this.routes = new Routes(api);
   }
@@ -39,73 +55,105 @@ public final class HttpEndpoint implements AutoCloseable {
   public static HttpEndpoint start(
       InetSocketAddress address, String token, @Nullable SSLContext tlsContext, CoordinatorApi api)
       throws IOException {
-    // Headers and body are separate writes; Nagle's algorithm would add 40 ms to each response.
-    System.setProperty("sun.net.httpserver.nodelay", "true");
-    System.setProperty("sun.net.httpserver.maxReqTime", "60");
-    HttpServer server;
-    if (tlsContext == null) {
-      server = HttpServer.create(address, ACCEPT_BACKLOG);
-    } else {
-      HttpsServer tlsServer = HttpsServer.create(address, ACCEPT_BACKLOG);
-      tlsServer.setHttpsConfigurator(new HttpsConfigurator(tlsContext));
-      server = tlsServer;
-    }
-    HttpEndpoint endpoint = new HttpEndpoint(server, token, api);
-    server.setExecutor(
-        Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("http-", 0).factory()));
-    server.createContext("/", endpoint::handleExchange);
-    server.start();
+    HttpEndpoint endpoint = new HttpEndpoint(token, api);
+    endpoint.listen(address, tlsContext);
     return endpoint;
+  }
+
+  private void listen(InetSocketAddress address, @Nullable SSLContext tlsContext)
+      throws IOException {
+    HttpConfiguration http = new HttpConfiguration();
+    http.setSendServerVersion(false);
+    // A job may take hours, and a client may read its result slowly. Idle connections still close.
+    http.setIdleTimeout(0);
+    // Ids may contain any character, and no path is mapped to a file.
+    http.setUriCompliance(UriCompliance.UNSAFE);
+    SslContextFactory.Server tls = null;
+    if (tlsContext != null) {
+      tls = new SslContextFactory.Server();
+      tls.setSslContext(tlsContext);
+      // A load balancer may use a host name that the certificate does not list.
+      http.addCustomizer(new SecureRequestCustomizer(/* sniHostCheck= */ false));
+    }
+    ServerConnector connector =
+        new ServerConnector(
+            server,
+            /* acceptors= */ 1,
+            /* selectors= */ 1,
+            AbstractConnectionFactory.getFactories(tls, new HttpConnectionFactory(http)));
+    connector.setHost(address.getAddress().getHostAddress());
+    connector.setPort(address.getPort());
+    connector.setAcceptQueueSize(ACCEPT_BACKLOG);
+    try {
+      connector.open();
+    } catch (IOException e) {
+      throw new IOException(e.getMessage() + ": " + e.getCause(), e);
+    }
+    server.addConnector(connector);
+    server.setHandler(
+        new Handler.Abstract() {
+          @Override
+          public boolean handle(Request request, Response response, Callback callback) {
+            try {
+              serveCall(new HttpCall(request, response));
+              callback.succeeded();
+            } catch (IOException e) {
+              // Dropping the connection without the last chunk marks the response as incomplete.
+              request.getConnectionMetaData().getConnection().getEndPoint().close(e);
+              callback.failed(new EofException(e));
+            }
+            return true;
+          }
+        });
+    LifeCycle.start(server);
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    LifeCycle.stop(server);
   }
 
-  private void handleExchange(HttpExchange exchange) throws IOException {
-    HttpCall call = new HttpCall(exchange);
+  private void serveCall(HttpCall call) throws IOException {
     try {
-      authenticate(exchange);
+      authenticate(call);
       routes.dispatch(call);
-    } catch (RuntimeException failure) {
-      if (exchange.getResponseCode() != -1) {
-        // Dropping the connection without the last chunk marks the response as incomplete.
-        throw failure;
+    } catch (RuntimeException | StackOverflowError failure) {
+      if (call.response().isCommitted()) {
+        throw new IOException(failure);
       }
       ApiException error = toApiException(failure);
       call.sendJson(error.getKind().getHttpStatus(), error.toBody());
     }
-    exchange.close();
   }
 
-  private static ApiException toApiException(RuntimeException failure) {
+  private static ApiException toApiException(Throwable failure) {
     // Gson wraps what a request record's constructor throws.
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof ApiException error) {
         return error;
       }
     }
-    LOGGER.log(Level.SEVERE, "request failed", failure);
+    LOG.error("A request failed", failure);
     return new ApiException(Kind.INTERNAL, "internal error: " + failure);
   }
 
-  private void authenticate(HttpExchange exchange) {
-    if (!MessageDigest.isEqual(token, readToken(exchange).getBytes(UTF_8))) {
-      exchange.getResponseHeaders().set("WWW-Authenticate", "Basic realm=\"Willow\"");
+  private void authenticate(HttpCall call) {
+    if (!MessageDigest.isEqual(token, readToken(call.request()).getBytes(UTF_8))) {
+      call.response().getHeaders().put(HttpHeader.WWW_AUTHENTICATE, "Basic realm=\"Willow\"");
       throw new ApiException(Kind.UNAUTHENTICATED, "the cluster token is missing or wrong");
     }
   }
 
-  private static String readToken(HttpExchange exchange) {
+  private static String readToken(Request request) {
     String[] header =
-        requireNonNullElse(exchange.getRequestHeaders().getFirst("Authorization"), "")
-            .split(" +", 2);
+        requireNonNullElse(request.getHeaders().get(HttpHeader.AUTHORIZATION), "").split(" +", 2);
     if (header.length < 2) {
       return "";
     }
     // Browsers attach Basic credentials to cross-site requests too, so those may only read.
-    if (header[0].equalsIgnoreCase("Basic") && exchange.getRequestMethod().equals("GET")) {
+    if (header[0].equalsIgnoreCase("Basic")
+        && (request.getMethod().equals("GET")
+            || request.getHeaders().contains(SAME_ORIGIN_HEADER))) {
       try {
         String credentials = new String(Base64.getDecoder().decode(header[1]), UTF_8);
         return credentials.substring(credentials.indexOf(':') + 1);

@@ -1,5 +1,6 @@
 package io.willow.coordinator.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.ApiException;
@@ -16,6 +17,7 @@ import io.willow.api.RunRequest;
 import io.willow.api.TableSource;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URLDecoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +74,10 @@ final class Routes {
     addJson("DELETE /api/v1/jobs/(.+)", (_, id) -> api.cancelJob(id));
     addRoute(
         "POST /api/v1/queries",
-        (call, _) -> call.sendResult(api.executeQuery(call.readJson(QueryRequest.class))));
+        (call, _) -> {
+          QueryRequest query = call.readJson(QueryRequest.class);
+          call.sendResult(call.callWhileConnected(() -> api.executeQuery(query)));
+        });
     addJson("GET /api/v1/tables", (_, _) -> api.listTables());
     addJson("GET /api/v1/tables/(.+)", (_, name) -> api.getTable(name));
     addJson(
@@ -84,7 +89,10 @@ final class Routes {
     addJson(
         "GET /health/live",
         (call, _) ->
-            new Liveness("live", call.exchange().getLocalAddress().toString(), instanceId));
+            new Liveness(
+                "live",
+                call.request().getConnectionMetaData().getLocalSocketAddress().toString(),
+                instanceId));
     addJson("GET /health/ready", (_, _) -> checkReadiness(api.getClusterStatus()));
     addRoute("GET /metrics", (call, _) -> Metrics.sendMetrics(call, api));
     addRoute("GET /", (call, _) -> sendAsset(call, "index.html"));
@@ -93,7 +101,7 @@ final class Routes {
 
   void dispatch(HttpCall call) throws IOException {
     String requestLine =
-        call.exchange().getRequestMethod() + " " + call.exchange().getRequestURI().getPath();
+        call.request().getMethod() + " " + decodePath(call.request().getHttpURI().getPath());
     for (Route route : routes) {
       Matcher matcher = route.requestLine().matcher(requestLine);
       if (matcher.matches()) {
@@ -103,6 +111,10 @@ final class Routes {
     }
     throw new ApiException(
         Kind.NOT_FOUND, "no endpoint matches " + requestLine + "; see /openapi.yaml");
+  }
+
+  private static String decodePath(String path) {
+    return URLDecoder.decode(path.replace("+", "%2B"), UTF_8);
   }
 
   private void addRoute(String requestLine, Handler handler) {

@@ -140,9 +140,7 @@ final class RaftDirectory {
   }
 
   private void syncParent() throws IOException {
-    try (FileChannel parent = FileChannel.open(requireNonNull(directory.getParent()))) {
-      parent.force(true);
-    }
+    StorageSync.syncPath(requireNonNull(directory.getParent()));
   }
 
   private Path newQuarantinePath() {

@@ -79,6 +79,7 @@ public final class RaftNode implements AutoCloseable {
   private final PeerTransport transport;
   private final RaftDirectory directory;
   private final RejoinGuard guard;
+  private final StorageSync sync;
   private final RatisRpc rpc;
   private final RaftServer server;
   private final Object appendLock = new Object();
@@ -95,7 +96,8 @@ public final class RaftNode implements AutoCloseable {
     directory = new RaftDirectory(options);
     guard =
         new RejoinGuard(options.memberIds().size(), options.startMode() == StartMode.FORCE_REJOIN);
-    rpc = new RatisRpc(transport, guard);
+    sync = new StorageSync(options.directory(), GROUP_ID);
+    rpc = new RatisRpc(this::callPeer, guard);
     Parameters parameters = new Parameters();
     parameters.put(RatisRpcType.FACTORY_PARAMETER, rpc, RatisRpc.class);
     List<RaftPeer> peers =
@@ -105,7 +107,8 @@ public final class RaftNode implements AutoCloseable {
             .setServerId(RaftPeerId.valueOf(options.nodeId()))
             .setGroup(RaftGroup.valueOf(GROUP_ID, peers))
             .setStateMachine(
-                new RatisStateMachine(consumer, rpc::publishCommitIndex, this::requestSnapshot))
+                new RatisStateMachine(
+                    consumer, sync, rpc::publishCommitIndex, this::requestSnapshot))
             .setProperties(RatisSettings.createProperties(options))
             .setParameters(parameters)
             .setOption(RaftStorage.StartupOption.RECOVER)
@@ -180,6 +183,14 @@ public final class RaftNode implements AutoCloseable {
     return false;
   }
 
+  /** A candidate's vote for itself must be durable before it counts the votes of others. */
+  private byte[] callPeer(String peerId, RaftRequest request) throws IOException {
+    if (request.kind() == RaftRequest.Kind.REQUEST_VOTE) {
+      sync.syncLogDirectory();
+    }
+    return transport.call(peerId, request);
+  }
+
   /** Returns why this node takes no part in Raft yet, or null if it does. */
   public @Nullable String getRejoinWaitReason() {
     return rejoinWaitReason;
@@ -195,7 +206,9 @@ public final class RaftNode implements AutoCloseable {
             vote.getCandidateTerm(),
             TermIndex.valueOf(vote.getCandidateLastEntry()),
             vote.getPreVote());
-        yield server.requestVote(vote).toByteArray();
+        byte[] reply = server.requestVote(vote).toByteArray();
+        sync.syncLogDirectory();
+        yield reply;
       }
       case APPEND_ENTRIES -> {
         AppendEntriesRequestProto append = AppendEntriesRequestProto.parseFrom(payload);

@@ -3,9 +3,7 @@ package io.willow.coordinator.raft;
 import java.io.File;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
@@ -31,12 +29,15 @@ final class RatisStateMachine extends BaseStateMachine {
 
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final LogConsumer consumer;
+  private final StorageSync sync;
   private final Runnable commitListener;
   private final Runnable snapshotRequester;
   private long snapshotBytes;
   private long bytesSinceSnapshot;
 
-  RatisStateMachine(LogConsumer consumer, Runnable commitListener, Runnable snapshotRequester) {
+  RatisStateMachine(
+      LogConsumer consumer, StorageSync sync, Runnable commitListener, Runnable snapshotRequester) {
+    this.sync = sync;
     this.consumer = consumer;
     this.commitListener = commitListener;
     this.snapshotRequester = snapshotRequester;
@@ -47,6 +48,7 @@ final class RatisStateMachine extends BaseStateMachine {
       throws IOException {
     super.initialize(server, groupId, raftStorage);
     storage.init(raftStorage);
+    sync.syncDirectoryTree();
     reinitialize();
   }
 
@@ -71,12 +73,7 @@ final class RatisStateMachine extends BaseStateMachine {
     if (snapshot.hasMd5()) {
       MD5FileUtil.verifySavedMD5(file, MD5FileUtil.computeMd5ForFile(file));
     }
-    // Ratis does not sync a snapshot that it receives, although it purges the entries before it.
-    for (File synced : List.of(file, file.getParentFile(), file.getParentFile().getParentFile())) {
-      try (FileChannel channel = FileChannel.open(synced.toPath())) {
-        channel.force(true);
-      }
-    }
+    sync.syncSnapshot(file.toPath());
     consumer.restoreSnapshot(Files.readAllBytes(file.toPath()));
     snapshotBytes = file.length();
     setLastAppliedTermIndex(snapshot.getTermIndex());
@@ -103,6 +100,17 @@ final class RatisStateMachine extends BaseStateMachine {
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
+  /** Ratis awaits this before it acknowledges entries, which may be the first of a new segment. */
+  @Override
+  public CompletableFuture<Void> flush(long logIndex) {
+    try {
+      sync.syncLogDirectory();
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
   @Override
   public long takeSnapshot() throws IOException {
     TermIndex position = getLastAppliedTermIndex();
@@ -114,6 +122,8 @@ final class RatisStateMachine extends BaseStateMachine {
       output.write(snapshot);
     }
     FileInfo info = new FileInfo(file.toPath(), MD5FileUtil.computeAndSaveMd5ForFile(file));
+    // Ratis purges the log up to the returned index.
+    sync.syncSnapshot(file.toPath());
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, position));
     return position.getIndex();
   }

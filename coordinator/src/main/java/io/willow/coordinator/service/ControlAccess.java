@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -118,6 +119,15 @@ public final class ControlAccess {
             waiters.add(waiter);
           }
         });
+    try {
+      result.get();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      result.completeExceptionally(
+          new ApiException(ApiException.Kind.UNAVAILABLE, "The request was aborted", e));
+    } catch (ExecutionException _) {
+      // Rethrown below.
+    }
     return ThreadEventLoop.joinUnwrapped(result);
   }
 

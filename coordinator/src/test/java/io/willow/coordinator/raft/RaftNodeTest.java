@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +20,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.segmented.SegmentedRaftLogFormat;
 import org.junit.jupiter.api.AfterEach;
@@ -259,6 +264,35 @@ class RaftNodeTest {
     commitValue("second", 0);
 
     assertThat(members.values()).allMatch(member -> member.state().values.contains("first"));
+  }
+
+  /** Ratis renames a file into place and syncs no directory, so a power loss could undo it. */
+  @Test
+  void directoriesAreSyncedAfterVotesLogWritesAndSnapshots(@TempDir Path outputDirectory)
+      throws Exception {
+    Path output = outputDirectory.resolve("syncs.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold().withoutStackTrace();
+      recording.start();
+      startAllMembers();
+      for (int index = 0; findFiles("a", "snapshot.*md5").isEmpty() || index < 20; index++) {
+        commitValue("value-" + index, 0);
+      }
+      stopMembers();
+      recording.dump(output);
+    }
+    String names =
+        RecordingFile.readAllEvents(output).stream()
+            .filter(event -> Path.of(event.getString("path")).startsWith(directory.resolve("a")))
+            .sorted(Comparator.comparing(RecordedEvent::getStartTime))
+            .map(event -> Path.of(event.getString("path")).getFileName().toString())
+            .collect(Collectors.joining(" ", " ", " "));
+    assertThat(names)
+        .containsPattern(" raft-meta.tmp .*current ")
+        .containsPattern(" snapshot\\S+md5.tmp .*sm ");
+    assertThat(names.split(" current").length)
+        .as("one sync for each of 20 log flushes")
+        .isGreaterThan(20);
   }
 
   private List<Path> findFiles(String diskName, String pattern) throws IOException {

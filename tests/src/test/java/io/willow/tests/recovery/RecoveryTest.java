@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.willow.api.ExportRequest;
 import io.willow.api.QueryResult;
 import io.willow.api.RunRequest;
+import io.willow.cli.launcher.ClusterDirectory;
 import io.willow.client.ClusterAddress;
 import io.willow.client.ResultRows;
 import io.willow.client.WillowClient;
@@ -197,6 +198,24 @@ class RecoveryTest {
 
     assertThatThrownBy(() -> client.submitRun(request))
         .hasMessageContaining("no coordinator is available");
+  }
+
+  @Test
+  void erasedCopiesNeverCountAfterARestartOfTheCluster() throws Exception {
+    cluster.runCommand("cluster", "down");
+    ClusterDirectory.deleteTree(cluster.getDirectory().resolve("data/worker-2"));
+    cluster.runCommand("cluster", "up", "--no-wait");
+    TestCluster.waitUntil(
+        "the status reports full replication",
+        () ->
+            Long.valueOf(0)
+                .equals(cluster.getClient().getClusterStatus().underReplicatedFileCount()));
+    assertThat(cluster.getDirectory().resolve("data/worker-2"))
+        .isDirectoryRecursivelyContaining(
+            file -> Files.isRegularFile(file) && file.toString().contains("/blocks/"));
+    cluster.runCommand("cluster", "stop-node", "worker-1");
+    assertThat(cluster.queryRows("SELECT count(id) FROM t"))
+        .containsExactly(List.of(Integer.toString(ROW_COUNT)));
   }
 
   @Test

@@ -1,0 +1,33 @@
+package io.willow.client;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Runs blocking network calls, so that their caller can stop waiting for them. */
+public final class ClientThreads {
+  public static final ExecutorService EXECUTOR =
+      Executors.newCachedThreadPool(
+          action -> {
+            Thread thread = new Thread(action, "willow-client");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  private ClientThreads() {}
+
+  /** Rethrows an unchecked cause of {@code failure}, and returns any other as an IOException. */
+  static IOException unwrapFailure(ExecutionException failure) {
+    if (failure.getCause() instanceof RuntimeException cause) {
+      throw cause;
+    }
+    return failure.getCause() instanceof IOException cause ? cause : new IOException(failure);
+  }
+
+  static InterruptedIOException restoreInterrupt() {
+    Thread.currentThread().interrupt();
+    return new InterruptedIOException("interrupted while waiting for a coordinator");
+  }
+}

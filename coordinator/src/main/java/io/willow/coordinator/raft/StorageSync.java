@@ -1,0 +1,52 @@
+package io.willow.coordinator.raft;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.storage.RaftStorageDirectory;
+
+/**
+ * Makes the names of Ratis's files durable. Ratis syncs the content of log segments, votes and
+ * snapshots, but never a directory, so a power loss could undo their creation or renaming.
+ */
+final class StorageSync {
+  private final Path rootDirectory;
+  private final Path groupDirectory;
+
+  /** The layout is that of Ratis's {@code RaftStorageDirectory}. */
+  StorageSync(Path rootDirectory, RaftGroupId groupId) {
+    this.rootDirectory = rootDirectory.toAbsolutePath();
+    groupDirectory = this.rootDirectory.resolve(groupId.getUuid().toString());
+  }
+
+  /** Call once Ratis has created its directories. */
+  void syncDirectoryTree() throws IOException {
+    syncLogDirectory();
+    syncPath(groupDirectory);
+    syncPath(rootDirectory);
+    syncPath(requireNonNull(rootDirectory.getParent()));
+  }
+
+  /** Covers log segments and the file that holds the term and the vote. */
+  void syncLogDirectory() throws IOException {
+    syncPath(groupDirectory.resolve(RaftStorageDirectory.CURRENT_DIR_NAME));
+  }
+
+  /**
+   * Ratis installs a received snapshot by renaming its directory, and does not sync its content.
+   */
+  void syncSnapshot(Path file) throws IOException {
+    syncPath(file);
+    syncPath(requireNonNull(file.getParent()));
+    syncPath(groupDirectory);
+  }
+
+  static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+}

@@ -4,7 +4,9 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Decimals;
 import io.willow.columnar.Int128;
 import io.willow.columnar.PhysicalType;
+import io.willow.columnar.Selection;
 import io.willow.columnar.StringView;
+import io.willow.columnar.row.LongArrays;
 import io.willow.format.MalformedDataException;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.memory.NativeMemory;
@@ -19,8 +21,14 @@ final class ValueConverter {
   private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
   private static final long MICROS_PER_DAY = 86_400_000_000L;
 
+  /** Each frequent conversion has its own loop, which the compiler can specialize. */
   @FunctionalInterface
   private interface Step {
+    void convertValues(long source, int count, long target);
+  }
+
+  @FunctionalInterface
+  private interface ValueStep {
     void convertValue(long source, long target);
   }
 
@@ -33,30 +41,39 @@ final class ValueConverter {
   ValueConverter(Leaf leaf, DataType tableType, ReadSettings settings) {
     this.leaf = leaf;
     this.tableType = tableType;
+    int fileWidth = leaf.type().physicalType().byteWidth();
+    int tableWidth = tableType.physicalType().byteWidth();
     toFileType = selectDecodingStep(leaf);
-    toProlepticCalendar = selectRebaseStep(leaf, settings);
-    toTableType = selectWideningStep(leaf.type(), tableType);
+    toProlepticCalendar = createLoop(selectRebaseStep(leaf, settings), fileWidth, fileWidth);
+    toTableType = createLoop(selectWideningStep(leaf.type(), tableType), fileWidth, tableWidth);
   }
 
   /** Returns the address of the converted values, which is {@code values} if nothing changes. */
   long convert(long values, int count, Scratch scratch) {
-    int fileWidth = leaf.type().physicalType().byteWidth();
-    int tableWidth = tableType.physicalType().byteWidth();
-    long decoded = applyStep(toFileType, values, leaf.storedWidth(), fileWidth, count, scratch);
-    long rebased = applyStep(toProlepticCalendar, decoded, fileWidth, fileWidth, count, scratch);
-    return applyStep(toTableType, rebased, fileWidth, tableWidth, count, scratch);
+    long decoded = applyStep(toFileType, values, leaf.type(), count, scratch);
+    long rebased = applyStep(toProlepticCalendar, decoded, leaf.type(), count, scratch);
+    return applyStep(toTableType, rebased, tableType, count, scratch);
   }
 
   private static long applyStep(
-      @Nullable Step step, long source, long sourceWidth, long width, int count, Scratch scratch) {
+      @Nullable Step step, long source, DataType targetType, int count, Scratch scratch) {
     if (step == null) {
       return source;
     }
-    long target = scratch.allocate(count * width);
-    for (int index = 0; index < count; index++) {
-      step.convertValue(source + index * sourceWidth, target + index * width);
-    }
+    long target = scratch.allocate((long) count * targetType.physicalType().byteWidth());
+    step.convertValues(source, count, target);
     return target;
+  }
+
+  private static @Nullable Step createLoop(@Nullable ValueStep step, long sourceWidth, long width) {
+    if (step == null) {
+      return null;
+    }
+    return (source, count, target) -> {
+      for (int index = 0; index < count; index++) {
+        step.convertValue(source + index * sourceWidth, target + index * width);
+      }
+    };
   }
 
   private static @Nullable Step selectDecodingStep(Leaf leaf) {
@@ -64,10 +81,24 @@ final class ValueConverter {
     boolean isFixedLength = leaf.storedType() == Type.FIXED_LEN_BYTE_ARRAY;
     int width = leaf.type().physicalType().byteWidth();
     return switch (leaf.representation()) {
-      case NATIVE, ALWAYS_NULL ->
-          isFixedLength ? (source, target) -> StringView.set(target, source, storedWidth) : null;
-      case SIGNED_INT32 ->
-          (source, target) -> NativeMemory.putLong(target, NativeMemory.getInt(source));
+      case SIGNED_INT32 -> ValueConverter::widenInts;
+      case MILLISECONDS -> ValueConverter::convertMilliseconds;
+      case NANOSECONDS -> ValueConverter::convertNanoseconds;
+      case INT96 -> ValueConverter::convertInt96s;
+      case BIG_ENDIAN_DECIMAL ->
+          isFixedLength && storedWidth <= 2 * Long.BYTES
+              ? (source, count, target) ->
+                  reverseDecimals(source, storedWidth, count, target, width)
+              : createLoop(selectValueStep(leaf), storedWidth, width);
+      default -> createLoop(selectValueStep(leaf), storedWidth, width);
+    };
+  }
+
+  private static @Nullable ValueStep selectValueStep(Leaf leaf) {
+    int storedWidth = leaf.storedWidth();
+    boolean isFixedLength = leaf.storedType() == Type.FIXED_LEN_BYTE_ARRAY;
+    int width = leaf.type().physicalType().byteWidth();
+    return switch (leaf.representation()) {
       case UNSIGNED_INT32 ->
           (source, target) ->
               NativeMemory.putLong(target, Integer.toUnsignedLong(NativeMemory.getInt(source)));
@@ -75,16 +106,9 @@ final class ValueConverter {
           (source, target) ->
               putInt128(target, NativeMemory.getLong(source) >> 63, NativeMemory.getLong(source));
       case UNSIGNED_INT64 -> (source, target) -> putInt128(target, 0, NativeMemory.getLong(source));
-      case MILLISECONDS ->
-          (source, target) ->
-              NativeMemory.putLong(target, convertMillis(NativeMemory.getLong(source)));
       case INT32_MILLISECONDS ->
           (source, target) ->
               NativeMemory.putLong(target, convertMillis(NativeMemory.getInt(source)));
-      case NANOSECONDS ->
-          (source, target) ->
-              NativeMemory.putLong(target, Math.floorDiv(NativeMemory.getLong(source), 1000));
-      case INT96 -> (source, target) -> NativeMemory.putLong(target, readInt96(source));
       case FLOAT16 ->
           (source, target) ->
               NativeMemory.putFloat(target, Float.float16ToFloat(NativeMemory.getShort(source)));
@@ -94,10 +118,53 @@ final class ValueConverter {
               : (view, target) ->
                   convertBigEndian(
                       StringView.dataAddress(view), StringView.length(view), target, width);
+      default ->
+          isFixedLength ? (source, target) -> StringView.set(target, source, storedWidth) : null;
     };
   }
 
-  private static @Nullable Step selectRebaseStep(Leaf leaf, ReadSettings settings) {
+  private static void widenInts(long source, int count, long target) {
+    for (int index = 0; index < count; index++) {
+      LongArrays.set(target, index, Selection.get(source, index));
+    }
+  }
+
+  private static void convertMilliseconds(long source, int count, long target) {
+    for (int index = 0; index < count; index++) {
+      LongArrays.set(target, index, convertMillis(LongArrays.get(source, index)));
+    }
+  }
+
+  private static void convertNanoseconds(long source, int count, long target) {
+    for (int index = 0; index < count; index++) {
+      LongArrays.set(target, index, Math.floorDiv(LongArrays.get(source, index), 1000));
+    }
+  }
+
+  private static void convertInt96s(long source, int count, long target) {
+    for (int index = 0; index < count; index++) {
+      LongArrays.set(target, index, readInt96(source + 12L * index));
+    }
+  }
+
+  /** Loads whole words, and so reads up to 7 bytes past the values, which pages allow. */
+  private static void reverseDecimals(long source, int length, int count, long target, int width) {
+    int headBytes = length > Long.BYTES ? length - Long.BYTES : length;
+    int shift = Byte.SIZE * (Long.BYTES - headBytes);
+    for (int index = 0; index < count; index++) {
+      long value = source + (long) length * index;
+      long head = Long.reverseBytes(NativeMemory.getLong(value)) >> shift;
+      long low =
+          length > Long.BYTES ? Long.reverseBytes(NativeMemory.getLong(value + headBytes)) : head;
+      NativeMemory.putLong(target + (long) width * index, low);
+      if (width > Long.BYTES) {
+        NativeMemory.putLong(
+            target + 16L * index + Long.BYTES, length > Long.BYTES ? head : head >> 63);
+      }
+    }
+  }
+
+  private static @Nullable ValueStep selectRebaseStep(Leaf leaf, ReadSettings settings) {
     if (!(leaf.calendar().createRebase(leaf, settings) instanceof LongUnaryOperator rebase)) {
       return null;
     }
@@ -139,7 +206,7 @@ final class ValueConverter {
     NativeMemory.putLong(target + Long.BYTES, high);
   }
 
-  private static @Nullable Step selectWideningStep(DataType fileType, DataType tableType) {
+  private static @Nullable ValueStep selectWideningStep(DataType fileType, DataType tableType) {
     PhysicalType physicalType = fileType.physicalType();
     if (physicalType == tableType.physicalType() && fileType.scale() == tableType.scale()) {
       return null;

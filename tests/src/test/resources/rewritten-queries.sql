@@ -107,3 +107,33 @@ SELECT count(*) FILTER (WHERE d >= TIMESTAMP '2026-03-02 12:00:00') AS a, count(
 SELECT click_id, string_agg(url, ',') OVER (w ROWS 20 PRECEDING) AS a,
   string_agg(substr(url, 10), ', ') FILTER (WHERE duration > 500) OVER (w ROWS BETWEEN 1 FOLLOWING AND 3 FOLLOWING) AS b
   FROM clicks WHERE click_id < 9000 WINDOW w AS (PARTITION BY click_id % 2 ORDER BY click_id DESC);
+-- The inner join reduces the left input before the left join.
+-- plan: Join INNER .*\s+Scan clicks
+SELECT click_id, tier, region FROM clicks c LEFT JOIN accounts a ON c.account_id = a.account_id AND a.tier > 1
+  JOIN zones z ON c.duration = z.zone_id;
+-- Stacked left joins keep their order, and a condition on a padded column keeps its join in place.
+SELECT click_id, a.tier, y.region, b.tier AS other_tier FROM clicks c LEFT JOIN accounts a ON c.account_id = a.account_id
+  LEFT JOIN zones y ON a.zone_id = y.zone_id LEFT JOIN accounts b ON b.account_id = c.click_id AND b.tier = y.region
+  JOIN zones z ON c.duration = z.zone_id;
+SELECT click_id, tier, z.region FROM clicks c LEFT JOIN accounts a ON c.account_id = a.account_id
+  JOIN zones z ON coalesce(a.zone_id, 7) = z.zone_id WHERE duration < 20;
+-- An inner join on a padded column makes the outer join inner.
+-- plan: \A(?!.*OUTER)
+SELECT click_id, tier, region FROM clicks c FULL JOIN accounts a ON c.account_id = a.account_id
+  JOIN zones z ON a.zone_id = z.zone_id AND c.duration = z.region;
+-- plan: Join \w+_ANTI
+SELECT a.email, c.url, c.price + 1 AS p FROM accounts a LEFT JOIN clicks c ON c.account_id = a.account_id AND duration > 300
+WHERE c.account_id IS NULL AND tier > 2;
+-- A column that may be NULL in a matching row does not identify unmatched rows.
+-- plan: Join \w+_OUTER
+SELECT a.email, c.click_id FROM accounts a LEFT JOIN clicks c ON c.account_id = a.account_id WHERE c.url IS NULL;
+-- The branch with another tag is not planned.
+-- plan: \A(?!.*Scan clicks)
+SELECT count(*) AS n, sum(id) AS s FROM (SELECT 'click' AS tag, click_id AS id FROM clicks
+  UNION ALL SELECT 'account', account_id FROM accounts UNION ALL SELECT 'zone', zone_id FROM zones) WHERE tag <> 'click';
+SELECT count(*) AS n, max(id) AS m FROM (SELECT 1 AS tag, click_id AS id FROM clicks
+  UNION ALL SELECT 2, count(*) FROM accounts) WHERE tag IN (3, 4);
+-- A filter of two keys, from the build input's shuffle.
+-- plan: BloomFilter \[\d, \d\]
+SELECT click_id, email FROM (SELECT * FROM accounts WHERE zone_id < 20) a
+  LEFT JOIN clicks c ON c.account_id = a.account_id AND c.click_id = a.account_id * 5 + a.tier;

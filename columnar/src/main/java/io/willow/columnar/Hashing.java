@@ -29,15 +29,20 @@ public final class Hashing {
 
   /** Hashes the values of {@code columns} in each selected row. No columns give a constant. */
   public static void hashColumns(Batch batch, int[] columns, long hashes, Scratch scratch) {
-    if (columns.length == 0) {
+    hashRows(batch.project(columns), hashes, scratch);
+  }
+
+  /** Hashes all columns of each selected row. */
+  public static void hashRows(Batch batch, long hashes, Scratch scratch) {
+    if (batch.columnCount() == 0) {
       NativeMemory.fill(hashes, 8L * batch.rowCount(), (byte) 0);
       return;
     }
-    hashVector(batch.column(columns[0]), batch, hashes, scratch);
+    hashVector(batch.column(0), batch, hashes, scratch);
     long mark = scratch.mark();
     long columnHashes = scratch.allocate(8L * batch.rowCount());
-    for (int index = 1; index < columns.length; index++) {
-      hashVector(batch.column(columns[index]), batch, columnHashes, scratch);
+    for (int column = 1; column < batch.columnCount(); column++) {
+      hashVector(batch.column(column), batch, columnHashes, scratch);
       combineAll(hashes, columnHashes, batch.rowCount());
     }
     scratch.release(mark);

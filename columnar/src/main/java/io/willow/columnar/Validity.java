@@ -71,9 +71,27 @@ public final class Validity {
     int nullCount = 0;
     for (int start = 0; start < count; start += 64) {
       long nulls = ~NativeMemory.getLong(bitmap + (start >>> 3));
-      nullCount += Long.bitCount(count - start >= 64 ? nulls : nulls << (start - count));
+      nullCount += Long.bitCount(nulls & getWordMask(count - start));
     }
     return nullCount;
+  }
+
+  /**
+   * Returns the bits of a word that are not padding if {@code remainingCount} values start in it.
+   */
+  public static long getWordMask(int remainingCount) {
+    return remainingCount >= Long.SIZE ? -1L : (1L << remainingCount) - 1;
+  }
+
+  /**
+   * Clears in {@code target} the bits of the NULLs among the first {@code count} of {@code source}.
+   */
+  public static void copyNulls(long source, int count, long target) {
+    for (int start = 0; start < count; start += Long.SIZE) {
+      long nulls = ~NativeMemory.getLong(source + (start >>> 3)) & getWordMask(count - start);
+      long address = target + (start >>> 3);
+      NativeMemory.putLong(address, NativeMemory.getLong(address) & ~nulls);
+    }
   }
 
   /** Returns the AND of two bitmaps, either of which may be 0. The result may alias an input. */

@@ -106,16 +106,62 @@ public final class Vectors {
     if (!vector.mayHaveNulls()) {
       return batch;
     }
+    if (vector.isConstant()) {
+      return vector.isNull(0) ? batch.slice(0, 0) : batch;
+    }
+    if (vector.isFlat() && !batch.hasSelection()) {
+      return BitmapSelection.selectSetBits(vector.validity(), batch, scratch);
+    }
     int count = batch.rowCount();
     long selected = scratch.allocate(4L * count);
     long indexes = valueIndexes(vector, batch, scratch);
     long rows = Selection.toArray(batch.selection());
-    long validity = vector.validity();
+    int selectedCount = selectValidRows(vector.validity(), indexes, rows, count, selected);
+    return selectedCount == count ? batch : batch.withSelection(selected, selectedCount);
+  }
+
+  private static int selectValidRows(
+      long validity, long indexes, long rows, int count, long selected) {
     int selectedCount = 0;
     for (int i = 0; i < count; i++) {
       Selection.set(selected, selectedCount, Selection.get(rows, i));
       selectedCount += Validity.getBit(validity, Selection.get(indexes, i));
     }
-    return selectedCount == count ? batch : batch.withSelection(selected, selectedCount);
+    return selectedCount;
+  }
+
+  /**
+   * Narrows the selection of {@code batch} to the rows in which {@code vector} is {@code expected}.
+   */
+  public static Batch selectBoolean(Vector vector, boolean expected, Batch batch, Scratch scratch) {
+    int count = batch.rowCount();
+    if (vector.isConstant()) {
+      return !vector.isNull(0) && vector.getBoolean(0) == expected ? batch : batch.slice(0, 0);
+    }
+    if (vector.isFlat() && !batch.hasSelection()) {
+      long bitmap = BitmapSelection.packBooleans(vector.values(), count, expected, scratch);
+      return BitmapSelection.selectSetBits(
+          Validity.intersect(bitmap, vector.validity(), count, scratch), batch, scratch);
+    }
+    long selected = scratch.allocate(4L * count);
+    long indexes = valueIndexes(vector, batch, scratch);
+    long rows = Selection.toArray(batch.selection());
+    int selectedCount =
+        selectFlaggedRows(vector.values(), expected ? 0 : 1, indexes, rows, count, selected);
+    return selectNonNull(
+        vector,
+        selectedCount == count ? batch : batch.withSelection(selected, selectedCount),
+        scratch);
+  }
+
+  private static int selectFlaggedRows(
+      long flags, int inversion, long indexes, long rows, int count, long selected) {
+    int selectedCount = 0;
+    for (int i = 0; i < count; i++) {
+      Selection.set(selected, selectedCount, Selection.get(rows, i));
+      // The byte of a NULL is undefined.
+      selectedCount += (NativeMemory.getByte(flags + Selection.get(indexes, i)) ^ inversion) & 1;
+    }
+    return selectedCount;
   }
 }

@@ -75,7 +75,7 @@ public final class OperatorFactory {
           new BloomFilterOperator(
               context,
               createOperator(filter.input()),
-              filter.key(),
+              filter.keys(),
               createOperator(filter.words()),
               filter.wordCount());
       case PlanNode.Sort sort ->

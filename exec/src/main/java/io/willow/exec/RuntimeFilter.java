@@ -12,10 +12,13 @@ import java.util.function.UnaryOperator;
  *
  * @param columns the key columns, in the output of the operator that receives the filter
  * @param selector narrows the selection of a batch of the key columns
- * @param range the least and the greatest value of the only key, or empty if they are unknown
+ * @param ranges the bounds of those keys for which they are known
  */
 public record RuntimeFilter(
-    List<Integer> columns, UnaryOperator<Batch> selector, List<Expression.Literal> range) {
+    List<Integer> columns, UnaryOperator<Batch> selector, List<KeyRange> ranges) {
+  /** The least and the greatest value of element {@code keyIndex} of the key columns. */
+  public record KeyRange(int keyIndex, Expression.Literal minimum, Expression.Literal maximum) {}
+
   /**
    * Offers this filter to {@code input}, if all its keys are copies of columns of that input.
    *
@@ -24,7 +27,7 @@ public record RuntimeFilter(
   public void forwardTo(Operator input, List<Integer> inputColumns) {
     List<Integer> mapped = columns.stream().map(inputColumns::get).toList();
     if (!mapped.contains(-1)) {
-      input.addRuntimeFilter(new RuntimeFilter(mapped, selector, range));
+      input.addRuntimeFilter(new RuntimeFilter(mapped, selector, ranges));
     }
   }
 }

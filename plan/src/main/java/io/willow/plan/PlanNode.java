@@ -57,7 +57,7 @@ public sealed interface PlanNode {
       case BloomBuild node -> new BloomBuild(rewrite.apply(node.input), node.wordCount);
       case BloomFilter node ->
           new BloomFilter(
-              rewrite.apply(node.input), node.key, rewrite.apply(node.words), node.wordCount);
+              rewrite.apply(node.input), node.keys, rewrite.apply(node.words), node.wordCount);
       case Segment node ->
           new Segment(
               rewrite.apply(node.input),
@@ -209,8 +209,8 @@ public sealed interface PlanNode {
   }
 
   /**
-   * Builds a Bloom filter of the input's only column, and emits the index and the bits of each
-   * non-zero 64-bit word. {@code wordCount} is a power of two.
+   * Builds a Bloom filter of the input's rows, and emits the index and the bits of each non-zero
+   * 64-bit word. {@code wordCount} is a power of two.
    */
   record BloomBuild(PlanNode input, int wordCount) implements Unary {
     @Override
@@ -219,8 +219,9 @@ public sealed interface PlanNode {
     }
   }
 
-  /** Keeps the rows whose {@code key} may be in the filter that a {@link BloomBuild} emitted. */
-  record BloomFilter(PlanNode input, int key, PlanNode words, int wordCount) implements PlanNode {
+  /** Keeps the rows whose {@code keys} may be in the filter that a {@link BloomBuild} emitted. */
+  record BloomFilter(PlanNode input, List<Integer> keys, PlanNode words, int wordCount)
+      implements PlanNode {
     @Override
     public List<PlanNode> inputs() {
       return List.of(input, words);

@@ -72,7 +72,7 @@ public final class PlanPrinter {
               + " output="
               + join.outputColumns();
       case PlanNode.BloomBuild build -> build.wordCount() + " words";
-      case PlanNode.BloomFilter filter -> "#" + filter.key();
+      case PlanNode.BloomFilter filter -> filter.keys().toString();
       case PlanNode.Sort sort -> formatKeys(sort.keys());
       case PlanNode.TopN top ->
           formatKeys(top.keys()) + " limit=" + top.limit() + " offset=" + top.offset();

@@ -3,6 +3,7 @@ package io.willow.sql;
 import io.willow.columnar.Field;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.PlanNode;
+import io.willow.sql.optimizer.BroadcastPolicy;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +17,10 @@ public interface PlanningContext {
 
   /** Returns the value of {@code now()}, which also seeds random functions. */
   Instant getStartTime();
+
+  default BroadcastPolicy getBroadcastPolicy() {
+    return BroadcastPolicy.DEFAULT;
+  }
 
   /** Returns the fraction of the table's rows that remain after partition and row group pruning. */
   double estimateScannedFraction(PlanNode.Scan scan);

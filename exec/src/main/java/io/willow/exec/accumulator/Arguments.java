@@ -12,7 +12,6 @@ import static io.willow.memory.NativeMemory.putLong;
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
-import io.willow.columnar.Selection;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
@@ -111,24 +110,5 @@ public final class Arguments {
     for (int i = 0; i < count; i++) {
       putLong(longs + 8L * i, getInt(values + 4L * i));
     }
-  }
-
-  /** Narrows the selection to the rows in which {@code filter} equals {@code value}. */
-  public static Batch selectEqual(Vector filter, boolean value, Batch input, Scratch scratch) {
-    Batch batch = Vectors.selectNonNull(filter, input, scratch);
-    int count = batch.rowCount();
-    if (filter.isConstant()) {
-      return filter.getBoolean(0) == value ? batch : batch.slice(0, 0);
-    }
-    long flags = Vectors.flatten(filter.withoutNulls(), batch, scratch).values();
-    long rows = Selection.toArray(batch.selection());
-    long selection = scratch.allocate(4L * count);
-    int inversion = value ? 0 : 1;
-    int selectedCount = 0;
-    for (int i = 0; i < count; i++) {
-      Selection.set(selection, selectedCount, Selection.get(rows, i));
-      selectedCount += getByte(flags + i) ^ inversion;
-    }
-    return batch.withSelection(selection, selectedCount);
   }
 }

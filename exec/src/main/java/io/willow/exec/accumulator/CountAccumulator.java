@@ -8,6 +8,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
 import io.willow.memory.Scratch;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +25,7 @@ class CountAccumulator implements Accumulator {
     return new CountAccumulator(scratch) {
       @Override
       Batch selectCountedRows(Batch arguments) {
-        return Arguments.selectEqual(arguments.column(0), true, arguments, scratch);
+        return Vectors.selectBoolean(arguments.column(0), true, arguments, scratch);
       }
     };
   }

@@ -3,9 +3,9 @@ package io.willow.exec.aggregate;
 import io.willow.columnar.Batch;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
 import io.willow.exec.accumulator.Accumulator;
 import io.willow.exec.accumulator.Accumulators;
-import io.willow.exec.accumulator.Arguments;
 import io.willow.exec.accumulator.StateHeap;
 import io.willow.exec.accumulator.States;
 import io.willow.memory.Scratch;
@@ -89,7 +89,7 @@ final class AccumulatorSet {
     Batch selected =
         member.call.filterColumn() == AggregateCall.NO_FILTER
             ? input
-            : Arguments.selectEqual(input.column(member.call.filterColumn()), true, input, scratch);
+            : Vectors.selectBoolean(input.column(member.call.filterColumn()), true, input, scratch);
     return selected.project(member.argumentColumns);
   }
 

@@ -6,6 +6,7 @@ import io.willow.columnar.Selection;
 import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
+import io.willow.exec.RuntimeFilter;
 import io.willow.exec.hash.HashMemory;
 import io.willow.exec.hash.KeyHashes;
 import io.willow.memory.Reservation;
@@ -37,6 +38,16 @@ public final class HashAggregateOperator implements Operator {
             ? clustered.stream().mapToInt(Integer::intValue).toArray()
             : new int[0];
     this.minimums = new HashMinimums(context.getPageBytes(), context.maxRowBytes());
+  }
+
+  /** A filter of keys removes whole groups. Only a final result can fail, by an overflow. */
+  @Override
+  public void addRuntimeFilter(RuntimeFilter filter) {
+    List<Integer> keyColumns = aggregation.keyColumns();
+    if ((aggregation.isPartial() || aggregation.calls().isEmpty())
+        && filter.columns().stream().allMatch(column -> column < keyColumns.size())) {
+      filter.forwardTo(input, keyColumns);
+    }
   }
 
   @Override

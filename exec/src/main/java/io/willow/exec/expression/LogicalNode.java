@@ -4,6 +4,7 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
 import io.willow.memory.Scratch;
 
 /**
@@ -24,7 +25,7 @@ record LogicalNode(boolean decisive, Node[] operands, SharedResults sharedResult
       RowSets.copyNulls(value, undecided, allNonNull);
       undecided =
           RowSets.subtract(
-              undecided, RowSets.selectBoolean(value, undecided, decisive, scratch), scratch);
+              undecided, Vectors.selectBoolean(value, decisive, undecided, scratch), scratch);
       undecided = sharedResults.releaseAllExcept(undecided, buffer, mark, scratch);
     }
     // A NULL operand makes the result NULL only if no other operand decides it.

@@ -2,6 +2,7 @@ package io.willow.exec.expression;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
 import io.willow.memory.Scratch;
 
 /** A compiled expression. Its methods require a batch with at least one row. */
@@ -12,6 +13,6 @@ interface Node {
 
   /** Narrows {@code batch} to the rows in which this boolean expression is {@code expected}. */
   default Batch select(Batch batch, boolean expected, Scratch scratch) {
-    return RowSets.selectBoolean(evaluate(batch, scratch), batch, expected, scratch);
+    return Vectors.selectBoolean(evaluate(batch, scratch), expected, batch, scratch);
   }
 }

@@ -23,8 +23,7 @@ final class RowSets {
   /** Selects the non-null rows whose key is {@code inside} or outside an inclusive range. */
   static Batch selectRange(
       Vector vector, Batch batch, long low, long high, boolean inside, Scratch scratch) {
-    Batch rows = Vectors.selectNonNull(vector, batch, scratch);
-    long selected = scratch.allocate(4L * rows.rowCount());
+    long selected = scratch.allocate(4L * batch.rowCount());
     int selectedCount =
         SelectKernels.selectRange(
             vector.physicalType(),
@@ -32,15 +31,12 @@ final class RowSets {
             high,
             inside,
             vector.values(),
-            Vectors.valueIndexes(vector, rows, scratch),
-            Selection.toArray(rows.selection()),
-            rows.rowCount(),
+            Vectors.valueIndexes(vector, batch, scratch),
+            Selection.toArray(batch.selection()),
+            batch.rowCount(),
             selected);
-    return narrow(rows, selected, selectedCount);
-  }
-
-  static Batch selectBoolean(Vector vector, Batch batch, boolean expected, Scratch scratch) {
-    return selectRange(vector, batch, 0, 0, !expected, scratch);
+    // The range usually removes more rows, and may read the undefined value of a NULL.
+    return Vectors.selectNonNull(vector, narrow(batch, selected, selectedCount), scratch);
   }
 
   /** Returns the rows of {@code batch} that are not in its {@code subset}. */
@@ -48,7 +44,8 @@ final class RowSets {
     if (subset.rowCount() == 0 || subset.rowCount() == batch.rowCount()) {
       return batch.slice(0, batch.rowCount() - subset.rowCount());
     }
-    return selectBoolean(toBooleans(batch, subset, true, 0, scratch), batch, false, scratch);
+    return Vectors.selectBoolean(
+        toBooleans(batch, subset, true, 0, scratch), false, batch, scratch);
   }
 
   /**
@@ -68,7 +65,9 @@ final class RowSets {
 
   /** Clears the bit of each selected row of {@code batch} in which {@code vector} is NULL. */
   static void copyNulls(Vector vector, Batch batch, long validity) {
-    if (vector.mayHaveNulls()) {
+    if (vector.mayHaveNulls() && vector.isFlat() && !batch.hasSelection()) {
+      Validity.copyNulls(vector.validity(), batch.rowCount(), validity);
+    } else if (vector.mayHaveNulls()) {
       for (int i = 0; i < batch.rowCount(); i++) {
         int row = batch.rowAt(i);
         if (vector.isNull(row)) {

@@ -39,6 +39,10 @@ public record HashSlots(long address, int mask) {
     return (int) LongArrays.get(address, index);
   }
 
+  public int getHash(int index) {
+    return (int) (LongArrays.get(address, index) >>> 32);
+  }
+
   public void set(int index, int hash, int id) {
     LongArrays.set(address, index, ((long) hash << 32) | Integer.toUnsignedLong(id));
   }

@@ -10,7 +10,6 @@ import io.willow.columnar.row.LongArrays;
 import io.willow.memory.Loops;
 import io.willow.memory.Scratch;
 import io.willow.plan.HashMinimums;
-import java.util.Arrays;
 
 /**
  * The 32-bit key hashes of hash tables. Slots are chosen by the low bits and spill partitions by
@@ -38,10 +37,8 @@ public record KeyHashes(long values, boolean isExact) {
       isExact = foldIntegers(key, Vectors.valueIndexes(key, keys, scratch), count, hashes);
       mixBits(hashes, count);
     } else {
-      int[] columns = new int[keys.columnCount()];
-      Arrays.setAll(columns, column -> column);
       long wideHashes = LongArrays.allocate(count, scratch);
-      Hashing.hashColumns(keys, columns, wideHashes, scratch);
+      Hashing.hashRows(keys, wideHashes, scratch);
       narrow(wideHashes, count, hashes);
     }
     scratch.release(mark);

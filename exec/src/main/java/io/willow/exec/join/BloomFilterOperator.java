@@ -13,7 +13,11 @@ import java.util.List;
  * always applies, so memory pressure never decides which rows reach an expression that can fail.
  */
 public record BloomFilterOperator(
-    OperatorContext context, Operator input, int keyColumn, Operator words, int wordCount)
+    OperatorContext context,
+    Operator input,
+    List<Integer> keyColumns,
+    Operator words,
+    int wordCount)
     implements Operator {
   @Override
   public void addRuntimeFilter(RuntimeFilter filter) {
@@ -23,16 +27,16 @@ public record BloomFilterOperator(
   @Override
   public void produce(BatchSink sink) {
     Scratch scratch = context.getScratch();
+    int[] keys = keyColumns.stream().mapToInt(Integer::intValue).toArray();
     try (BloomWords filter = new BloomWords(context, wordCount)) {
       words.produce(filter::addWords);
-      input.addRuntimeFilter(
-          new RuntimeFilter(List.of(keyColumn), keys -> filter.selectRows(keys, 0), List.of()));
+      input.addRuntimeFilter(new RuntimeFilter(keyColumns, filter::selectRows, List.of()));
       input.produce(
           batch -> {
             long mark = scratch.mark();
-            Batch selected = filter.selectRows(batch, keyColumn);
+            Batch selected = filter.selectRows(batch.project(keys));
             if (selected.rowCount() > 0) {
-              sink.push(selected);
+              sink.push(batch.withSelection(selected.selection(), selected.rowCount()));
             }
             scratch.release(mark);
           });

@@ -33,7 +33,7 @@ final class BloomWords implements AutoCloseable {
 
   void addKeys(Batch batch) {
     long mark = scratch.mark();
-    long hashes = hashKeys(batch, 0);
+    long hashes = hashKeys(batch);
     for (int index = 0; index < batch.rowCount(); index++) {
       long hash = LongArrays.get(hashes, index);
       setBits((int) hash, getBits(hash));
@@ -67,13 +67,13 @@ final class BloomWords implements AutoCloseable {
     return new Batch(new Vector[] {indexes, values}, rowCount);
   }
 
-  /** Narrows the selection to the rows whose key may have been added, in scratch memory. */
-  Batch selectRows(Batch batch, int keyColumn) {
+  /** Narrows the selection to the keys that may have been added, in scratch memory. */
+  Batch selectRows(Batch batch) {
     int rowCount = batch.rowCount();
     long rows = Selection.toArray(batch.selection());
     long selection = scratch.allocate((long) rowCount * Integer.BYTES);
     long mark = scratch.mark();
-    long hashes = hashKeys(batch, keyColumn);
+    long hashes = hashKeys(batch);
     replaceByMissingBits(hashes, rowCount);
     int selectedCount = 0;
     for (int index = 0; index < rowCount; index++) {
@@ -95,9 +95,9 @@ final class BloomWords implements AutoCloseable {
     }
   }
 
-  private long hashKeys(Batch batch, int keyColumn) {
+  private long hashKeys(Batch batch) {
     long hashes = LongArrays.allocate(batch.rowCount(), scratch);
-    Hashing.hashVector(batch.column(keyColumn), batch, hashes, scratch);
+    Hashing.hashRows(batch, hashes, scratch);
     return hashes;
   }
 
@@ -106,7 +106,7 @@ final class BloomWords implements AutoCloseable {
   }
 
   /** A shift uses the low six bits of its distance. */
-  private static long getBits(long hash) {
+  static long getBits(long hash) {
     return (1L << (hash >>> 58)) | (1L << (hash >>> 52)) | (1L << (hash >>> 46));
   }
 

@@ -6,11 +6,11 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
 import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.RuntimeFilter;
-import io.willow.exec.accumulator.Arguments;
 import io.willow.exec.hash.HashMemory;
 import io.willow.memory.Scratch;
 import io.willow.plan.PlanNode;
@@ -83,6 +83,6 @@ public record HashJoinOperator(
     for (int i = 0; i < excluded.rowCount(); i++) {
       putByte(flags + excluded.rowAt(i), (byte) 1);
     }
-    return Arguments.selectEqual(Vector.flat(DataType.BOOLEAN, flags, 0), false, batch, scratch);
+    return Vectors.selectBoolean(Vector.flat(DataType.BOOLEAN, flags, 0), false, batch, scratch);
   }
 }

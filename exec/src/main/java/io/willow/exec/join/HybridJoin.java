@@ -6,9 +6,9 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
 import io.willow.columnar.row.RowSpool;
 import io.willow.exec.Operator;
-import io.willow.exec.accumulator.Arguments;
 import io.willow.exec.hash.HashMemory;
 import io.willow.exec.hash.KeyHashes;
 import io.willow.exec.hash.SpillPartitions;
@@ -213,7 +213,7 @@ final class HybridJoin implements TableLease, AutoCloseable {
       spilledCount += isSpilled;
     }
     probePartitions.append(batch.withSelection(spilledRows, spilledCount), hashes);
-    return Arguments.selectEqual(Vector.flat(DataType.BOOLEAN, flags, 0), false, batch, scratch);
+    return Vectors.selectBoolean(Vector.flat(DataType.BOOLEAN, flags, 0), false, batch, scratch);
   }
 
   private void finishBuildRows() {

@@ -49,7 +49,7 @@ record JoinContext(JoinSchema schema, JoinOutput output, Prober prober, HashMemo
           new RuntimeFilter(
               schema.getProbeKeyColumns(),
               keys -> selectRowsWithChains(keys, completeTable.get()),
-              initial.getKeyRange()));
+              initial.listKeyRanges()));
     }
   }
 

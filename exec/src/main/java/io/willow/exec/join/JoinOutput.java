@@ -3,8 +3,8 @@ package io.willow.exec.join;
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
 import io.willow.exec.BatchSink;
-import io.willow.exec.accumulator.Arguments;
 import io.willow.memory.Scratch;
 import io.willow.plan.JoinType;
 import io.willow.plan.PlanNode;
@@ -49,7 +49,7 @@ final class JoinOutput {
       boolean keepsMatched = schema.getType() == JoinType.PROBE_SEMI;
       boolean keepsAll = schema.getType() == JoinType.MARK;
       emitOneSide(
-          keepsAll ? probe : Arguments.selectEqual(flags, keepsMatched, probe, scratch), 0, flags);
+          keepsAll ? probe : Vectors.selectBoolean(flags, keepsMatched, probe, scratch), 0, flags);
     }
   }
 
@@ -58,7 +58,7 @@ final class JoinOutput {
     Vector flags = build.column(build.columnCount() - 1);
     boolean keepsMatched = schema.getType() == JoinType.BUILD_SEMI;
     emitOneSide(
-        Arguments.selectEqual(flags, keepsMatched, build, scratch), probeColumnCount, flags);
+        Vectors.selectBoolean(flags, keepsMatched, build, scratch), probeColumnCount, flags);
   }
 
   /** Emits rows whose columns start at {@code firstColumn}, with NULLs for the other side. */

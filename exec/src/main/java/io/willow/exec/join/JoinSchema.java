@@ -78,11 +78,10 @@ final class JoinSchema {
     return build.project(buildKeys);
   }
 
-  /** Returns whether the only key is an integer that is never NULL in a table. */
-  boolean hasIntegerKey() {
-    return buildKeys.length == 1
-        && !nullSafeKeys.getFirst()
-        && KeyMatcher.isInteger(buildLayout.getPhysicalType(buildKeys[0]));
+  /** Returns whether key {@code keyIndex} is an integer that is never NULL in a table. */
+  boolean isIntegerKey(int keyIndex) {
+    return !nullSafeKeys.get(keyIndex)
+        && KeyMatcher.isInteger(buildLayout.getPhysicalType(buildKeys[keyIndex]));
   }
 
   /** Narrows {@code batch}, whose key columns are {@code keys}, to the rows that can match. */

@@ -8,11 +8,14 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.row.LongBounds;
 import io.willow.columnar.row.RowGather;
 import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.row.RowScatter;
 import io.willow.exec.BatchSink;
+import io.willow.exec.RuntimeFilter;
 import io.willow.exec.accumulator.Arguments;
 import io.willow.exec.hash.ArenaCursor;
 import io.willow.exec.hash.HashMemory;
@@ -23,7 +26,9 @@ import io.willow.exec.hash.RowArena;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
+import io.willow.memory.TaskContext;
 import io.willow.plan.Expression;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -61,10 +66,18 @@ final class JoinTable implements AutoCloseable {
   private final RowArena arena;
   private final BitSet nullableColumns = new BitSet();
   private final TableColumns columns;
+  private final LongBounds[] keyBounds;
   private @Nullable Page index;
+
+  /** The words of a {@link SlotFilter}, which the table has only while memory allows. */
+  private @Nullable Page filterPage;
+
   private long rowCount;
-  private long minKey = Long.MAX_VALUE;
-  private long maxKey = Long.MIN_VALUE;
+
+  /** The range of a direct index. */
+  private long minKey;
+
+  private long maxKey;
   private boolean isPinned = true;
   private boolean isDirect;
   private boolean hasChains;
@@ -77,6 +90,8 @@ final class JoinTable implements AutoCloseable {
     this.reservation = reservation;
     this.columns = new TableColumns(layout, nullableColumns, reservation);
     this.arena = new RowArena(reservation, pageBytes);
+    this.keyBounds = new LongBounds[schema.getBuildKeyColumns().length];
+    Arrays.setAll(keyBounds, _ -> new LongBounds());
   }
 
   /** Returns the size of the smallest index that is certain to serve {@code rowCount} rows. */
@@ -93,9 +108,13 @@ final class JoinTable implements AutoCloseable {
     Batch appended = batch.slice(0, allocateRows(sizes, batch.rowCount(), rows));
     RowScatter.scatter(layout, appended, rows, scratch);
     batch.markNullableColumns(nullableColumns);
-    if (schema.hasIntegerKey()) {
-      extendKeyRange(
-          Arguments.toLongs(schema.getBuildKeys(appended), 0, scratch), appended.rowCount());
+    Batch keys = schema.getBuildKeys(appended);
+    for (int key = 0; key < keyBounds.length && keys.rowCount() > 0; key++) {
+      if (schema.isIntegerKey(key)) {
+        long keyMark = scratch.mark();
+        keyBounds[key].observe(Arguments.toLongs(keys, key, scratch), keys.rowCount());
+        scratch.release(keyMark);
+      }
     }
     rowCount += appended.rowCount();
     scratch.release(mark);
@@ -111,17 +130,6 @@ final class JoinTable implements AutoCloseable {
       LongArrays.set(rows, i, arena.getAddress(id));
     }
     return count;
-  }
-
-  private void extendKeyRange(long keys, int count) {
-    long low = minKey;
-    long high = maxKey;
-    for (int i = 0; i < count; i++) {
-      low = Math.min(low, LongArrays.get(keys, i));
-      high = Math.max(high, LongArrays.get(keys, i));
-    }
-    minKey = low;
-    maxKey = high;
   }
 
   /**
@@ -154,13 +162,30 @@ final class JoinTable implements AutoCloseable {
         return false;
       }
     }
-    return true;
+    if (!isCompact && !isDirect) {
+      tryBuildFilter(memory.context().task());
+    }
+    return !isRevoked.getAsBoolean();
+  }
+
+  private void tryBuildFilter(TaskContext task) {
+    HashSlots slots = getSlots();
+    Page page = reservation.tryAllocate(Math.max(Page.MIN_BYTES, SlotFilter.getBytes(slots)));
+    filterPage = page;
+    if (page != null) {
+      HashSlots.clearPage(page, task, () -> false);
+      new SlotFilter(page.address(), slots.mask()).addSlots(slots, task);
+    }
   }
 
   private @Nullable Page tryAllocateFastIndex() {
     long hashedBytes = getIndexBytes(rowCount);
     long maxDirectBytes = Math.max(MAX_DIRECT_INDEX_RATIO * hashedBytes, CACHED_INDEX_BYTES);
-    isDirect = minKey <= maxKey && Long.compareUnsigned(maxKey - minKey, maxDirectBytes / 4) < 0;
+    if (keyBounds.length == 1 && schema.isIntegerKey(0) && rowCount > 0) {
+      minKey = keyBounds[0].getMinimum();
+      maxKey = keyBounds[0].getMaximum();
+      isDirect = Long.compareUnsigned(maxKey - minKey, maxDirectBytes / 4) < 0;
+    }
     if (isDirect) {
       // The entry after the last key stays empty, and stands for all keys outside the range.
       long bytes = Integer.BYTES * (maxKey - minKey + 2);
@@ -250,16 +275,25 @@ final class JoinTable implements AutoCloseable {
     long keyRows = scratch.allocate(4L * count);
     long ids = scratch.allocate(4L * count);
     long mark = scratch.mark();
+    long rows = Selection.toArray(keys.selection());
     boolean isExact = true;
     if (isDirect) {
-      findHeadsByKey(Arguments.toLongs(keys, 0, scratch), count, ids);
+      Vector key = keys.column(0);
+      findHeadsByKey(key, Vectors.valueIndexes(key, keys, scratch), count, ids);
     } else if (count > 0) {
       KeyHashes hashes = KeyHashes.compute(keys, scratch);
-      getSlots().findSlots(hashes.values(), count, scratch.allocate(4L * count), ids, scratch);
+      HashSlots slots = getSlots();
+      SlotFilter filter =
+          filterPage == null ? null : new SlotFilter(filterPage.address(), slots.mask());
+      if (filter != null && filter.isSelective(hashes.values(), count, scratch)) {
+        count = filter.removeAbsentHashes(hashes.values(), rows, count, keyRows, scratch);
+        rows = keyRows;
+      }
+      slots.findSlots(hashes.values(), count, scratch.allocate(4L * count), ids, scratch);
       isExact = hashes.isExact() && !hasInexactHashes;
     }
     scratch.release(mark);
-    int chainCount = removeEndedChains(Selection.toArray(keys.selection()), ids, count, keyRows);
+    int chainCount = removeEndedChains(rows, ids, count, keyRows);
     return new Chains(keyRows, ids, chainCount, isExact);
   }
 
@@ -277,13 +311,16 @@ final class JoinTable implements AutoCloseable {
     return keptCount;
   }
 
-  private void findHeadsByKey(long keys, int count, long ids) {
+  private void findHeadsByKey(Vector key, long indexes, int count, long ids) {
     long heads = requireNonNull(index).address();
+    long values = key.values();
+    int width = key.physicalType().byteWidth();
     long start = minKey + Long.MIN_VALUE;
     long end = maxKey - minKey + 1 + Long.MIN_VALUE;
     for (int i = 0; i < count; i++) {
+      long value = KeyMatcher.readInteger(values + (long) width * Selection.get(indexes, i), width);
       // An unsigned minimum, by way of the sign bits added above.
-      long distance = Math.min(LongArrays.get(keys, i) - start, end) - Long.MIN_VALUE;
+      long distance = Math.min(value - start, end) - Long.MIN_VALUE;
       Selection.set(ids, i, getInt(heads + Integer.BYTES * distance));
     }
   }
@@ -306,15 +343,20 @@ final class JoinTable implements AutoCloseable {
     return hasMixedChains;
   }
 
-  /** Returns the least and the greatest key, or nothing unless they are plain integers. */
-  List<Expression.Literal> getKeyRange() {
-    if (minKey > maxKey) {
-      return List.of();
+  /** Returns the bounds of the keys that are plain integers. */
+  List<RuntimeFilter.KeyRange> listKeyRanges() {
+    List<RuntimeFilter.KeyRange> ranges = new ArrayList<>();
+    for (int key = 0; key < keyBounds.length && rowCount > 0; key++) {
+      DataType type = layout.getTypes().get(schema.getBuildKeyColumns()[key]);
+      if (schema.isIntegerKey(key) && !type.isDecimal() && !type.equals(DataType.BOOLEAN)) {
+        ranges.add(
+            new RuntimeFilter.KeyRange(
+                key,
+                new Expression.Literal(keyBounds[key].getMinimum(), type),
+                new Expression.Literal(keyBounds[key].getMaximum(), type)));
+      }
     }
-    DataType type = layout.getTypes().get(schema.getBuildKeyColumns()[0]);
-    return type.isDecimal() || type.equals(DataType.BOOLEAN)
-        ? List.of()
-        : List.of(new Expression.Literal(minKey, type), new Expression.Literal(maxKey, type));
+    return ranges;
   }
 
   long getRowCount() {
@@ -329,7 +371,7 @@ final class JoinTable implements AutoCloseable {
   void unpin() {
     if (isPinned) {
       isPinned = false;
-      columns.close();
+      freeOptionalPages();
       arena.unpin();
       reservation.unpin(requireNonNull(index));
       reservation.releaseUnused();
@@ -370,8 +412,16 @@ final class JoinTable implements AutoCloseable {
     reservation.releaseUnused();
   }
 
-  private void freeIndex() {
+  private void freeOptionalPages() {
     columns.close();
+    if (filterPage != null) {
+      reservation.free(filterPage);
+      filterPage = null;
+    }
+  }
+
+  private void freeIndex() {
+    freeOptionalPages();
     if (index != null) {
       reservation.free(index);
       index = null;
@@ -384,8 +434,7 @@ final class JoinTable implements AutoCloseable {
     freeIndex();
     arena.close();
     rowCount = 0;
-    minKey = Long.MAX_VALUE;
-    maxKey = Long.MIN_VALUE;
+    Arrays.stream(keyBounds).forEach(LongBounds::reset);
     hasChains = false;
     hasMixedChains = false;
     hasInexactHashes = false;

@@ -9,9 +9,9 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowGather;
-import io.willow.exec.accumulator.Arguments;
 import io.willow.exec.hash.ArenaCursor;
 import io.willow.exec.hash.HashMemory;
 import io.willow.exec.hash.KeyMatcher;
@@ -271,7 +271,7 @@ final class Prober {
       if (mismatches != 0) {
         Vector flags = Vector.flat(DataType.BOOLEAN, mismatches, 0);
         keepPairs(
-            Arguments.selectEqual(flags, false, new Batch(new Vector[0], pairCount), scratch));
+            Vectors.selectBoolean(flags, false, new Batch(new Vector[0], pairCount), scratch));
       }
     }
 

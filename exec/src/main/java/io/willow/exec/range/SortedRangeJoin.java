@@ -18,7 +18,6 @@ import io.willow.columnar.row.RowSpoolReader;
 import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
-import io.willow.exec.accumulator.Arguments;
 import io.willow.exec.expression.PredicateEvaluator;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
@@ -149,7 +148,7 @@ final class SortedRangeJoin {
                 flags.valueAddress(row),
                 (byte) ((matchedEntries.get(entry / Long.SIZE) >>> entry) & 1));
           }
-          emitSingleRows(indexed, Arguments.selectEqual(flags, false, rows, scratch), flags);
+          emitSingleRows(indexed, Vectors.selectBoolean(flags, false, rows, scratch), flags);
         });
   }
 
@@ -214,7 +213,7 @@ final class SortedRangeJoin {
             streamed,
             type == JoinType.MARK
                 ? rows
-                : Arguments.selectEqual(flags, type == JoinType.PROBE_SEMI, rows, scratch),
+                : Vectors.selectBoolean(flags, type == JoinType.PROBE_SEMI, rows, scratch),
             flags);
       }
     }

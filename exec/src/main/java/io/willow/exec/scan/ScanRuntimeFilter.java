@@ -15,7 +15,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds a join's runtime filter to a scan's filter. Its range prunes row groups. Its rows are tested
+ * Adds a join's runtime filter to a scan's filter. Its ranges prune row groups. Its rows are tested
  * before the other columns are decoded, but only while few pass, because the join tests them again.
  */
 final class ScanRuntimeFilter implements ScanFilter {
@@ -35,15 +35,16 @@ final class ScanRuntimeFilter implements ScanFilter {
     this.inner = inner;
     this.filter = filter;
     this.keyColumns = filter.columns().stream().mapToInt(Integer::intValue).toArray();
-    if (!filter.range().isEmpty()
-        && scan.filters().stream().allMatch(StatisticsPruner::isAnalyzable)) {
-      addBound(ScalarFunction.GREATER_THAN_OR_EQUAL, filter.range().getFirst());
-      addBound(ScalarFunction.LESS_THAN_OR_EQUAL, filter.range().getLast());
+    if (scan.filters().stream().allMatch(StatisticsPruner::isAnalyzable)) {
+      for (RuntimeFilter.KeyRange range : filter.ranges()) {
+        addBound(range.keyIndex(), ScalarFunction.GREATER_THAN_OR_EQUAL, range.minimum());
+        addBound(range.keyIndex(), ScalarFunction.LESS_THAN_OR_EQUAL, range.maximum());
+      }
     }
   }
 
-  private void addBound(ScalarFunction comparison, Expression.Literal bound) {
-    Expression key = new Expression.ColumnReference(keyColumns[0], bound.type());
+  private void addBound(int keyIndex, ScalarFunction comparison, Expression.Literal bound) {
+    Expression key = new Expression.ColumnReference(keyColumns[keyIndex], bound.type());
     rangeConjuncts.add(new Expression.Call(comparison, List.of(key, bound), DataType.BOOLEAN));
   }
 

@@ -30,7 +30,7 @@ class BloomFilterOperatorTest {
                 new BloomFilterOperator(
                     context,
                     createSource(context, types, rows),
-                    0,
+                    List.of(0),
                     new BloomBuildOperator(context, createSource(context, types, keys), WORD_COUNT),
                     WORD_COUNT));
     assertThat(Set.copyOf(kept).containsAll(keys)).isTrue();

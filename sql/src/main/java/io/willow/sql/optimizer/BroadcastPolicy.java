@@ -1,10 +1,14 @@
 package io.willow.sql.optimizer;
 
 /**
- * Decides from estimates which join inputs are broadcast. It ignores the cluster's size, so that
- * every driver of a job derives the same plan.
+ * Decides from estimates which join inputs are broadcast.
+ *
+ * @param largeBytes the size up to which few, large workers broadcast more than any cluster would
+ * @param largeRatio how many times larger the input must be whose shuffle that avoids
  */
-public final class BroadcastPolicy {
+public record BroadcastPolicy(long largeBytes, int largeRatio) {
+  /** Suits any number of the smallest workers. */
+  public static final BroadcastPolicy DEFAULT = new BroadcastPolicy(0, 1);
 
   /** Every worker builds a broadcast table, so it should fit the pool of the smallest worker. */
   private static final long MAX_BROADCAST_BYTES = 24L << 20;
@@ -15,33 +19,54 @@ public final class BroadcastPolicy {
   private static final int MIN_BROADCAST_RATIO = 4;
 
   /** The smallest workers cannot share a table of this size, so their tasks build their own. */
-  private static final long MAX_LARGE_BROADCAST_BYTES = 64L << 20;
+  private static final long MAX_UNSHARED_BYTES = 64L << 20;
 
   /** That still pays if it avoids shuffling an input that is this many times larger. */
-  private static final int MIN_LARGE_BROADCAST_RATIO = 16;
+  private static final int MIN_UNSHARED_RATIO = 16;
+
+  /** One task builds the table while the worker's others wait, for about half a second. */
+  private static final long MAX_LARGE_BYTES = 256L << 20;
+
+  /** Leaves room for the tables of concurrent jobs. */
+  private static final int LARGE_POOL_DIVISOR = 16;
+
+  private static final int MIN_LARGE_RATIO = 8;
 
   /** A wrong estimate may cost this many times the shuffle that the broadcast avoids. */
   private static final int MAX_LOSS_RATIO = 2;
 
   private static final long MAX_HARMLESS_BYTES = 128L << 20;
 
-  private BroadcastPolicy() {}
+  /**
+   * Returns the policy for the registered workers. It is coarse and ignores which are up, because a
+   * new driver adopts finished stages only if it derives the same plan.
+   */
+  public static BroadcastPolicy forWorkers(int workerCount, long minPoolBytes) {
+    return new BroadcastPolicy(
+        Math.min(MAX_LARGE_BYTES, Long.highestOneBit(minPoolBytes / LARGE_POOL_DIVISOR)),
+        Math.max(MIN_LARGE_RATIO, 2 * Integer.highestOneBit(workerCount)));
+  }
+
+  /** Returns the true size of a broadcast above which its estimate has failed. */
+  public long getMaxHarmlessBytes() {
+    return Math.max(MAX_HARMLESS_BYTES, 2 * largeBytes);
+  }
 
   /**
    * Estimates of joins and groups can be wrong by any factor. If that could make the broadcast much
    * larger than the probe input, shuffling the probe input is the smaller loss.
    */
-  public static boolean isRiskBounded(double unreducedBuildBytes, double probeBytes) {
+  public boolean isRiskBounded(double unreducedBuildBytes, double probeBytes) {
     return unreducedBuildBytes <= Math.max(MAX_HARMLESS_BYTES, MAX_LOSS_RATIO * probeBytes);
   }
 
-  public static boolean shouldBroadcast(double buildBytes, double avoidedShuffleBytes) {
+  public boolean shouldBroadcast(double buildBytes, double avoidedShuffleBytes) {
     return buildBytes
             <= Math.clamp(
                 avoidedShuffleBytes / MIN_BROADCAST_RATIO,
                 ALWAYS_BROADCAST_BYTES,
                 MAX_BROADCAST_BYTES)
-        || buildBytes
-            <= Math.min(avoidedShuffleBytes / MIN_LARGE_BROADCAST_RATIO, MAX_LARGE_BROADCAST_BYTES);
+        || buildBytes <= Math.min(avoidedShuffleBytes / MIN_UNSHARED_RATIO, MAX_UNSHARED_BYTES)
+        || buildBytes <= Math.min(avoidedShuffleBytes / largeRatio, (double) largeBytes);
   }
 }

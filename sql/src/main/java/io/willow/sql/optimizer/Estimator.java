@@ -8,6 +8,7 @@ import io.willow.columnar.PhysicalType;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.JoinType;
 import io.willow.plan.PlanNode;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.Equality;
@@ -44,6 +45,10 @@ public final class Estimator {
     this.context = context;
   }
 
+  public BroadcastPolicy getBroadcastPolicy() {
+    return context.getBroadcastPolicy();
+  }
+
   public double estimateRows(Relation relation) {
     return estimateRelation(relation).getRowCount();
   }
@@ -75,6 +80,13 @@ public final class Estimator {
     };
   }
 
+  /** Returns whether {@code relation} is a scan below filters and projections only. */
+  public static boolean isScanPipeline(Relation relation) {
+    return relation instanceof Relation.Scan
+        || ((relation instanceof Filter || relation instanceof Project)
+            && isScanPipeline(relation.inputs().getFirst()));
+  }
+
   public static long findLargestTableRows(Relation relation) {
     return relation instanceof Relation.Scan scan
         ? scan.table().rowCount()
@@ -96,6 +108,18 @@ public final class Estimator {
             estimateRelation(filter.source()),
             List.of(new Equality(filter.key(), filter.sourceKey(), false)),
             1)
+        .estimateMatchedFraction();
+  }
+
+  /** Estimates the fraction of the rows of {@code input} whose keys occur in the opposite input. */
+  public double estimateMatchedFraction(JoinInput input) {
+    Join join = input.join();
+    return createJoinEstimator(
+            new Join(
+                JoinType.INNER,
+                input.getRelation(),
+                input.getOpposite().getRelation(),
+                join.conjuncts()))
         .estimateMatchedFraction();
   }
 

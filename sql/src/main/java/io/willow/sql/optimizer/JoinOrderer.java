@@ -1,6 +1,7 @@
 package io.willow.sql.optimizer;
 
 import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.readsOnly;
 
 import io.willow.columnar.ErrorCode;
@@ -14,18 +15,29 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 
-/** Flattens a tree of inner joins, pushes its conditions into the inputs, and joins them anew. */
+/**
+ * Flattens a tree of inner joins, pushes its conditions into the inputs, and joins them anew. A
+ * left join among the inputs is deferred if no condition reads its right input, so that the inner
+ * joins can reduce its left input first.
+ */
 final class JoinOrderer {
   /** The greedy search takes cubic time. */
   private static final int MAX_INPUT_COUNT = 128;
+
+  /** Leaves a statement with many outer joins room below {@link #MAX_INPUT_COUNT}. */
+  private static final int MAX_FLATTENED_INPUT_COUNT = 32;
 
   private final Optimizer optimizer;
 
   private final List<Relation> inputs = new ArrayList<>();
   private final List<Expression> conditions = new ArrayList<>();
+
+  /** In the order in which they are applied. */
+  private final List<Join> deferredJoins = new ArrayList<>();
 
   JoinOrderer(Optimizer optimizer) {
     this.optimizer = optimizer;
@@ -33,21 +45,49 @@ final class JoinOrderer {
 
   Relation orderJoins(Join root, List<Expression> predicates) {
     collectInputs(root);
+    conditions.addAll(predicates);
+    flattenOuterJoins();
     if (inputs.size() > MAX_INPUT_COUNT) {
       throw new WillowException(
           ErrorCode.LIMIT_EXCEEDED,
           "A join has " + inputs.size() + " tables; the limit is " + MAX_INPUT_COUNT);
     }
-    conditions.addAll(predicates);
     conditions.addAll(Predicates.inferComparisons(conditions, conditions));
+    List<Expression> facts = List.copyOf(conditions);
     List<Set<ColumnReference>> equivalences =
         Predicates.findEquivalences(conditions).values().stream().distinct().toList();
     conditions.removeIf(Predicates::isColumnEquality);
     inputs.replaceAll(
         input ->
             optimizer.pushPredicates(input, takeInputPredicates(input.columns(), equivalences)));
-    return new JoinEnumerator(optimizer.estimator(), inputs, equivalences, conditions)
-        .findCheapestTree();
+    Relation tree =
+        new JoinEnumerator(optimizer.estimator(), inputs, equivalences, conditions)
+            .findCheapestTree();
+    for (Join join : deferredJoins) {
+      tree = new OuterJoinOptimizer(optimizer).attachRightInput(join, tree, facts);
+    }
+    return tree;
+  }
+
+  /** Replaces the outer joins that the conditions make inner, or that can wait, by their inputs. */
+  private void flattenOuterJoins() {
+    for (int index = 0;
+        index < inputs.size() && inputs.size() < MAX_FLATTENED_INPUT_COUNT;
+        index++) {
+      if (inputs.get(index) instanceof Join original) {
+        Join join = OuterJoinOptimizer.simplifyType(original, conditions);
+        boolean isDeferred =
+            join.type() == JoinType.PROBE_OUTER
+                && Collections.disjoint(findColumns(conditions.stream()), join.right().columns());
+        if (isDeferred || join.type() == JoinType.INNER) {
+          inputs.remove(index--);
+          collectInputs(isDeferred ? join.left() : join);
+        }
+        if (isDeferred) {
+          deferredJoins.addFirst(join);
+        }
+      }
+    }
   }
 
   private void collectInputs(Relation relation) {

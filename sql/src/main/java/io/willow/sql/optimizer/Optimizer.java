@@ -1,7 +1,5 @@
 package io.willow.sql.optimizer;
 
-import static io.willow.sql.logical.Expressions.createConjunction;
-import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.readsOnly;
 import static io.willow.sql.logical.Expressions.splitConjuncts;
 import static io.willow.sql.logical.Expressions.substitute;
@@ -10,7 +8,6 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.JoinType;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.DistinctRewriter;
 import io.willow.sql.logical.Expressions;
@@ -22,8 +19,8 @@ import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
-import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -67,8 +64,14 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
     return total;
   }
 
-  /** Returns the optimized form of {@code relation} filtered by {@code predicates}. */
-  Relation pushPredicates(Relation relation, List<Expression> predicates) {
+  /** Returns the optimized form of {@code relation} filtered by {@code allPredicates}. */
+  Relation pushPredicates(Relation relation, List<Expression> allPredicates) {
+    if (allPredicates.stream()
+        .anyMatch(predicate -> Predicates.hasConstantValue(predicate, false))) {
+      return new Relation.Values(relation.columns(), List.of());
+    }
+    List<Expression> predicates =
+        Lists.filter(allPredicates, predicate -> !Predicates.hasConstantValue(predicate, true));
     return switch (relation) {
       case Filter filter ->
           pushPredicates(
@@ -109,14 +112,14 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
       case Relation.Window window -> pushThrough(window, window.partitionKeys(), predicates);
       case Relation.Explode _, Relation.Expand _ ->
           pushThrough(relation, relation.inputs().getFirst().columns(), predicates);
-      case Relation.Union union -> union.mapInputs(input -> pushPredicates(input, predicates));
+      case Relation.Union union -> pushIntoUnion(union, predicates);
       case Relation.Scan _,
           Relation.Values _,
           Relation.Limit _,
           Relation.KeyFilter _,
           Relation.Segment _ ->
           pushThrough(relation, List.of(), predicates);
-      case Join join -> pushIntoJoin(join, predicates);
+      case Join join -> pushIntoJoin(OuterJoinOptimizer.simplifyType(join, predicates), predicates);
     };
   }
 
@@ -145,63 +148,29 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
   }
 
   private Relation pushIntoJoin(Join join, List<Expression> predicates) {
-    if (join.type() == JoinType.INNER) {
-      return new JoinOrderer(this).orderJoins(join, predicates);
-    }
-    List<ColumnReference> leftColumns = join.left().columns();
-    List<ColumnReference> rightColumns = join.right().columns();
-    Expression predicate = createConjunction(predicates);
-    if (join.type() == JoinType.FULL_OUTER) {
-      for (List<Relation> inputs : List.of(join.inputs(), join.inputs().reversed())) {
-        if (Predicates.rejectsNulls(predicate, inputs.getFirst().columns())) {
-          return pushIntoJoin(
-              new Join(JoinType.PROBE_OUTER, inputs.getFirst(), inputs.getLast(), join.conjuncts()),
-              predicates);
-        }
-      }
-      return pushThrough(join, List.of(), predicates);
-    }
-    if (join.type() == JoinType.PROBE_OUTER && Predicates.rejectsNulls(predicate, rightColumns)) {
-      return pushIntoJoin(
-          new Join(JoinType.INNER, join.left(), join.right(), join.conjuncts()), predicates);
-    }
-    Predicate<Expression> readsLeft = conjunct -> readsOnly(conjunct, leftColumns);
-    Predicate<Expression> readsRight = conjunct -> readsOnly(conjunct, rightColumns);
-    List<Expression> conditions = Predicates.factorConjuncts(join.conjuncts());
-    List<Expression> leftPredicates = Lists.filter(predicates, readsLeft);
-    Relation right =
-        pushPredicates(
-            join.right(),
-            Lists.filter(
-                Lists.concat(conditions, Predicates.inferComparisons(leftPredicates, conditions)),
-                readsRight));
-    Join result =
-        new Join(
-            join.type(),
-            pushPredicates(join.left(), leftPredicates),
-            right,
-            Lists.filter(conditions, readsRight.negate()),
-            join.mark());
-    return Filter.create(pushFilteringJoin(result), Lists.filter(predicates, readsLeft.negate()));
+    return switch (join.type()) {
+      case INNER -> new JoinOrderer(this).orderJoins(join, predicates);
+      case FULL_OUTER -> pushThrough(join, List.of(), predicates);
+      default -> new OuterJoinOptimizer(this).optimizeJoin(join, predicates);
+    };
   }
 
-  /** Moves a semi or anti join below the inner joins that do not reduce its input. */
-  private Relation pushFilteringJoin(Join join) {
-    if ((join.type() == JoinType.PROBE_SEMI || join.type() == JoinType.PROBE_ANTI)
-        && join.left() instanceof Join inner
-        && inner.type() == JoinType.INNER) {
-      for (List<Relation> inputs : List.of(inner.inputs(), inner.inputs().reversed())) {
-        if (Collections.disjoint(findColumns(join.streamExpressions()), inputs.getLast().columns())
-            && estimator.estimateRows(inputs.getFirst()) <= 2 * estimator.estimateRows(inner)) {
-          return new Join(
-              JoinType.INNER,
-              pushFilteringJoin(
-                  new Join(join.type(), inputs.getFirst(), join.right(), join.conjuncts())),
-              inputs.getLast(),
-              inner.conjuncts());
-        }
-      }
-    }
-    return join;
+  /** Drops the branches that the predicates contradict, such as those with another tag. */
+  private Relation pushIntoUnion(Relation.Union union, List<Expression> predicates) {
+    List<Relation> branches = Lists.map(union.inputs(), input -> pushPredicates(input, predicates));
+    List<Relation> nonEmpty = Lists.filter(branches, branch -> !isEmpty(branch));
+    return switch (nonEmpty.size()) {
+      case 0 -> new Relation.Values(union.columns(), List.of());
+      case 1 -> Project.create(nonEmpty.getFirst(), union.columns(), Map.of());
+      default -> new Relation.Union(nonEmpty, union.columns());
+    };
+  }
+
+  private static boolean isEmpty(Relation relation) {
+    return switch (relation) {
+      case Relation.Values values -> values.rows().isEmpty();
+      case Project _, Filter _ -> isEmpty(relation.inputs().getFirst());
+      default -> false;
+    };
   }
 }

@@ -38,6 +38,9 @@ final class Predicates {
           ScalarFunction.ENDS_WITH,
           ScalarFunction.CONTAINS);
 
+  private static final Set<ScalarFunction> EQUALITY_TESTS =
+      Set.of(ScalarFunction.EQUAL, ScalarFunction.NOT_EQUAL, ScalarFunction.IN);
+
   private Predicates() {}
 
   /** Rewrites {@code (a AND b) OR (a AND c)} as the conjuncts {@code a} and {@code b OR c}. */
@@ -85,6 +88,23 @@ final class Predicates {
             || call.function() == ScalarFunction.IN)
         && call.arguments().getFirst() instanceof ColumnReference
         && call.arguments().stream().skip(1).allMatch(Literal.class::isInstance);
+  }
+
+  /** Returns whether the predicate equates strings or integers whose result is {@code value}. */
+  static boolean hasConstantValue(Expression predicate, boolean value) {
+    if (!(predicate instanceof Call(ScalarFunction function, List<Expression> arguments, _))
+        || !EQUALITY_TESTS.contains(function)
+        || !arguments.stream().allMatch(Predicates::isStringOrIntegerLiteral)) {
+      return false;
+    }
+    boolean isAnyEqual = arguments.lastIndexOf(arguments.getFirst()) > 0;
+    return value == (isAnyEqual != (function == ScalarFunction.NOT_EQUAL));
+  }
+
+  private static boolean isStringOrIntegerLiteral(Expression expression) {
+    return expression instanceof Literal literal
+        && literal.value() != null
+        && (literal.type().isInteger() || literal.type().equals(DataType.VARCHAR));
   }
 
   /** Returns, for each column that {@code conjuncts} equate with others, all the equal columns. */

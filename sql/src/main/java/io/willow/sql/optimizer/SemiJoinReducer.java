@@ -24,18 +24,10 @@ import org.jspecify.annotations.Nullable;
  * of the keys of the opposite input. Within one stage, runtime filters do the same.
  */
 record SemiJoinReducer(Estimator estimator) {
-  private static final double MAX_MATCHED_FRACTION = 0.35;
-  private static final double MIN_TARGET_ROWS = 500_000;
-
   /**
    * The keys are computed a second time, which has to be cheap beside the rows that they remove.
    */
   private static final double MAX_SCANNED_ROWS_PER_TARGET_ROW = 1.5;
-
-  private static final double MIN_TARGET_ROWS_PER_KEY = 8;
-
-  /** The largest Bloom filter has four bits for each of this many keys. */
-  private static final double MAX_KEY_COUNT = 1 << 22;
 
   /** {@code relation} has every value that {@code key} has, other than NULL, at the join. */
   private record KeySource(Relation relation, ColumnReference key) {}
@@ -67,8 +59,9 @@ record SemiJoinReducer(Estimator estimator) {
     }
     boolean isShuffled =
         (input.join().type() != JoinType.INNER && !input.isLeft())
-            || !BroadcastPolicy.shouldBroadcast(
-                estimateBytes(opposite, read), estimateBytes(target, read));
+            || !estimator
+                .getBroadcastPolicy()
+                .shouldBroadcast(estimateBytes(opposite, read), estimateBytes(target, read));
     for (Expression conjunct : input.join().conjuncts()) {
       if (Equality.match(conjunct, target.columns()).orElse(null)
               instanceof
@@ -76,6 +69,13 @@ record SemiJoinReducer(Estimator estimator) {
           && !nullSafe) {
         Relation reduced =
             pushFilter(target, key, listKeySources(opposite, oppositeKey).toList(), isShuffled);
+        // The join itself filters a scan by the keys in its other shuffle, without repeating them.
+        if (reduced instanceof Relation.KeyFilter filter
+            && filter.source().equals(opposite)
+            && Estimator.isScanPipeline(filter.input())
+            && estimateBytes(opposite, read) < estimateBytes(target, read)) {
+          return null;
+        }
         if (reduced != null) {
           return input.replaceRelation(reduced);
         }
@@ -170,25 +170,25 @@ record SemiJoinReducer(Estimator estimator) {
         .map(JoinInput::getRelation)
         .filter(
             input ->
-                estimator.estimateRows(join) > MAX_MATCHED_FRACTION * estimator.estimateRows(input))
+                estimator.estimateRows(join)
+                    > KeyFilterPolicy.MAX_MATCHED_FRACTION * estimator.estimateRows(input))
         .toList();
   }
 
   private @Nullable Relation addFilter(
       Relation target, ColumnReference key, List<KeySource> sources) {
     double targetRows = estimator.estimateRows(target);
-    if (targetRows < MIN_TARGET_ROWS) {
-      return null;
-    }
-    double maxKeyCount = Math.min(targetRows / MIN_TARGET_ROWS_PER_KEY, MAX_KEY_COUNT);
     return sources.stream()
         .filter(
             source ->
-                estimator.estimateDistinctCount(source.relation, List.of(source.key)) <= maxKeyCount
-                    && countScannedRows(source.relation)
-                        <= MAX_SCANNED_ROWS_PER_TARGET_ROW * targetRows)
+                countScannedRows(source.relation) <= MAX_SCANNED_ROWS_PER_TARGET_ROW * targetRows)
         .map(source -> new Relation.KeyFilter(target, key, source.relation, source.key))
-        .filter(filter -> estimator.estimateMatchedFraction(filter) <= MAX_MATCHED_FRACTION)
+        .filter(
+            filter ->
+                KeyFilterPolicy.isWorthwhile(
+                    targetRows,
+                    estimator.estimateDistinctCount(filter.source(), List.of(filter.sourceKey())),
+                    estimator.estimateMatchedFraction(filter)))
         .min(
             Comparator.comparingDouble(
                 filter -> estimator.estimateRows(filter) + countScannedRows(filter.source())))

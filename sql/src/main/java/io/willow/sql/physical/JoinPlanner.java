@@ -17,6 +17,7 @@ import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.optimizer.BroadcastPolicy;
 import io.willow.sql.optimizer.Estimator;
 import io.willow.sql.optimizer.JoinInput;
+import io.willow.sql.optimizer.KeyFilterPolicy;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,7 +31,10 @@ final class JoinPlanner {
   /** NULL keys match nothing and would all go to one partition. */
   private static final double MIN_FILTERED_NULL_FRACTION = 0.002;
 
+  private final FragmentPlanner planner;
   private final StageBuilder stages;
+  private final Estimator estimator;
+  private final BroadcastPolicy broadcastPolicy;
   private final boolean distrustsEstimates;
   private final Join join;
   private final Set<ColumnReference> required;
@@ -41,6 +45,7 @@ final class JoinPlanner {
 
   /** {@code nullFilters} are optional: the join would discard the rows that they reject. */
   private record Input(
+      JoinInput source,
       Fragment fragment,
       List<ColumnReference> keys,
       List<Expression> nullFilters,
@@ -51,12 +56,15 @@ final class JoinPlanner {
     }
 
     Input withFragment(Fragment replacement) {
-      return new Input(replacement, keys, nullFilters, estimatedBytes, unreducedBytes);
+      return new Input(source, replacement, keys, nullFilters, estimatedBytes, unreducedBytes);
     }
   }
 
   JoinPlanner(FragmentPlanner planner, Join join, Set<ColumnReference> required) {
+    this.planner = planner;
     this.stages = planner.stages();
+    this.estimator = planner.estimator();
+    this.broadcastPolicy = estimator.getBroadcastPolicy();
     this.distrustsEstimates = planner.distrustsEstimates();
     this.join = join;
     this.required = Set.copyOf(Lists.filter(join.columns(), required::contains));
@@ -64,14 +72,11 @@ final class JoinPlanner {
       Equality.match(conjunct, join.left().columns())
           .ifPresentOrElse(equalities::add, () -> residuals.add(conjunct));
     }
-    this.left =
-        planInput(planner, new JoinInput(join, true), Lists.map(equalities, Equality::left));
-    this.right =
-        planInput(planner, new JoinInput(join, false), Lists.map(equalities, Equality::right));
+    this.left = planInput(new JoinInput(join, true), Lists.map(equalities, Equality::left));
+    this.right = planInput(new JoinInput(join, false), Lists.map(equalities, Equality::right));
   }
 
-  private Input planInput(
-      FragmentPlanner planner, JoinInput input, List<Expression> keyExpressions) {
+  private Input planInput(JoinInput input, List<Expression> keyExpressions) {
     Relation relation = input.getRelation();
     Map<ColumnReference, Expression> computedKeys = new LinkedHashMap<>();
     List<ColumnReference> keys =
@@ -86,15 +91,13 @@ final class JoinPlanner {
                 index ->
                     input.discardsUnmatchedRows()
                         && !equalities.get(index).nullSafe()
-                        && planner
-                                .estimator()
-                                .estimateNullFraction(relation, keyExpressions.get(index))
+                        && estimator.estimateNullFraction(relation, keyExpressions.get(index))
                             >= MIN_FILTERED_NULL_FRACTION)
             .mapToObj(index -> createCall(ScalarFunction.IS_NOT_NULL, keys.get(index)))
             .toList();
-    Estimator estimator = planner.estimator();
     double bytes = estimator.estimateBytes(relation, fragment.columns());
     return new Input(
+        input,
         fragment,
         keys,
         nullFilters,
@@ -137,8 +140,8 @@ final class JoinPlanner {
     double avoidedShuffleBytes = probeHashKeys.isEmpty() ? probe.estimatedBytes : 0;
     if (type.allowsBroadcast()
         && (equalities.isEmpty()
-            || (BroadcastPolicy.shouldBroadcast(build.estimatedBytes, avoidedShuffleBytes)
-                && BroadcastPolicy.isRiskBounded(
+            || (broadcastPolicy.shouldBroadcast(build.estimatedBytes, avoidedShuffleBytes)
+                && broadcastPolicy.isRiskBounded(
                     build.unreducedBytes, distrustsEstimates ? 0 : probe.estimatedBytes)))) {
       return createBroadcastJoin(type, probe, build);
     }
@@ -148,7 +151,37 @@ final class JoinPlanner {
             : !buildHashKeys.isEmpty()
                 ? buildHashKeys
                 : IntStream.range(0, equalities.size()).boxed().toList();
-    return createJoin(type, partitionInput(probe, keyIndexes), partitionInput(build, keyIndexes));
+    Input partitionedBuild = partitionInput(build, keyIndexes);
+    Input filteredProbe =
+        probeHashKeys.isEmpty() ? filterByBuildKeys(probe, partitionedBuild) : probe;
+    return createJoin(type, partitionInput(filteredProbe, keyIndexes), partitionedBuild);
+  }
+
+  /**
+   * Drops the probe rows that a selective join would reject, before they are shuffled. The keys
+   * come from the build input's own shuffle, so they may be costly to compute.
+   */
+  private Input filterByBuildKeys(Input probe, Input build) {
+    double keyCount =
+        estimator.estimateDistinctCount(
+            build.source.getRelation(),
+            Lists.map(equalities, build.source.isLeft() ? Equality::left : Equality::right));
+    if (!probe.source.discardsUnmatchedRows()
+        || equalities.isEmpty()
+        || equalities.stream().anyMatch(Equality::nullSafe)
+        || !KeyFilterPolicy.isWorthwhile(
+            estimator.estimateRows(probe.source.getRelation()),
+            keyCount,
+            estimator.estimateMatchedFraction(probe.source))) {
+      return probe;
+    }
+    return probe.withFragment(
+        KeyFilterPlanner.addFilter(
+            planner,
+            probe.fragment,
+            probe.keys,
+            build.fragment.selectColumns(build.keys),
+            keyCount));
   }
 
   private Fragment createBroadcastJoin(JoinType type, Input probe, Input build) {

@@ -10,10 +10,10 @@ import io.willow.plan.PlanNode;
 import io.willow.plan.StageOutput;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
-import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.optimizer.Estimator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -121,7 +121,7 @@ record RangePlanner(FragmentPlanner planner, Relation relation) {
    * there is one. Poor bounds only unbalance the partitions.
    */
   private @Nullable Relation findSampledScan(Relation node, Set<ColumnReference> keys) {
-    if (isScanPipeline(node)) {
+    if (Estimator.isScanPipeline(node)) {
       return node;
     }
     if (node instanceof Project || node instanceof Relation.Window || node instanceof Join) {
@@ -135,11 +135,5 @@ record RangePlanner(FragmentPlanner planner, Relation relation) {
       }
     }
     return null;
-  }
-
-  private static boolean isScanPipeline(Relation relation) {
-    return relation instanceof Relation.Scan
-        || ((relation instanceof Filter || relation instanceof Project)
-            && isScanPipeline(relation.inputs().getFirst()));
   }
 }

@@ -1,5 +1,6 @@
 package io.willow.format.parquet.read;
 
+import io.willow.columnar.Validity;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 
@@ -42,8 +43,7 @@ final class NullExpander {
   }
 
   private static long loadNulls(long validity, int base, int rowCount) {
-    long nulls = ~NativeMemory.getLong(validity + (base >>> 3));
-    return rowCount - base >= Long.SIZE ? nulls : nulls & ((1L << (rowCount - base)) - 1);
+    return ~NativeMemory.getLong(validity + (base >>> 3)) & Validity.getWordMask(rowCount - base);
   }
 
   private static void copySteps(long source, long target, long bytes) {

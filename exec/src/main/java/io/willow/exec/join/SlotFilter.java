@@ -1,0 +1,98 @@
+package io.willow.exec.join;
+
+import io.willow.columnar.Selection;
+import io.willow.columnar.row.LongArrays;
+import io.willow.exec.hash.HashSlots;
+import io.willow.memory.Scratch;
+import io.willow.memory.TaskContext;
+
+/**
+ * A Bloom filter of the hashes in a table's slots, at an eighth of their size. It rejects an absent
+ * key with one load, where linear probing takes several that miss the cache more often.
+ *
+ * <p>A word covers the hashes whose first slots are eight adjacent ones, so building the filter
+ * from the slots is sequential.
+ *
+ * @param slotMask the slot count minus one
+ */
+record SlotFilter(long words, int slotMask) {
+  private static final int SLOTS_PER_WORD_SHIFT = 3;
+  private static final int SAFE_POINT_SLOT_COUNT = 1 << 17;
+
+  /** The leading rows of a batch that decide whether filtering it pays. */
+  private static final int SAMPLE_ROW_COUNT = 64;
+
+  static long getBytes(HashSlots slots) {
+    return (long) Long.BYTES * (slots.getCount() >>> SLOTS_PER_WORD_SHIFT);
+  }
+
+  /** Adds the hash of every occupied slot to the zeroed words, with safe points. */
+  void addSlots(HashSlots slots, TaskContext task) {
+    for (int start = 0; start < slots.getCount(); start += SAFE_POINT_SLOT_COUNT) {
+      if (start > 0) {
+        task.safePoint();
+      }
+      addSlotRange(slots, start, Math.min(slots.getCount(), start + SAFE_POINT_SLOT_COUNT));
+    }
+  }
+
+  private void addSlotRange(HashSlots slots, int start, int end) {
+    for (int index = start; index < end; index++) {
+      int id = slots.getId(index);
+      int hash = slots.getHash(index);
+      int word = getWordIndex(hash);
+      long occupiedMask = (id | -id) >> 31;
+      LongArrays.set(words, word, LongArrays.get(words, word) | (getBits(hash) & occupiedMask));
+    }
+  }
+
+  /** Returns whether the filter rejects at least half of a sample of {@code hashes}. */
+  boolean isSelective(long hashes, int count, Scratch scratch) {
+    int sampleCount = Math.min(count, SAMPLE_ROW_COUNT);
+    long mark = scratch.mark();
+    long misses = findMisses(hashes, sampleCount, scratch);
+    int missCount = 0;
+    for (int i = 0; i < sampleCount; i++) {
+      missCount += Selection.get(misses, i);
+    }
+    scratch.release(mark);
+    return 2 * missCount >= sampleCount;
+  }
+
+  /**
+   * Keeps, in place, the hashes that may be in the table, and stores their elements of {@code rows}
+   * in {@code keptRows}. Returns their count.
+   */
+  int removeAbsentHashes(long hashes, long rows, int count, long keptRows, Scratch scratch) {
+    long mark = scratch.mark();
+    long misses = findMisses(hashes, count, scratch);
+    int keptCount = 0;
+    for (int i = 0; i < count; i++) {
+      Selection.set(keptRows, keptCount, Selection.get(rows, i));
+      Selection.set(hashes, keptCount, Selection.get(hashes, i));
+      keptCount += 1 - Selection.get(misses, i);
+    }
+    scratch.release(mark);
+    return keptCount;
+  }
+
+  /** Returns an int32 array that is 1 for each absent hash. Its cache misses overlap. */
+  private long findMisses(long hashes, int count, Scratch scratch) {
+    long misses = scratch.allocate(4L * count);
+    for (int i = 0; i < count; i++) {
+      int hash = Selection.get(hashes, i);
+      long missingBits = getBits(hash) & ~LongArrays.get(words, getWordIndex(hash));
+      Selection.set(misses, i, (int) ((missingBits | -missingBits) >>> 63));
+    }
+    return misses;
+  }
+
+  private int getWordIndex(int hash) {
+    return (hash & slotMask) >>> SLOTS_PER_WORD_SHIFT;
+  }
+
+  /** Remixes the hash, because its low bits chose the word and its high bits the partition. */
+  private static long getBits(int hash) {
+    return BloomWords.getBits(hash * 0x9E3779B97F4A7C15L);
+  }
+}

@@ -14,9 +14,10 @@
     <module>plan</module>
     <module>filesystem</module>
     <module>format</module>
-    <module>connector/hive</module>
     <module>exec</module>
     <module>rpc</module>
+    <module>spi</module>
+    <module>connector/hive</module>
     <module>sql</module>
     <module>scheduler</module>
     <module>worker</module>

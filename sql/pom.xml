@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>io.willow</groupId>
-      <artifactId>willow-plan</artifactId>
+      <artifactId>willow-spi</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -12,6 +12,11 @@
   <dependencies>
     <dependency>
       <groupId>io.willow</groupId>
+      <artifactId>willow-spi</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.willow</groupId>
       <artifactId>willow-format</artifactId>
       <version>${project.version}</version>
     </dependency>

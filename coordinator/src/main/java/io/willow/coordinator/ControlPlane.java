@@ -4,6 +4,7 @@ import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.leader.BlockInventory;
 import io.willow.coordinator.leader.BlockRepairer;
+import io.willow.coordinator.leader.CompactionPolicy;
 import io.willow.coordinator.leader.JobDispatcher;
 import io.willow.coordinator.leader.TimeLimits;
 import io.willow.coordinator.leader.WorkerReachability;
@@ -19,6 +20,7 @@ import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.LogEntry;
+import io.willow.coordinator.state.Manifest;
 import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.StateListener;
@@ -29,7 +31,7 @@ import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.PushMergePolicy;
 import io.willow.scheduler.SizingOptions;
-import java.util.List;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -283,7 +285,7 @@ public final class ControlPlane {
     @Override
     public void onWorkerChanged(String workerId) {
       context.workers().refreshWorker(workerId);
-      runIfLeader(role -> role.repairer().checkWorkerBlocks(workerId));
+      runIfLeader(role -> role.repairer().checkAllBlocks());
     }
 
     @Override
@@ -309,21 +311,33 @@ public final class ControlPlane {
     public void onJobChanged(Job job) {
       drivers.reconcileJob(job.id());
       runIfLeader(role -> role.dispatcher().onJobChanged(job));
+      runIfLeader(_ -> CompactionPolicy.submitIfDue(context, job));
       runIfLeader(role -> role.timeLimits().onJobChanged(job));
     }
 
     @Override
-    public void onReplicasChanged(BlockId blockId) {
+    public void onFilesCommitted(Manifest manifest) {
       runIfLeader(
           role -> {
-            role.inventory().onReplicasChanged(blockId);
+            role.inventory().onFilesCommitted(manifest);
+            role.repairer().onFilesCommitted(manifest);
+          });
+    }
+
+    @Override
+    public void onReplicaChanged(BlockId blockId, String workerId, boolean isPresent) {
+      runIfLeader(
+          role -> {
+            if (isPresent) {
+              role.inventory().onReplicaAdded(blockId, workerId);
+            }
             role.repairer().checkBlock(blockId);
           });
     }
 
     @Override
-    public void onBlockUnreferenced(BlockId blockId, List<String> workerIds) {
-      runIfLeader(role -> role.inventory().onBlockUnreferenced(blockId, workerIds));
+    public void onFilesUnreferenced(Manifest manifest, BitSet files) {
+      runIfLeader(role -> role.inventory().onFilesUnreferenced(manifest, files));
     }
   }
 }

@@ -6,6 +6,7 @@ import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.peer.PeerReply;
 import io.willow.coordinator.peer.PeerRequest;
+import io.willow.coordinator.planning.Connectors;
 import io.willow.coordinator.planning.SqlJobPreparer;
 import io.willow.coordinator.raft.LogConsumer;
 import io.willow.coordinator.raft.RaftNode;
@@ -15,9 +16,11 @@ import io.willow.coordinator.service.BlockFile;
 import io.willow.coordinator.service.ClusterReporter;
 import io.willow.coordinator.service.ControlAccess;
 import io.willow.coordinator.service.CoordinatorService;
+import io.willow.coordinator.service.SubquerySession;
 import io.willow.coordinator.service.TaskInspector;
 import io.willow.coordinator.service.WorkerTelemetry;
 import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
@@ -46,6 +49,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -93,7 +97,11 @@ public final class CoordinatorNode implements AutoCloseable {
                 .toList());
     telemetry = new WorkerTelemetry(loop);
     files = new FileCatalog(this::openFile);
-    preparer = new SqlJobPreparer(storage, files, config.getLong("planner.size-factor", 1));
+    preparer =
+        new SqlJobPreparer(
+            new Connectors(storage, files),
+            this::runSubquery,
+            config.getLong("planner.size-factor", 1));
     RaftBridge bridge = new RaftBridge();
     raft =
         new RaftNode(
@@ -182,6 +190,10 @@ public final class CoordinatorNode implements AutoCloseable {
   /** Returns true once the Raft server has stopped itself, for example after a disk error. */
   public boolean hasFailed() {
     return raft.hasStopped();
+  }
+
+  private Set<String> runSubquery(JobSpec.Subquery subquery) {
+    return new SubquerySession(access, dataClient).runSubquery(subquery);
   }
 
   private InputFile openFile(DataFile file) throws IOException {

@@ -21,6 +21,12 @@ public record ScanContext(
     ScanFilter filter,
     InputCursor cursor,
     Consumer<Batch> sink) {
+  /** Returns a context for an auxiliary scan within this one's memory. */
+  public ScanContext withOutput(Schema newColumns, ScanFilter newFilter, Consumer<Batch> newSink) {
+    return new ScanContext(
+        task, reservation, newColumns, settings, newFilter, InputCursor.createUnlimited(), newSink);
+  }
+
   /** Returns the scratch that the vectors of one batch may take. */
   public long getBatchBytes() {
     return task.scratch().capacityBytes() / 8;

@@ -70,7 +70,8 @@ public final class SplitScanner {
   private static void scanSplit(ScanContext context, FileOpener opener, ScanSplit split) {
     try (InputFile file = new TaskInputFile(context.task(), opener, split.file())) {
       switch (split.format()) {
-        case FileFormat.Parquet _ -> ParquetScanner.scanSplit(context, split, file);
+        case FileFormat.Parquet _, FileFormat.MappedParquet _ ->
+            ParquetScanner.scanSplit(context, opener, split, file);
         case FileFormat.Text text -> new TextScanner(context, split, text, file).scanSplit();
       }
     } catch (MalformedDataException e) {

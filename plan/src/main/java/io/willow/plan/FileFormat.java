@@ -9,6 +9,25 @@ public sealed interface FileFormat {
   /** Apache Parquet. */
   record Parquet() implements FileFormat {}
 
+  /**
+   * Parquet in a table whose columns may have changed and whose rows may have been deleted.
+   *
+   * @param columns one for each column of the scan
+   */
+  record MappedParquet(List<FieldMapping> columns, List<PositionDeletes> deletes)
+      implements FileFormat {}
+
+  /** Positions of deleted rows, as Iceberg stores them. */
+  sealed interface PositionDeletes {
+    DataFile file();
+  }
+
+  /** A Parquet file of {@code file_path} and {@code pos}. Rows with {@code dataPath} apply. */
+  record PositionDeleteFile(DataFile file, String dataPath) implements PositionDeletes {}
+
+  /** A Roaring bitmap in a Puffin file. */
+  record DeletionVector(DataFile file, long offset, long length) implements PositionDeletes {}
+
   /** A format whose records are text. */
   sealed interface Text extends FileFormat {
     TextEncoding encoding();

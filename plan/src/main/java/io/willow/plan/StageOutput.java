@@ -15,7 +15,12 @@ public sealed interface StageOutput {
   record Single() implements StageOutput {}
 
   /** Table files; task order is row order. Rows arrive sorted by the partition columns, if any. */
-  record Table(Schema schema, List<Integer> partitionColumns) implements StageOutput {}
+  record Table(Schema schema, List<Integer> partitionColumns, TableTarget target)
+      implements StageOutput {
+    public Table(Schema schema, List<Integer> partitionColumns) {
+      this(schema, partitionColumns, TableTarget.STORE);
+    }
+  }
 
   /** A query result: one VARCHAR column with each row as a JSON array. Task order is row order. */
   record Result() implements StageOutput {}

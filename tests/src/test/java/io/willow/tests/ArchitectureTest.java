@@ -25,16 +25,17 @@ class ArchitectureTest {
           Map.entry("plan", "memory columnar"),
           Map.entry("filesystem", "memory columnar plan"),
           Map.entry("format", "memory columnar plan filesystem"),
-          Map.entry("connector", "memory columnar plan filesystem format"),
           Map.entry("exec", "memory columnar plan filesystem format"),
           Map.entry("rpc", "memory columnar plan"),
-          Map.entry("sql", "columnar plan"),
+          Map.entry("spi", "columnar plan"),
+          Map.entry("connector", "memory columnar plan spi filesystem format"),
+          Map.entry("sql", "columnar plan spi"),
           Map.entry("scheduler", "memory columnar plan"),
           Map.entry("worker", "memory columnar plan filesystem format exec rpc"),
           Map.entry("api", ""),
           Map.entry(
               "coordinator",
-              "memory columnar plan filesystem format connector rpc sql scheduler api"),
+              "memory columnar plan filesystem format rpc spi connector sql scheduler api"),
           Map.entry("client", "api"),
           Map.entry("cli", "api client scheduler memory"));
 

@@ -12,6 +12,7 @@ import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobOutcome;
+import io.willow.coordinator.state.Manifest;
 import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.StageLayout;
 import io.willow.rpc.TaskAttemptId;
@@ -34,7 +35,8 @@ import org.slf4j.LoggerFactory;
  *
  * <pre>
  * PREPARING -> ADOPTING -> RUNNING <-> SUSPENDED
- * any of these -> ENDING (the outcome is proposed) -> CLOSED (the job ended or has a new driver)
+ *   RUNNING -> COMMITTING (only for a target outside the cluster)
+ *   any of these -> ENDING (the outcome is proposed) -> CLOSED (the job ended or has a new driver)
  * </pre>
  */
 public final class JobDriver {
@@ -51,6 +53,7 @@ public final class JobDriver {
     ADOPTING,
     RUNNING,
     SUSPENDED,
+    COMMITTING,
     ENDING,
     CLOSED
   }
@@ -63,6 +66,7 @@ public final class JobDriver {
 
   private final ControlContext context;
   private final JobPreparation preparation;
+  private final ExternalCommit externalCommit;
   private final Consumer<JobDriver> changeListener;
   private final Job job;
   private final Job.Execution assignment;
@@ -81,6 +85,9 @@ public final class JobDriver {
     this.changeListener = changeListener;
     assignment = requireNonNull(job.execution());
     run = context.state().getJobs().getRun(job);
+    externalCommit =
+        new ExternalCommit(
+            context, preparer, job, this::setWaitReason, () -> endCommit(this::proposeCommitted));
   }
 
   long getJobId() {
@@ -116,9 +123,11 @@ public final class JobDriver {
   }
 
   void prepareJob() {
-    preparation.startAttempt(
-        result -> applyEvent(() -> onPrepared(result)),
-        failure -> applyEvent(() -> onPreparationFailed(failure)));
+    externalCommit.settleAttempts(
+        () ->
+            preparation.startAttempt(
+                result -> applyEvent(() -> onPrepared(result)),
+                failure -> applyEvent(() -> onPreparationFailed(failure))));
   }
 
   private void onPreparationFailed(Throwable failure) {
@@ -204,7 +213,7 @@ public final class JobDriver {
 
   /** Applies an event and derives the next steps. An exception fails this job and no other. */
   private void applyEvent(Runnable event) {
-    if (phase == Phase.ENDING || phase == Phase.CLOSED) {
+    if (phase == Phase.COMMITTING || phase == Phase.ENDING || phase == Phase.CLOSED) {
       return;
     }
     try {
@@ -300,10 +309,47 @@ public final class JobDriver {
         current.getGraph().getFinalOutputs().stream()
             .flatMap(output -> output.blocks().stream())
             .toList();
+    if (current.job().committer() instanceof Committer committer) {
+      phase = Phase.COMMITTING;
+      externalCommit.commitFiles(committer, blocks, failure -> endCommit(() -> failJob(failure)));
+      return;
+    }
+    phase = Phase.ENDING;
+    logFiles(current.job().change(), blocks);
+  }
+
+  /** Logs one manifest at a time. The entry with the last one is the commit. */
+  private void logFiles(CatalogChange change, List<WrittenBlock> blocks) {
+    if (blocks.size() <= Manifest.MAX_FILE_COUNT) {
+      proposeEnd(new JobOutcome(JobState.COMMITTED, null, null, getCounters()), change, blocks);
+      return;
+    }
+    context
+        .proposer()
+        .propose(
+            new Command.StageFiles(
+                job.id(), assignment.epoch(), blocks.subList(0, Manifest.MAX_FILE_COUNT)),
+            () -> {
+              if (phase == Phase.ENDING) {
+                try {
+                  logFiles(change, blocks.subList(Manifest.MAX_FILE_COUNT, blocks.size()));
+                } catch (WillowException e) {
+                  failJob(e);
+                }
+              }
+            });
+  }
+
+  private void endCommit(Runnable proposal) {
+    proposal.run();
+    changeListener.accept(this);
+  }
+
+  private void proposeCommitted() {
     proposeEnd(
         new JobOutcome(JobState.COMMITTED, null, null, getCounters()),
-        current.job().change(),
-        blocks);
+        new CatalogChange.None(),
+        List.of());
   }
 
   private void failJob(Throwable failure) {
@@ -472,12 +518,7 @@ public final class JobDriver {
 
   /** Ends a query whose result has been delivered. */
   public void completeQuery() {
-    applyEvent(
-        () ->
-            proposeEnd(
-                new JobOutcome(JobState.COMMITTED, null, null, getCounters()),
-                new CatalogChange.None(),
-                List.of()));
+    applyEvent(this::proposeCommitted);
   }
 
   private JobOutcome.Counters getCounters() {
@@ -509,6 +550,12 @@ public final class JobDriver {
     phase = Phase.CLOSED;
     if (prepared != null) {
       prepared.execution().close(hasJobEnded);
+      if (prepared.job().committer() instanceof Committer committer
+          && context.state().getJobs().findJob(job.id()) instanceof Job current
+          && current.outcome() != null
+          && current.getState() != JobState.COMMITTED) {
+        committer.deleteWrittenFiles();
+      }
     }
     changeListener.accept(this);
   }

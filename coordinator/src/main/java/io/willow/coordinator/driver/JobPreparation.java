@@ -60,7 +60,7 @@ final class JobPreparation {
                 });
   }
 
-  private static Throwable unwrapFailure(Throwable failure) {
+  static Throwable unwrapFailure(Throwable failure) {
     return failure instanceof CompletionException ? requireNonNull(failure.getCause()) : failure;
   }
 

@@ -1,6 +1,7 @@
 package io.willow.coordinator.driver;
 
 import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
 import java.util.Map;
@@ -23,4 +24,7 @@ public interface JobPreparer {
 
   /** The result may complete on any thread; a {@link WillowException} is a user error. */
   CompletableFuture<PreparedJob> prepareJob(Request request);
+
+  /** See {@link io.willow.spi.Connector#recoverCommit}. */
+  CompletableFuture<Boolean> recoverCommit(Job job, PendingCommit commit, DriverLog log);
 }

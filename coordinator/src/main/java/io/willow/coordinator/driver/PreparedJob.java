@@ -5,6 +5,7 @@ import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.plan.FallbackTrigger;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A planned job with its input files resolved.
@@ -12,6 +13,7 @@ import java.util.List;
  * @param fingerprint equal for two preparations only if their stages and splits are equal
  * @param stages in dependency order; the last one produces the job's output
  * @param change what the commit does to the job's target
+ * @param committer null unless the job writes outside the cluster
  * @param result what a client receives, if the job is a query
  */
 public record PreparedJob(
@@ -19,6 +21,7 @@ public record PreparedJob(
     List<PreparedStage> stages,
     List<Fallback> fallbacks,
     CatalogChange change,
+    @Nullable Committer committer,
     Result result) {
   /** The job's stages once {@code trigger} is observed with more than {@code thresholdBytes}. */
   public record Fallback(FallbackTrigger trigger, long thresholdBytes, List<PreparedStage> stages) {
@@ -46,11 +49,11 @@ public record PreparedJob(
 
   /** Returns a query that runs no task. */
   public static PreparedJob ofResult(Result result) {
-    return new PreparedJob(0, List.of(), List.of(), new CatalogChange.None(), result);
+    return new PreparedJob(0, List.of(), List.of(), new CatalogChange.None(), null, result);
   }
 
   /** Returns a job that runs no task. */
   public static PreparedJob ofChange(CatalogChange change) {
-    return new PreparedJob(0, List.of(), List.of(), change, new NoResult());
+    return new PreparedJob(0, List.of(), List.of(), change, null, new NoResult());
   }
 }

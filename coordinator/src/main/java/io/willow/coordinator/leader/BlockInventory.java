@@ -2,19 +2,23 @@ package io.willow.coordinator.leader;
 
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.state.BlockCatalog;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Manifest;
+import io.willow.coordinator.state.ManifestCursor;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Gatherers;
@@ -27,14 +31,25 @@ public final class BlockInventory {
   private static final long INTERVAL_MILLIS = 60_000;
   private static final int MAX_BLOCKS_PER_MESSAGE = 10_000;
 
-  /**
-   * {@code unseen} starts as the blocks that the catalog placed on the worker before the request.
-   */
-  private record Listing(long requestId, Set<BlockId> unseen) {}
+  /** A listing takes a bit per stored file. This bounds the heap of all concurrent listings. */
+  private static final long MAX_LISTING_BITS = 1L << 29;
+
+  /** A comparison visits every stored file. At this rate, comparisons take about 2% of the loop. */
+  private static final long VISITED_FILES_PER_MILLI = 10_000;
+
+  /** {@code seen} has the files that the worker has listed, or has received since the request. */
+  private record Listing(long requestId, WorkerSession worker, Map<Manifest, BitSet> seen) {
+    void markSeen(Manifest manifest, int start, int end) {
+      seen.computeIfAbsent(manifest, _ -> new BitSet()).set(start, end);
+    }
+  }
+
+  private record UnreferencedFiles(Manifest manifest, BitSet files) {}
 
   private final ControlContext context;
   private final RandomGenerator random;
   private final Catalog catalog;
+  private final Deque<UnreferencedFiles> unreferenced = new ArrayDeque<>();
   private final Map<String, Listing> listings = new HashMap<>();
   private final Map<String, Long> dueTimes = new HashMap<>();
   private final Map<String, List<BlockId>> garbage = new LinkedHashMap<>();
@@ -51,26 +66,52 @@ public final class BlockInventory {
 
   public void onWorkerAvailable(WorkerSession worker) {
     firstTrustedJobIds.put(worker.getId(), context.state().getJobs().getNextJobId());
+    listings.remove(worker.getId());
+    dueTimes.remove(worker.getId());
     requestListing(worker);
   }
 
   private void requestListing(WorkerSession worker) {
-    Listing listing =
-        new Listing(
-            random.nextLong(), new LinkedHashSet<>(catalog.getBlocksOnWorker(worker.getId())));
+    long fileCount = catalog.getBlocks().getFileCount();
+    if (listings.size() * fileCount > MAX_LISTING_BITS) {
+      return;
+    }
+    Listing listing = new Listing(random.nextLong(), worker, new HashMap<>());
     listings.put(worker.getId(), listing);
+    long intervalMillis =
+        Math.max(INTERVAL_MILLIS, fileCount * dueTimes.size() / VISITED_FILES_PER_MILLI);
     dueTimes.put(
         worker.getId(),
-        context.loop().getElapsedMillis() + random.nextLong(INTERVAL_MILLIS / 2, INTERVAL_MILLIS));
+        context.loop().getElapsedMillis() + random.nextLong(intervalMillis / 2, intervalMillis));
     worker.send(new WorkerCommand.ListBlocks(listing.requestId()));
   }
 
-  /** A copy that was synced before its worker last connected may have been lost with the disk. */
-  public void onReplicasChanged(BlockId blockId) {
-    for (String workerId : catalog.getReplicas(blockId)) {
-      if (blockId.getJobId() < firstTrustedJobIds.getOrDefault(workerId, 0L)) {
-        dueTimes.merge(workerId, context.loop().getElapsedMillis() + 1_000, Math::min);
+  public void onFilesCommitted(Manifest manifest) {
+    listings.values().forEach(listing -> listing.markSeen(manifest, 0, manifest.getFileCount()));
+    BitSet workerIndexes = new BitSet();
+    for (int index = 0; index < manifest.getFileCount(); index++) {
+      for (int slot = manifest.getReplicaCount(index) - 1; slot >= 0; slot--) {
+        workerIndexes.set(manifest.getReplica(index, slot));
       }
+    }
+    workerIndexes.stream()
+        .forEach(
+            index ->
+                verifyIfUntrusted(catalog.getBlocks().getWorkerId(index), manifest.getJobId()));
+  }
+
+  public void onReplicaAdded(BlockId blockId, String workerId) {
+    if (listings.get(workerId) instanceof Listing listing
+        && catalog.getBlocks().findEntry(blockId) instanceof BlockCatalog.Entry entry) {
+      listing.markSeen(entry.manifest(), entry.index(), entry.index() + 1);
+    }
+    verifyIfUntrusted(workerId, blockId.getJobId());
+  }
+
+  /** A copy that was synced before its worker last connected may have been lost with the disk. */
+  private void verifyIfUntrusted(String workerId, long jobId) {
+    if (jobId < firstTrustedJobIds.getOrDefault(workerId, 0L)) {
+      dueTimes.merge(workerId, context.loop().getElapsedMillis() + 1_000, Math::min);
     }
   }
 
@@ -82,8 +123,8 @@ public final class BlockInventory {
         .propose(new Command.UpdateReplicas(worker.getId(), List.of(), List.of(blockId)));
   }
 
-  public void onBlockUnreferenced(BlockId blockId, List<String> workerIds) {
-    workerIds.forEach(workerId -> addGarbage(workerId, blockId));
+  public void onFilesUnreferenced(Manifest manifest, BitSet files) {
+    unreferenced.add(new UnreferencedFiles(manifest, files));
   }
 
   private void addGarbage(String workerId, BlockId blockId) {
@@ -97,9 +138,12 @@ public final class BlockInventory {
     }
     List<BlockId> found = new ArrayList<>();
     for (BlockId blockId : page.blockIds()) {
-      listing.unseen().remove(blockId);
-      if (catalog.isReferenced(blockId)) {
-        if (!catalog.getReplicas(blockId).contains(worker.getId())) {
+      if (catalog.getBlocks().findEntry(blockId) instanceof BlockCatalog.Entry entry) {
+        listing.markSeen(entry.manifest(), entry.index(), entry.index() + 1);
+        if (!catalog
+            .getBlocks()
+            .listReplicas(entry.manifest(), entry.index())
+            .contains(worker.getId())) {
           found.add(blockId);
         }
       } else if (context.state().getJobs().hasEnded(blockId.getJobId())) {
@@ -112,13 +156,37 @@ public final class BlockInventory {
       context.proposer().propose(new Command.UpdateReplicas(worker.getId(), found, List.of()));
     }
     if (page.isLast()) {
+      removeMissingCopies(listing, new ManifestCursor());
+    }
+  }
+
+  /** Continues over turns of the event loop, and waits for the log whenever it finds a loss. */
+  private void removeMissingCopies(Listing listing, ManifestCursor cursor) {
+    WorkerSession worker = listing.worker();
+    if (!listing.equals(listings.get(worker.getId()))) {
+      return;
+    }
+    Integer workerIndex = catalog.getBlocks().findWorkerIndex(worker.getId());
+    List<BlockId> missing = new ArrayList<>();
+    boolean hasMore =
+        workerIndex != null
+            && cursor.visitNext(
+                catalog.getBlocks(),
+                manifest -> {
+                  BitSet files = manifest.findFilesOnWorker(workerIndex);
+                  files.andNot(listing.seen().getOrDefault(manifest, new BitSet()));
+                  files.stream().mapToObj(manifest::getBlockId).forEach(missing::add);
+                });
+    Runnable nextStep = hasMore ? () -> removeMissingCopies(listing, cursor) : () -> {};
+    if (missing.isEmpty()) {
+      context.background().addAction(nextStep);
+    } else {
+      context
+          .proposer()
+          .propose(new Command.UpdateReplicas(worker.getId(), List.of(), missing), nextStep);
+    }
+    if (!hasMore) {
       listings.remove(worker.getId());
-      forEachBatch(
-          listing.unseen(),
-          missing ->
-              context
-                  .proposer()
-                  .propose(new Command.UpdateReplicas(worker.getId(), List.of(), missing)));
       if (!context.state().getMembers().isInventoryConfirmed(worker.getInfo())) {
         context
             .proposer()
@@ -128,6 +196,25 @@ public final class BlockInventory {
   }
 
   public void onTick() {
+    listings
+        .values()
+        .removeIf(
+            listing ->
+                !listing
+                    .worker()
+                    .equals(context.workers().findAvailable(listing.worker().getId())));
+    for (int count = 0; count < MAX_BLOCKS_PER_MESSAGE && !unreferenced.isEmpty(); ) {
+      UnreferencedFiles next = unreferenced.remove();
+      next.files().stream()
+          .forEach(
+              index ->
+                  catalog
+                      .getBlocks()
+                      .listReplicas(next.manifest(), index)
+                      .forEach(
+                          workerId -> addGarbage(workerId, next.manifest().getBlockId(index))));
+      count += next.files().cardinality();
+    }
     long nowMillis = context.loop().getElapsedMillis();
     for (WorkerSession worker : context.workers().listAvailable()) {
       List<BlockId> blockIds = garbage.get(worker.getId());

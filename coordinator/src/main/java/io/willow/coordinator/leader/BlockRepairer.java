@@ -3,16 +3,17 @@ package io.willow.coordinator.leader;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.CoalescedAction;
 import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.state.BlockCatalog;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Manifest;
+import io.willow.coordinator.state.ManifestCursor;
 import io.willow.coordinator.state.Members;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
-import io.willow.rpc.control.WorkerInfo;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +37,9 @@ public final class BlockRepairer {
   /** Bounds the work of one round when most queued blocks cannot be copied now. */
   private static final int MAX_DEFERRALS_PER_ROUND = 256;
 
+  /** Bounds the heap. Blocks with a single copy may fill the queue to twice this length. */
+  private static final int MAX_QUEUED_BLOCKS = 32_768;
+
   private record Copy(String sourceId, String targetId, long deadlineMillis) {
     boolean involves(String workerId) {
       return sourceId.equals(workerId) || targetId.equals(workerId);
@@ -52,65 +56,86 @@ public final class BlockRepairer {
   private final Map<String, Long> graceDeadlines = new LinkedHashMap<>();
   private int targetCopyCount;
 
+  /** Manifests to check, and those with blocks for which the queue had no room. */
+  private final SequencedSet<Manifest> uncheckedManifests = new LinkedHashSet<>();
+
+  private final SequencedSet<Manifest> overflowedManifests = new LinkedHashSet<>();
+  private final CoalescedAction scanStep;
+  private @Nullable ManifestCursor scan;
+  private boolean isScanRequested;
+
   public BlockRepairer(ControlContext context) {
     this.context = context;
     catalog = context.state().getCatalog();
     members = context.state().getMembers();
     repairRound = new CoalescedAction(context.loop(), this::startCopies);
+    scanStep = new CoalescedAction(context.loop(), this::continueScan);
     members.getWorkers().forEach(worker -> onWorkerUnavailable(worker.id()));
   }
 
-  /**
-   * Returns whether the block has too few copies on available workers that are not draining. A
-   * restarted worker may have lost its disk, so its copies count only after it has listed them.
-   */
-  public static boolean isUnderReplicated(ControlContext context, BlockId blockId) {
-    Members members = context.state().getMembers();
-    Predicate<String> isConfirmed =
-        workerId -> {
-          WorkerSession worker = context.workers().findAvailable(workerId);
-          return worker != null && members.isInventoryConfirmed(worker.getInfo());
-        };
-    return findDomains(context, blockId, isConfirmed).size() < members.getTargetCopyCount();
-  }
-
-  private static Set<String> findDomains(
-      ControlContext context, BlockId blockId, Predicate<String> isCounted) {
-    Members members = context.state().getMembers();
-    Set<String> domains = new HashSet<>();
-    for (String workerId : context.state().getCatalog().getReplicas(blockId)) {
-      WorkerInfo worker = members.findWorker(workerId);
-      if (worker != null && !members.isDraining(workerId) && isCounted.test(workerId)) {
-        domains.add(worker.failureDomain());
-      }
-    }
-    return domains;
-  }
-
-  private Set<String> findCoveredDomains(BlockId blockId) {
-    return findDomains(
+  private DomainCounter createCounter() {
+    return new DomainCounter(
         context,
-        blockId,
         workerId ->
             context.workers().isAvailable(workerId) || graceDeadlines.containsKey(workerId));
   }
 
   /** Queues the block if it needs another copy. */
   public void checkBlock(BlockId blockId) {
-    int domainCount = findCoveredDomains(blockId).size();
-    if (domainCount >= members.getTargetCopyCount()) {
+    if (catalog.getBlocks().findEntry(blockId) instanceof BlockCatalog.Entry entry) {
+      checkFile(entry.manifest(), entry.index(), createCounter(), members.getTargetCopyCount());
+    }
+  }
+
+  private void checkFile(Manifest manifest, int index, DomainCounter counter, int copyCount) {
+    int domainCount = counter.countDomains(manifest, index);
+    if (domainCount >= copyCount || !manifest.isReferenced(index)) {
       return;
     }
-    if (domainCount <= 1) {
-      queue.addFirst(blockId);
+    if (queue.size() >= (domainCount <= 1 ? 2 : 1) * MAX_QUEUED_BLOCKS) {
+      overflowedManifests.add(manifest);
+    } else if (domainCount <= 1) {
+      queue.addFirst(manifest.getBlockId(index));
     } else {
-      queue.add(blockId);
+      queue.add(manifest.getBlockId(index));
     }
     repairRound.request();
   }
 
-  public void checkWorkerBlocks(String workerId) {
-    catalog.getBlocksOnWorker(workerId).forEach(this::checkBlock);
+  private void checkFiles(Manifest manifest, DomainCounter counter) {
+    int copyCount = members.getTargetCopyCount();
+    for (int index = 0; index < manifest.getFileCount(); index++) {
+      checkFile(manifest, index, counter, copyCount);
+    }
+  }
+
+  public void onFilesCommitted(Manifest manifest) {
+    uncheckedManifests.add(manifest);
+    scanStep.request();
+  }
+
+  /** Checks every block, in short turns of the event loop. */
+  public void checkAllBlocks() {
+    isScanRequested = true;
+    scanStep.request();
+  }
+
+  private void continueScan() {
+    DomainCounter counter = createCounter();
+    if (!uncheckedManifests.isEmpty()) {
+      checkFiles(uncheckedManifests.removeFirst(), counter);
+    } else if (scan != null) {
+      scan =
+          scan.visitNext(catalog.getBlocks(), manifest -> checkFiles(manifest, counter))
+              ? scan
+              : null;
+    } else if (isScanRequested) {
+      isScanRequested = false;
+      scan = new ManifestCursor();
+    } else {
+      return;
+    }
+    scanStep.request();
   }
 
   public void onWorkerUnavailable(String workerId) {
@@ -126,26 +151,44 @@ public final class BlockRepairer {
             .map(Map.Entry::getKey)
             .toList();
     expired.forEach(graceDeadlines::remove);
-    expired.forEach(this::checkWorkerBlocks);
+    if (expired.stream()
+        .anyMatch(workerId -> catalog.getBlocks().findWorkerIndex(workerId) != null)) {
+      checkAllBlocks();
+    }
+    for (int room = MAX_QUEUED_BLOCKS / 2 - queue.size();
+        room > 0 && !overflowedManifests.isEmpty(); ) {
+      room -= overflowedManifests.getFirst().getFileCount();
+      onFilesCommitted(overflowedManifests.removeFirst());
+    }
     abandonCopies(copy -> copy.deadlineMillis() <= nowMillis);
     if (targetCopyCount != members.getTargetCopyCount()) {
       targetCopyCount = members.getTargetCopyCount();
-      catalog.getBlockIds().forEach(this::checkBlock);
+      checkAllBlocks();
     }
     repairRound.request();
   }
 
   private void startCopies() {
     List<BlockId> deferred = new ArrayList<>();
-    while (!queue.isEmpty() && deferred.size() < MAX_DEFERRALS_PER_ROUND) {
+    DomainCounter counter = createCounter();
+    for (int count = 0;
+        count < Manifest.MAX_FILE_COUNT
+            && !queue.isEmpty()
+            && deferred.size() < MAX_DEFERRALS_PER_ROUND;
+        count++) {
       BlockId blockId = queue.removeFirst();
-      Set<String> domains = findCoveredDomains(blockId);
-      boolean needsCopy =
-          catalog.isReferenced(blockId)
-              && !copies.containsKey(blockId)
-              && domains.size() < members.getTargetCopyCount();
-      if (needsCopy && !tryStartCopy(blockId, domains)) {
-        deferred.add(blockId);
+      BlockCatalog.Entry entry = catalog.getBlocks().findEntry(blockId);
+      if (entry == null || copies.containsKey(blockId)) {
+        continue;
+      }
+      Set<String> domains = counter.listDomains(entry.manifest(), entry.index());
+      if (domains.size() < members.getTargetCopyCount() && !tryStartCopy(blockId, domains)) {
+        if (overflowedManifests.isEmpty() || !context.findReplicas(blockId).isEmpty()) {
+          deferred.add(blockId);
+        } else {
+          // A block without a source must not keep others out of the full queue.
+          overflowedManifests.add(entry.manifest());
+        }
       }
     }
     queue.addAll(deferred);

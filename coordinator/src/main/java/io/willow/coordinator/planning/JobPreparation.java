@@ -1,6 +1,9 @@
 package io.willow.coordinator.planning;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
@@ -10,15 +13,18 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.format.HivePartitions;
-import io.willow.format.table.TableListing;
 import io.willow.plan.JobPlan;
 import io.willow.plan.PlanPrinter;
-import io.willow.sql.CatalogEntry;
+import io.willow.spi.PartitionField;
+import io.willow.spi.TableSpec;
+import io.willow.spi.WriteMode;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.SqlPlanner;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,14 +35,17 @@ final class JobPreparation {
   /** The name under which an import reads its source files. */
   private static final String IMPORT_SOURCE = "$import";
 
-  private static final PreparedJob NO_EFFECT = PreparedJob.ofChange(new CatalogChange.None());
-
   private final JobPreparer.Request request;
   private final SnapshotContext context;
   private final JobSpec spec;
   private final @Nullable TableVersion target;
+  private final TableStatements statements;
 
-  JobPreparation(JobPreparer.Request request, SnapshotContext context) {
+  JobPreparation(
+      JobPreparer.Request request,
+      SnapshotContext context,
+      Function<PreparedJob, Set<String>> subqueryRunner) {
+    statements = new TableStatements(request, context, subqueryRunner);
     this.request = request;
     this.context = context;
     spec = request.job().spec();
@@ -48,30 +57,34 @@ final class JobPreparation {
       case JobSpec.Sql sql -> prepareSql(sql.text());
       case JobSpec.AddFiles files -> prepareAddFiles(files);
       case JobSpec.Export export -> prepareExport(export.table());
-      case JobSpec.Invalid _ -> throw new IllegalStateException("An invalid job was admitted");
+      case JobSpec.Compact _ -> statements.compactAppends();
+      case JobSpec.Invalid _, JobSpec.Subquery _ ->
+          throw new IllegalStateException("Cannot plan " + spec.statement());
     };
   }
 
   private PreparedJob prepareSql(String sql) {
     return switch (SqlPlanner.planStatement(sql, context)) {
       case PlannedStatement.Query query ->
-          prepareQuery(query.plan(), new PreparedJob.Rows(query.plan().schema()));
+          statements.prepareQuery(query.plan(), new PreparedJob.Rows(query.plan().schema()));
       case PlannedStatement.Explain explain ->
           explain.analyze()
-              ? prepareQuery(explain.plan(), new PreparedJob.Statistics())
+              ? statements.prepareQuery(explain.plan(), new PreparedJob.Statistics())
               : PreparedJob.ofResult(
                   new PreparedJob.PlanText(PlanPrinter.formatPlan(explain.plan())));
       case PlannedStatement.CreateTable create ->
           shouldCreate(create.ifExists(), /* isView= */ false)
               ? prepareCreate(create.plan(), create.partitionColumns())
-              : NO_EFFECT;
+              : TableStatements.NO_EFFECT;
       case PlannedStatement.AttachTable attach ->
           shouldCreate(attach.ifExists(), /* isView= */ false)
-              ? prepareDeclaredFiles(attach)
-              : NO_EFFECT;
+              ? prepareAttach(attach.schema(), attach.path(), Map.of())
+              : TableStatements.NO_EFFECT;
       case PlannedStatement.CreateView view ->
-          shouldCreate(view.ifExists(), /* isView= */ true) ? prepareView(view) : NO_EFFECT;
-      case PlannedStatement.Insert insert -> prepareWrite(insert.plan(), getInsertChange(insert));
+          shouldCreate(view.ifExists(), /* isView= */ true)
+              ? prepareView(view)
+              : TableStatements.NO_EFFECT;
+      case PlannedStatement.Insert insert -> prepareInsert(insert);
       case PlannedStatement.Drop drop -> prepareDrop(drop);
     };
   }
@@ -80,12 +93,13 @@ final class JobPreparation {
     if (ifExists == PlannedStatement.IfExists.REPLACE) {
       checkTargetKind(isView);
     }
-    if (target != null && ifExists == PlannedStatement.IfExists.FAIL) {
+    boolean exists = statements.hasEntry(getTargetName());
+    if (exists && ifExists == PlannedStatement.IfExists.FAIL) {
       throw new WillowException(
           ErrorCode.TABLE_ALREADY_EXISTS,
           "Table " + spec.target() + " already exists. Replace it or drop it first");
     }
-    return target == null || ifExists == PlannedStatement.IfExists.REPLACE;
+    return !exists || ifExists == PlannedStatement.IfExists.REPLACE;
   }
 
   private PreparedJob prepareView(PlannedStatement.CreateView view) {
@@ -105,20 +119,23 @@ final class JobPreparation {
         : List.of();
   }
 
-  private CatalogChange getInsertChange(PlannedStatement.Insert insert) {
-    if (target == null || !(target.definition() instanceof TableDefinition.Stored stored)) {
-      throw new WillowException(
-          ErrorCode.UNSUPPORTED,
-          "INSERT needs a stored table, but "
-              + spec.target()
-              + " is attached or a view. Import it first");
-    }
+  private PreparedJob prepareInsert(PlannedStatement.Insert insert) {
+    return statements.writeRows(
+        insert.plan(),
+        getWriteMode(insert, context.getTable(getTargetName()).getMetadata().schema()));
+  }
+
+  private String getTargetName() {
+    return requireNonNull(spec.target());
+  }
+
+  private static WriteMode getWriteMode(PlannedStatement.Insert insert, Schema schema) {
     if (!insert.overwrite()) {
-      return new CatalogChange.Append();
+      return new WriteMode.Append();
     }
     Map<String, @Nullable String> staticPartition = insert.staticPartition();
     if (staticPartition == null) {
-      return new CatalogChange.OverwriteWrittenPartitions();
+      return new WriteMode.OverwriteWrittenPartitions();
     }
     Map<String, String> values = new TreeMap<>();
     for (String column : staticPartition.keySet()) {
@@ -126,22 +143,21 @@ final class JobPreparation {
       Object value =
           text == null
               ? null
-              : HivePartitions.parseValue(
-                  stored.schema().field(stored.schema().indexOf(column)), text);
+              : HivePartitions.parseValue(schema.field(schema.indexOf(column)), text);
       values.put(HivePartitions.toKey(column), HivePartitions.formatValue(value));
     }
-    return new CatalogChange.Overwrite(values);
+    return new WriteMode.Overwrite(values);
   }
 
   private PreparedJob prepareDrop(PlannedStatement.Drop drop) {
-    if (target == null) {
+    if (!statements.hasEntry(getTargetName())) {
       if (drop.ifExists()) {
-        return NO_EFFECT;
+        return TableStatements.NO_EFFECT;
       }
       throw createNotFoundError(spec.name());
     }
     checkTargetKind(drop.view());
-    return PreparedJob.ofChange(new CatalogChange.Drop());
+    return statements.dropEntry();
   }
 
   /** Keeps a statement about a view from deleting a table of that name, and the reverse. */
@@ -159,64 +175,48 @@ final class JobPreparation {
     shouldCreate(
         source.replace() ? PlannedStatement.IfExists.REPLACE : PlannedStatement.IfExists.FAIL,
         /* isView= */ false);
-    TableListing listing = context.attachFiles(IMPORT_SOURCE, source.path(), source.options());
-    return source.isImport()
-        ? prepareCreate(planCopy(IMPORT_SOURCE), List.of())
-        : prepareAttach(listing, source.path(), source.options());
+    if (!source.isImport()) {
+      return prepareAttach(Schema.of(), source.path(), source.options());
+    }
+    context.attachFiles(IMPORT_SOURCE, source.path(), source.options());
+    return prepareCreate(planCopy(IMPORT_SOURCE), List.of());
   }
 
-  private PreparedJob prepareDeclaredFiles(PlannedStatement.AttachTable attach) {
-    TableListing listing = context.attachFiles(IMPORT_SOURCE, attach.path(), Map.of());
-    return attach.schema().size() == 0
-        ? prepareAttach(listing, attach.path(), Map.of())
-        : prepareAttach(
-            listing.withSchema(attach.schema()), attach.path(), SnapshotContext.DECLARED_SCHEMA);
-  }
-
-  private PreparedJob prepareAttach(
-      TableListing listing, String path, Map<String, String> options) {
-    CatalogEntry.Table table = (CatalogEntry.Table) context.findEntry(IMPORT_SOURCE).orElseThrow();
-    return PreparedJob.ofChange(
-        new CatalogChange.Put(
-            new TableDefinition.Attached(
-                listing.schema(),
-                listing.partitionColumns(),
-                path,
-                options,
-                table.rowCount(),
-                table.sizeBytes(),
-                listing.files().size())));
+  private PreparedJob prepareAttach(Schema schema, String path, Map<String, String> options) {
+    return statements.createTable(
+        TableStatements.NO_STAGES, new TableSpec(schema, List.of(), "", path, options, false));
   }
 
   /** An attached table or a view is first written to blocks that no commit ever references. */
   private PreparedJob prepareExport(String name) {
-    TableVersion table = request.tables().get(name);
-    if (table == null) {
+    if (!statements.hasEntry(name)) {
       throw createNotFoundError(name);
     }
-    if (table.definition() instanceof TableDefinition.Stored stored) {
-      return PreparedJob.ofResult(new PreparedJob.ExportFiles(stored.schema(), table.blocks()));
+    if (request.tables().get(name) instanceof TableVersion table
+        && table.definition() instanceof TableDefinition.Managed stored
+        && stored.fields().isEmpty()) {
+      return PreparedJob.ofResult(
+          new PreparedJob.ExportFiles(stored.schema(), table.streamBlocks().toList()));
     }
     JobPlan plan = planCopy(name);
-    return prepareQuery(plan, new PreparedJob.ExportFiles(plan.schema(), List.of()));
+    return statements.prepareQuery(plan, new PreparedJob.ExportFiles(plan.schema(), List.of()));
   }
 
   private JobPlan planCopy(String table) {
-    String sql = "CREATE TABLE copied AS SELECT * FROM `" + table.replace("`", "``") + "`";
+    String sql = "CREATE TABLE copied AS SELECT * FROM " + TableStatements.quoteName(table);
     return ((PlannedStatement.CreateTable) SqlPlanner.planStatement(sql, context)).plan();
   }
 
   private PreparedJob prepareCreate(JobPlan plan, List<String> partitionColumns) {
-    return prepareWrite(
-        plan, new CatalogChange.Put(new TableDefinition.Stored(plan.schema(), partitionColumns)));
-  }
-
-  private PreparedJob prepareWrite(JobPlan plan, CatalogChange change) {
-    return StagePreparation.prepareJob(plan, context, change, new PreparedJob.NoResult());
-  }
-
-  private PreparedJob prepareQuery(JobPlan plan, PreparedJob.Result result) {
-    return StagePreparation.prepareJob(plan, context, new CatalogChange.None(), result);
+    return statements.createTable(
+        plan,
+        new TableSpec(
+            plan.schema(),
+            partitionColumns.stream().map(PartitionField::ofColumn).toList(),
+            "",
+            null,
+            Map.of(),
+            true));
   }
 
   private static WillowException createNotFoundError(String name) {

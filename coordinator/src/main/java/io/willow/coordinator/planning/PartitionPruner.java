@@ -1,11 +1,10 @@
 package io.willow.coordinator.planning;
 
 import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
 import io.willow.format.ColumnStatistics;
 import io.willow.format.HivePartitions;
 import io.willow.format.StatisticsPruner;
-import io.willow.format.table.TableFile;
-import io.willow.format.table.TableListing;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
@@ -15,24 +14,38 @@ import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 
 /**
- * Prunes partitions by filters that call functions on partition columns, such as {@code to_date(dt)
- * >= DATE '2026-03-01'}. It folds each filter with the values of a partition.
+ * Prunes partitions by a scan's filters, including those that call functions on partition columns,
+ * such as {@code to_date(dt) >= DATE '2026-03-01'}. It folds each filter with the values of a
+ * partition.
  */
 final class PartitionPruner {
   private PartitionPruner() {}
 
-  static List<TableFile> listMatchingFiles(TableListing listing, PlanNode.Scan scan) {
-    if (scan.filters().stream().allMatch(StatisticsPruner::isAnalyzable)) {
-      return listing.files();
+  static Predicate<Map<String, String>> createFilter(PlanNode.Scan scan) {
+    if (scan.filters().isEmpty()) {
+      return _ -> true;
     }
-    Map<Map<String, String>, Boolean> matches = new HashMap<>();
-    return Lists.filter(
-        listing.files(),
-        file -> matches.computeIfAbsent(file.partitionValues(), values -> mayMatch(scan, values)));
+    Schema columns = new Schema(scan.columns());
+    if (scan.filters().stream().allMatch(StatisticsPruner::isAnalyzable)) {
+      return values ->
+          StatisticsPruner.mayMatch(scan.filters(), HivePartitions.getStatistics(values, columns));
+    }
+    // The files of a partition are usually adjacent.
+    AtomicReference<Map.Entry<Map<String, String>, Boolean>> lastResult =
+        new AtomicReference<>(Map.entry(Map.of(), true));
+    return values ->
+        lastResult
+            .updateAndGet(
+                last ->
+                    last.getKey().equals(values)
+                        ? last
+                        : Map.entry(Map.copyOf(values), mayMatch(scan, values)))
+            .getValue();
   }
 
   private static boolean mayMatch(PlanNode.Scan scan, Map<String, String> partitionValues) {

@@ -1,17 +1,21 @@
 package io.willow.coordinator.planning;
 
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.coordinator.driver.DriverLog;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
-import io.willow.filesystem.ExternalStorage;
-import io.willow.format.table.FileCatalog;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +60,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
     }
   }
 
-  private final ExecutorService executor =
+  private final ThreadPoolExecutor executor =
       new ThreadPoolExecutor(
           THREAD_COUNT,
           THREAD_COUNT,
@@ -64,28 +68,72 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
           TimeUnit.SECONDS,
           new PriorityBlockingQueue<>(THREAD_COUNT, QueuedPreparation.ORDER),
           Thread.ofPlatform().name("planner-", 0).daemon().factory());
-  private final ExternalStorage storage;
-  private final FileCatalog files;
+  private final Connectors connectors;
+  private final SubqueryRunner subqueryRunner;
+
+  /** The plans of the subqueries for which a planner thread waits. */
+  private final Map<JobSpec.Subquery, PreparedJob> subqueries = new ConcurrentHashMap<>();
+
   private final long sizeFactor;
 
   /** Jobs are planned as if each table were {@code sizeFactor} times its size. */
-  public SqlJobPreparer(ExternalStorage storage, FileCatalog files, long sizeFactor) {
-    this.storage = storage;
-    this.files = files;
+  public SqlJobPreparer(Connectors connectors, SubqueryRunner subqueryRunner, long sizeFactor) {
+    this.subqueryRunner = subqueryRunner;
+    this.connectors = connectors;
     this.sizeFactor = sizeFactor;
   }
 
   @Override
   public CompletableFuture<PreparedJob> prepareJob(Request request) {
+    if (request.job().spec().statement() instanceof JobSpec.Subquery subquery) {
+      return subqueries.get(subquery) instanceof PreparedJob prepared
+          ? CompletableFuture.completedFuture(prepared)
+          : CompletableFuture.failedFuture(
+              new WillowException(
+                  ErrorCode.INVALID_QUERY,
+                  "Job " + subquery.parentId() + " no longer waits for this query"));
+    }
     return CompletableFuture.supplyAsync(
         () ->
             PlanningHeap.SHARED.callWithinBudget(
                 request.job().spec().describeStatement(),
                 () ->
                     new JobPreparation(
-                            request, new SnapshotContext(request, storage, files, sizeFactor))
+                            request,
+                            new SnapshotContext(request, connectors, sizeFactor),
+                            query -> runSubquery(request.job(), query))
                         .prepareJob()),
         action -> executor.execute(new QueuedPreparation(request, action)));
+  }
+
+  /** Another planner thread takes the place of this one while it waits. */
+  private Set<String> runSubquery(Job parent, PreparedJob query) {
+    JobSpec.Subquery subquery = new JobSpec.Subquery(parent.id(), UUID.randomUUID().toString());
+    subqueries.put(subquery, query);
+    resizeExecutor();
+    try {
+      return subqueryRunner.runSubquery(subquery);
+    } finally {
+      subqueries.remove(subquery);
+      resizeExecutor();
+    }
+  }
+
+  private synchronized void resizeExecutor() {
+    int threadCount = THREAD_COUNT + subqueries.size();
+    executor.setMaximumPoolSize(Math.max(threadCount, executor.getMaximumPoolSize()));
+    executor.setCorePoolSize(threadCount);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> recoverCommit(Job job, PendingCommit commit, DriverLog log) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            connectors
+                .getConnector(commit.connector())
+                .recoverCommit(
+                    commit.intent(), Connectors.createContext(job), new BlockingCommitLog(log)),
+        TransactionCommitter.EXECUTOR);
   }
 
   /** Loads the planner's classes, which would otherwise add seconds to the first job. */

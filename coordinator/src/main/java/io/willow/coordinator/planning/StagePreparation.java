@@ -14,9 +14,12 @@ import io.willow.plan.PlanPrinter;
 import io.willow.plan.ScanSplit;
 import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
+import io.willow.plan.TableTarget;
 import io.willow.plan.WideRowMinimum;
 import io.willow.rpc.codec.RecordCodec;
 import io.willow.scheduler.AdaptiveSlicing;
+import io.willow.spi.ExternalTransaction;
+import io.willow.spi.Transaction;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,10 +42,12 @@ final class StagePreparation {
   private StagePreparation() {}
 
   static PreparedJob prepareJob(
-      JobPlan plan, SnapshotContext context, CatalogChange change, PreparedJob.Result result) {
+      JobPlan plan, SnapshotContext context, Transaction transaction, PreparedJob.Result result) {
     Map<Integer, PreparedStage> stagesById = new TreeMap<>();
     Function<Stage, PreparedStage> prepareOnce =
-        stage -> stagesById.computeIfAbsent(stage.id(), _ -> prepareStage(stage, context));
+        stage ->
+            stagesById.computeIfAbsent(
+                stage.id(), _ -> prepareStage(setTarget(stage, transaction.getTarget()), context));
     List<PreparedStage> stages = plan.stages().stream().map(prepareOnce).toList();
     List<PreparedJob.Fallback> fallbacks =
         plan.fallbacks().entrySet().stream()
@@ -61,7 +66,24 @@ final class StagePreparation {
                         Stream.concat(
                             Stream.of(stage.encodedStage()),
                             stage.scans().stream().map(StagePreparation::encodeScan))));
-    return new PreparedJob(fingerprint, stages, fallbacks, change, result);
+    return transaction instanceof ManagedTransaction managed
+        ? new PreparedJob(fingerprint, stages, fallbacks, managed.change(), null, result)
+        : new PreparedJob(
+            fingerprint,
+            stages,
+            fallbacks,
+            new CatalogChange.None(),
+            new TransactionCommitter((ExternalTransaction) transaction),
+            result);
+  }
+
+  private static Stage setTarget(Stage stage, TableTarget target) {
+    return stage.output() instanceof StageOutput.Table table
+        ? new Stage(
+            stage.id(),
+            stage.root(),
+            new StageOutput.Table(table.schema(), table.partitionColumns(), target))
+        : stage;
   }
 
   private static byte[] encodeScan(PreparedStage.Scan scan) {

@@ -5,7 +5,6 @@ import io.willow.api.DiskStatus;
 import io.willow.api.NodeStatus;
 import io.willow.api.WorkerLoad;
 import io.willow.coordinator.ControlPlane;
-import io.willow.coordinator.leader.BlockRepairer;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.peer.PeerReply;
@@ -21,13 +20,13 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Reports the state of every node as this coordinator sees it. */
 public final class ClusterReporter {
-  private static final int BLOCKS_PER_BATCH = 4_096;
 
   private final ControlAccess access;
   private final PeerNetwork peers;
@@ -52,8 +51,12 @@ public final class ClusterReporter {
         .broadcastRequest(new PeerRequest.CheckReady(), PeerReply.Readiness.class)
         .forEach(reply -> replies.put(reply.coordinatorId(), reply));
     replies.put(config.nodeId(), localReadiness.get());
-    Long underReplicatedCount =
-        access.call(ControlPlane::findLeaderId) == null ? null : countUnderReplicatedBlocks();
+    boolean hasLeader = access.call(ControlPlane::findLeaderId) != null;
+    // A worker that starts to drain during the census is not reported as drained by it.
+    Set<String> drainingIds =
+        access.call(control -> listDrainingWorkers(control.getState().getMembers()));
+    ReplicationCensus census = ReplicationCensus.collect(access);
+    Long underReplicatedCount = hasLeader ? census.getBlockCount() : null;
     return access.call(
         control -> {
           ControlContext context = control.getContext();
@@ -67,29 +70,23 @@ public final class ClusterReporter {
               .sorted(
                   Comparator.<WorkerInfo>comparingInt(worker -> worker.id().length())
                       .thenComparing(WorkerInfo::id))
-              .forEach(worker -> nodes.add(describeWorker(context, worker)));
+              .forEach(
+                  worker ->
+                      nodes.add(
+                          describeWorker(
+                              context,
+                              worker,
+                              drainingIds.contains(worker.id())
+                                  && !census.hasBlockOnWorker(context, worker.id()))));
           return new ClusterStatus(nodes, underReplicatedCount);
         });
   }
 
-  /** Counts in batches, between which the event loop starts tasks. */
-  private long countUnderReplicatedBlocks() {
-    return access
-        .call(control -> List.copyOf(control.getState().getCatalog().getBlockIds()))
-        .stream()
-        .gather(Gatherers.windowFixed(BLOCKS_PER_BATCH))
-        .mapToLong(
-            batch ->
-                access.call(
-                    control ->
-                        batch.stream()
-                            .filter(
-                                blockId ->
-                                    control.getState().getCatalog().isReferenced(blockId)
-                                        && BlockRepairer.isUnderReplicated(
-                                            control.getContext(), blockId))
-                            .count()))
-        .sum();
+  private static Set<String> listDrainingWorkers(Members members) {
+    return members.getWorkers().stream()
+        .map(WorkerInfo::id)
+        .filter(members::isDraining)
+        .collect(Collectors.toSet());
   }
 
   private NodeStatus describeCoordinator(
@@ -113,7 +110,8 @@ public final class ClusterReporter {
         readiness == null ? null : readiness.waitReason());
   }
 
-  private static NodeStatus describeWorker(ControlContext context, WorkerInfo registered) {
+  private static NodeStatus describeWorker(
+      ControlContext context, WorkerInfo registered, boolean areBlocksCopied) {
     WorkerSession session = context.workers().findAvailable(registered.id());
     WorkerInfo info = session == null ? registered : session.getInfo();
     WorkerEvent.Heartbeat heartbeat = session == null ? null : session.getHeartbeat();
@@ -126,21 +124,21 @@ public final class ClusterReporter {
         info.pid(),
         info.dataDirectory(),
         "tcp://" + info.address().host() + ":" + info.address().port(),
-        heartbeat == null ? null : describeLoad(context, info, heartbeat),
+        heartbeat == null ? null : describeLoad(context, info, heartbeat, areBlocksCopied),
         null);
   }
 
   private static WorkerLoad describeLoad(
-      ControlContext context, WorkerInfo info, WorkerEvent.Heartbeat heartbeat) {
+      ControlContext context,
+      WorkerInfo info,
+      WorkerEvent.Heartbeat heartbeat,
+      boolean areBlocksCopied) {
     var memory = heartbeat.memory();
     var tasks = memory.tasks();
     boolean isDraining = context.state().getMembers().isDraining(info.id());
     // Shuffle output is not waited for: it is recomputed if the worker stops before it was read.
     boolean isDrained =
-        isDraining
-            && tasks.admittedCount() + tasks.queuedCount() == 0
-            && context.state().getCatalog().getBlocksOnWorker(info.id()).stream()
-                .noneMatch(blockId -> BlockRepairer.isUnderReplicated(context, blockId));
+        isDraining && tasks.admittedCount() + tasks.queuedCount() == 0 && areBlocksCopied;
     return new WorkerLoad(
         info.cores(),
         info.poolBytes(),

@@ -1,5 +1,7 @@
 package io.willow.coordinator.service;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.api.ApiException;
 import io.willow.api.ClusterStatus;
 import io.willow.api.ColumnInfo;
@@ -27,6 +29,7 @@ import io.willow.filesystem.ExternalStorage;
 import io.willow.format.table.FileCatalog;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.data.DataClient;
+import io.willow.spi.TableRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -189,7 +192,7 @@ public final class CoordinatorService implements CoordinatorApi {
   private static TableInfo describeTable(TableVersion table, List<String> warnings) {
     List<ColumnInfo> columns = QueryRunner.describeColumns(table.definition().schema());
     return switch (table.definition()) {
-      case TableDefinition.Stored stored ->
+      case TableDefinition.Managed stored ->
           new TableInfo(
               table.name(),
               TableInfo.Kind.STORED,
@@ -197,20 +200,22 @@ public final class CoordinatorService implements CoordinatorApi {
               stored.partitionColumns(),
               table.getRowCount(),
               table.getSizeBytes(),
-              table.blocks().size(),
+              Math.clamp(table.totals().fileCount(), 0, Integer.MAX_VALUE),
               null,
               warnings);
-      case TableDefinition.Attached attached ->
-          new TableInfo(
-              table.name(),
-              TableInfo.Kind.ATTACHED,
-              columns,
-              attached.partitionColumns(),
-              attached.rowCount(),
-              attached.sizeBytes(),
-              attached.fileCount(),
-              attached.path(),
-              warnings);
+      case TableDefinition.Attached _, TableDefinition.External _ -> {
+        TableRecord record = requireNonNull(table.definition().findRecord());
+        yield new TableInfo(
+            table.name(),
+            TableInfo.Kind.ATTACHED,
+            columns,
+            record.partitionColumns(),
+            record.rowCount(),
+            record.sizeBytes(),
+            Math.clamp(record.fileCount(), 0, Integer.MAX_VALUE),
+            record.properties().get(TableRecord.LOCATION),
+            warnings);
+      }
       case TableDefinition.View view ->
           new TableInfo(
               table.name(), TableInfo.Kind.VIEW, columns, List.of(), 0, 0, 0, view.sql(), warnings);

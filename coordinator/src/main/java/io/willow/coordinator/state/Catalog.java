@@ -1,54 +1,60 @@
 package io.willow.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WrittenBlock;
+import io.willow.spi.TableRecord;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Table versions and the locations of their blocks.
+ * Table versions, and the commits that are in progress.
  *
- * <p>A version is retained while it is current or in the snapshot of a running job, and a block
- * while a retained version lists it. That gives snapshot reads and the rule for deleting files.
+ * <p>A version is retained while it is current, in its table's history or in the snapshot of a
+ * running job, and a block while a retained version lists it. That gives snapshot reads and the
+ * rule for deleting files.
  */
 public final class Catalog {
   record Snapshot(
-      List<TableVersion> versions,
+      List<TableVersion.Snapshot> versions,
       Map<Long, Integer> referenceCounts,
       Map<String, Long> currentVersionIds,
-      Map<BlockId, List<String>> replicas) {}
-
-  private static final class BlockEntry {
-    List<String> workerIds = List.of();
-    int referenceCount;
-  }
+      BlockCatalog.Snapshot blocks,
+      Map<Long, List<Segment.Snapshot>> stagedFiles,
+      Map<Long, PendingCommit> pendingCommits) {}
 
   private final StateListener listener;
+  private final BlockCatalog blocks;
   private final Map<String, Long> currentVersionIds = new TreeMap<>();
   private final Map<Long, TableVersion> versions = new LinkedHashMap<>();
   private final Map<Long, Integer> referenceCounts = new LinkedHashMap<>();
-  private final Map<BlockId, BlockEntry> blocks = new LinkedHashMap<>();
-  private final Map<String, Set<BlockId>> blocksByWorker = new HashMap<>();
+
+  /** By job, the files that its current driver has logged ahead of its commit. */
+  private final Map<Long, List<Segment>> stagedFiles = new TreeMap<>();
+
+  private final Map<Long, PendingCommit> pendingCommits = new TreeMap<>();
 
   Catalog(StateListener listener) {
     this.listener = listener;
+    blocks = new BlockCatalog(listener);
+  }
+
+  public BlockCatalog getBlocks() {
+    return blocks;
   }
 
   public @Nullable TableVersion findTable(String name) {
@@ -64,22 +70,19 @@ public final class Catalog {
     return requireNonNull(versions.get(versionId));
   }
 
+  public @Nullable TableRecord findRecord(String name) {
+    TableVersion table = findTable(name);
+    return table == null ? null : table.definition().findRecord();
+  }
+
   public boolean isReferenced(BlockId blockId) {
-    return blocks.containsKey(blockId);
+    return blocks.findEntry(blockId) != null;
   }
 
   /** Returns the workers with a synced copy; empty for an unreferenced block. */
   public List<String> getReplicas(BlockId blockId) {
-    BlockEntry entry = blocks.get(blockId);
-    return entry == null ? List.of() : entry.workerIds;
-  }
-
-  public Set<BlockId> getBlockIds() {
-    return Collections.unmodifiableSet(blocks.keySet());
-  }
-
-  public Set<BlockId> getBlocksOnWorker(String workerId) {
-    return Collections.unmodifiableSet(blocksByWorker.getOrDefault(workerId, Set.of()));
+    BlockCatalog.Entry entry = blocks.findEntry(blockId);
+    return entry == null ? List.of() : blocks.listReplicas(entry.manifest(), entry.index());
   }
 
   /** Returns the names that the view {@code name} reads directly; empty for any other name. */
@@ -113,143 +116,152 @@ public final class Catalog {
     return expanded;
   }
 
-  /** Retains the current version of each of {@code names} that exists. */
+  /** Retains the current version and the history of each of {@code names} that exists. */
   Map<String, Long> retainVersions(Collection<String> names) {
     Map<String, Long> snapshot = new TreeMap<>();
     for (String name : expandViews(names)) {
-      Long versionId = currentVersionIds.get(name);
-      if (versionId != null) {
-        referenceCounts.merge(versionId, 1, Integer::sum);
-        snapshot.put(name, versionId);
+      if (findTable(name) instanceof TableVersion table) {
+        snapshot.put(name, table.id());
+        table.history().forEach(id -> snapshot.put(TableVersion.formatHistoryKey(name, id), id));
       }
     }
+    snapshot.values().forEach(this::retainVersion);
     return snapshot;
   }
 
+  private void retainVersion(long versionId) {
+    referenceCounts.merge(versionId, 1, Integer::sum);
+  }
+
   void releaseVersion(long versionId) {
-    if (referenceCounts.merge(versionId, -1, Integer::sum) > 0) {
+    if (referenceCounts.merge(versionId, -1, Integer::sum) == 0) {
+      referenceCounts.remove(versionId);
+      requireNonNull(versions.remove(versionId)).segments().forEach(blocks::releaseSegment);
+    }
+  }
+
+  public @Nullable PendingCommit findPendingCommit(long jobId) {
+    return pendingCommits.get(jobId);
+  }
+
+  private boolean isCommitApplied(long jobId) {
+    return findPendingCommit(jobId) instanceof PendingCommit commit && commit.isApplied();
+  }
+
+  void setPendingCommit(long jobId, @Nullable PendingCommit commit) {
+    if (!isCommitApplied(jobId)) {
+      pendingCommits.compute(jobId, (_, _) -> commit);
+    }
+  }
+
+  void removePendingCommit(long jobId) {
+    pendingCommits.remove(jobId);
+  }
+
+  void swapRecord(String name, Command.SwapRecord swap, long timeMillis) {
+    if (!isCommitApplied(swap.jobId()) && Objects.equals(findRecord(name), swap.expected())) {
+      CatalogChange change =
+          swap.replacement() == null
+              ? new CatalogChange.Drop()
+              : new CatalogChange.Put(new TableDefinition.External(swap.replacement()));
+      applyChange(swap.jobId(), name, change, List.of(), timeMillis);
+      pendingCommits.put(swap.jobId(), new PendingCommit("", Map.of(), true));
+    }
+  }
+
+  void stageFiles(long jobId, List<WrittenBlock> written) {
+    stagedFiles.computeIfAbsent(jobId, _ -> new ArrayList<>()).addAll(blocks.addBlocks(written));
+  }
+
+  /** Forgets the staged files that no commit has referenced, once their driver is gone. */
+  void discardStagedFiles(long jobId) {
+    for (Segment segment : requireNonNullElse(stagedFiles.remove(jobId), List.<Segment>of())) {
+      blocks.removeIfUnreferenced(segment.getManifest());
+    }
+  }
+
+  /**
+   * Commits the job's staged files and then {@code lastFiles}. Other jobs have changed only other
+   * partitions since this one read the table.
+   */
+  void applyChange(
+      long jobId,
+      String name,
+      CatalogChange change,
+      List<WrittenBlock> lastFiles,
+      long timeMillis) {
+    if (change instanceof CatalogChange.None) {
       return;
     }
-    referenceCounts.remove(versionId);
-    for (TableVersion.Block block : requireNonNull(versions.remove(versionId)).blocks()) {
-      BlockEntry entry = requireNonNull(blocks.get(block.id()));
-      if (--entry.referenceCount == 0) {
-        List<String> workerIds = entry.workerIds;
-        setReplicas(block.id(), List.of());
-        blocks.remove(block.id());
-        listener.onBlockUnreferenced(block.id(), workerIds);
-      }
+    TableVersion previous = findTable(name);
+    currentVersionIds.remove(name);
+    if (!(change instanceof CatalogChange.Drop)) {
+      stageFiles(jobId, lastFiles);
+      List<Segment> written = requireNonNull(stagedFiles.remove(jobId));
+      TableVersion version =
+          new VersionBuilder(jobId, timeMillis, this::getVersion)
+              .buildVersion(name, previous, change, written);
+      addVersion(version);
+      retainVersion(jobId);
+      version.history().forEach(this::retainVersion);
+      currentVersionIds.put(version.name(), jobId);
+      written.stream().map(Segment::getManifest).distinct().forEach(listener::onFilesCommitted);
     }
-  }
-
-  /** Applies a commit. The job is the only writer of {@code name} since it read the table. */
-  void applyChange(long jobId, String name, CatalogChange change, List<WrittenBlock> written) {
-    switch (change) {
-      case CatalogChange.None _ -> {}
-      case CatalogChange.Drop _ -> releaseIfPresent(currentVersionIds.remove(name));
-      case CatalogChange.Put put -> putVersion(jobId, name, put.definition(), List.of(), written);
-      case CatalogChange.Append _ -> replaceBlocks(jobId, name, _ -> false, written);
-      case CatalogChange.Overwrite overwrite ->
-          replaceBlocks(
-              jobId,
-              name,
-              values -> values.entrySet().containsAll(overwrite.partitionValues().entrySet()),
-              written);
-      case CatalogChange.OverwriteWrittenPartitions _ -> {
-        Set<Map<String, String>> partitions =
-            written.stream().map(WrittenBlock::partitionValues).collect(Collectors.toSet());
-        replaceBlocks(jobId, name, partitions::contains, written);
-      }
-    }
-  }
-
-  private void replaceBlocks(
-      long jobId,
-      String name,
-      Predicate<Map<String, String>> isReplaced,
-      List<WrittenBlock> written) {
-    TableVersion table = requireNonNull(findTable(name));
-    List<TableVersion.Block> kept =
-        table.blocks().stream().filter(block -> !isReplaced.test(block.partitionValues())).toList();
-    putVersion(jobId, name, table.definition(), kept, written);
-  }
-
-  private void putVersion(
-      long jobId,
-      String name,
-      TableDefinition definition,
-      List<TableVersion.Block> kept,
-      List<WrittenBlock> written) {
-    List<TableVersion.Block> content = new ArrayList<>(kept);
-    for (WrittenBlock block : written) {
-      content.add(
-          new TableVersion.Block(
-              block.blockId(), block.sizeBytes(), block.rowCount(), block.partitionValues()));
-    }
-    addVersion(new TableVersion(jobId, name, definition, List.copyOf(content)));
-    referenceCounts.put(jobId, 1);
-    for (WrittenBlock block : written) {
-      setReplicas(block.blockId(), block.workerIds());
-      listener.onReplicasChanged(block.blockId());
-    }
-    releaseIfPresent(currentVersionIds.put(name, jobId));
-  }
-
-  private void releaseIfPresent(@Nullable Long versionId) {
-    if (versionId != null) {
-      releaseVersion(versionId);
+    if (previous != null) {
+      previous.history().forEach(this::releaseVersion);
+      releaseVersion(previous.id());
     }
   }
 
   private void addVersion(TableVersion version) {
     versions.put(version.id(), version);
-    for (TableVersion.Block block : version.blocks()) {
-      blocks.computeIfAbsent(block.id(), _ -> new BlockEntry()).referenceCount++;
-    }
-  }
-
-  void updateReplica(BlockId blockId, String workerId, boolean isPresent) {
-    List<String> workerIds = new ArrayList<>(getReplicas(blockId));
-    if (!isReferenced(blockId) || workerIds.remove(workerId) == isPresent) {
-      return;
-    }
-    if (isPresent) {
-      workerIds.add(workerId);
-    }
-    setReplicas(blockId, workerIds);
-    listener.onReplicasChanged(blockId);
-  }
-
-  private void setReplicas(BlockId blockId, List<String> workerIds) {
-    BlockEntry entry = requireNonNull(blocks.get(blockId));
-    for (String workerId : entry.workerIds) {
-      requireNonNull(blocksByWorker.get(workerId)).remove(blockId);
-    }
-    entry.workerIds = workerIds.stream().map(String::intern).toList();
-    for (String workerId : workerIds) {
-      blocksByWorker.computeIfAbsent(workerId, _ -> new LinkedHashSet<>()).add(blockId);
-    }
+    version.segments().forEach(blocks::retainSegment);
   }
 
   Snapshot createSnapshot() {
-    Map<BlockId, List<String>> replicas = new LinkedHashMap<>();
-    blocks.forEach((blockId, entry) -> replicas.put(blockId, entry.workerIds));
+    Map<Long, List<Segment.Snapshot>> staged = new TreeMap<>();
+    stagedFiles.forEach(
+        (jobId, segments) ->
+            staged.put(jobId, segments.stream().map(Segment::createSnapshot).toList()));
     return new Snapshot(
-        List.copyOf(versions.values()),
+        versions.values().stream().map(TableVersion::createSnapshot).toList(),
         new LinkedHashMap<>(referenceCounts),
         new TreeMap<>(currentVersionIds),
-        replicas);
+        blocks.createSnapshot(),
+        staged,
+        new TreeMap<>(pendingCommits));
   }
 
   void restoreSnapshot(Snapshot snapshot) {
     currentVersionIds.clear();
     versions.clear();
     referenceCounts.clear();
-    blocks.clear();
-    blocksByWorker.clear();
+    stagedFiles.clear();
+    pendingCommits.clear();
     currentVersionIds.putAll(snapshot.currentVersionIds());
     referenceCounts.putAll(snapshot.referenceCounts());
-    snapshot.versions().forEach(this::addVersion);
-    snapshot.replicas().forEach(this::setReplicas);
+    pendingCommits.putAll(snapshot.pendingCommits());
+    blocks.restoreSnapshot(snapshot.blocks());
+    Map<Segment.Snapshot, Segment> segments = new HashMap<>();
+    Function<List<Segment.Snapshot>, List<Segment>> restoreSegments =
+        stored ->
+            stored.stream()
+                .map(segment -> segments.computeIfAbsent(segment, blocks::restoreSegment))
+                .toList();
+    for (TableVersion.Snapshot version : snapshot.versions()) {
+      addVersion(
+          new TableVersion(
+              version.id(),
+              version.name(),
+              version.definition(),
+              restoreSegments.apply(version.segments()),
+              version.committedAtMillis(),
+              version.history()));
+    }
+    snapshot
+        .stagedFiles()
+        .forEach(
+            (jobId, staged) ->
+                stagedFiles.put(jobId, new ArrayList<>(restoreSegments.apply(staged))));
   }
 }

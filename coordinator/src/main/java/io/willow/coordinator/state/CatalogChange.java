@@ -1,5 +1,6 @@
 package io.willow.coordinator.state;
 
+import java.util.List;
 import java.util.Map;
 
 /** What a commit does to the job's target table with the blocks that the job wrote. */
@@ -18,4 +19,18 @@ public sealed interface CatalogChange {
   record OverwriteWrittenPartitions() implements CatalogChange {}
 
   record Drop() implements CatalogChange {}
+
+  /** Replaces the files whose position in the current version is a bit of {@code fileOrdinals}. */
+  record ReplaceFiles(long[] fileOrdinals) implements CatalogChange {}
+
+  /** Replaces the definition and keeps the files. */
+  record Alter(TableDefinition definition) implements CatalogChange {}
+
+  /** Moves the target to {@code name}, which is unused and which the job has locked too. */
+  record Rename(String name) implements CatalogChange {}
+
+  /** Replaces the files by those of a version in the table's history. */
+  record Restore(long versionId) implements CatalogChange {}
+
+  record ExpireVersions(List<Long> versionIds) implements CatalogChange {}
 }

@@ -113,14 +113,35 @@ public final class ClusterState {
       case Command.FixLayout fix -> jobs.fixLayout(fix);
       case Command.EndJob end -> endJob(end, timeMillis);
       case Command.SaveProfiles save -> profiles.putProfiles(save.profiles());
+      case Command.StageFiles stage -> {
+        if (jobs.isCurrentDriver(stage.jobId(), stage.epoch())) {
+          catalog.stageFiles(stage.jobId(), stage.blocks());
+        }
+      }
+      case Command.SetPendingCommit set -> {
+        if (jobs.isCurrentDriver(set.jobId(), set.epoch())) {
+          catalog.setPendingCommit(set.jobId(), set.commit());
+        }
+      }
+      case Command.SwapRecord swap -> {
+        if (jobs.isCurrentDriver(swap.jobId(), swap.epoch())
+            && jobs.getJob(swap.jobId()).spec().target() instanceof String target) {
+          catalog.swapRecord(target, swap, timeMillis);
+        }
+      }
+
       case Command.CancelJob cancel ->
           jobs.endJob(
               cancel.jobId(), JobOutcome.ofError(JobState.CANCELLED, cancel.reason()), timeMillis);
       case Command.UpdateReplicas update -> {
-        update.added().forEach(blockId -> catalog.updateReplica(blockId, update.workerId(), true));
+        update
+            .added()
+            .forEach(
+                blockId -> catalog.getBlocks().updateReplica(blockId, update.workerId(), true));
         update
             .removed()
-            .forEach(blockId -> catalog.updateReplica(blockId, update.workerId(), false));
+            .forEach(
+                blockId -> catalog.getBlocks().updateReplica(blockId, update.workerId(), false));
       }
     }
   }
@@ -142,8 +163,9 @@ public final class ClusterState {
     }
     String target = jobs.getJob(command.jobId()).spec().target();
     if (target != null) {
-      catalog.applyChange(command.jobId(), target, command.change(), command.blocks());
+      catalog.applyChange(command.jobId(), target, command.change(), command.blocks(), timeMillis);
     }
+    catalog.removePendingCommit(command.jobId());
     jobs.endJob(command.jobId(), command.outcome(), timeMillis);
   }
 }

@@ -4,8 +4,10 @@ import io.willow.rpc.BlockId;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.StageProfile;
+import io.willow.spi.TableRecord;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A change of the {@link ClusterState}. A command whose precondition fails has no effect. */
 public sealed interface Command {
@@ -46,6 +48,21 @@ public sealed interface Command {
   /** Atomically ends a job and applies {@code change}, if {@code epoch} is the job's epoch. */
   record EndJob(
       long jobId, long epoch, JobOutcome outcome, CatalogChange change, List<WrittenBlock> blocks)
+      implements Command {}
+
+  /** Logs files that precede those of the {@link EndJob} of the same {@code epoch}. */
+  record StageFiles(long jobId, long epoch, List<WrittenBlock> blocks) implements Command {}
+
+  /** Sets the job's pending commit, or clears it, if {@code epoch} is the job's epoch. */
+  record SetPendingCommit(long jobId, long epoch, @Nullable PendingCommit commit)
+      implements Command {}
+
+  /**
+   * Replaces or drops the job's target, and marks its commit as applied, if {@code epoch} is the
+   * job's epoch and the target's record is {@code expected}.
+   */
+  record SwapRecord(
+      long jobId, long epoch, @Nullable TableRecord expected, @Nullable TableRecord replacement)
       implements Command {}
 
   /** Saves what the stages of a finished job needed, by stage fingerprint. */

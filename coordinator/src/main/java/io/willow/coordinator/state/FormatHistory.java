@@ -3,15 +3,19 @@ package io.willow.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.RunIds;
+import io.willow.columnar.Schema;
 import io.willow.memory.MemoryCurve;
+import io.willow.rpc.BlockId;
 import io.willow.rpc.codec.RecordMigration;
 import io.willow.rpc.control.WorkerInfo;
+import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.GrantSensitivity;
 import io.willow.scheduler.StageProfile;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The versions of the stored format of log entries and snapshots. See docs/stored-formats.md. */
 final class FormatHistory {
@@ -33,7 +37,14 @@ final class FormatHistory {
               new RecordMigration<>(Members.Snapshot.class, MembersV3.class, MembersV3::migrate),
               new RecordMigration<>(Run.class, RunV3.class, RunV3::migrate),
               new RecordMigration<>(
-                  JobTable.Snapshot.class, JobTableV3.class, JobTableV3::migrate)));
+                  JobTable.Snapshot.class, JobTableV3.class, JobTableV3::migrate)),
+          List.of(
+              new RecordMigration<>(
+                  WrittenBlock.class, WrittenBlockV4.class, WrittenBlockV4::migrate),
+              new RecordMigration<>(
+                  TableDefinition.Managed.class, ManagedV4.class, ManagedV4::migrate),
+              new RecordMigration<>(JobSpec.class, JobSpecV4.class, JobSpecV4::migrate),
+              new RecordMigration<>(Catalog.Snapshot.class, CatalogV4.class, CatalogV4::migrate)));
 
   static final int CURRENT_VERSION = CHANGES.size() + 1;
 
@@ -133,6 +144,34 @@ final class FormatHistory {
               ExpiredRunIds.createSegments(requireNonNull(idsByIsGenerated.get(false)), timeMillis),
               ExpiredRunIds.createSegments(requireNonNull(idsByIsGenerated.get(true)), timeMillis)),
           Map.of());
+    }
+  }
+
+  private record WrittenBlockV4(
+      BlockId blockId,
+      long sizeBytes,
+      long rowCount,
+      Map<String, String> partitionValues,
+      List<String> workerIds) {
+    WrittenBlock migrate() {
+      return new WrittenBlock(blockId, sizeBytes, rowCount, partitionValues, workerIds);
+    }
+  }
+
+  private record ManagedV4(Schema schema, List<String> partitionColumns) {
+    TableDefinition.Managed migrate() {
+      return new TableDefinition.Managed(schema, partitionColumns);
+    }
+  }
+
+  private record JobSpecV4(
+      String name,
+      JobSpec.Statement statement,
+      @Nullable String target,
+      List<String> inputs,
+      long downstreamBytes) {
+    JobSpec migrate() {
+      return new JobSpec(name, statement, target, inputs, downstreamBytes);
     }
   }
 

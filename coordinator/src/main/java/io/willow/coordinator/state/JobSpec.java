@@ -1,8 +1,11 @@
 package io.willow.coordinator.state;
 
+import io.willow.spi.RowScope;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +20,33 @@ public record JobSpec(
     Statement statement,
     @Nullable String target,
     List<String> inputs,
-    long downstreamBytes) {
+    long downstreamBytes,
+    Locks locks) {
+  /**
+   * Narrows and extends what the job locks.
+   *
+   * @param readScopes by input; the others are read whole
+   * @param secondTarget the new name of a renamed table
+   */
+  public record Locks(
+      Map<String, RowScope> readScopes, RowScope writeScope, @Nullable String secondTarget) {
+    public static final Locks WHOLE_TABLES = new Locks(Map.of(), RowScope.ALL, null);
+  }
+
+  public JobSpec(
+      String name,
+      Statement statement,
+      @Nullable String target,
+      List<String> inputs,
+      long downstreamBytes) {
+    this(name, statement, target, inputs, downstreamBytes, Locks.WHOLE_TABLES);
+  }
+
+  /** Returns the names that the job locks for writing. */
+  public List<String> listTargets() {
+    return Stream.of(target, locks.secondTarget()).filter(Objects::nonNull).toList();
+  }
+
   /** What a job does. */
   public sealed interface Statement {}
 
@@ -31,6 +60,12 @@ public record JobSpec(
   /** Keeps a snapshot of {@code table} while a coordinator copies its files. */
   public record Export(String table) implements Statement {}
 
+  /** Merges the small files that recent appends have added to the target. */
+  public record Compact() implements Statement {}
+
+  /** A query that the job {@code parentId} planned, on its own snapshot, and waits for. */
+  public record Subquery(long parentId, String key) implements Statement {}
+
   /** A statement that failed before submission. It is recorded so that dependents are skipped. */
   public record Invalid(String text, String error) implements Statement {}
 
@@ -40,7 +75,7 @@ public record JobSpec(
   }
 
   public JobSpec withInputs(Collection<String> names) {
-    return new JobSpec(name, statement, target, List.copyOf(names), downstreamBytes);
+    return new JobSpec(name, statement, target, List.copyOf(names), downstreamBytes, locks);
   }
 
   public String describeStatement() {
@@ -49,6 +84,8 @@ public record JobSpec(
       case Invalid invalid -> invalid.text();
       case AddFiles files ->
           "table %s %s %s".formatted(files.isImport() ? "import" : "attach", name, files.path());
+      case Compact _ -> "compact " + target;
+      case Subquery subquery -> "find the files that job " + subquery.parentId() + " changes";
       case Export export -> "table export " + export.table();
     };
   }

@@ -97,6 +97,10 @@ public final class JobTable {
     return runningJobIds.lower(jobId) == null;
   }
 
+  public List<Job> listRunningJobs() {
+    return runningJobIds.stream().map(this::getJob).toList();
+  }
+
   public int getRunningJobCount() {
     return runningJobIds.size();
   }
@@ -120,6 +124,10 @@ public final class JobTable {
 
   public List<Job> listUnfinishedWriters(String table) {
     return locks.getWriters(table).stream().map(this::getJob).toList();
+  }
+
+  public boolean hasUnfinishedWriter(String table) {
+    return !locks.getWriters(table).isEmpty();
   }
 
   public boolean isReady(Job job) {
@@ -217,9 +225,7 @@ public final class JobTable {
     Job.Execution previous = job.execution();
     if (command.epoch() == 1 && isReady(job)) {
       List<String> tables = new ArrayList<>(job.spec().inputs());
-      if (job.spec().target() != null) {
-        tables.add(job.spec().target());
-      }
+      tables.addAll(job.spec().listTargets());
       Job.Execution execution =
           new Job.Execution(1, command.sessionId(), catalog.retainVersions(tables), 0, Map.of());
       job = new Job(job.id(), job.runId(), job.spec(), execution, null, timeMillis, 0);
@@ -227,6 +233,7 @@ public final class JobTable {
       queues.countJobs(getRun(job), JobState.QUEUED, -1);
       queues.countJobs(getRun(job), JobState.RUNNING, 1);
     } else if (previous != null && command.epoch() == previous.epoch() + 1) {
+      catalog.discardStagedFiles(job.id());
       job =
           job.withExecution(
               new Job.Execution(
@@ -277,12 +284,14 @@ public final class JobTable {
     List<Long> candidates = new ArrayList<>();
     while (!ending.isEmpty()) {
       Map.Entry<Long, JobOutcome> next = ending.pollFirstEntry();
-      if (hasEnded(next.getKey())) {
+      // Only its driver, which first settles the commit, ends a job that has a pending one.
+      if (hasEnded(next.getKey()) || catalog.findPendingCommit(next.getKey()) != null) {
         continue;
       }
       Job job = getJob(next.getKey());
       JobState state = next.getValue().state();
-      if (state != JobState.COMMITTED) {
+      // Compaction changes no row, so no job depends on it.
+      if (state != JobState.COMMITTED && !(job.spec().statement() instanceof JobSpec.Compact)) {
         String reason =
             "It depends on %s, whose job %d ended as %s"
                 .formatted(job.spec().target(), job.id(), state.name().toLowerCase(Locale.ROOT));
@@ -303,7 +312,7 @@ public final class JobTable {
   private boolean isDependent(Job successor, Job writer) {
     return !getRun(successor).spec().hasOwner()
         && (successor.runId().equals(writer.runId())
-            || successor.spec().inputs().contains(writer.spec().target()));
+            || !Collections.disjoint(successor.spec().inputs(), writer.spec().listTargets()));
   }
 
   private void recordOutcome(Job job, JobOutcome outcome, long timeMillis) {
@@ -321,6 +330,7 @@ public final class JobTable {
     queues.countJobs(getRun(job), job.getState(), -1);
     if (job.execution() != null) {
       runningJobIds.remove(job.id());
+      catalog.discardStagedFiles(job.id());
       job.execution().snapshot().values().forEach(catalog::releaseVersion);
     }
     Run run = getRun(job).withJobEnded(timeMillis);
@@ -369,10 +379,21 @@ public final class JobTable {
 
   private void notifyReadyJobs(List<Long> candidateIds) {
     for (long jobId : candidateIds) {
-      if (!hasEnded(jobId) && isReady(getJob(jobId))) {
+      if (!hasEnded(jobId)
+          && getJob(jobId).getState() == JobState.QUEUED
+          && !waitForBlocker(getJob(jobId))) {
         listener.onJobChanged(getJob(jobId));
       }
     }
+  }
+
+  /** Returns false if the queued {@code job} is ready. */
+  private boolean waitForBlocker(Job job) {
+    Job blocker = findBlocker(job);
+    if (blocker != null) {
+      locks.addWaiter(blocker.id(), job.id());
+    }
+    return blocker != null;
   }
 
   Snapshot createSnapshot() {
@@ -397,6 +418,9 @@ public final class JobTable {
     nextJobId = snapshot.nextJobId();
     snapshot.runs().forEach(run -> runs.put(run.spec().id(), run));
     snapshot.jobs().forEach(this::addJob);
+    snapshot.jobs().stream()
+        .filter(job -> job.getState() == JobState.QUEUED)
+        .forEach(this::waitForBlocker);
     snapshot.runs().stream()
         .filter(run -> !run.isFinished())
         .forEach(run -> unfinishedRunIds.add(run.spec().id()));

@@ -1,7 +1,7 @@
 package io.willow.coordinator.state;
 
 import io.willow.rpc.BlockId;
-import java.util.List;
+import java.util.BitSet;
 
 /** Observes changes of the {@link ClusterState} while a command is being applied. */
 public interface StateListener {
@@ -15,11 +15,13 @@ public interface StateListener {
   /** A job became ready, got a driver or ended. Readiness may be reported more than once. */
   default void onJobChanged(Job job) {}
 
-  /** A block was committed, or its replica set changed. */
-  default void onReplicasChanged(BlockId blockId) {}
+  default void onFilesCommitted(Manifest manifest) {}
 
-  /** No table or running job references the block any longer, and none ever will again. */
-  default void onBlockUnreferenced(BlockId blockId, List<String> workerIds) {}
+  /** The worker has gained or lost a copy of a committed block. */
+  default void onReplicaChanged(BlockId blockId, String workerId, boolean isPresent) {}
+
+  /** No table or running job references {@code files} any longer, and none ever will again. */
+  default void onFilesUnreferenced(Manifest manifest, BitSet files) {}
 
   default void onReachabilityReport(Command.ReportReachableWorkers report) {}
 }

@@ -1,103 +1,146 @@
 package io.willow.coordinator.state;
 
+import static java.util.Objects.requireNonNullElse;
+
+import io.willow.spi.RowScope;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Per-table lock queues, granted in job id order, so jobs are serializable in that order and cannot
- * deadlock. A writer holds its lock until it ends. A reader holds its locks only until it is
- * admitted, because from then on it reads a snapshot.
+ * Per-table lock queues. A job waits for the earlier jobs whose {@link RowScope} may overlap its
+ * own, so jobs are serializable in id order and cannot deadlock. A writer holds its lock until it
+ * ends. A reader holds its locks only until it is admitted, because from then on it reads a
+ * snapshot.
  */
 final class TableLocks {
-  private final Map<String, NavigableSet<Long>> readers = new HashMap<>();
-  private final Map<String, NavigableSet<Long>> writers = new HashMap<>();
+  /** A job overtakes at most this many jobs in one queue, which bounds the cost of a check. */
+  private static final int MAX_OVERTAKEN_JOBS = 128;
+
+  private final Map<String, NavigableMap<Long, RowScope>> readers = new HashMap<>();
+  private final Map<String, NavigableMap<Long, RowScope>> writers = new HashMap<>();
+
+  /** The jobs to check again when a job releases a lock. Each waiting job is in one of the sets. */
+  private final Map<Long, Set<Long>> waiters = new HashMap<>();
 
   void enqueueJob(Job job) {
     for (String input : job.spec().inputs()) {
-      readers.computeIfAbsent(input, _ -> new TreeSet<>()).add(job.id());
+      readers.computeIfAbsent(input, _ -> new TreeMap<>()).put(job.id(), getReadScope(job, input));
     }
-    if (job.spec().target() != null) {
-      writers.computeIfAbsent(job.spec().target(), _ -> new TreeSet<>()).add(job.id());
+    for (String target : job.spec().listTargets()) {
+      writers
+          .computeIfAbsent(target, _ -> new TreeMap<>())
+          .put(job.id(), job.spec().locks().writeScope());
     }
   }
 
+  private static RowScope getReadScope(Job job, String input) {
+    return job.spec().locks().readScopes().getOrDefault(input, RowScope.ALL);
+  }
+
   NavigableSet<Long> getWriters(String table) {
-    return getQueue(writers, table);
+    return getQueue(writers, table).navigableKeySet();
   }
 
   /** Returns the id of an earlier job for which {@code job} waits, or null. */
   @Nullable Long findBlocker(Job job) {
     for (String input : job.spec().inputs()) {
-      Long writer = getQueue(writers, input).lower(job.id());
-      if (writer != null) {
+      if (findConflict(getQueue(writers, input), job, getReadScope(job, input))
+          instanceof Long writer) {
         return writer;
       }
     }
-    String target = job.spec().target();
-    if (target == null) {
-      return null;
+    for (String target : job.spec().listTargets()) {
+      for (var queues : List.of(writers, readers)) {
+        if (findConflict(getQueue(queues, target), job, job.spec().locks().writeScope())
+            instanceof Long blocker) {
+          return blocker;
+        }
+      }
     }
-    Long writer = getQueue(writers, target).lower(job.id());
-    return writer != null ? writer : getQueue(readers, target).lower(job.id());
+    return null;
   }
 
-  /** Returns the readers of the version that {@code job} writes, and the next writer. */
-  List<Long> findSuccessors(Job job) {
-    String target = job.spec().target();
-    if (target == null) {
-      return List.of();
+  private static @Nullable Long findConflict(
+      NavigableMap<Long, RowScope> queue, Job job, RowScope scope) {
+    int overtakenCount = 0;
+    for (Map.Entry<Long, RowScope> earlier :
+        queue.headMap(job.id(), false).descendingMap().entrySet()) {
+      if (overtakenCount++ == MAX_OVERTAKEN_JOBS) {
+        return earlier.getKey();
+      }
+      if (earlier.getValue().mayOverlap(scope)) {
+        return earlier.getKey();
+      }
     }
-    Long nextWriter = getQueue(writers, target).higher(job.id());
-    List<Long> successors =
-        new ArrayList<>(
-            getQueue(readers, target)
-                .subSet(job.id() + 1, nextWriter == null ? Long.MAX_VALUE : nextWriter));
-    if (nextWriter != null) {
-      successors.add(nextWriter);
+    return null;
+  }
+
+  /** Makes the next release by {@code blockerId} return {@code jobId}. */
+  void addWaiter(long blockerId, long jobId) {
+    waiters.computeIfAbsent(blockerId, _ -> new TreeSet<>()).add(jobId);
+  }
+
+  /** Returns the later jobs that use rows of {@code job}, up to one that writes all of them. */
+  List<Long> findSuccessors(Job job) {
+    RowScope scope = job.spec().locks().writeScope();
+    List<Long> successors = new ArrayList<>();
+    for (String target : job.spec().listTargets()) {
+      long endId = Long.MAX_VALUE;
+      for (Map.Entry<Long, RowScope> writer :
+          getQueue(writers, target).tailMap(job.id(), false).entrySet()) {
+        if (writer.getValue().mayOverlap(scope)) {
+          successors.add(writer.getKey());
+        }
+        if (writer.getValue().covers(scope)) {
+          endId = writer.getKey();
+          break;
+        }
+      }
+      getQueue(readers, target)
+          .subMap(job.id(), false, endId, true)
+          .forEach(
+              (readerId, readScope) -> {
+                if (readScope.mayOverlap(scope)) {
+                  successors.add(readerId);
+                }
+              });
     }
     return successors;
   }
 
   /** Releases the read locks and returns the jobs that may have become ready. */
   List<Long> releaseReadLocks(Job job) {
-    List<Long> candidates = new ArrayList<>();
-    for (String input : job.spec().inputs()) {
-      Long nextWriter = getQueue(writers, input).higher(job.id());
-      if (dequeue(readers, input, job.id()) && nextWriter != null) {
-        candidates.add(nextWriter);
-      }
-    }
-    return candidates;
+    job.spec().inputs().forEach(input -> dequeue(readers, input, job.id()));
+    return List.copyOf(requireNonNullElse(waiters.remove(job.id()), Set.of()));
   }
 
   /** Releases every lock and returns the jobs that may have become ready. */
   List<Long> releaseAllLocks(Job job) {
-    List<Long> candidates = new ArrayList<>(releaseReadLocks(job));
-    String target = job.spec().target();
-    if (target != null && dequeue(writers, target, job.id())) {
-      candidates.addAll(findSuccessors(job));
-    }
-    return candidates;
+    job.spec().listTargets().forEach(target -> dequeue(writers, target, job.id()));
+    return releaseReadLocks(job);
   }
 
-  private static NavigableSet<Long> getQueue(Map<String, NavigableSet<Long>> queues, String table) {
-    return queues.getOrDefault(table, Collections.emptyNavigableSet());
+  private static NavigableMap<Long, RowScope> getQueue(
+      Map<String, NavigableMap<Long, RowScope>> queues, String table) {
+    return queues.getOrDefault(table, Collections.emptyNavigableMap());
   }
 
-  private static boolean dequeue(Map<String, NavigableSet<Long>> queues, String table, long jobId) {
-    NavigableSet<Long> queue = queues.get(table);
-    if (queue == null || !queue.remove(jobId)) {
-      return false;
-    }
-    if (queue.isEmpty()) {
-      queues.remove(table);
-    }
-    return true;
+  private static void dequeue(
+      Map<String, NavigableMap<Long, RowScope>> queues, String table, long jobId) {
+    queues.computeIfPresent(
+        table,
+        (_, queue) -> {
+          queue.remove(jobId);
+          return queue.isEmpty() ? null : queue;
+        });
   }
 }

@@ -1,29 +1,104 @@
 package io.willow.coordinator.state;
 
 import io.willow.rpc.BlockId;
+import io.willow.spi.TableRecord;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * The immutable content of a table between two commits.
  *
  * @param id the id of the job that committed this version
- * @param blocks a stored table's files in row order; empty for other tables
+ * @param segments a managed table's files in row order; empty for other tables
+ * @param history the ids of the earlier versions that the table keeps, oldest first
  */
-public record TableVersion(long id, String name, TableDefinition definition, List<Block> blocks) {
-  /** One file of a stored table. */
+public record TableVersion(
+    long id,
+    String name,
+    TableDefinition definition,
+    List<Segment> segments,
+    long committedAtMillis,
+    List<Long> history,
+    Totals totals) {
+  /** One file of a managed table. */
   public record Block(
       BlockId id, long sizeBytes, long rowCount, Map<String, String> partitionValues) {}
 
+  public record Totals(long rowCount, long sizeBytes, long fileCount) {}
+
+  record Snapshot(
+      long id,
+      String name,
+      TableDefinition definition,
+      List<Segment.Snapshot> segments,
+      long committedAtMillis,
+      List<Long> history) {}
+
+  TableVersion(
+      long id,
+      String name,
+      TableDefinition definition,
+      List<Segment> segments,
+      long committedAtMillis,
+      List<Long> history) {
+    this(
+        id,
+        name,
+        definition,
+        segments,
+        committedAtMillis,
+        history,
+        computeTotals(definition, segments));
+  }
+
+  private static Totals computeTotals(TableDefinition definition, List<Segment> segments) {
+    if (definition.findRecord() instanceof TableRecord record) {
+      return new Totals(record.rowCount(), record.sizeBytes(), record.fileCount());
+    }
+    long rowCount = 0;
+    long sizeBytes = 0;
+    long fileCount = 0;
+    for (Segment segment : segments) {
+      rowCount += segment.getRowCount();
+      sizeBytes += segment.getSizeBytes();
+      fileCount += segment.getFileCount();
+    }
+    return new Totals(rowCount, sizeBytes, fileCount);
+  }
+
+  /** Returns the key of an earlier version in a job's snapshot. */
+  public static String formatHistoryKey(String name, long versionId) {
+    return name + "\0" + versionId;
+  }
+
   public long getRowCount() {
-    return definition instanceof TableDefinition.Attached attached
-        ? attached.rowCount()
-        : blocks.stream().mapToLong(Block::rowCount).sum();
+    return totals.rowCount();
   }
 
   public long getSizeBytes() {
-    return definition instanceof TableDefinition.Attached attached
-        ? attached.sizeBytes()
-        : blocks.stream().mapToLong(Block::sizeBytes).sum();
+    return totals.sizeBytes();
+  }
+
+  public Stream<Block> streamBlocks() {
+    return segments.stream().flatMap(Segment::streamBlocks);
+  }
+
+  /** The segments are converted when they are encoded, which happens off the event loop. */
+  Snapshot createSnapshot() {
+    List<Segment.Snapshot> converted =
+        new AbstractList<>() {
+          @Override
+          public Segment.Snapshot get(int index) {
+            return segments.get(index).createSnapshot();
+          }
+
+          @Override
+          public int size() {
+            return segments.size();
+          }
+        };
+    return new Snapshot(id, name, definition, converted, committedAtMillis, history);
   }
 }

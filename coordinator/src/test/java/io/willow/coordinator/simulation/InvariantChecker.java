@@ -5,9 +5,11 @@ import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.StateListener;
+import io.willow.coordinator.state.StoredBlocks;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.WrittenBlock;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -76,7 +78,21 @@ final class InvariantChecker implements StateListener {
     }
     check(endedJobIds.add(job.id()), "job ended twice", job);
     check(allowsFailedJobs || job.getState() != JobState.FAILED, "a fault failed a job", job);
-    if (job.getState() == JobState.COMMITTED) {
+    if (ModelJobs.getOperation(job) == ModelJobs.Operation.PUBLISH) {
+      List<WrittenBlock> files = cluster.outsideCatalog.findCommit(job.id());
+      check(
+          (files != null) == (job.getState() == JobState.COMMITTED),
+          "a job's outcome differs from the outside catalog",
+          job);
+      if (files != null) {
+        committedRows.put(
+            job.id(),
+            files.stream()
+                .flatMap(file -> writtenBlocks.get(file.blockId()).rows().stream())
+                .sorted()
+                .toList());
+      }
+    } else if (job.getState() == JobState.COMMITTED) {
       TableVersion table = state.getCatalog().findTable(job.spec().target());
       committedRows.put(job.id(), table == null ? null : readRows(table));
     }
@@ -84,7 +100,7 @@ final class InvariantChecker implements StateListener {
 
   private List<Long> readRows(TableVersion table) {
     List<BlockContent> blocks =
-        table.blocks().stream().map(block -> writtenBlocks.get(block.id())).toList();
+        table.streamBlocks().map(block -> writtenBlocks.get(block.id())).toList();
     check(
         blocks.stream().allMatch(block -> block.domainCount() >= 2),
         "a commit named a file with one copy",
@@ -93,13 +109,13 @@ final class InvariantChecker implements StateListener {
   }
 
   void checkDurability() {
-    for (BlockId blockId : state.getCatalog().getBlockIds()) {
+    for (BlockId blockId : StoredBlocks.listBlockIds(state)) {
       check(countCopies(blockId) > 0, "a committed block has no copy", blockId);
     }
   }
 
   boolean isFullyReplicated() {
-    return state.getCatalog().getBlockIds().stream()
+    return StoredBlocks.listBlockIds(state).stream()
         .allMatch(blockId -> countCopies(blockId) >= state.getMembers().getTargetCopyCount());
   }
 

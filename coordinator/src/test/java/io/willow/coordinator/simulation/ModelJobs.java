@@ -1,6 +1,7 @@
 package io.willow.coordinator.simulation;
 
 import io.willow.columnar.Schema;
+import io.willow.coordinator.driver.Committer;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.driver.PreparedStage;
@@ -36,7 +37,9 @@ final class ModelJobs {
   enum Operation {
     REPLACE,
     APPEND,
-    DROP
+    DROP,
+    /** Commits to the {@link SimulatedCatalog}. */
+    PUBLISH
   }
 
   private ModelJobs() {}
@@ -45,11 +48,11 @@ final class ModelJobs {
     return new JobSpec(target, new JobSpec.Sql(operation.name()), target, inputs, 0);
   }
 
-  private static Operation getOperation(Job job) {
+  static Operation getOperation(Job job) {
     return Operation.valueOf(job.spec().describeStatement());
   }
 
-  static PreparedJob prepareJob(JobPreparer.Request request) {
+  static PreparedJob prepareJob(JobPreparer.Request request, Committer committer) {
     Job job = request.job();
     if (getOperation(job) == Operation.DROP) {
       return PreparedJob.ofChange(new CatalogChange.Drop());
@@ -58,7 +61,7 @@ final class ModelJobs {
         job.spec().inputs().stream()
             .map(request.tables()::get)
             .filter(Objects::nonNull)
-            .flatMap(table -> table.blocks().stream())
+            .flatMap(table -> table.streamBlocks())
             .map(block -> createSplit(block.id().toLocation()))
             .toList();
     List<ScanSplit> sourceSplits =
@@ -87,11 +90,20 @@ final class ModelJobs {
                 PreparedStage.Output.TABLE,
                 List.of(),
                 new PreparedStage.Exchange(0, 2, false, AdaptiveSlicing.Divisibility.NONE)));
+    if (getOperation(job) == Operation.PUBLISH) {
+      return new PreparedJob(
+          job.id(),
+          stages,
+          List.of(),
+          new CatalogChange.None(),
+          committer,
+          new PreparedJob.NoResult());
+    }
     CatalogChange change =
         getOperation(job) == Operation.APPEND && request.tables().containsKey(job.spec().target())
             ? new CatalogChange.Append()
-            : new CatalogChange.Put(new TableDefinition.Stored(Schema.of(), List.of()));
-    return new PreparedJob(job.id(), stages, List.of(), change, new PreparedJob.NoResult());
+            : new CatalogChange.Put(new TableDefinition.Managed(Schema.of(), List.of()));
+    return new PreparedJob(job.id(), stages, List.of(), change, null, new PreparedJob.NoResult());
   }
 
   private static ScanSplit createSplit(String location) {

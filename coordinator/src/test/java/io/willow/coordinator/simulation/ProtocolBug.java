@@ -14,5 +14,7 @@ enum ProtocolBug {
   /** An attempt that ends early omits the last row that it claims to cover. */
   CONTINUATION_DROPS_ROW,
   /** Parts of a task are combined although they numbered their rows differently. */
-  IGNORE_ROW_ORDER
+  IGNORE_ROW_ORDER,
+  /** Recovery reads the outside catalog, but lets an earlier attempt still succeed. */
+  SKIP_OUTSIDE_FENCE
 }

@@ -2,6 +2,7 @@ package io.willow.coordinator.simulation;
 
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobSpec;
 import io.willow.rpc.BlockId;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,6 +24,20 @@ final class RandomFaultScenario {
 
   /** The jobs that may have written files, not yet committed, to the last disk that was lost. */
   private List<Long> jobsAtLastDiskLoss = List.of();
+
+  /** Adds jobs that commit to the outside catalog concurrently. */
+  RandomFaultScenario addOutsideCommits() {
+    for (int index = 0; index < 2 * RUN_COUNT; index++) {
+      JobSpec job =
+          ModelJobs.createSpec(
+              ModelJobs.Operation.PUBLISH,
+              "outside-" + index % 3,
+              List.of(cluster.drawElement(TABLES)));
+      cluster.time.schedule(
+          random.nextLong(DURATION_MILLIS), () -> cluster.submitRun(List.of(job)));
+    }
+    return this;
+  }
 
   RandomFaultScenario(SimulatedCluster cluster) {
     this.cluster = cluster;

@@ -6,6 +6,7 @@ import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.RunSpec;
+import io.willow.coordinator.state.StoredBlocks;
 import io.willow.rpc.WorkerAddress;
 import io.willow.scheduler.PushMergePolicy;
 import java.util.ArrayList;
@@ -33,6 +34,7 @@ final class SimulatedCluster {
   final List<SimulatedNode> nodes = new ArrayList<>();
   final ModelContinuations continuations = new ModelContinuations(this);
   final InvariantChecker checker = new InvariantChecker(this);
+  final SimulatedCatalog outsideCatalog = new SimulatedCatalog(this);
   final SimulatedConsensus consensus = new SimulatedConsensus(this);
   private final List<Route> blockedRoutes = new ArrayList<>();
   private final Set<String> unacknowledgedRunIds = new HashSet<>();
@@ -157,7 +159,7 @@ final class SimulatedCluster {
             workers.stream()
                 .allMatch(
                     worker ->
-                        checker.state.getCatalog().getBlockIds().containsAll(worker.disk.keySet())),
+                        StoredBlocks.listBlockIds(checker.state).containsAll(worker.disk.keySet())),
         "garbage was not collected");
     waitUntil(
         () ->

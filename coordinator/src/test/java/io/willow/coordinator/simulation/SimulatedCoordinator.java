@@ -1,11 +1,15 @@
 package io.willow.coordinator.simulation;
 
 import io.willow.coordinator.ControlPlane;
+import io.willow.coordinator.driver.Committer;
+import io.willow.coordinator.driver.DriverLog;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.runtime.ReplicatedLog;
+import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.LogEntry;
 import io.willow.coordinator.state.Members;
+import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.StateCodec;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.SizingOptions;
@@ -14,7 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;
 
 /** Runs the production {@link ControlPlane} as a replica of the {@link SimulatedConsensus}. */
-final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog {
+final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog, JobPreparer {
   ControlPlane controlPlane;
   int remainingListingErrorCount;
   private String believedLeaderId;
@@ -30,11 +34,7 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog 
     appliedCount = 0;
     var environment =
         new ControlPlane.Environment(
-            process,
-            cluster.random.split(),
-            this,
-            this::prepareJob,
-            new ControlPlane.Observer() {});
+            process, cluster.random.split(), this, this, new ControlPlane.Observer() {});
     controlPlane =
         new ControlPlane(
             new Members.Coordinator(id, cluster.random.nextLong(1, Long.MAX_VALUE), 0, ""),
@@ -47,14 +47,21 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog 
     process.repeat(200, this::catchUp);
   }
 
-  private CompletableFuture<PreparedJob> prepareJob(JobPreparer.Request request) {
+  @Override
+  public CompletableFuture<Boolean> recoverCommit(Job job, PendingCommit commit, DriverLog log) {
+    return cluster.outsideCatalog.recoverCommit(process, job.id());
+  }
+
+  @Override
+  public CompletableFuture<PreparedJob> prepareJob(JobPreparer.Request request) {
     if (remainingListingErrorCount > 0) {
       remainingListingErrorCount--;
       return CompletableFuture.failedFuture(
           new UncheckedIOException(new IOException("Stale file handle")));
     }
+    Committer committer = cluster.outsideCatalog.createCommitter(process, request.job().id());
     return CompletableFuture.supplyAsync(
-        () -> ModelJobs.prepareJob(request),
+        () -> ModelJobs.prepareJob(request, committer),
         action -> process.schedule(cluster.drawDelayMillis(), action));
   }
 

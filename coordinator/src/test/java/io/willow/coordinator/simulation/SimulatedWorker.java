@@ -1,6 +1,7 @@
 package io.willow.coordinator.simulation;
 
 import io.willow.coordinator.StubMessages;
+import io.willow.coordinator.state.StoredBlocks;
 import io.willow.plan.InputCoverage;
 import io.willow.plan.InputRange;
 import io.willow.plan.ScanSplit;
@@ -155,7 +156,7 @@ final class SimulatedWorker extends SimulatedNode {
       }
       case WorkerCommand.ListBlocks list -> {
         if (cluster.bug == ProtocolBug.COLLECT_FILES_OF_RUNNING_JOBS) {
-          disk.keySet().retainAll(cluster.checker.state.getCatalog().getBlockIds());
+          disk.keySet().retainAll(StoredBlocks.listBlockIds(cluster.checker.state));
         }
         channel.send(new WorkerEvent.BlockList(list.requestId(), List.copyOf(disk.keySet()), true));
       }

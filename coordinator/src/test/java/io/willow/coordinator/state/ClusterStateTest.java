@@ -11,6 +11,7 @@ import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WrittenBlock;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -19,15 +20,15 @@ import org.junit.jupiter.api.Test;
 
 class ClusterStateTest {
   private static final CatalogChange CREATE =
-      new CatalogChange.Put(new TableDefinition.Stored(Schema.of(), List.of("day")));
+      new CatalogChange.Put(new TableDefinition.Managed(Schema.of(), List.of("day")));
 
   private final List<BlockId> unreferencedBlocks = new ArrayList<>();
   private final ClusterState state =
       new ClusterState(
           new StateListener() {
             @Override
-            public void onBlockUnreferenced(BlockId blockId, List<String> workerIds) {
-              unreferencedBlocks.add(blockId);
+            public void onFilesUnreferenced(Manifest manifest, BitSet files) {
+              files.stream().mapToObj(manifest::getBlockId).forEach(unreferencedBlocks::add);
             }
           });
   private long sequence;
@@ -77,7 +78,7 @@ class ClusterStateTest {
     commit(startJob(createJob("a")), 1, new CatalogChange.OverwriteWrittenPartitions(), "y");
     commit(startJob(createJob("a")), 1, new CatalogChange.Overwrite(Map.of("day", "z")));
 
-    assertThat(state.getCatalog().findTable("a").blocks())
+    assertThat(state.getCatalog().findTable("a").streamBlocks())
         .extracting(block -> block.partitionValues().get("day") + block.id().getJobId())
         .containsExactly("x1", "x2", "y3");
   }
@@ -129,7 +130,7 @@ class ClusterStateTest {
     assertThat(state.getJobs().getJobs()).hasSize(25_000);
     assertThat(state.getJobs().getUnfinishedJobCount()).isZero();
     assertThat(state.getJobs().hasEnded(1)).isTrue();
-    assertThat(state.getCatalog().getBlockIds()).hasSize(1);
+    assertThat(StoredBlocks.listBlockIds(state)).hasSize(1);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.willow.coordinator.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.rpc.codec.RecordMigration;
+import io.willow.rpc.codec.Tags;
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.Type;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
@@ -68,13 +70,18 @@ class StoredFormatTest {
             .collect(Collectors.joining(", ", visitType(generic.getRawType()) + "<", ">"));
       }
       Class<?> rawType = (Class<?>) type;
-      String name = rawType.getTypeName().replaceAll(".*\\.", "").replace('$', '.');
+      String name =
+          rawType
+              .getTypeName()
+              .replaceAll(".*\\.", "")
+              .replace('$', '.')
+              .replaceFirst(Pattern.quote(rawType.getSimpleName()) + "$", Tags.getTag(rawType));
       if (!visited.add(rawType)) {
         return name;
       }
       if (rawType.isEnum()) {
         for (Object constant : rawType.getEnumConstants()) {
-          lines.add(name + " = " + ((Enum<?>) constant).name());
+          lines.add(name + " = " + Tags.getTag((Enum<?>) constant));
         }
       } else if (rawType.isSealed()) {
         for (Class<?> variant : rawType.getPermittedSubclasses()) {

@@ -12,9 +12,15 @@ import io.willow.filesystem.OutputFileFactory;
 import io.willow.format.HivePartitions;
 import io.willow.format.parquet.write.ParquetWriter;
 import io.willow.memory.NativeMemory;
+import io.willow.plan.ColumnMetrics;
+import io.willow.plan.FieldMapping;
+import io.willow.plan.StageOutput;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Writes a task's rows as Parquet files. One file is open at a time, and a new one starts whenever
@@ -24,28 +30,52 @@ public final class TableWriter {
   private final ParquetWriter writer;
   private final Schema schema;
   private final int[] partitionColumns;
+  private final int[] fileColumns;
+  private final RequiredFields requiredFields;
   private Map<String, String> currentPartition = Map.of();
 
-  private TableWriter(ParquetWriter writer, Schema schema, List<Integer> partitionColumns) {
+  private TableWriter(ParquetWriter writer, StageOutput.Table table, int[] fileColumns) {
     this.writer = writer;
-    this.schema = schema;
-    this.partitionColumns = partitionColumns.stream().mapToInt(Integer::intValue).toArray();
+    this.fileColumns = fileColumns;
+    schema = table.schema();
+    partitionColumns = table.partitionColumns().stream().mapToInt(Integer::intValue).toArray();
+    requiredFields = new RequiredFields(schema, table.target().fields());
   }
 
-  /** Writes all of {@code input}. Files hold the partition columns too. No rows, no file. */
+  /**
+   * Writes all of {@code input}. No rows, no file. {@code metricsListener} receives the metrics of
+   * each file just before that file is finished.
+   */
   public static void writeTable(
       OperatorContext context,
       Operator input,
-      Schema schema,
-      List<Integer> partitionColumns,
-      OutputFileFactory files) {
-    try (ParquetWriter writer = new ParquetWriter(context.task(), schema, files)) {
+      StageOutput.Table table,
+      OutputFileFactory files,
+      Consumer<List<ColumnMetrics>> metricsListener) {
+    List<FieldMapping> fields = table.target().fields();
+    int[] fileColumns =
+        IntStream.range(0, fields.isEmpty() ? table.schema().size() : fields.size())
+            .filter(
+                column ->
+                    !table.target().omitsPartitionColumns()
+                        || !table.partitionColumns().contains(column))
+            .toArray();
+    Schema fileSchema =
+        new Schema(Arrays.stream(fileColumns).mapToObj(table.schema()::field).toList());
+    try (ParquetWriter writer =
+        new ParquetWriter(context.task(), fileSchema, fields, files, metricsListener)) {
+      TableWriter tableWriter = new TableWriter(writer, table, fileColumns);
       input.produce(
-          partitionColumns.isEmpty()
-              ? writer::writeBatch
-              : new TableWriter(writer, schema, partitionColumns)::writePartitions);
+          table.partitionColumns().isEmpty()
+              ? tableWriter::writeRows
+              : tableWriter::writePartitions);
       writer.finishFile();
     }
+  }
+
+  private void writeRows(Batch batch) {
+    requiredFields.checkBatch(batch);
+    writer.writeBatch(fileColumns.length == schema.size() ? batch : batch.project(fileColumns));
   }
 
   private void writePartitions(Batch batch) {
@@ -60,7 +90,7 @@ public final class TableWriter {
         writer.startPartition(partition);
         currentPartition = partition;
       }
-      writer.writeBatch(batch.slice(start, end - start));
+      writeRows(batch.slice(start, end - start));
       start = end;
     }
   }

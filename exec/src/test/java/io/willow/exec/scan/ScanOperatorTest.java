@@ -25,6 +25,7 @@ import io.willow.plan.PlanNode;
 import io.willow.plan.ReadSettings;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.ScanSplit;
+import io.willow.plan.StageOutput;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -83,9 +84,9 @@ class ScanOperatorTest {
                 TableWriter.writeTable(
                     new OperatorContext(task),
                     newSource(task.scratch()),
-                    SCHEMA,
-                    List.of(0),
-                    new DirectoryOutput(directory)));
+                    new StageOutput.Table(SCHEMA, List.of(0)),
+                    new DirectoryOutput(directory),
+                    _ -> {}));
   }
 
   private static Operator newSource(Scratch scratch) {

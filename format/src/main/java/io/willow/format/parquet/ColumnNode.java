@@ -14,6 +14,11 @@ public sealed interface ColumnNode {
 
   DataType type();
 
+  /** Returns {@link io.willow.plan.FieldMapping#NO_ID} if the file has none. */
+  int fieldId();
+
+  ColumnNode withName(String newName);
+
   /** Returns the lowest definition level at which this node is not NULL. */
   int definitionLevel();
 
@@ -60,8 +65,24 @@ public sealed interface ColumnNode {
       Type storedType,
       int storedWidth,
       Representation representation,
-      StoredCalendar calendar)
+      StoredCalendar calendar,
+      int fieldId)
       implements ColumnNode {
+    @Override
+    public Leaf withName(String newName) {
+      return new Leaf(
+          newName,
+          type,
+          definitionLevel,
+          repetitionLevel,
+          index,
+          storedType,
+          storedWidth,
+          representation,
+          calendar,
+          fieldId);
+    }
+
     Leaf withSemantics(DataType newType, StoredCalendar newCalendar) {
       return new Leaf(
           name,
@@ -72,7 +93,8 @@ public sealed interface ColumnNode {
           storedType,
           storedWidth,
           representation,
-          newCalendar);
+          newCalendar,
+          fieldId);
     }
 
     @Override
@@ -91,10 +113,16 @@ public sealed interface ColumnNode {
       DataType type,
       int definitionLevel,
       int repetitionLevel,
-      List<ColumnNode> children)
+      List<ColumnNode> children,
+      int fieldId)
       implements ColumnNode {
+    @Override
+    public Group withName(String newName) {
+      return new Group(newName, type, definitionLevel, repetitionLevel, children, fieldId);
+    }
+
     Group withType(DataType newType) {
-      return new Group(name, newType, definitionLevel, repetitionLevel, children);
+      return new Group(name, newType, definitionLevel, repetitionLevel, children, fieldId);
     }
 
     Group withChildren(List<ColumnNode> newChildren) {
@@ -110,7 +138,8 @@ public sealed interface ColumnNode {
           new DataType(type.kind(), 0, 0, fields),
           definitionLevel,
           repetitionLevel,
-          newChildren);
+          newChildren,
+          fieldId);
     }
 
     @Override

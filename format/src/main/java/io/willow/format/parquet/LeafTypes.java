@@ -5,6 +5,7 @@ import io.willow.columnar.StringView;
 import io.willow.format.MalformedDataException;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.format.parquet.ColumnNode.Representation;
+import io.willow.plan.FieldMapping;
 import java.util.Set;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.IntType;
@@ -39,7 +40,12 @@ final class LeafTypes {
         getLogicalType(element).isSetUNKNOWN()
             ? Representation.ALWAYS_NULL
             : mapping.representation,
-        new StoredCalendar(null, null));
+        new StoredCalendar(null, null),
+        getFieldId(element));
+  }
+
+  static int getFieldId(SchemaElement element) {
+    return element.isSetField_id() ? element.getField_id() : FieldMapping.NO_ID;
   }
 
   /** Returns the legacy annotation that is equivalent to the logical type, or else is stored. */

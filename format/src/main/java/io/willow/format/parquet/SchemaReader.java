@@ -101,13 +101,14 @@ public final class SchemaReader {
       }
       boolean isVariant = element.isSetLogicalType() && element.getLogicalType().isSetVARIANT();
       DataType type = isVariant ? DataType.unreadable("VARIANT") : DataType.struct(fields);
-      return new Group(name, type, definition, repetition, children);
+      return new Group(name, type, definition, repetition, children, LeafTypes.getFieldId(element));
     }
     if (isMap && entry.children.size() == 2) {
       List<ColumnNode> children = convertFields(entry, definition + 1, repetition + 1);
       DataType type =
           DataType.map(children.get(0).getMergeableType(), children.get(1).getMergeableType());
-      return new Group(name, type, definition, repetition + 1, children);
+      return new Group(
+          name, type, definition, repetition + 1, children, LeafTypes.getFieldId(element));
     }
     String entryName = entry.element.getName();
     boolean isThreeLevel =
@@ -124,6 +125,12 @@ public final class SchemaReader {
 
   private static Group newArray(Tree tree, int definition, int repetition, ColumnNode element) {
     DataType type = DataType.array(element.getMergeableType());
-    return new Group(tree.element.getName(), type, definition, repetition + 1, List.of(element));
+    return new Group(
+        tree.element.getName(),
+        type,
+        definition,
+        repetition + 1,
+        List.of(element),
+        LeafTypes.getFieldId(tree.element));
   }
 }

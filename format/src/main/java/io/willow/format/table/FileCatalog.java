@@ -113,6 +113,11 @@ public final class FileCatalog {
 
   /** Estimates a column's profile from evenly spaced footers, the first and the last included. */
   public ColumnProfile profileColumn(List<TableFile> files, Field column) {
+    return profileColumn(files, column, files.stream().mapToLong(TableFile::rowCount).sum());
+  }
+
+  /** As above, for a sample of the files of a table with {@code rowCount} rows. */
+  ColumnProfile profileColumn(List<TableFile> files, Field column, long rowCount) {
     ColumnProfiler profiler = new ColumnProfiler(column.type());
     int sampleCount = Math.min(files.size(), MAX_PROFILED_FILES);
     IntStream.range(0, sampleCount)
@@ -122,7 +127,7 @@ public final class FileCatalog {
             Gatherers.mapConcurrent(
                 CONCURRENT_READS, file -> Map.entry(file, getFooter(file.file()))))
         .forEachOrdered(entry -> entry.getValue().profileColumn(entry.getKey(), column, profiler));
-    return profiler.createProfile(files.stream().mapToLong(TableFile::rowCount).sum());
+    return profiler.createProfile(rowCount);
   }
 
   private List<ScanSplit> splitFile(

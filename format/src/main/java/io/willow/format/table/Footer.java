@@ -5,6 +5,7 @@ import io.willow.columnar.Schema;
 import io.willow.format.ColumnStatistics;
 import io.willow.format.parquet.ColumnMapping;
 import io.willow.format.parquet.ColumnNode;
+import io.willow.format.parquet.FieldResolver;
 import io.willow.format.parquet.FooterReader;
 import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.format.parquet.read.ParquetScanner;
@@ -52,16 +53,22 @@ final class Footer implements FooterReader.Visitor {
   }
 
   void profileColumn(TableFile file, Field column, ColumnProfiler profiler) {
-    ColumnMapping mapping =
-        ColumnMapping.of(new Schema(List.of(column)), columns, file.file(), file.partitionValues());
+    ColumnMapping mapping = mapColumns(file, Schema.of(column));
     rowGroups.forEach(rowGroup -> profiler.addRowGroup(rowGroup, mapping));
+  }
+
+  private ColumnMapping mapColumns(TableFile file, Schema scanColumns) {
+    return ColumnMapping.of(
+        scanColumns,
+        FieldResolver.resolveColumns(file.format(), scanColumns, columns),
+        file.file(),
+        file.partitionValues());
   }
 
   /** Returns a split for each row group that may match, in file order. */
   List<ScanSplit> splitRowGroups(
       TableFile file, Schema scanColumns, Predicate<List<ColumnStatistics>> mayMatch) {
-    ColumnMapping mapping =
-        ColumnMapping.of(scanColumns, columns, file.file(), file.partitionValues());
+    ColumnMapping mapping = mapColumns(file, scanColumns);
     List<ColumnNode> nodes = mapping.getNodes();
     List<RowGroupMetadata> ordered =
         rowGroups.stream().sorted(Comparator.comparingLong(RowGroupMetadata::offset)).toList();

@@ -67,7 +67,10 @@ final class CompositeCodecs {
     throw new IllegalArgumentException("RecordCodec does not support type " + type.getName());
   }
 
-  /** Alternatives are tagged by the hash of their name, so adding or reordering them is safe. */
+  /**
+   * Alternatives are tagged by the hash of their {@link Tags name}, so adding or reordering them is
+   * safe.
+   */
   private static final class TagTable<T> {
     private final Class<?> owner;
     private final Map<Integer, T> alternatives = new HashMap<>();
@@ -98,16 +101,22 @@ final class CompositeCodecs {
   private static final class EnumCodec implements ValueCodec {
     private final TagTable<Object> constants;
 
+    private final int[] tagsByOrdinal;
+
     EnumCodec(Class<?> type) {
       constants = new TagTable<>(type);
-      for (Object constant : type.getEnumConstants()) {
-        constants.addAlternative(((Enum<?>) constant).name(), constant);
+      tagsByOrdinal = new int[type.getEnumConstants().length];
+      for (Object value : type.getEnumConstants()) {
+        Enum<?> constant = (Enum<?>) value;
+        String tag = Tags.getTag(constant);
+        constants.addAlternative(tag, constant);
+        tagsByOrdinal[constant.ordinal()] = tag.hashCode();
       }
     }
 
     @Override
     public void write(ByteWriter output, Object value) {
-      output.writeLong(((Enum<?>) value).name().hashCode());
+      output.writeLong(tagsByOrdinal[((Enum<?>) value).ordinal()]);
     }
 
     @Override
@@ -129,7 +138,7 @@ final class CompositeCodecs {
         if (variant.isInterface() && variant.isSealed()) {
           addVariants(variant);
         } else {
-          variants.addAlternative(variant.getSimpleName(), variant);
+          variants.addAlternative(Tags.getTag(variant), variant);
         }
       }
     }
@@ -138,7 +147,7 @@ final class CompositeCodecs {
     public void write(ByteWriter output, Object value) {
       Class<?> variant =
           value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
-      output.writeLong(variant.getSimpleName().hashCode());
+      output.writeLong(Tags.getTag(variant).hashCode());
       CODECS.get(variant).write(output, value);
     }
 

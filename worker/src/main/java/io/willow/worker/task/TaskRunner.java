@@ -13,6 +13,7 @@ import io.willow.plan.HeapEstimate;
 import io.willow.plan.MemoryMinimums;
 import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
+import io.willow.plan.TableTarget;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.codec.RecordCodec;
 import io.willow.rpc.control.MapLocations;
@@ -27,6 +28,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a stage's operators to one attempt's inputs and output. It may run more than once. */
@@ -212,11 +214,7 @@ final class TaskRunner implements AutoCloseable {
   private TaskResult writeTable(
       AssignedSources sources, OperatorContext context, Operator root, StageOutput.Table table) {
     TaskAssignment assignment = sources.assignment();
-    BlockOutputFactory files =
-        new BlockOutputFactory(
-            environment.blocks(),
-            () -> new BlockId(assignment.attemptId(), nextFileIndex++),
-            assignment.replicaCandidates());
+    Supplier<BlockId> blockIds = () -> new BlockId(assignment.attemptId(), nextFileIndex++);
     writtenRowCount = 0;
     Operator countedRoot =
         sink ->
@@ -225,7 +223,17 @@ final class TaskRunner implements AutoCloseable {
                   writtenRowCount += batch.rowCount();
                   sink.push(batch);
                 });
-    TableWriter.writeTable(context, countedRoot, table.schema(), table.partitionColumns(), files);
+    if (table.target().directory() instanceof TableTarget.Directory directory) {
+      DirectoryOutputFactory files =
+          new DirectoryOutputFactory(sources.environment().externalStorage(), directory, blockIds);
+      TableWriter.writeTable(context, countedRoot, table, files, files::setMetrics);
+      return new TaskResult(
+          writtenRowCount, 0, null, CompletableFuture.completedFuture(files.getFinishedFiles()));
+    }
+    BlockOutputFactory files =
+        new BlockOutputFactory(
+            sources.environment().blocks(), blockIds, assignment.replicaCandidates());
+    TableWriter.writeTable(context, countedRoot, table, files, _ -> {});
     return new TaskResult(writtenRowCount, 0, null, files.collectBlocks());
   }
 }

@@ -8,12 +8,14 @@ import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
 import io.willow.memory.Scratch;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Forms batches from column readers: first the filter's columns, then the payload if needed. */
 final class BatchAssembler {
   private final ScanContext context;
   private final Scratch scratch;
   private final Residual filter;
+  private final @Nullable DeletedRows deleted;
   private final int[] filterColumns;
   private final int[] payloadColumns;
   private final Vector[] placeholders;
@@ -23,7 +25,13 @@ final class BatchAssembler {
   private long nextRow;
 
   /** {@code rowOffset} is the index in the split of the row group's first row. */
-  BatchAssembler(ScanContext context, Residual filter, long rowOffset, long rowGroupRowCount) {
+  BatchAssembler(
+      ScanContext context,
+      Residual filter,
+      long rowOffset,
+      long rowGroupRowCount,
+      @Nullable DeletedRows deleted) {
+    this.deleted = deleted;
     this.rowOffset = rowOffset;
     this.rowGroupRowCount = rowGroupRowCount;
     nextRow = Math.max(0, context.cursor().getStartRow() - rowOffset);
@@ -69,7 +77,12 @@ final class BatchAssembler {
       Vector[] vectors = placeholders.clone();
       int maxRows = (int) Math.min(maxBatchRows, endRow - nextRow);
       int rowCount = readColumns(readers, filterColumns, maxRows, vectors);
-      Batch allMatches = filter.selector().apply(new Batch(vectors, rowCount));
+      Batch rows = new Batch(vectors, rowCount);
+      if (deleted != null) {
+        // First, so that a deleted row cannot make a filter fail.
+        rows = deleted.removeRows(rows, nextRow, scratch);
+      }
+      Batch allMatches = rows.rowCount() == 0 ? rows : filter.selector().apply(rows);
       long filterMark = scratch.mark();
       long firstRow = nextRow;
       Batch matches = allMatches;

@@ -69,6 +69,18 @@ final class NestedReader implements ColumnReader {
               ? writer -> writer.writeByte(NestedEncoding.NULL)
               : newAssembler(group.children().get(fileIndex), tableType.childType(index));
     }
+    if (cursors.size() == firstCursor) {
+      // Every field is new. One of the file's fields, whose values are dropped, has the levels.
+      ColumnNode dropped = group.children().getFirst();
+      Assembler levels = newAssembler(dropped, dropped.type());
+      children[0] =
+          writer -> {
+            int length = writer.length();
+            levels.writeElement(writer);
+            writer.truncate(length);
+            writer.writeByte(NestedEncoding.NULL);
+          };
+    }
     return new GroupAssembler(
         group, children, cursors.subList(firstCursor, cursors.size()).toArray(LeafCursor[]::new));
   }

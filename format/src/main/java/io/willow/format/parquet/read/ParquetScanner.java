@@ -1,17 +1,21 @@
 package io.willow.format.parquet.read;
 
+import io.willow.filesystem.FileOpener;
 import io.willow.filesystem.InputFile;
 import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
 import io.willow.format.parquet.ColumnMapping;
 import io.willow.format.parquet.ColumnNode;
+import io.willow.format.parquet.FieldResolver;
 import io.willow.format.parquet.FooterReader;
 import io.willow.format.parquet.RowGroupMetadata;
+import io.willow.plan.FileFormat;
 import io.willow.plan.ScanSplit;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Scans the row groups of one Parquet split. */
 public final class ParquetScanner implements FooterReader.Visitor {
@@ -19,6 +23,7 @@ public final class ParquetScanner implements FooterReader.Visitor {
   private static final int MAX_PENDING_CHUNKS = 1024;
 
   private final ScanContext context;
+  private final FileOpener opener;
   private final InputFile file;
   private final ScanSplit split;
   private final List<RowGroupMetadata> rowGroups = new ArrayList<>();
@@ -32,30 +37,58 @@ public final class ParquetScanner implements FooterReader.Visitor {
   /** The index in the split of the first row of the first pending row group. */
   private long firstRow;
 
-  private ParquetScanner(ScanContext context, ScanSplit split, InputFile file) {
+  /** The position in the file of the first row of each of {@link #rowGroups}. */
+  private final List<Long> rowGroupPositions = new ArrayList<>();
+
+  private long nextPosition;
+
+  private ParquetScanner(ScanContext context, FileOpener opener, ScanSplit split, InputFile file) {
+    this.opener = opener;
     this.context = context;
     this.file = file;
     this.split = split;
   }
 
-  public static void scanSplit(ScanContext context, ScanSplit split, InputFile file)
-      throws IOException {
-    ParquetScanner scanner = new ParquetScanner(context, split, file);
+  public static void scanSplit(
+      ScanContext context, FileOpener opener, ScanSplit split, InputFile file) throws IOException {
+    ParquetScanner scanner = new ParquetScanner(context, opener, split, file);
     FooterReader.readFooter(file, split.file().length(), scanner);
     scanner.scanPendingRowGroups();
   }
 
   private void scanPendingRowGroups() {
     rowGroups.replaceAll(rowGroup -> rowGroup.retainDefinedBounds(orderedLeaves));
-    for (RowGroupMetadata rowGroup : rowGroups) {
+    if (split.format() instanceof FileFormat.MappedParquet format
+        && !format.deletes().isEmpty()
+        && !rowGroups.isEmpty()) {
+      try (DeletedRows deleted =
+          new DeletedRows(
+              context.reservation(),
+              rowGroupPositions.getFirst(),
+              rowGroupPositions.getLast() + rowGroups.getLast().rowCount())) {
+        deleted.loadDeletes(context, opener, format.deletes());
+        scanRowGroups(deleted);
+      }
+    } else {
+      scanRowGroups(null);
+    }
+    rowGroups.clear();
+    rowGroupPositions.clear();
+  }
+
+  private void scanRowGroups(@Nullable DeletedRows deleted) {
+    for (int index = 0; index < rowGroups.size(); index++) {
+      RowGroupMetadata rowGroup = rowGroups.get(index);
+      if (deleted != null) {
+        deleted.startRowGroup(rowGroupPositions.get(index));
+      }
       context.task().safePoint();
       Residual filter = context.filter().bindStatistics(mapping.getStatistics(rowGroup));
       if (filter != null) {
-        new RowGroupScanner(context, file, rowGroup, firstRow, mapping, filter).scanRows();
+        new RowGroupScanner(context, file, rowGroup, firstRow, mapping, filter, deleted).scanRows();
       }
       firstRow += rowGroup.rowCount();
     }
-    rowGroups.clear();
   }
 
   /** Estimates the memory for decoding {@code column} alone; see {@link ScanSplit}. */
@@ -67,7 +100,12 @@ public final class ParquetScanner implements FooterReader.Visitor {
 
   @Override
   public List<ColumnNode> selectColumns(List<ColumnNode> columns) {
-    mapping = ColumnMapping.of(context.columns(), columns, split.file(), split.partitionValues());
+    mapping =
+        ColumnMapping.of(
+            context.columns(),
+            FieldResolver.resolveColumns(split.format(), context.columns(), columns),
+            split.file(),
+            split.partitionValues());
     return mapping.getNodes();
   }
 
@@ -75,7 +113,9 @@ public final class ParquetScanner implements FooterReader.Visitor {
   public void visitRowGroup(RowGroupMetadata rowGroup) {
     context.task().safePoint();
     long relativeOffset = rowGroup.offset() - split.offset();
+    nextPosition += rowGroup.rowCount();
     if (relativeOffset >= 0 && relativeOffset < split.length()) {
+      rowGroupPositions.add(nextPosition - rowGroup.rowCount());
       rowGroups.add(rowGroup);
       if (rowGroups.size() * rowGroup.chunks().size() >= MAX_PENDING_CHUNKS) {
         scanPendingRowGroups();

@@ -80,14 +80,15 @@ final class RowGroupScanner {
       RowGroupMetadata rowGroup,
       long firstRow,
       ColumnMapping mapping,
-      Residual filter) {
+      Residual filter,
+      @Nullable DeletedRows deleted) {
     this.context = context;
     this.file = file;
     this.rowGroup = rowGroup;
     this.mapping = mapping;
     reservation = context.reservation();
     scratch = context.task().scratch();
-    assembler = new BatchAssembler(context, filter, firstRow, rowGroup.rowCount());
+    assembler = new BatchAssembler(context, filter, firstRow, rowGroup.rowCount(), deleted);
     columnCount = context.columns().size();
   }
 

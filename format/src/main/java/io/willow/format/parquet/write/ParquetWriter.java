@@ -8,12 +8,15 @@ import io.willow.format.buffer.PagedBytes;
 import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.ColumnNode.Group;
 import io.willow.format.parquet.ColumnNode.Leaf;
+import io.willow.format.parquet.MetricsCollector;
 import io.willow.format.parquet.SchemaReader;
 import io.willow.format.parquet.Thrift;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
+import io.willow.plan.ColumnMetrics;
+import io.willow.plan.FieldMapping;
 import io.willow.plan.FileMinimums;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -21,6 +24,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.RowGroup;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +55,8 @@ public final class ParquetWriter implements AutoCloseable {
   private final TaskContext task;
   private final OutputFileFactory files;
   private final FileSchema schema;
+  private final MetricsCollector metrics;
+  private final Consumer<List<ColumnMetrics>> metricsListener;
   private final Reservation fixedReservation;
   private final Reservation columnReservation;
   private final BufferAllocator allocator;
@@ -67,9 +73,23 @@ public final class ParquetWriter implements AutoCloseable {
 
   /** Takes {@link FileMinimums#getWriteBytes} of the task's minimum until it is closed. */
   public ParquetWriter(TaskContext task, Schema tableSchema, OutputFileFactory files) {
+    this(task, tableSchema, List.of(), files, _ -> {});
+  }
+
+  /** Gives {@code metricsListener} the metrics of each file just before that file is finished. */
+  public ParquetWriter(
+      TaskContext task,
+      Schema tableSchema,
+      List<FieldMapping> fields,
+      OutputFileFactory files,
+      Consumer<List<ColumnMetrics>> metricsListener) {
+    this.metricsListener = metricsListener;
     this.task = task;
     this.files = files;
-    schema = new FileSchema(tableSchema);
+    schema = new FileSchema(new Schema(FieldIds.renameFields(tableSchema.fields(), fields)));
+    FieldIds.assignIds(schema.getElements(), fields);
+    List<ColumnNode> nodes = SchemaReader.readColumns(schema.getElements());
+    metrics = new MetricsCollector(nodes, fields);
     long fixedBytes = (long) PageSpool.WORKSPACE_BYTES + OUTPUT_BUFFER_BYTES + task.pageBytes();
     long totalBytes = FileMinimums.getWriteBytes(tableSchema.types(), task.pageBytes());
     fixedReservation = task.newReservation("write workspace", fixedBytes);
@@ -83,7 +103,7 @@ public final class ParquetWriter implements AutoCloseable {
       throw e;
     }
     rowGroupMetadata = new PagedBytes(fixedReservation, task.pageBytes());
-    for (ColumnNode column : SchemaReader.readColumns(schema.getElements())) {
+    for (ColumnNode column : nodes) {
       for (Leaf leaf : column.streamLeaves().toList()) {
         leaves.add(new LeafWriter(leaf, spool, allocator, this::releaseColumnMemory));
       }
@@ -182,6 +202,7 @@ public final class ParquetWriter implements AutoCloseable {
       uncompressedBytes += chunks.getLast().getMeta_data().getTotal_uncompressed_size();
       task.safePoint();
     }
+    metrics.addRowGroup(chunks);
     RowGroup rowGroup = new RowGroup(chunks, uncompressedBytes, rowGroupRowCount);
     rowGroup.setFile_offset(start).setTotal_compressed_size(sink.getPosition() - start);
     rowGroupMetadata.append(Thrift.encode(rowGroup::write));
@@ -208,6 +229,7 @@ public final class ParquetWriter implements AutoCloseable {
       sink.write(footer.encodeHead());
       sink.write(rowGroupMetadata, 0, rowGroupMetadata.getLength());
       sink.write(footer.encodeTail(rowGroupMetadata.getLength()));
+      metricsListener.accept(metrics.takeMetrics());
       sink.finish(fileRowCount);
     }
     rowGroupMetadata.close();

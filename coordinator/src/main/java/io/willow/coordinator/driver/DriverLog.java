@@ -1,0 +1,123 @@
+package io.willow.coordinator.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.WillowException;
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.PendingCommit;
+import io.willow.spi.TableRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The asynchronous form of {@link io.willow.spi.CommitLog}, callable from any thread. A result
+ * fails with a {@link CancellationException} once the job has another driver or has ended.
+ */
+public final class DriverLog {
+  private static final long READER_POLL_MILLIS = 100;
+
+  private final ControlContext context;
+  private final Job job;
+  private final long epoch;
+
+  DriverLog(ControlContext context, Job job) {
+    this.context = context;
+    this.job = job;
+    epoch = requireNonNull(job.execution()).epoch();
+  }
+
+  public CompletableFuture<Boolean> beginAttempt(String connector, Map<String, String> intent) {
+    return propose(
+        new Command.SetPendingCommit(job.id(), epoch, new PendingCommit(connector, intent, false)),
+        () -> true);
+  }
+
+  public CompletableFuture<Boolean> clearAttempt() {
+    return propose(new Command.SetPendingCommit(job.id(), epoch, null), () -> true);
+  }
+
+  public CompletableFuture<Optional<TableRecord>> readRecord() {
+    return propose(
+        new Command.Barrier(),
+        () ->
+            Optional.ofNullable(job.spec().target()).map(context.state().getCatalog()::findRecord));
+  }
+
+  public CompletableFuture<Boolean> trySwapRecord(
+      @Nullable TableRecord expected, @Nullable TableRecord replacement) {
+    return propose(
+        new Command.SwapRecord(job.id(), epoch, expected, replacement),
+        () -> findPendingCommit() instanceof PendingCommit commit && commit.isApplied());
+  }
+
+  /** Completes once every other job that is running now and uses the target has ended. */
+  public CompletableFuture<Boolean> awaitReaders() {
+    return propose(new Command.Barrier(), () -> context.state().getJobs().listRunningJobs())
+        .thenCompose(
+            runningJobs -> {
+              CompletableFuture<Boolean> result = new CompletableFuture<>();
+              List<Job> readers = runningJobs.stream().filter(this::usesTarget).toList();
+              context.loop().execute(() -> pollReaders(readers, result));
+              return result;
+            });
+  }
+
+  private boolean usesTarget(Job other) {
+    String target = requireNonNull(job.spec().target());
+    return other.id() != job.id()
+        && (target.equals(other.spec().target()) || other.spec().inputs().contains(target));
+  }
+
+  private void pollReaders(List<Job> readers, CompletableFuture<Boolean> result) {
+    // A job with a pending commit reads no more files, and may itself be waiting here.
+    if (readers.stream()
+        .allMatch(
+            reader ->
+                context.state().getJobs().hasEnded(reader.id())
+                    || context.state().getCatalog().findPendingCommit(reader.id()) != null)) {
+      result.complete(true);
+    } else {
+      context.loop().schedule(READER_POLL_MILLIS, () -> pollReaders(readers, result));
+    }
+  }
+
+  /** Confined to the event loop, like {@link #isCurrentDriver}. */
+  @Nullable PendingCommit findPendingCommit() {
+    return context.state().getCatalog().findPendingCommit(job.id());
+  }
+
+  boolean isCurrentDriver() {
+    return context.state().getJobs().findJob(job.id()) instanceof Job current
+        && current.execution() instanceof Job.Execution execution
+        && execution.epoch() == epoch;
+  }
+
+  private <T> CompletableFuture<T> propose(Command command, Supplier<T> reader) {
+    CompletableFuture<T> result = new CompletableFuture<>();
+    Runnable onApplied =
+        () -> {
+          if (isCurrentDriver()) {
+            result.complete(reader.get());
+          } else {
+            result.cancel(false);
+          }
+        };
+    context
+        .loop()
+        .execute(
+            () -> {
+              try {
+                context.proposer().propose(command, onApplied);
+              } catch (WillowException e) {
+                result.completeExceptionally(e);
+              }
+            });
+    return result;
+  }
+}

@@ -1,0 +1,70 @@
+package io.willow.coordinator.leader;
+
+import io.willow.api.JobState;
+import io.willow.api.RunIds;
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.RunSpec;
+import io.willow.coordinator.state.Segment;
+import io.willow.coordinator.state.TableVersion;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Merges the files of many small appends to a managed table, in a job of its own. */
+public final class CompactionPolicy {
+  /** A partition is compacted when it ends with this many small appends. */
+  private static final int MIN_APPEND_COUNT = 32;
+
+  /** Compaction thus rewrites each byte until it is in a segment of this size. */
+  private static final long SMALL_SEGMENT_BYTES = 8 << 20;
+
+  /** Bounds the time on the event loop. */
+  private static final int MAX_VISITED_SEGMENTS = 16_384;
+
+  private CompactionPolicy() {}
+
+  /** Call when a job changes. */
+  public static void submitIfDue(ControlContext context, Job job) {
+    if (job.getState() == JobState.COMMITTED
+        && job.spec().statement() instanceof JobSpec.Sql
+        && job.spec().target() instanceof String name
+        && context.state().getCatalog().findTable(name) instanceof TableVersion table
+        // A compaction would wait for the queued writers anyway, so the last of them submits it.
+        && !context.state().getJobs().hasUnfinishedWriter(name)
+        && !selectSegments(table, MAX_VISITED_SEGMENTS).isEmpty()) {
+      RunSpec run = new RunSpec(RunIds.generateId(), 0, 0, 0, Map.of(), RunSpec.NO_OWNER);
+      JobSpec spec = new JobSpec("compact " + name, new JobSpec.Compact(), name, List.of(), 0);
+      context.proposer().propose(new Command.SubmitRun(run, List.of(spec)));
+    }
+  }
+
+  /** Selects only the last segments of a partition, so that rewriting them keeps the row order. */
+  public static List<Segment> selectSegments(TableVersion table, int maxVisitedCount) {
+    Map<Map<String, String>, List<Segment>> tails = new HashMap<>();
+    Set<Map<String, String>> endedTails = new HashSet<>();
+    List<Segment> segments = table.segments();
+    for (Segment segment :
+        segments
+            .subList(Math.max(0, segments.size() - maxVisitedCount), segments.size())
+            .reversed()) {
+      if (segment.getSizeBytes() >= SMALL_SEGMENT_BYTES) {
+        endedTails.add(segment.getPartitionValues());
+      } else if (!endedTails.contains(segment.getPartitionValues())) {
+        tails.computeIfAbsent(segment.getPartitionValues(), _ -> new ArrayList<>()).add(segment);
+      }
+    }
+    return tails.values().stream()
+        .filter(
+            tail ->
+                tail.size() >= MIN_APPEND_COUNT
+                    && tail.stream().map(Segment::getJobId).distinct().count() >= MIN_APPEND_COUNT)
+        .flatMap(List::stream)
+        .toList();
+  }
+}

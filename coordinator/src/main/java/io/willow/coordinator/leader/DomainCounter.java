@@ -1,0 +1,82 @@
+package io.willow.coordinator.leader;
+
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.state.BlockCatalog;
+import io.willow.coordinator.state.Manifest;
+import io.willow.coordinator.state.Members;
+import io.willow.rpc.control.WorkerInfo;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the failure domains with a copy of a file. It caches what it learns about workers, so it
+ * serves one turn of the event loop.
+ */
+public final class DomainCounter {
+  private static final String UNCOUNTED = "\0";
+
+  private final Members members;
+  private final BlockCatalog blocks;
+  private final Predicate<String> isCounted;
+  private @Nullable String[] domains = new String[0];
+
+  /** Copies on draining workers never count. */
+  DomainCounter(ControlContext context, Predicate<String> isCounted) {
+    members = context.state().getMembers();
+    blocks = context.state().getCatalog().getBlocks();
+    this.isCounted = isCounted;
+  }
+
+  /**
+   * A restarted worker may have lost its disk, so its copies count only after it has listed them.
+   */
+  public static DomainCounter ofConfirmedCopies(ControlContext context) {
+    return new DomainCounter(
+        context,
+        workerId ->
+            context.workers().findAvailable(workerId) instanceof WorkerSession worker
+                && context.state().getMembers().isInventoryConfirmed(worker.getInfo()));
+  }
+
+  public int countDomains(Manifest manifest, int index) {
+    int count = 0;
+    for (int slot = manifest.getReplicaCount(index) - 1; slot >= 0; slot--) {
+      String domain = getDomain(manifest.getReplica(index, slot));
+      boolean isNew = !domain.equals(UNCOUNTED);
+      for (int earlier = 0; earlier < slot && isNew; earlier++) {
+        isNew = !domain.equals(getDomain(manifest.getReplica(index, earlier)));
+      }
+      count += isNew ? 1 : 0;
+    }
+    return count;
+  }
+
+  Set<String> listDomains(Manifest manifest, int index) {
+    return IntStream.range(0, manifest.getReplicaCount(index))
+        .mapToObj(slot -> getDomain(manifest.getReplica(index, slot)))
+        .filter(domain -> !domain.equals(UNCOUNTED))
+        .collect(Collectors.toSet());
+  }
+
+  private String getDomain(int workerIndex) {
+    if (workerIndex >= domains.length) {
+      domains = Arrays.copyOf(domains, 2 * workerIndex + 1);
+    }
+    String domain = domains[workerIndex];
+    if (domain == null) {
+      String workerId = blocks.getWorkerId(workerIndex);
+      WorkerInfo worker = members.findWorker(workerId);
+      domain =
+          worker != null && !members.isDraining(workerId) && isCounted.test(workerId)
+              ? worker.failureDomain()
+              : UNCOUNTED;
+      domains[workerIndex] = domain;
+    }
+    return domain;
+  }
+}

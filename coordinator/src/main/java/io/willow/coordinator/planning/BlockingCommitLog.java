@@ -1,0 +1,36 @@
+package io.willow.coordinator.planning;
+
+import io.willow.coordinator.driver.DriverLog;
+import io.willow.coordinator.runtime.ThreadEventLoop;
+import io.willow.spi.CommitLog;
+import io.willow.spi.TableRecord;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Lets a connector's thread wait for the event loop. */
+record BlockingCommitLog(DriverLog log) implements CommitLog {
+  @Override
+  public void beginAttempt(String connector, Map<String, String> intent) {
+    ThreadEventLoop.joinUnwrapped(log.beginAttempt(connector, intent));
+  }
+
+  @Override
+  public @Nullable TableRecord readRecord() {
+    return ThreadEventLoop.joinUnwrapped(log.readRecord()).orElse(null);
+  }
+
+  @Override
+  public boolean trySwapRecord(@Nullable TableRecord expected, @Nullable TableRecord replacement) {
+    return ThreadEventLoop.joinUnwrapped(log.trySwapRecord(expected, replacement));
+  }
+
+  @Override
+  public void clearAttempt() {
+    ThreadEventLoop.joinUnwrapped(log.clearAttempt());
+  }
+
+  @Override
+  public void awaitReaders() {
+    ThreadEventLoop.joinUnwrapped(log.awaitReaders());
+  }
+}

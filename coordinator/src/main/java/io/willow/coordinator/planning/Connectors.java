@@ -1,0 +1,75 @@
+package io.willow.coordinator.planning;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.willow.connector.hive.HiveConnector;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.format.table.FileCatalog;
+import io.willow.format.table.SplitPlanner;
+import io.willow.spi.Connector;
+import io.willow.spi.JobContext;
+import io.willow.spi.TableRecord;
+import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
+import io.willow.spi.Transaction;
+import java.time.Instant;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** The connectors of a coordinator, and which one a table belongs to. */
+public final class Connectors {
+  private final SplitPlanner splitPlanner;
+  private final HiveConnector hive;
+
+  public Connectors(ExternalStorage storage, FileCatalog files) {
+    splitPlanner = new SplitPlanner(files);
+    hive = new HiveConnector(storage, files);
+  }
+
+  static JobContext createContext(Job job) {
+    String key =
+        job.runId()
+            + "\0"
+            + job.id()
+            + "\0"
+            + job.startedAtMillis()
+            + "\0"
+            + job.spec().describeStatement();
+    return new JobContext(
+        UUID.nameUUIDFromBytes(key.getBytes(UTF_8)).toString(),
+        Instant.ofEpochMilli(job.startedAtMillis()));
+  }
+
+  HiveConnector getHive() {
+    return hive;
+  }
+
+  Connector getConnector(String name) {
+    return switch (name) {
+      case HiveConnector.NAME -> hive;
+      default -> throw new IllegalArgumentException("Unknown connector " + name);
+    };
+  }
+
+  /** Returns null for a view and for a name that does not exist. */
+  @Nullable TableSnapshot loadTable(
+      String name, Map<String, TableVersion> jobSnapshot, JobContext job) {
+    TableVersion version = jobSnapshot.get(name);
+    if (version == null || version.definition() instanceof TableDefinition.View) {
+      return null;
+    }
+    return version.definition().findRecord() instanceof TableRecord record
+        ? getConnector(record.connector()).loadTable(name, record, job)
+        : new ManagedTable(version, jobSnapshot, splitPlanner);
+  }
+
+  Transaction beginCreate(String name, TableSpec spec, boolean mayReplace, JobContext job) {
+    return spec.location() != null
+        ? hive.beginCreate(name, spec, mayReplace, job)
+        : ManagedTable.beginCreate(spec);
+  }
+}

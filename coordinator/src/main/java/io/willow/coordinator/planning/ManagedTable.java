@@ -1,0 +1,287 @@
+package io.willow.coordinator.planning;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.coordinator.leader.CompactionPolicy;
+import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.Segment;
+import io.willow.coordinator.state.TableDefinition;
+import io.willow.coordinator.state.TableVersion;
+import io.willow.format.table.SplitPlanner;
+import io.willow.format.table.TableFile;
+import io.willow.plan.ColumnProfile;
+import io.willow.plan.DataFile;
+import io.willow.plan.FieldMapping;
+import io.willow.plan.FileFormat;
+import io.willow.plan.ScanSplit;
+import io.willow.plan.TableTarget;
+import io.willow.rpc.BlockId;
+import io.willow.spi.CompactionSelector;
+import io.willow.spi.PartitionField;
+import io.willow.spi.ScanRequest;
+import io.willow.spi.SnapshotSelector;
+import io.willow.spi.TableChange;
+import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
+import io.willow.spi.Transaction;
+import io.willow.spi.WriteMode;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** A table in the workers' replicated store. */
+final class ManagedTable implements TableSnapshot {
+  private static final int MAX_HISTORY_LENGTH = 100;
+
+  private final TableVersion version;
+  private final TableDefinition.Managed definition;
+  private final Map<String, TableVersion> jobSnapshot;
+  private final SplitPlanner splitPlanner;
+
+  ManagedTable(
+      TableVersion version, Map<String, TableVersion> jobSnapshot, SplitPlanner splitPlanner) {
+    this.version = version;
+    this.jobSnapshot = jobSnapshot;
+    this.splitPlanner = splitPlanner;
+    definition = (TableDefinition.Managed) version.definition();
+  }
+
+  static Transaction beginCreate(TableSpec spec) {
+    List<String> partitionColumns = PartitionField.listIdentityColumns(spec.partitionFields());
+    if (partitionColumns.size() < spec.partitionFields().size()) {
+      throw createPartitioningError();
+    }
+    return new ManagedTransaction(
+        new CatalogChange.Put(
+            new TableDefinition.Managed(
+                spec.schema(),
+                partitionColumns,
+                List.of(),
+                validateProperties(spec.properties()))));
+  }
+
+  private static WillowException createPartitioningError() {
+    return new WillowException(
+        ErrorCode.UNSUPPORTED,
+        "Partition transforms and changes of the partitioning need a table USING iceberg");
+  }
+
+  private static Map<String, String> validateProperties(Map<String, String> properties) {
+    String length = properties.getOrDefault(TableDefinition.Managed.HISTORY_LENGTH, "0");
+    if (!length.matches("\\d{1,3}") || Integer.parseInt(length) > MAX_HISTORY_LENGTH) {
+      throw new WillowException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Property %s is '%s', but must be 0 to %d"
+              .formatted(TableDefinition.Managed.HISTORY_LENGTH, length, MAX_HISTORY_LENGTH));
+    }
+    return new TreeMap<>(properties);
+  }
+
+  @Override
+  public Metadata getMetadata() {
+    return new Metadata(
+        definition.schema(),
+        definition.partitionColumns().stream().map(PartitionField::ofColumn).toList(),
+        version.getRowCount(),
+        version.getSizeBytes(),
+        true,
+        definition.properties());
+  }
+
+  private static TableFile toTableFile(TableVersion.Block block, FileFormat format) {
+    return new TableFile(
+        new DataFile(block.id().toLocation(), block.sizeBytes(), ""),
+        format,
+        block.partitionValues(),
+        block.rowCount());
+  }
+
+  private FileFormat getFormat(Schema columns) {
+    return definition.fields().isEmpty()
+        ? FileFormat.PARQUET
+        : new FileFormat.MappedParquet(
+            FieldMapping.selectColumns(definition.schema(), definition.fields(), columns),
+            List.of());
+  }
+
+  @Override
+  public Stream<ScanSplit> openSplits(ScanRequest request) {
+    FileFormat format = getFormat(request.columns());
+    return splitPlanner.planSplits(
+        version.segments().stream()
+            .filter(segment -> request.partitionFilter().test(segment.getPartitionValues()))
+            .flatMap(Segment::streamBlocks)
+            .map(block -> toTableFile(block, format))
+            .filter(file -> request.fileFilter().test(file.file().location())),
+        request.columns(),
+        request.filters(),
+        request.targetSplitBytes());
+  }
+
+  @Override
+  public ColumnProfile getColumnProfile(Field column) {
+    FileFormat format = getFormat(Schema.of(column));
+    long fileCount = version.totals().fileCount();
+    long sampleCount = Math.min(fileCount, SplitPlanner.MAX_PROFILED_FILES);
+    List<TableFile> sample = new ArrayList<>();
+    long first = 0;
+    for (Segment segment : version.segments()) {
+      for (long next;
+          sample.size() < sampleCount
+              && (next = sample.size() * (fileCount - 1) / Math.max(1, sampleCount - 1))
+                  < first + segment.getFileCount(); ) {
+        sample.add(toTableFile(segment.getBlock((int) (next - first)), format));
+      }
+      first += segment.getFileCount();
+    }
+    return splitPlanner.profileColumn(sample, column, version.getRowCount());
+  }
+
+  /** Includes the current version. */
+  private List<TableVersion> listVersions() {
+    return Stream.concat(
+            version.history().stream()
+                .map(
+                    id ->
+                        requireNonNull(
+                            jobSnapshot.get(TableVersion.formatHistoryKey(version.name(), id)))),
+            Stream.of(version))
+        .toList();
+  }
+
+  private TableVersion getVersion(SnapshotSelector selector) {
+    for (TableVersion candidate : listVersions().reversed()) {
+      boolean matches =
+          switch (selector) {
+            case SnapshotSelector.Version id -> id.version().equals(Long.toString(candidate.id()));
+            case SnapshotSelector.Timestamp at ->
+                candidate.committedAtMillis() <= at.time().toEpochMilli();
+          };
+      if (matches) {
+        return candidate;
+      }
+    }
+    throw new WillowException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Table %s has no snapshot for %s. Its versions are %s; property %s sets how many earlier ones it keeps"
+            .formatted(
+                version.name(),
+                selector,
+                listVersions().stream().map(TableVersion::id).toList(),
+                TableDefinition.Managed.HISTORY_LENGTH));
+  }
+
+  @Override
+  public TableSnapshot getSnapshot(SnapshotSelector selector) {
+    return new ManagedTable(getVersion(selector), jobSnapshot, splitPlanner);
+  }
+
+  @Override
+  public List<SnapshotInfo> listSnapshots() {
+    return listVersions().stream()
+        .map(
+            entry ->
+                new SnapshotInfo(
+                    entry.id(),
+                    Instant.ofEpochMilli(entry.committedAtMillis()),
+                    entry.getRowCount(),
+                    entry.totals().fileCount()))
+        .toList();
+  }
+
+  @Override
+  public Set<String> selectFilesToCompact() {
+    CompactionSelector selector = new CompactionSelector();
+    version
+        .streamBlocks()
+        .forEach(
+            block ->
+                selector.addFile(
+                    block.partitionValues(), block.id().toLocation(), block.sizeBytes(), false));
+    return selector.getLocations();
+  }
+
+  /** Returns the files that {@link CompactionPolicy} merges without being asked. */
+  Set<String> selectSmallAppends() {
+    return CompactionPolicy.selectSegments(version, Integer.MAX_VALUE).stream()
+        .flatMap(Segment::streamBlocks)
+        .map(block -> block.id().toLocation())
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public Transaction beginWrite(WriteMode mode) {
+    return new ManagedTransaction(
+        new TableTarget(null, false, definition.fields()),
+        switch (mode) {
+          case WriteMode.Append _ -> new CatalogChange.Append();
+          case WriteMode.Overwrite overwrite ->
+              new CatalogChange.Overwrite(overwrite.partitionValues());
+          case WriteMode.OverwriteWrittenPartitions _ ->
+              new CatalogChange.OverwriteWrittenPartitions();
+          case WriteMode.ReplaceFiles replace ->
+              new CatalogChange.ReplaceFiles(findOrdinals(replace.locations()));
+        });
+  }
+
+  /** The job has locked the whole table, so the positions still hold when it commits. */
+  private long[] findOrdinals(Set<String> locations) {
+    Set<BlockId> blockIds =
+        locations.stream().map(BlockId::parseLocation).collect(Collectors.toSet());
+    Set<Long> jobIds = blockIds.stream().map(BlockId::getJobId).collect(Collectors.toSet());
+    BitSet ordinals = new BitSet();
+    int first = 0;
+    for (Segment segment : version.segments()) {
+      for (int index = 0;
+          index < segment.getFileCount() && jobIds.contains(segment.getJobId());
+          index++) {
+        ordinals.set(first + index, blockIds.contains(segment.getBlock(index).id()));
+      }
+      first += segment.getFileCount();
+    }
+    return ordinals.toLongArray();
+  }
+
+  @Override
+  public Transaction beginChange(TableChange change) {
+    return new ManagedTransaction(
+        switch (change) {
+          case TableChange.Rename rename -> new CatalogChange.Rename(rename.name());
+          case TableChange.AlterColumns alter ->
+              new CatalogChange.Alter(
+                  new ColumnEvolution(definition, version.id()).applyChanges(alter.changes()));
+          case TableChange.AlterProperties alter -> {
+            Map<String, String> properties = new TreeMap<>(definition.properties());
+            properties.keySet().removeAll(alter.removals());
+            properties.putAll(alter.updates());
+            yield new CatalogChange.Alter(
+                new TableDefinition.Managed(
+                    definition.schema(),
+                    definition.partitionColumns(),
+                    definition.fields(),
+                    validateProperties(properties)));
+          }
+          case TableChange.AlterPartitioning _ -> throw createPartitioningError();
+          case TableChange.Restore restore ->
+              new CatalogChange.Restore(getVersion(restore.snapshot()).id());
+          case TableChange.ExpireSnapshots expire ->
+              new CatalogChange.ExpireVersions(
+                  listVersions().reversed().stream()
+                      .skip(Math.max(1, expire.retainedCount()))
+                      .filter(
+                          entry -> entry.committedAtMillis() < expire.olderThan().toEpochMilli())
+                      .map(TableVersion::id)
+                      .toList());
+        });
+  }
+}

@@ -1,0 +1,161 @@
+package io.willow.format.table;
+
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.format.StatisticsPruner;
+import io.willow.format.parquet.read.DeletedRows;
+import io.willow.plan.ColumnProfile;
+import io.willow.plan.DataFile;
+import io.willow.plan.Expression;
+import io.willow.plan.FileFormat;
+import io.willow.plan.ScanSplit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns the Parquet files of a manifest into splits, lazily and with a bounded number of footer
+ * reads. A file whose footer is not read is one split, sized from a sample of the others.
+ */
+public final class SplitPlanner {
+  public static final int MAX_PROFILED_FILES = 32;
+
+  /** A scan of more files has enough splits without dividing them. */
+  private static final int MAX_DIVIDED_FILE_COUNT = 512;
+
+  private static final int SAMPLE_FILE_COUNT = 8;
+  private static final long MAX_UNDIVIDED_BYTES = 256 << 20;
+
+  /** Reading the footer of a smaller file from object storage takes as long as scanning it. */
+  private static final long MAX_UNDIVIDED_REMOTE_BYTES = 8 << 20;
+
+  private final FileCatalog footers;
+
+  public SplitPlanner(FileCatalog footers) {
+    this.footers = footers;
+  }
+
+  /**
+   * {@code sample} has up to {@link #MAX_PROFILED_FILES} files of a table with {@code rowCount}
+   * rows.
+   */
+  public ColumnProfile profileColumn(List<TableFile> sample, Field column, long rowCount) {
+    return footers.profileColumn(sample, column, rowCount);
+  }
+
+  /** Closing the result closes {@code files}. */
+  public Stream<ScanSplit> planSplits(
+      Stream<TableFile> files, Schema columns, List<Expression> filters, long targetBytes) {
+    Stream<List<TableFile>> pages = files.gather(Gatherers.windowFixed(MAX_DIVIDED_FILE_COUNT));
+    Scan scan = new Scan(columns, filters, targetBytes);
+
+    return pages
+        .flatMap(page -> scan.planPage(page).stream())
+        .map(SplitPlanner::addDeleteWorkspace);
+  }
+
+  private static ScanSplit addDeleteWorkspace(ScanSplit split) {
+    if (!(split.format() instanceof FileFormat.MappedParquet format)
+        || format.deletes().isEmpty()) {
+      return split;
+    }
+    return new ScanSplit(
+        split.file(),
+        format,
+        split.offset(),
+        split.length(),
+        split.partitionValues(),
+        split.estimatedRowCount(),
+        split.estimatedBytes(),
+        DeletedRows.estimateWorkspaceBytes(split));
+  }
+
+  private final class Scan {
+    private final Schema columns;
+    private final List<Expression> filters;
+    private final long targetBytes;
+    private boolean isLarge;
+    private @Nullable Sample sample;
+
+    private record Sample(double bytesPerRow, long workspaceBytes, long maxFileBytes) {}
+
+    Scan(Schema columns, List<Expression> filters, long targetBytes) {
+      this.columns = columns;
+      this.filters = filters;
+      this.targetBytes = targetBytes;
+    }
+
+    List<ScanSplit> planPage(List<TableFile> page) {
+      isLarge |= page.size() == MAX_DIVIDED_FILE_COUNT;
+      Predicate<TableFile> isDivided =
+          file ->
+              (page.size() <= SAMPLE_FILE_COUNT && !isLarge)
+                  || file.file().length() > getMaxUndividedBytes(file);
+      Map<DataFile, List<ScanSplit>> divided =
+          footers
+              .planSplits(
+                  page.stream().filter(isDivided).toList(),
+                  columns,
+                  statistics -> StatisticsPruner.mayMatch(filters, statistics),
+                  targetBytes)
+              .stream()
+              .collect(Collectors.groupingBy(ScanSplit::file));
+      List<ScanSplit> splits = new ArrayList<>();
+      for (TableFile file : page) {
+        if (isDivided.test(file)) {
+          splits.addAll(divided.getOrDefault(file.file(), List.of()));
+        } else if (file.rowCount() > 0) {
+          splits.add(estimateSplit(file, getSample(page)));
+        }
+      }
+      return splits;
+    }
+
+    private long getMaxUndividedBytes(TableFile file) {
+      if (isLarge) {
+        return MAX_UNDIVIDED_BYTES;
+      }
+      return ExternalStorage.isS3Location(file.file().location()) ? MAX_UNDIVIDED_REMOTE_BYTES : 0;
+    }
+
+    private Sample getSample(List<TableFile> page) {
+      if (sample == null) {
+        List<TableFile> largest =
+            page.stream()
+                .sorted(Comparator.comparingLong(file -> -file.file().length()))
+                .limit(SAMPLE_FILE_COUNT)
+                .toList();
+        List<ScanSplit> splits = footers.planSplits(largest, columns, _ -> true, Long.MAX_VALUE);
+        sample =
+            new Sample(
+                splits.stream().mapToDouble(ScanSplit::estimatedBytes).sum()
+                    / Math.max(1, splits.stream().mapToLong(ScanSplit::estimatedRowCount).sum()),
+                ScanSplit.getMinimumBytes(splits),
+                largest.getFirst().file().length());
+      }
+      return sample;
+    }
+
+    private static ScanSplit estimateSplit(TableFile file, Sample sample) {
+      long length = file.file().length();
+      return new ScanSplit(
+          file.file(),
+          file.format(),
+          0,
+          length,
+          file.partitionValues(),
+          file.rowCount(),
+          (long) Math.ceil(file.rowCount() * sample.bytesPerRow()),
+          length <= 2 * sample.maxFileBytes()
+              ? sample.workspaceBytes()
+              : ScanSplit.MAX_WORKSPACE_BYTES);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package io.willow.plan;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.willow.columnar.Schema;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Identifies a column or a part of one in a table's files, whatever it is called now.
+ *
+ * @param id the Parquet field id, or {@link #NO_ID}
+ * @param names its names in files without field ids; new files use the first. If empty, such files
+ *     have its current name
+ * @param isRequired whether writing NULL is an error
+ * @param children one for each child of the column's type
+ */
+public record FieldMapping(
+    int id, List<String> names, boolean isRequired, List<FieldMapping> children) {
+  public static final int NO_ID = -1;
+
+  private static final FieldMapping UNMAPPED = new FieldMapping(NO_ID, List.of(), false, List.of());
+
+  /**
+   * Returns a mapping for each of {@code columns}, given one for each column of {@code table}. A
+   * struct field, which a scan names as {@code column.field}, gets names with dots too.
+   */
+  public static List<FieldMapping> selectColumns(
+      Schema table, List<FieldMapping> mappings, Schema columns) {
+    return columns.names().stream()
+        .map(name -> requireNonNullElse(findPath(table, mappings, name), UNMAPPED))
+        .toList();
+  }
+
+  private static @Nullable FieldMapping findPath(
+      Schema schema, List<FieldMapping> mappings, String path) {
+    if (schema.indexOf(path) >= 0) {
+      return mappings.get(schema.indexOf(path));
+    }
+    for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+      int index = schema.indexOf(path.substring(0, dot));
+      if (index >= 0
+          && findPath(
+                  new Schema(schema.field(index).type().children()),
+                  mappings.get(index).children,
+                  path.substring(dot + 1))
+              instanceof FieldMapping child) {
+        List<String> paths =
+            mappings.get(index).names.stream()
+                .flatMap(parent -> child.names.stream().map(name -> parent + "." + name))
+                .toList();
+        return new FieldMapping(child.id, paths, child.isRequired, child.children);
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,22 @@
+package io.willow.plan;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where and how tasks write a table's files.
+ *
+ * @param directory null for the replicated store
+ * @param fields if not empty, the files have exactly this many leading columns
+ */
+public record TableTarget(
+    @Nullable Directory directory, boolean omitsPartitionColumns, List<FieldMapping> fields) {
+  public static final TableTarget STORE = new TableTarget(null, false, List.of());
+
+  /**
+   * Files outside the cluster. Each is written in place under a name that no other attempt uses:
+   * {@code location/[name=value/...]filePrefix<task>-<stage>-<attempt>-<index>fileSuffix}.
+   */
+  public record Directory(
+      String location, String filePrefix, String fileSuffix, boolean hasPartitionDirectories) {}
+}

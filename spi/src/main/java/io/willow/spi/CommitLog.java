@@ -1,0 +1,32 @@
+package io.willow.spi;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A committing driver's access to the replicated log. Each method waits for the log, and throws
+ * {@link java.util.concurrent.CancellationException} once the job has another driver or has ended.
+ */
+public interface CommitLog {
+  /**
+   * Logs that the job may change something outside the cluster from now on. It can then no longer
+   * be cancelled, and a later driver first passes {@code intent}, which must be small, to {@link
+   * Connector#recoverCommit}. Calling it again confirms that this is still the job's driver.
+   */
+  void beginAttempt(String connector, Map<String, String> intent);
+
+  /** Logs that the last attempt was refused for certain, so that it needs no recovery. */
+  void clearAttempt();
+
+  /** Returns the current entry of the job's target, which concurrent writers may have changed. */
+  @Nullable TableRecord readRecord();
+
+  /**
+   * Replaces the entry of the job's target if {@link #readRecord} still returns {@code expected}.
+   * That commits the job, whatever happens to its driver. A null {@code replacement} drops it.
+   */
+  boolean trySwapRecord(@Nullable TableRecord expected, @Nullable TableRecord replacement);
+
+  /** Waits until every other job that is running now and uses the target has ended. */
+  void awaitReaders();
+}

@@ -1,0 +1,67 @@
+package io.willow.spi;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.plan.ColumnProfile;
+import io.willow.plan.ScanSplit;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** One job's unchanging view of a table. Used by one thread at a time. */
+public interface TableSnapshot {
+  /**
+   * What is known without reading the file list.
+   *
+   * @param rowCount may be an estimate, like {@code sizeBytes}
+   * @param isColumnar whether a scan may name a struct field as {@code column.field}
+   * @param properties shown by DESCRIBE
+   */
+  record Metadata(
+      Schema schema,
+      List<PartitionField> partitionFields,
+      long rowCount,
+      long sizeBytes,
+      boolean isColumnar,
+      Map<String, String> properties) {}
+
+  /** One state in a table's history. */
+  record SnapshotInfo(long id, Instant committedAt, long rowCount, long fileCount) {}
+
+  Metadata getMetadata();
+
+  /**
+   * Returns the splits that may have matching rows, in row order and equally for every driver. The
+   * stream is lazy, prunes partitions before it lists or reads them, and is closed by the caller.
+   */
+  Stream<ScanSplit> openSplits(ScanRequest request);
+
+  ColumnProfile getColumnProfile(Field column);
+
+  /** Returns the table as of an earlier snapshot, for reading. */
+  default TableSnapshot getSnapshot(SnapshotSelector selector) {
+    throw new WillowException(
+        ErrorCode.UNSUPPORTED, "Only managed and Iceberg tables have snapshots");
+  }
+
+  /** Returns the snapshots that {@link #getSnapshot} accepts, oldest first. */
+  default List<SnapshotInfo> listSnapshots() {
+    return List.of();
+  }
+
+  /** Returns the locations of the files that are worth rewriting. */
+  default Set<String> selectFilesToCompact() {
+    throw new WillowException(
+        ErrorCode.UNSUPPORTED, "Only managed and Iceberg tables can be compacted");
+  }
+
+  /** Begins a write of rows in the table's schema. */
+  Transaction beginWrite(WriteMode mode);
+
+  /** Begins a change that needs no task. */
+  Transaction beginChange(TableChange change);
+}

@@ -1,0 +1,22 @@
+package io.willow.spi;
+
+import io.willow.columnar.Schema;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What CREATE TABLE declares.
+ *
+ * @param format the lower-case name after USING, or empty
+ * @param location the path after LOCATION
+ * @param properties OPTIONS and TBLPROPERTIES
+ * @param hasQuery whether the statement has AS and a query
+ */
+public record TableSpec(
+    Schema schema,
+    List<PartitionField> partitionFields,
+    String format,
+    @Nullable String location,
+    Map<String, String> properties,
+    boolean hasQuery) {}

@@ -55,18 +55,23 @@ public enum ScalarFunction {
   LIKE("", "VARCHAR, VARCHAR, VARCHAR? -> BOOLEAN"),
   ILIKE("", "VARCHAR, VARCHAR, VARCHAR? -> BOOLEAN"),
 
+  /** A call with its {@link EvaluationMode}. */
+  CONFIGURED(""),
+
   // Casts to the type of the call.
   CAST(""),
   TRY_CAST(""),
+  /** Keeps the bytes of a value, such as the microseconds of an interval, under another type. */
+  REINTERPRET(""),
 
-  // Arithmetic in the type of the call. Decimal operands keep their own precision and scale.
+  // Arithmetic in the type of the call. Decimal operands keep their own precision and scale,
+  // and the factor or divisor of an interval keeps its type.
   ADD(""),
   SUBTRACT(""),
   MULTIPLY(""),
   /** Truncates if the type of the call is an integer type. */
   DIVIDE(""),
-  /** Divides decimals. The result is NULL if it overflows. */
-  TRY_DIVIDE(""),
+
   MODULO(""),
   NEGATE("negative", "N -> N"),
   /** Takes a number and an optional digit count; rounds half away from zero. */
@@ -130,7 +135,8 @@ public enum ScalarFunction {
   LOWER("lower lcase", "VARCHAR -> VARCHAR"),
   INITCAP("initcap", "VARCHAR -> VARCHAR"),
   CONCAT("concat", "VARCHAR... -> VARCHAR", "BINARY... -> BINARY", "ARRAY<T>... -> ARRAY<T>"),
-  CONCAT_WS("concat_ws", "VARCHAR, ANY... -> VARCHAR"),
+  /** Takes the separator, then strings and arrays of strings. */
+  CONCAT_WS("concat_ws", "VARCHAR, ANY?... -> VARCHAR"),
   SUBSTRING(
       "substring substr",
       "VARCHAR, INTEGER, INTEGER? -> VARCHAR",
@@ -165,10 +171,9 @@ public enum ScalarFunction {
   FORMAT_STRING("format_string printf", "VARCHAR, ANY?... -> VARCHAR"),
   FORMAT_NUMBER("format_number", "N, INTEGER -> VARCHAR", "N, VARCHAR -> VARCHAR"),
   PARSE_URL("parse_url", "VARCHAR, VARCHAR, VARCHAR? -> VARCHAR"),
-  TRY_PARSE_URL("try_parse_url", "VARCHAR, VARCHAR, VARCHAR? -> VARCHAR"),
+
   URL_ENCODE("url_encode", "VARCHAR -> VARCHAR"),
   URL_DECODE("url_decode", "VARCHAR -> VARCHAR"),
-  TRY_URL_DECODE("try_url_decode", "VARCHAR -> VARCHAR"),
 
   // Regular expressions.
   REGEXP_LIKE("regexp_like regexp rlike", "VARCHAR, VARCHAR -> BOOLEAN"),
@@ -200,8 +205,7 @@ public enum ScalarFunction {
   UNBASE64("unbase64", "VARCHAR -> BINARY"),
 
   // Dates and times. A unit or field argument is a constant such as 'HOUR', in any letter case.
-  /** Takes the field, then the value. */
-  EXTRACT("date_part datepart", "VARCHAR, TIMESTAMP -> INTEGER", "VARCHAR, DATE -> INTEGER"),
+
   YEAR("year", "DATE -> INTEGER"),
   QUARTER("quarter", "DATE -> INTEGER"),
   MONTH("month", "DATE -> INTEGER"),
@@ -211,9 +215,9 @@ public enum ScalarFunction {
   DAY_OF_WEEK("dayofweek", "DATE -> INTEGER"),
   WEEKDAY("weekday", "DATE -> INTEGER"),
   DAY_OF_YEAR("dayofyear", "DATE -> INTEGER"),
-  HOUR("hour", "TIMESTAMP -> INTEGER"),
-  MINUTE("minute", "TIMESTAMP -> INTEGER"),
-  SECOND("second", "TIMESTAMP -> INTEGER"),
+  HOUR("hour", "TIMESTAMP -> INTEGER", "TIMESTAMP_NTZ -> INTEGER"),
+  MINUTE("minute", "TIMESTAMP -> INTEGER", "TIMESTAMP_NTZ -> INTEGER"),
+  SECOND("second", "TIMESTAMP -> INTEGER", "TIMESTAMP_NTZ -> INTEGER"),
   /** Takes the unit, then the value. */
   DATE_TRUNC("date_trunc", "VARCHAR, TIMESTAMP -> TIMESTAMP"),
   TRUNC("trunc", "DATE, VARCHAR -> DATE"),
@@ -221,7 +225,10 @@ public enum ScalarFunction {
   DATE_SUB("date_sub", "DATE, INTEGER -> DATE"),
   ADD_MONTHS("add_months", "DATE, INTEGER -> DATE"),
   /** Takes the unit (such as 'MICROSECOND' or 'MONTH'), the count and the timestamp. */
-  TIMESTAMP_ADD("", "VARCHAR, BIGINT, TIMESTAMP -> TIMESTAMP"),
+  TIMESTAMP_ADD(
+      "",
+      "VARCHAR, BIGINT, TIMESTAMP -> TIMESTAMP",
+      "VARCHAR, BIGINT, TIMESTAMP_NTZ -> TIMESTAMP_NTZ"),
   /** Takes the unit, the start and the end; counts whole units. */
   TIMESTAMP_DIFF("", "VARCHAR, TIMESTAMP, TIMESTAMP -> BIGINT"),
   /** Takes the end, then the start. */
@@ -231,15 +238,13 @@ public enum ScalarFunction {
   NEXT_DAY("next_day", "DATE, VARCHAR -> DATE"),
   MAKE_DATE("make_date", "INTEGER, INTEGER, INTEGER -> DATE"),
   MAKE_TIMESTAMP(
-      "make_timestamp", "INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE -> TIMESTAMP"),
+      "",
+      "INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE, VARCHAR -> TIMESTAMP",
+      "INTEGER, INTEGER, INTEGER, INTEGER, INTEGER, DOUBLE -> TIMESTAMP_NTZ"),
   DATE_FORMAT("date_format", "TIMESTAMP, VARCHAR -> VARCHAR"),
-  TO_DATE("to_date", "DATE -> DATE", "VARCHAR, VARCHAR -> DATE"),
-  TO_TIMESTAMP("to_timestamp", "ANY -> TIMESTAMP", "VARCHAR, VARCHAR -> TIMESTAMP"),
-  TRY_TO_TIMESTAMP("try_to_timestamp", "ANY -> TIMESTAMP", "VARCHAR, VARCHAR -> TIMESTAMP"),
-  UNIX_TIMESTAMP(
-      "unix_timestamp to_unix_timestamp unix_seconds",
-      "TIMESTAMP -> BIGINT",
-      "VARCHAR, VARCHAR -> BIGINT"),
+  TO_DATE("", "VARCHAR, VARCHAR -> DATE"),
+  TO_TIMESTAMP("", "VARCHAR, VARCHAR -> TIMESTAMP"),
+  TO_TIMESTAMP_NTZ("", "VARCHAR, VARCHAR -> TIMESTAMP_NTZ"),
   UNIX_MILLIS("unix_millis", "TIMESTAMP -> BIGINT"),
   UNIX_MICROS("unix_micros", "TIMESTAMP -> BIGINT"),
   UNIX_DATE("unix_date", "DATE -> INTEGER"),
@@ -250,10 +255,6 @@ public enum ScalarFunction {
   DATE_FROM_UNIX_DATE("date_from_unix_date", "INTEGER -> DATE"),
   FROM_UTC_TIMESTAMP("from_utc_timestamp", "TIMESTAMP, VARCHAR -> TIMESTAMP"),
   TO_UTC_TIMESTAMP("to_utc_timestamp", "TIMESTAMP, VARCHAR -> TIMESTAMP"),
-  CONVERT_TIMEZONE(
-      "convert_timezone",
-      "VARCHAR, VARCHAR, TIMESTAMP -> TIMESTAMP",
-      "VARCHAR, TIMESTAMP -> TIMESTAMP"),
 
   // JSON.
   GET_JSON_OBJECT("get_json_object json_extract_string", "VARCHAR, VARCHAR -> VARCHAR"),
@@ -261,11 +262,11 @@ public enum ScalarFunction {
   JSON_OBJECT_KEYS("json_object_keys", "VARCHAR -> ARRAY<VARCHAR>"),
   /**
    * Parses a string as the nested type of the call. Except for {@code json_tuple}, it also takes
-   * the patterns of timestamps and dates, which are empty for the defaults.
+   * the patterns of DATE, TIMESTAMP and TIMESTAMP_NTZ, which are empty for the defaults.
    */
   FROM_JSON(""),
-  /** Takes the value, the patterns of timestamps and dates, and whether to omit NULL fields. */
-  TO_JSON("to_json", "ANY, VARCHAR?, VARCHAR?, BOOLEAN? -> VARCHAR"),
+  /** Takes the value, the same patterns, and whether to omit NULL fields. */
+  TO_JSON(""),
   /** Encodes a result row as a JSON array on one line. */
   JSON_ROW("", "ANY?... -> VARCHAR"),
 
@@ -301,8 +302,8 @@ public enum ScalarFunction {
   SLICE("slice", "ARRAY<T>, INTEGER, INTEGER -> ARRAY<T>"),
   FLATTEN("flatten", "ARRAY<ARRAY<T>> -> ARRAY<T>"),
   SEQUENCE("sequence", "I, I, I? -> ARRAY<I>", "DATE, DATE -> ARRAY<DATE>"),
-  /** Takes the start, the stop, and the months and microseconds of the step. */
-  TIMESTAMP_SEQUENCE("", "TIMESTAMP, TIMESTAMP, BIGINT, BIGINT -> ARRAY<TIMESTAMP>"),
+  /** Takes the start, the stop, and the months, days and microseconds of the step. */
+  TIMESTAMP_SEQUENCE("", "TIMESTAMP, TIMESTAMP, BIGINT, BIGINT, BIGINT -> ARRAY<TIMESTAMP>"),
   ARRAY_REPEAT("array_repeat", "T, INTEGER -> ARRAY<T>"),
   /** Takes one array per field of the call's array of structs. */
   ARRAYS_ZIP(""),

@@ -17,6 +17,7 @@ import io.willow.exec.function.InList;
 import io.willow.exec.function.SelectKernels;
 import io.willow.memory.Scratch;
 import io.willow.memory.ScratchExhaustedException;
+import io.willow.plan.EvaluationMode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
@@ -144,6 +145,13 @@ final class NodeCompiler {
               compile(arguments.get(1), mayCache),
               new Lambda((Call) arguments.get(2), constants));
       case IN -> compileIn(arguments, mayCache);
+      case CONFIGURED -> {
+        EvaluationMode.ConfiguredCall configured = EvaluationMode.decodeCall(call);
+        yield createFunctionNode(
+            configured.call(),
+            configured.mode(),
+            compileEach(configured.call().arguments(), mayCache));
+      }
       default -> createNode(call, compileEach(arguments, mayCache));
     };
   }
@@ -159,20 +167,26 @@ final class NodeCompiler {
           (TwoValuedNode)
               (batch, scratch) ->
                   Vectors.selectNonNull(operands[0].evaluate(batch, scratch), batch, scratch);
+      case REINTERPRET, UNIX_DATE, UNIX_MICROS, TIMESTAMP_MICROS, DATE_FROM_UNIX_DATE ->
+          reinterpret(operands[0], call.type());
       case CAST, TRY_CAST ->
           Casts.isReinterpretation(call.arguments().getFirst().type(), call.type())
-              ? (batch, scratch) -> operands[0].evaluate(batch, scratch).withType(call.type())
-              : createFunctionNode(call, operands);
+              ? reinterpret(operands[0], call.type())
+              : createFunctionNode(call, EvaluationMode.DEFAULT, operands);
       default ->
           Comparison.getOutcomes(call.function()) != 0
               ? createComparison(call, operands)
-              : createFunctionNode(call, operands);
+              : createFunctionNode(call, EvaluationMode.DEFAULT, operands);
     };
   }
 
-  private static Node createFunctionNode(Call call, Node[] operands) {
+  private static Node reinterpret(Node operand, DataType type) {
+    return (batch, scratch) -> operand.evaluate(batch, scratch).withType(type);
+  }
+
+  private static Node createFunctionNode(Call call, EvaluationMode mode, Node[] operands) {
     List<DataType> types = call.arguments().stream().map(Expression::type).toList();
-    BoundCall bound = new BoundCall(call.function(), types, call.type());
+    BoundCall bound = new BoundCall(call.function(), types, call.type(), mode);
     return new FunctionNode(call.function(), Functions.createKernel(bound), operands, call.type());
   }
 

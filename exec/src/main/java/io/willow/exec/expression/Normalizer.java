@@ -4,9 +4,8 @@ import static io.willow.columnar.DataType.BOOLEAN;
 import static io.willow.columnar.DataType.INTEGER;
 
 import io.willow.columnar.DataType;
-import io.willow.columnar.ErrorCode;
 import io.willow.columnar.NestedEncoding;
-import io.willow.columnar.WillowException;
+import io.willow.plan.EvaluationMode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
@@ -14,7 +13,6 @@ import io.willow.plan.ScalarFunction;
 import io.willow.plan.Signature.Binding;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +30,13 @@ final class Normalizer {
     // The body of a lambda is normalized when it is compiled.
     if (!(expression instanceof Call call) || call.function() == ScalarFunction.LAMBDA) {
       return expression;
+    }
+    if (call.function() == ScalarFunction.CONFIGURED) {
+      EvaluationMode.ConfiguredCall configured = EvaluationMode.decodeCall(call);
+      Call inner = configured.call();
+      List<Expression> operands = inner.arguments().stream().map(this::normalize).toList();
+      return fold(
+          configured.mode().configureCall(new Call(inner.function(), operands, inner.type())));
     }
     List<Expression> arguments = new ArrayList<>();
     for (Expression argument : call.arguments()) {
@@ -71,10 +76,13 @@ final class Normalizer {
           DataType actual = operands.get(index).type();
           return switch (function) {
             case CASE -> index % 2 == 0 && index < operands.size() - 1 ? BOOLEAN : type;
-            case ADD, SUBTRACT, MULTIPLY, DIVIDE, TRY_DIVIDE, MODULO ->
-                type.isDecimal() && (actual.isDecimal() || actual.isInteger()) ? actual : type;
+            case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
+                type.isInterval()
+                        || (type.isDecimal() && (actual.isDecimal() || actual.isInteger()))
+                    ? actual
+                    : type;
             case MAKE_ARRAY, MAKE_STRUCT, MAKE_MAP -> NestedEncoding.getElementType(type, index);
-            case TRANSFORM, REDUCE, ARRAYS_ZIP, FROM_JSON -> actual;
+            case TRANSFORM, REDUCE, ARRAYS_ZIP, FROM_JSON, TO_JSON -> actual;
             // The rounding functions and GET_FIELD.
             default -> index == 0 ? actual : INTEGER;
           };
@@ -106,8 +114,11 @@ final class Normalizer {
   }
 
   private Expression fold(ScalarFunction function, DataType type, List<Expression> arguments) {
-    Call call = new Call(function, arguments, type);
-    return arguments.stream().allMatch(Literal.class::isInstance)
+    return fold(new Call(function, arguments, type));
+  }
+
+  private Expression fold(Call call) {
+    return call.arguments().stream().allMatch(Literal.class::isInstance)
         ? constantFolder.apply(call)
         : call;
   }
@@ -121,7 +132,7 @@ final class Normalizer {
       ScalarFunction function, DataType type, List<Expression> arguments) {
     Expression first = arguments.getFirst();
     Expression last = arguments.getLast();
-    boolean unary = arguments.size() == 1;
+
     return switch (function) {
       case IF -> choose(first, arguments.get(1), last);
       case NVL2 -> choose(call(ScalarFunction.IS_NOT_NULL, first), arguments.get(1), last);
@@ -136,14 +147,7 @@ final class Normalizer {
         yield call(ScalarFunction.LIKE, operands);
       }
       case PMOD -> expandPositiveModulo(type, first, last);
-      case EXTRACT -> expandExtract(first, last);
-      case TO_DATE, TO_TIMESTAMP, TIMESTAMP_SECONDS, UNIX_TIMESTAMP -> unary ? first : null;
-      case TRY_TO_TIMESTAMP -> unary ? cast(ScalarFunction.TRY_CAST, first, type) : null;
-      case CONVERT_TIMEZONE -> {
-        Expression utc =
-            arguments.size() == 2 ? last : call(ScalarFunction.TO_UTC_TIMESTAMP, last, first);
-        yield call(ScalarFunction.FROM_UTC_TIMESTAMP, utc, arguments.get(arguments.size() - 2));
-      }
+      case TIMESTAMP_SECONDS -> first;
       default -> null;
     };
   }
@@ -179,32 +183,6 @@ final class Normalizer {
             call(ScalarFunction.GREATER_THAN, divisor, zero)),
         callTyped(ScalarFunction.ADD, type, List.of(remainder, divisor)),
         remainder);
-  }
-
-  private Expression expandExtract(Expression field, Expression value) {
-    if (!(field instanceof Literal literal && literal.value() instanceof String name)) {
-      throw new WillowException(ErrorCode.INVALID_QUERY, "The field to extract must be a constant");
-    }
-    return switch (name.toUpperCase(Locale.ROOT)) {
-      case "YEAR", "YEARS", "Y", "YR", "YRS" -> call(ScalarFunction.YEAR, value);
-      case "YEAROFWEEK", "ISOYEAR" -> call(ScalarFunction.YEAR_OF_WEEK, value);
-      case "QUARTER", "QTR" -> call(ScalarFunction.QUARTER, value);
-      case "MONTH", "MONTHS", "MON", "MONS" -> call(ScalarFunction.MONTH, value);
-      case "WEEK", "WEEKS", "W" -> call(ScalarFunction.WEEK_OF_YEAR, value);
-      case "DAY", "DAYS", "D" -> call(ScalarFunction.DAY, value);
-      case "DAYOFWEEK", "DOW" -> call(ScalarFunction.DAY_OF_WEEK, value);
-      case "DAYOFWEEK_ISO", "DOW_ISO", "ISODOW" ->
-          callTyped(
-              ScalarFunction.ADD,
-              INTEGER,
-              List.of(call(ScalarFunction.WEEKDAY, value), createLiteral(INTEGER, 1)));
-      case "DAYOFYEAR", "DOY" -> call(ScalarFunction.DAY_OF_YEAR, value);
-      case "HOUR", "HOURS", "H", "HR", "HRS" -> call(ScalarFunction.HOUR, value);
-      case "MINUTE", "MINUTES", "M", "MIN", "MINS" -> call(ScalarFunction.MINUTE, value);
-      case "SECOND", "SECONDS", "S", "SEC", "SECS" -> call(ScalarFunction.SECOND, value);
-      default ->
-          throw new WillowException(ErrorCode.UNSUPPORTED, "Cannot extract the field " + name);
-    };
   }
 
   private static Literal createLiteral(DataType type, @Nullable Object value) {

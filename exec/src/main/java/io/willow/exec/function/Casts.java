@@ -4,13 +4,17 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Decimals;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Int128;
+import io.willow.columnar.IntervalField;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.TypeKind;
+import io.willow.columnar.ZoneConverter;
 import io.willow.memory.NativeMemory;
-import io.willow.plan.ScalarFunction;
-import io.willow.plan.TypeCoercion;
+import io.willow.plan.EvaluationMode.ErrorMode;
 import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +28,15 @@ public final class Casts {
     boolean tryConvert(long input, long output, ValueBuffer buffer);
   }
 
-  private Casts() {}
+  private final BoundCall cast;
+  private final boolean isLegacy;
 
-  /** Returns whether a cast leaves every value's bytes unchanged. */
+  private Casts(BoundCall cast) {
+    this.cast = cast;
+    isLegacy = cast.errorMode() == ErrorMode.LEGACY;
+  }
+
+  /** Returns whether a cast in the default mode leaves every value's bytes unchanged. */
   public static boolean isReinterpretation(DataType source, DataType target) {
     if (source.physicalType() != target.physicalType()) {
       return false;
@@ -53,17 +63,16 @@ public final class Casts {
   static Kernel create(BoundCall cast) {
     DataType source = cast.getArgumentType(0);
     DataType target = cast.resultType();
-    TypeCoercion.checkCast(source, target);
-    Kernel loop = findLoop(source, target);
+    Kernel loop = cast.isZoned(source) ? null : findLoop(source, target);
     if (loop != null) {
       return loop;
     }
-    Conversion conversion = createConversion(source, target);
+    Conversion conversion = new Casts(cast).createConversion(source, target);
     return (RowFunction)
         call -> {
           if (!conversion.tryConvert(
               call.getAddress(0), call.getResultAddress(), call.getBuffer())) {
-            if (cast.function() == ScalarFunction.CAST) {
+            if (cast.errorMode() == ErrorMode.ANSI) {
               throw newCastError(source, target, call.getRow());
             }
             call.setNull();
@@ -95,16 +104,20 @@ public final class Casts {
     };
   }
 
-  private static Conversion createConversion(DataType source, DataType target) {
-    if (isReinterpretation(source, target)) {
+  private Conversion createConversion(DataType source, DataType target) {
+    if (source.equals(target)
+        || (isReinterpretation(source, target)
+            && !source.containsType(cast::isZoned)
+            && !target.containsType(cast::isZoned))) {
       return (input, output, _) -> {
         NativeMemory.copy(input, output, source.physicalType().byteWidth());
         return true;
       };
     }
     if (target.kind() == TypeKind.VARCHAR) {
+      ValueText text = new ValueText(cast.createZone(), !isLegacy);
       return (input, output, buffer) -> {
-        ValueText.write(source, input, buffer.getWriter(), buffer.next());
+        text.write(source, input, buffer.getWriter(), buffer.next());
         buffer.getWriter().finish(output);
         return true;
       };
@@ -113,46 +126,119 @@ public final class Casts {
       return convertNested(source, target);
     }
     if (source.kind() == TypeKind.VARCHAR) {
-      TextScanner scanner = new TextScanner();
+      TextScanner scanner = new TextScanner(cast.mode(), isLegacy);
       return (input, output, _) -> scanner.tryParse(input, target, output);
     }
-    if (source.kind() == TypeKind.DATE || target.kind() == TypeKind.DATE) {
-      return convertDate(source, target);
+    if (source.isDatetime() && target.isDatetime()) {
+      return convertDatetime(source, target);
     }
-
+    if (source.isInterval() || target.isInterval()) {
+      return convertInterval(source, target);
+    }
+    if (source.kind() == TypeKind.DATE) {
+      // Outside ANSI mode, a date can be cast to a number or a boolean, which is NULL.
+      return (_, _, _) -> false;
+    }
+    if (target.kind() == TypeKind.BINARY) {
+      return convertToBigEndian(source);
+    }
+    if (source.isTimestamp() && target.isNumeric()) {
+      return convertTimestamp(target);
+    }
     return source.isFloatingPoint()
         ? convertFloatingPoint(source, target)
         : convertExact(source, target);
   }
 
-  private static Conversion convertDate(DataType source, DataType target) {
-    if (source.isTimestamp()) {
-      return (input, output, _) ->
-          Numbers.tryWriteInteger(target, output, Dates.toEpochDay(NativeMemory.getLong(input)));
-    }
-
+  private Conversion convertDatetime(DataType source, DataType target) {
+    ZoneConverter sourceZone = cast.createZone(source);
+    ZoneConverter targetZone = cast.createZone(target);
     return (input, output, _) -> {
-      long epochDay = NativeMemory.getInt(input);
-      NativeMemory.putLong(output, epochDay * Dates.MICROS_PER_DAY);
-      return Math.abs(epochDay) <= Long.MAX_VALUE / Dates.MICROS_PER_DAY;
+      try {
+        long local =
+            source.isTimestamp()
+                ? sourceZone.toLocal(NativeMemory.getLong(input))
+                : Math.multiplyExact(Dates.MICROS_PER_DAY, NativeMemory.getInt(input));
+        return Numbers.tryWriteInteger(
+            target,
+            output,
+            target.isTimestamp() ? targetZone.toUtc(local) : Dates.toEpochDay(local));
+      } catch (ArithmeticException overflow) {
+        return false;
+      }
+    };
+  }
+
+  /** As a number, an interval counts its smallest field. */
+  private static Conversion convertInterval(DataType source, DataType target) {
+    DataType interval = target.isInterval() ? target : source;
+    long unit = interval.endField().getLength();
+    boolean hasFraction = interval.endField() == IntervalField.SECOND;
+    if (source.isInterval()) {
+      return (input, output, _) -> {
+        long amount = Numbers.readInteger(source.physicalType(), input);
+        if (target.isDecimal()) {
+          return Decimals.tryWrite(
+              target,
+              output,
+              hasFraction
+                  ? BigDecimal.valueOf(amount, TIMESTAMP_SCALE)
+                  : BigDecimal.valueOf(amount / unit));
+        }
+        return Numbers.tryWriteInteger(
+            target,
+            output,
+            target.isInteger() ? amount / unit : hasFraction ? amount : amount - amount % unit);
+      };
+    }
+    Int128 value = new Int128();
+    return (input, output, _) -> {
+      Numbers.readExact(source.physicalType(), input, value);
+      BigInteger amount =
+          new BigDecimal(value.toBigInteger(), source.scale())
+              .multiply(BigDecimal.valueOf(unit))
+              .setScale(0, RoundingMode.HALF_UP)
+              .toBigInteger();
+      return amount.bitLength() < Long.SIZE
+          && Numbers.tryWriteInteger(target, output, amount.longValue());
+    };
+  }
+
+  private static Conversion convertToBigEndian(DataType source) {
+    int bitCount = Long.bitCount(Numbers.getMaxInteger(source)) + 1;
+    return (input, output, buffer) -> {
+      for (int shift = bitCount - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+        buffer
+            .getWriter()
+            .writeByte((int) (Numbers.readInteger(source.physicalType(), input) >> shift));
+      }
+      buffer.getWriter().finish(output);
+      return true;
     };
   }
 
   /** As a number, a timestamp is in seconds. */
-  private static int getScale(DataType type) {
-    return type.isTimestamp() ? TIMESTAMP_SCALE : type.scale();
+  private static Conversion convertTimestamp(DataType target) {
+    return target.isInteger()
+        ? (input, output, _) ->
+            Numbers.tryWriteInteger(
+                target, output, Math.floorDiv(NativeMemory.getLong(input), Dates.MICROS_PER_SECOND))
+        : (input, output, _) ->
+            tryWriteDouble(target, output, (double) NativeMemory.getLong(input) / 1e6);
   }
 
-  /** Converts from a boolean, an integer, a decimal or a timestamp. */
-  private static Conversion convertExact(DataType source, DataType target) {
-    if (source.isTimestamp() && target.isInteger()) {
+  /** Converts from a boolean, an integer or a decimal, or from a timestamp to a boolean. */
+  private Conversion convertExact(DataType source, DataType target) {
+    PhysicalType sourceType = source.physicalType();
+    if (source.isInteger() && target.isTimestamp()) {
       return (input, output, _) ->
           Numbers.tryWriteInteger(
-              target, output, Math.floorDiv(NativeMemory.getLong(input), Dates.MICROS_PER_SECOND));
+              target, output, TimeUnit.SECONDS.toMicros(Numbers.readInteger(sourceType, input)));
     }
-    PhysicalType sourceType = source.physicalType();
-    int scale = getScale(source);
-    int exponent = getScale(target) - scale;
+    int scale = source.scale();
+    int exponent =
+        (target.isTimestamp() && source.isDecimal() ? TIMESTAMP_SCALE : target.scale()) - scale;
+    boolean wraps = target.isTimestamp() || (isLegacy && target.isInteger());
     Int128 value = new Int128();
     return (input, output, _) -> {
       Numbers.readExact(sourceType, input, value);
@@ -166,7 +252,10 @@ public final class Casts {
           } else if (!Decimals.tryRescale(value, exponent)) {
             return false;
           }
-          return Numbers.tryWriteExact(target, output, value);
+          if (!wraps) {
+            return Numbers.tryWriteExact(target, output, value);
+          }
+          Numbers.writeWrapped(target, output, value.low());
         }
       }
       return true;
@@ -179,10 +268,25 @@ public final class Casts {
         : new BigDecimal(value.toBigInteger(), scale).floatValue();
   }
 
-  private static Conversion convertFloatingPoint(DataType source, DataType target) {
-    double factor = (double) Decimals.getPowerOfTen(target.isDecimal() ? 0 : getScale(target));
+  private Conversion convertFloatingPoint(DataType source, DataType target) {
+    if (isLegacy && target.isInteger()) {
+      // The JVM's conversions saturate at 32 or 64 bits, and then drop the high bits.
+      return (input, output, _) -> {
+        double value = Numbers.readFloatingPoint(source, input);
+        Numbers.writeWrapped(
+            target, output, target.kind() == TypeKind.BIGINT ? (long) value : (int) value);
+        return true;
+      };
+    }
+    if (target.isTimestamp()) {
+      return (input, output, _) -> {
+        double seconds = Numbers.readFloatingPoint(source, input);
+        NativeMemory.putLong(output, (long) (seconds * 1e6));
+        return Double.isFinite(seconds) && (isLegacy || Math.abs(seconds * 1e6) <= 0x1p63);
+      };
+    }
     return (input, output, _) ->
-        tryWriteDouble(target, output, Numbers.readFloatingPoint(source, input) * factor);
+        tryWriteDouble(target, output, Numbers.readFloatingPoint(source, input));
   }
 
   /** Stores {@code value} as a boolean or a number; returns false if it is out of range. */
@@ -196,14 +300,14 @@ public final class Casts {
       }
       default -> {
         return value >= -0x1p63
-            && value < 0x1p63
+            && value <= 0x1p63
             && Numbers.tryWriteInteger(target, output, (long) value);
       }
     }
     return true;
   }
 
-  private static Conversion convertNested(DataType source, DataType target) {
+  private Conversion convertNested(DataType source, DataType target) {
     Conversion[] conversions = new Conversion[source.children().size()];
     for (int index = 0; index < conversions.length; index++) {
       conversions[index] = createConversion(source.childType(index), target.childType(index));
@@ -219,9 +323,12 @@ public final class Casts {
             cursor.getValue(), converted.getSlot(), converted)) {
           NestedEncoding.writeElement(
               target.childType(child), converted.getSlot(), buffer.getWriter());
-        } else {
-
+        } else if (cast.errorMode() == ErrorMode.ANSI
+            || (source.kind() == TypeKind.MAP && child == 0)) {
+          buffer.discardUnfinished();
           return false;
+        } else {
+          buffer.getWriter().writeByte(NestedEncoding.NULL);
         }
       }
       buffer.getWriter().finish(output);

@@ -6,13 +6,17 @@ import static io.willow.exec.function.Dates.MICROS_PER_SECOND;
 import io.willow.columnar.DataType;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.Values;
+import io.willow.columnar.ZoneConverter;
 import io.willow.memory.NativeMemory;
+import io.willow.plan.EvaluationMode;
+import io.willow.plan.ScalarFunction;
 import java.time.DateTimeException;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
 import java.time.temporal.IsoFields;
 import java.time.temporal.TemporalAdjusters;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
@@ -25,16 +29,25 @@ final class DateFunctions {
   private DateFunctions() {}
 
   static @Nullable RowFunction create(BoundCall bound) {
+    ZoneConverter zone = bound.createZone();
     return switch (bound.function()) {
+      case HOUR ->
+          call -> call.setInteger(Dates.getSecondOfDay(zone.toLocal(call.getLong(0))) / 3600);
+      case MINUTE ->
+          call -> call.setInteger(Dates.getSecondOfDay(zone.toLocal(call.getLong(0))) / 60 % 60);
+      case SECOND ->
+          call -> call.setInteger(Dates.getSecondOfDay(zone.toLocal(call.getLong(0))) % 60);
       case TIMESTAMP_DIFF ->
           withParsed(
               0,
               DateUnit::parse,
-              (call, unit) -> unit.countBetween(call.getLong(1), call.getLong(2)));
+              (call, unit) ->
+                  unit.countBetween(zone.toLocal(call.getLong(1)), zone.toLocal(call.getLong(2))));
       case DATE_TRUNC ->
-          withParsed(0, DateUnit::parse, (call, unit) -> unit.truncate(call.getLong(1)));
+          createTruncation(
+              0, DateUnit.MICROSECOND, (call, unit) -> unit.truncate(call.getLong(1), zone));
       case TRUNC ->
-          withParsed(1, DateUnit::parse, (call, unit) -> unit.truncateDate(call.getInt(0)));
+          createTruncation(1, DateUnit.WEEK, (call, unit) -> unit.truncateDate(call.getInt(0)));
       case DATE_ADD -> call -> call.setInteger(call.getLong(0) + call.getLong(1));
       case DATE_SUB, DATE_DIFF -> call -> call.setInteger(call.getLong(0) - call.getLong(1));
       case ADD_MONTHS ->
@@ -45,27 +58,29 @@ final class DateFunctions {
       case LAST_DAY -> mapDate(date -> date.withDayOfMonth(date.lengthOfMonth()).toEpochDay());
       case NEXT_DAY ->
           withParsed(
-              1,
-              DateFunctions::parseDayOfWeek,
-              (call, day) -> getDate(call).with(TemporalAdjusters.next(day)).toEpochDay());
-      case MONTHS_BETWEEN -> DateFunctions::countMonthsBetween;
-      case MAKE_DATE -> call -> call.setInteger(makeDate(call).toEpochDay());
-      case TIMESTAMP_SEQUENCE -> DateFunctions::generateSequence;
-      case MAKE_TIMESTAMP -> DateFunctions::makeTimestamp;
-      case UNIX_DATE, UNIX_MICROS, TIMESTAMP_MICROS, DATE_FROM_UNIX_DATE ->
-          call -> call.setToArgument(0);
+                  1,
+                  DateFunctions::parseDayOfWeek,
+                  (call, day) -> getDate(call).with(TemporalAdjusters.next(day)).toEpochDay())
+              .applyErrorMode(bound);
+      case MONTHS_BETWEEN -> call -> countMonthsBetween(call, zone);
+      case MAKE_DATE ->
+          ((RowFunction) call -> call.setInteger(makeDate(call).toEpochDay()))
+              .applyErrorMode(bound);
+      case TIMESTAMP_SEQUENCE -> call -> generateSequence(call, zone);
+      case MAKE_TIMESTAMP -> {
+        ParsedArgument<ZoneConverter> argument =
+            new ParsedArgument<>(6, EvaluationMode.UTC, ZoneConverter::new);
+        yield ((RowFunction) call -> makeTimestamp(call, argument.get(call))).applyErrorMode(bound);
+      }
       case UNIX_MILLIS -> call -> call.setInteger(Math.floorDiv(call.getLong(0), 1000));
       case TIMESTAMP_MILLIS -> call -> call.setInteger(Math.multiplyExact(call.getLong(0), 1000));
       case FROM_UTC_TIMESTAMP ->
-          withParsed(1, TimeZones::parse, (call, zone) -> TimeZones.fromUtc(call.getLong(0), zone));
+          withParsed(1, ZoneConverter::new, (call, stated) -> stated.toLocal(call.getLong(0)));
       case TO_UTC_TIMESTAMP ->
-          withParsed(1, TimeZones::parse, (call, zone) -> TimeZones.toUtc(call.getLong(0), zone));
-      case DATE_FORMAT -> createFormatter(1);
-      case FROM_UNIXTIME -> createFormatter(MICROS_PER_SECOND);
-      case TO_DATE -> createParser(MICROS_PER_DAY, false);
-      case UNIX_TIMESTAMP -> createParser(MICROS_PER_SECOND, false);
-      case TO_TIMESTAMP -> createParser(1, false);
-      case TRY_TO_TIMESTAMP -> createParser(1, true);
+          withParsed(1, ZoneConverter::new, (call, stated) -> stated.toUtc(call.getLong(0)));
+      case DATE_FORMAT -> createFormatter(bound, 1);
+      case FROM_UNIXTIME -> createFormatter(bound, MICROS_PER_SECOND);
+      case TO_DATE, TO_TIMESTAMP, TO_TIMESTAMP_NTZ -> createParser(bound);
       default -> null;
     };
   }
@@ -85,22 +100,50 @@ final class DateFunctions {
     return LocalDate.ofEpochDay(call.getInt(0));
   }
 
-  private static RowFunction createFormatter(long microsPerUnit) {
+  /** A unit that is unknown, or smaller than {@code smallestUnit}, gives NULL. */
+  private static RowFunction createTruncation(
+      int unitIndex, DateUnit smallestUnit, ToLongBiFunction<Invocation, DateUnit> body) {
+    ParsedArgument<Optional<DateUnit>> argument =
+        new ParsedArgument<>(
+            unitIndex,
+            name -> DateUnit.findByName(name).filter(unit -> unit.compareTo(smallestUnit) >= 0));
+    return call -> {
+      if (argument.get(call).orElse(null) instanceof DateUnit unit) {
+        call.setInteger(body.applyAsLong(call, unit));
+      } else {
+        call.setNull();
+      }
+    };
+  }
+
+  private static RowFunction createFormatter(BoundCall bound, long microsPerUnit) {
     ParsedArgument<DatePattern> pattern =
-        new ParsedArgument<>(1, "yyyy-MM-dd HH:mm:ss", DatePattern::forFormatting);
+        new ParsedArgument<>(
+            1,
+            "yyyy-MM-dd HH:mm:ss",
+            text -> DatePattern.forFormatting(text, DataType.TIMESTAMP, bound));
     return call ->
         pattern
             .get(call)
             .setFormattedResult(Math.multiplyExact(call.getLong(0), microsPerUnit), call);
   }
 
-  private static RowFunction createParser(long microsPerUnit, boolean nullOnError) {
-    ParsedArgument<DatePattern> pattern = new ParsedArgument<>(1, DatePattern::forParsing);
+  /** An invalid pattern is an error in every mode. */
+  private static RowFunction createParser(BoundCall bound) {
+    boolean isDate = bound.function() == ScalarFunction.TO_DATE;
+    ZoneConverter zone = bound.createZone();
+    ParsedArgument<DatePattern> pattern =
+        new ParsedArgument<>(
+            1,
+            text ->
+                DatePattern.forParsing(
+                    text, isDate ? DataType.TIMESTAMP : bound.resultType(), bound));
     return call -> {
       try {
-        call.setInteger(Math.floorDiv(pattern.get(call).parseArgument(call), microsPerUnit));
+        long micros = pattern.get(call).parseArgument(call);
+        call.setInteger(isDate ? Dates.toEpochDay(zone.toLocal(micros)) : micros);
       } catch (DateTimeException e) {
-        if (!nullOnError) {
+        if (bound.errorMode() == EvaluationMode.ErrorMode.ANSI) {
           throw e;
         }
         call.setNull();
@@ -111,16 +154,17 @@ final class DateFunctions {
   private static DayOfWeek parseDayOfWeek(String text) {
     String name = text.toUpperCase(Locale.ROOT);
     for (DayOfWeek day : DayOfWeek.values()) {
-      if (name.length() >= 2 && day.name().startsWith(name)) {
+      if (name.equals(day.name())
+          || ((name.length() == 2 || name.length() == 3) && day.name().startsWith(name))) {
         return day;
       }
     }
     throw new IllegalArgumentException("Unknown day of the week");
   }
 
-  private static void countMonthsBetween(Invocation call) {
-    LocalDate end = LocalDate.ofEpochDay(Dates.toEpochDay(call.getLong(0)));
-    LocalDate start = LocalDate.ofEpochDay(Dates.toEpochDay(call.getLong(1)));
+  private static void countMonthsBetween(Invocation call, ZoneConverter zone) {
+    LocalDate end = LocalDate.ofEpochDay(Dates.toEpochDay(zone.toLocal(call.getLong(0))));
+    LocalDate start = LocalDate.ofEpochDay(Dates.toEpochDay(zone.toLocal(call.getLong(1))));
     double months =
         12.0 * (end.getYear() - start.getYear()) + end.getMonthValue() - start.getMonthValue();
     int days = end.getDayOfMonth() - start.getDayOfMonth();
@@ -128,49 +172,60 @@ final class DateFunctions {
         end.getDayOfMonth() == end.lengthOfMonth()
             && start.getDayOfMonth() == start.lengthOfMonth();
     if (days != 0 && !bothAtMonthEnd) {
-      int seconds =
-          days * 86_400
-              + Dates.getSecondOfDay(call.getLong(0))
-              - Dates.getSecondOfDay(call.getLong(1));
-      months += seconds / (31 * 86_400.0);
+      long seconds =
+          days * 86_400L
+              + countSecondsOfDay(call.getLong(0), end, zone)
+              - countSecondsOfDay(call.getLong(1), start, zone);
+      months += (double) seconds / (31 * 86_400.0);
     }
     call.setDouble(call.getBoolean(2, true) ? (double) Math.round(months * 1e8) / 1e8 : months);
+  }
+
+  private static long countSecondsOfDay(long micros, LocalDate date, ZoneConverter zone) {
+    return (micros - zone.toUtc(date.toEpochDay() * MICROS_PER_DAY)) / MICROS_PER_SECOND;
   }
 
   private static LocalDate makeDate(Invocation call) {
     return LocalDate.of(call.getInt(0), call.getInt(1), call.getInt(2));
   }
 
-  private static void makeTimestamp(Invocation call) {
+  private static void makeTimestamp(Invocation call, ZoneConverter zone) {
     double seconds = call.getDouble(5);
     if (!(seconds >= 0 && seconds <= 60)) {
       throw new IllegalArgumentException("The seconds must be 0 to 60");
     }
     long minuteStart = Values.toEpochMicros(makeDate(call).atTime(call.getInt(3), call.getInt(4)));
-    call.setInteger(Math.addExact(minuteStart, Math.round(seconds * 1e6)));
+    call.setInteger(zone.toUtc(Math.addExact(minuteStart, Math.round(seconds * 1e6))));
   }
 
   /** Each element is computed from the start, so that the 31st stays the last day of each month. */
-  private static void generateSequence(Invocation call) {
+  private static void generateSequence(Invocation call, ZoneConverter zone) {
     long start = call.getLong(0);
     long stop = call.getLong(1);
     long months = call.getLong(2);
-    long microseconds = call.getLong(3);
-    int direction = Long.signum(months != 0 ? months : microseconds);
-    if (direction == 0 || Long.compare(start, stop) == direction) {
+    long days = call.getLong(3);
+    long microseconds = call.getLong(4);
+    int direction =
+        (int)
+            Math.signum(
+                (28.0 * (double) months + (double) days) * 86_400e6 + (double) microseconds);
+    if (start != stop && Long.compare(stop, start) != direction) {
       throw new IllegalArgumentException("The step does not lead from the start to the stop");
     }
     long slot = call.getBuffer().getSlot();
-    for (long index = 1, value = start; Long.compare(value, stop) != direction; index++) {
+    for (long index = 1, value = start;
+        direction == 0 ? index == 1 : Long.compare(value, stop) != direction;
+        index++) {
       if (index > MAX_SEQUENCE_LENGTH) {
         throw new IllegalArgumentException(
             "The result exceeds " + MAX_SEQUENCE_LENGTH + " elements");
       }
       NativeMemory.putLong(slot, value);
       NestedEncoding.writeElement(DataType.TIMESTAMP, slot, call.getWriter());
+      long monthsLater = DateUnit.MONTH.add(start, Math.multiplyExact(index, months), zone);
       value =
           Math.addExact(
-              DateUnit.MONTH.add(start, Math.multiplyExact(index, months)),
+              DateUnit.DAY.add(monthsLater, Math.multiplyExact(index, days), zone),
               Math.multiplyExact(index, microseconds));
     }
     call.setWritten();

@@ -1,11 +1,15 @@
 package io.willow.exec.function;
 
+import io.willow.columnar.DataType;
+import io.willow.columnar.TypeKind;
 import io.willow.columnar.Values;
+import io.willow.columnar.ZoneConverter;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
@@ -19,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A Spark datetime pattern, which is a {@link DateTimeFormatter} pattern with a few exceptions. */
 final class DatePattern {
-  private static final ZoneId UTC = ZoneId.of("UTC");
 
   /** Matches quoted text, a run of one letter, or any other character. */
   private static final Pattern TOKEN =
@@ -27,14 +30,28 @@ final class DatePattern {
 
   private final DateTimeFormatter formatter;
   private final @Nullable DigitPattern digits;
+  private final @Nullable LegacyDatePattern legacyPattern;
+  private final ZoneConverter zone;
+  private final boolean isInstant;
 
-  private DatePattern(String pattern, boolean forParsing) {
-    digits = DigitPattern.tryCompile(pattern);
+  private DatePattern(String pattern, boolean forParsing, DataType type, BoundCall bound) {
+    zone = bound.createZone(type);
+    isInstant = type.kind() == TypeKind.TIMESTAMP;
+    boolean isLegacy = bound.mode().usesLegacyPatterns() && type.kind() != TypeKind.TIMESTAMP_NTZ;
+    legacyPattern = isLegacy ? new LegacyDatePattern(pattern, zone.getZone()) : null;
+    digits = isLegacy ? null : DigitPattern.tryCompile(pattern);
+    formatter = createFormatter(isLegacy ? "" : pattern, forParsing);
+  }
+
+  private static DateTimeFormatter createFormatter(String pattern, boolean forParsing) {
     boolean hasEra =
         TOKEN.matcher(pattern).results().anyMatch(token -> token.group().startsWith("G"));
     DateTimeFormatterBuilder builder = new DateTimeFormatterBuilder().parseCaseInsensitive();
     for (Matcher tokens = TOKEN.matcher(pattern); tokens.find(); ) {
       String token = tokens.group();
+      if (token.matches("[GMLEQq]{5,}|y{7,}") || (forParsing && token.matches("[EFQq]+"))) {
+        throw new IllegalArgumentException("Unsupported pattern field " + token);
+      }
       switch (token.charAt(0)) {
         // Without an era, y is the proleptic year.
         case 'y' -> builder.appendPattern(hasEra ? token : token.replace('y', 'u'));
@@ -49,19 +66,20 @@ final class DatePattern {
         default -> builder.appendPattern(token);
       }
     }
-    formatter = builder.toFormatter(Locale.US).withResolverStyle(ResolverStyle.STRICT);
+    return builder.toFormatter(Locale.US).withResolverStyle(ResolverStyle.STRICT);
   }
 
-  static DatePattern forFormatting(String pattern) {
-    return new DatePattern(pattern, false);
+  /** {@code type} is that of the values, which are in microseconds also for a DATE. */
+  static DatePattern forFormatting(String pattern, DataType type, BoundCall bound) {
+    return new DatePattern(pattern, false, type, bound);
   }
 
-  static DatePattern forParsing(String pattern) {
-    return new DatePattern(pattern, true);
+  static DatePattern forParsing(String pattern, DataType type, BoundCall bound) {
+    return new DatePattern(pattern, true, type, bound);
   }
 
   void setFormattedResult(long epochMicros, Invocation call) {
-    if (digits != null && digits.tryFormat(epochMicros, call.getWriter())) {
+    if (digits != null && digits.tryFormat(zone.toLocal(epochMicros), call.getWriter())) {
       call.setWritten();
     } else {
       call.setString(format(epochMicros));
@@ -69,23 +87,33 @@ final class DatePattern {
   }
 
   String format(long epochMicros) {
-    return formatter.format(Values.toLocalDateTime(epochMicros).atZone(UTC));
+    return legacyPattern != null
+        ? legacyPattern.format(epochMicros)
+        : formatter.format(
+            Values.toLocalDateTime(epochMicros)
+                .atOffset(ZoneOffset.UTC)
+                .atZoneSameInstant(zone.getZone()));
   }
 
-  /** Returns epoch microseconds. Absent fields default to those of 1970-01-01 00:00:00 UTC. */
+  /** Returns epoch microseconds. Absent fields default to those of 1970-01-01 00:00:00. */
   long parseArgument(Invocation call) {
     if (digits != null
         && digits.tryParse(call.getData(0), call.getLength(0)) instanceof LocalDateTime time) {
-      return Values.toEpochMicros(time);
+      return zone.toUtc(Values.toEpochMicros(time));
     }
     return parseText(call.getString(0));
   }
 
   long parseText(String text) {
+    if (legacyPattern != null) {
+      return legacyPattern.parseText(text);
+    }
     TemporalAccessor fields = formatter.parse(text);
-    long localMicros = Values.toEpochMicros(getDate(fields).atTime(getTime(fields)));
-    ZoneId zone = fields.query(TemporalQueries.zone());
-    return zone == null ? localMicros : TimeZones.toUtc(localMicros, zone);
+    LocalDateTime time = getDate(fields).atTime(getTime(fields));
+    return isInstant && fields.query(TemporalQueries.zone()) instanceof ZoneId stated
+        ? Values.toEpochMicros(
+            time.minusSeconds(stated.getRules().getOffset(time).getTotalSeconds()))
+        : zone.toUtc(Values.toEpochMicros(time));
   }
 
   private static LocalDate getDate(TemporalAccessor fields) {

@@ -4,9 +4,13 @@ import static io.willow.exec.function.Dates.MICROS_PER_DAY;
 import static io.willow.exec.function.Dates.MICROS_PER_SECOND;
 
 import io.willow.columnar.Values;
+import io.willow.columnar.ZoneConverter;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
 import java.util.Locale;
+import java.util.Optional;
 
 /** A unit of timestamp arithmetic: a fixed number of either microseconds or months. */
 enum DateUnit {
@@ -29,18 +33,21 @@ enum DateUnit {
     this.months = months;
   }
 
+  /** Parses a unit of {@code timestampadd} or {@code timestampdiff}. */
   static DateUnit parse(String text) {
+    return text.equalsIgnoreCase("DAYOFYEAR")
+        ? DAY
+        : findByName(text).orElseThrow(() -> new IllegalArgumentException("Unknown time unit"));
+  }
+
+  /** Also accepts the abbreviations of {@code date_trunc} and {@code trunc}. */
+  static Optional<DateUnit> findByName(String text) {
     String name = text.toUpperCase(Locale.ROOT);
-    for (DateUnit unit : values()) {
-      if (unit.name().equals(name)) {
-        return unit;
-      }
-    }
     return switch (name) {
-      case "YYYY", "YY" -> YEAR;
-      case "MM", "MON" -> MONTH;
-      case "DD", "DAYOFYEAR" -> DAY;
-      default -> throw new IllegalArgumentException("Unknown time unit");
+      case "YYYY", "YY" -> Optional.of(YEAR);
+      case "MM", "MON" -> Optional.of(MONTH);
+      case "DD" -> Optional.of(DAY);
+      default -> Arrays.stream(values()).filter(unit -> unit.name().equals(name)).findAny();
     };
   }
 
@@ -54,12 +61,18 @@ enum DateUnit {
     return 0;
   }
 
-  long add(long timestamp, long count) {
-    if (months == 0) {
-      return Math.addExact(timestamp, Math.multiplyExact(count, micros));
+  /** Whole days and months keep the local time in {@code zone}. */
+  long add(long timestamp, long count, ZoneConverter zone) {
+    if (months != 0) {
+      LocalDateTime time = Values.toLocalDateTime(zone.toLocal(timestamp));
+      return zone.toUtc(
+          Values.toEpochMicros(time.plusMonths(Math.multiplyExact(count, months))), timestamp);
     }
-    return Values.toEpochMicros(
-        Values.toLocalDateTime(timestamp).plusMonths(Math.multiplyExact(count, months)));
+    long duration = Math.multiplyExact(count, micros);
+    long remainder = duration % MICROS_PER_DAY;
+    return Math.addExact(
+        zone.toUtc(Math.addExact(zone.toLocal(timestamp), duration - remainder), timestamp),
+        remainder);
   }
 
   long countBetween(long start, long end) {
@@ -70,11 +83,12 @@ enum DateUnit {
         / months;
   }
 
-  long truncate(long timestamp) {
+  long truncate(long timestamp, ZoneConverter zone) {
+    long local = zone.toLocal(timestamp);
     if (months == 0 && this != WEEK) {
-      return Math.subtractExact(timestamp, Math.floorMod(timestamp, micros));
+      return zone.toUtc(Math.subtractExact(local, Math.floorMod(local, micros)), timestamp);
     }
-    return Math.multiplyExact(truncateDate(Dates.toEpochDay(timestamp)), MICROS_PER_DAY);
+    return zone.toUtc(Math.multiplyExact(truncateDate(Dates.toEpochDay(local)), MICROS_PER_DAY));
   }
 
   long truncateDate(int epochDay) {

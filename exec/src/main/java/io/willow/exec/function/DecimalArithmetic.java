@@ -11,6 +11,7 @@ import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
+import io.willow.plan.EvaluationMode;
 import io.willow.plan.ScalarFunction;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -22,7 +23,7 @@ import java.math.RoundingMode;
  */
 final class DecimalArithmetic implements Kernel {
   private final ScalarFunction operator;
-  private final boolean nullOnOverflow;
+  private final boolean givesNullOnError;
   private final int leftScale;
   private final int rightScale;
   private final DataType resultType;
@@ -33,8 +34,8 @@ final class DecimalArithmetic implements Kernel {
   private final Int128 right = new Int128();
 
   private DecimalArithmetic(BoundCall call) {
-    nullOnOverflow = call.function() == ScalarFunction.TRY_DIVIDE;
-    operator = nullOnOverflow ? ScalarFunction.DIVIDE : call.function();
+    givesNullOnError = call.errorMode() != EvaluationMode.ErrorMode.ANSI;
+    operator = call.function();
     leftScale = call.getArgumentType(0).scale();
     rightScale = call.getArgumentType(1).scale();
     resultType = call.resultType();
@@ -58,7 +59,7 @@ final class DecimalArithmetic implements Kernel {
   static Kernel create(BoundCall call) {
     DecimalArithmetic kernel = new DecimalArithmetic(call);
     return kernel.isIntegerArithmetic(call.getArgumentType(0), call.getArgumentType(1))
-        ? new PrimitiveArithmetic(call.function())
+        ? new PrimitiveArithmetic(call.function(), call.errorMode())
         : kernel;
   }
 
@@ -85,9 +86,14 @@ final class DecimalArithmetic implements Kernel {
       loadOperands(arguments, row);
       if (!tryCompute() || !Decimals.tryStore(resultType, target, left)) {
         loadOperands(arguments, row);
-        if (!Decimals.tryWrite(resultType, target, computeUnbounded(row))) {
-          if (!nullOnOverflow) {
-            throw RowException.overflow(row, resultType);
+        boolean dividesByZero =
+            right.isZero()
+                && (operator == ScalarFunction.DIVIDE || operator == ScalarFunction.MODULO);
+        if (dividesByZero || !Decimals.tryWrite(resultType, target, computeUnbounded())) {
+          if (!givesNullOnError) {
+            throw dividesByZero
+                ? RowException.newDivisionByZero(row)
+                : RowException.overflow(row, resultType);
           }
           Validity.setNull(result.validity(), row);
         }
@@ -195,11 +201,7 @@ final class DecimalArithmetic implements Kernel {
     return true;
   }
 
-  private BigDecimal computeUnbounded(int row) {
-    if (right.isZero()
-        && (operator == ScalarFunction.DIVIDE || operator == ScalarFunction.MODULO)) {
-      throw RowException.newDivisionByZero(row);
-    }
+  private BigDecimal computeUnbounded() {
     BigDecimal leftValue = new BigDecimal(left.toBigInteger(), leftScale);
     BigDecimal rightValue = new BigDecimal(right.toBigInteger(), rightScale);
     return switch (operator) {

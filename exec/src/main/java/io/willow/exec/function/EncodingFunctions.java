@@ -3,6 +3,8 @@ package io.willow.exec.function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.willow.memory.NativeMemory;
+import io.willow.plan.EvaluationMode;
+import io.willow.plan.ScalarFunction;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -10,9 +12,12 @@ import java.net.URI;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -62,7 +67,12 @@ final class EncodingFunctions {
               : call -> setHex(call, getInput(call), HexFormat.of().withUpperCase());
       case CONV ->
           call ->
-              call.setString(convertBase(call.getString(0).trim(), call.getInt(1), call.getInt(2)));
+              call.setString(
+                  convertBase(
+                      call.getString(0).trim(),
+                      call.getInt(1),
+                      call.getInt(2),
+                      bound.errorMode() == EvaluationMode.ErrorMode.LEGACY));
       case UNHEX -> EncodingFunctions::decodeHex;
       case BASE64 -> call -> transferBase64(call, true);
       case UNBASE64 -> call -> transferBase64(call, false);
@@ -71,22 +81,34 @@ final class EncodingFunctions {
             TextChunks.writeConverted(call, 0, text -> URLEncoder.encode(text, UTF_8));
             call.setWritten();
           };
-      case URL_DECODE -> EncodingFunctions::decodeUrl;
-      case TRY_URL_DECODE -> returnNullIfInvalid(EncodingFunctions::decodeUrl);
-      case PARSE_URL -> call -> call.setString(extractUrlPart(call));
-      case TRY_PARSE_URL -> returnNullIfInvalid(call -> call.setString(extractUrlPart(call)));
-      case ENCODE -> {
-        ParsedArgument<Charset> charset = new ParsedArgument<>(1, Charset::forName);
-        yield call -> {
-          call.getWriter().writeBytes(call.getString(0).getBytes(charset.get(call)));
-          call.setWritten();
-        };
-      }
-      case DECODE -> {
-        ParsedArgument<Charset> charset = new ParsedArgument<>(1, Charset::forName);
-        yield call -> call.setString(new String((byte[]) call.getObject(0), charset.get(call)));
-      }
+      case URL_DECODE -> ((RowFunction) EncodingFunctions::decodeUrl).applyErrorMode(bound);
+      case PARSE_URL ->
+          ((RowFunction) call -> call.setString(extractUrlPart(call))).applyErrorMode(bound);
+      case ENCODE, DECODE -> createTranscoder(bound.function() == ScalarFunction.ENCODE);
       default -> null;
+    };
+  }
+
+  private static RowFunction createTranscoder(boolean encodes) {
+    ParsedArgument<Charset> charset = new ParsedArgument<>(1, Charset::forName);
+    return call -> {
+      try {
+        if (encodes) {
+          ByteBuffer bytes =
+              charset.get(call).newEncoder().encode(CharBuffer.wrap(call.getString(0)));
+          call.getWriter().writeBytes(Arrays.copyOf(bytes.array(), bytes.limit()));
+          call.setWritten();
+        } else {
+          call.setString(
+              charset
+                  .get(call)
+                  .newDecoder()
+                  .decode(ByteBuffer.wrap((byte[]) call.getObject(0)))
+                  .toString());
+        }
+      } catch (CharacterCodingException e) {
+        throw new IllegalArgumentException("The value is not valid in the character set", e);
+      }
     };
   }
 
@@ -103,16 +125,6 @@ final class EncodingFunctions {
     TextChunks.writeConverted(
         call, 0, EncodingFunctions::startsEncodedCharacter, text -> URLDecoder.decode(text, UTF_8));
     call.setWritten();
-  }
-
-  private static RowFunction returnNullIfInvalid(RowFunction function) {
-    return call -> {
-      try {
-        function.compute(call);
-      } catch (IllegalArgumentException invalid) {
-        call.setNull();
-      }
-    };
   }
 
   private static void deriveUuid(Invocation call) {
@@ -176,7 +188,8 @@ final class EncodingFunctions {
   /**
    * Converts the leading digits as an unsigned 64-bit number; a negative target base means signed.
    */
-  private static @Nullable String convertBase(String text, int sourceBase, int targetBase) {
+  private static @Nullable String convertBase(
+      String text, int sourceBase, int targetBase, boolean saturates) {
     int radix = Math.abs(targetBase);
     if (text.isEmpty()
         || Math.min(sourceBase, radix) < Character.MIN_RADIX
@@ -188,10 +201,25 @@ final class EncodingFunctions {
     while (end < text.length() && Character.digit(text.charAt(end), sourceBase) >= 0) {
       end++;
     }
-    long magnitude = end == start ? 0 : Long.parseUnsignedLong(text, start, end, sourceBase);
-    long value = start == 0 ? magnitude : -magnitude;
-    return (targetBase < 0 ? Long.toString(value, radix) : Long.toUnsignedString(value, radix))
-        .toUpperCase(Locale.ROOT);
+    long magnitude = -1;
+    try {
+      magnitude = end == start ? 0 : Long.parseUnsignedLong(text, start, end, sourceBase);
+    } catch (NumberFormatException overflow) {
+      if (!saturates) {
+        throw new ArithmeticException();
+      }
+    }
+    boolean isNegative = start > 0;
+    String digits;
+    if (targetBase > 0) {
+      digits =
+          Long.toUnsignedString(!isNegative ? magnitude : magnitude < 0 ? -1 : -magnitude, radix);
+    } else {
+      digits =
+          (isNegative || magnitude < 0 ? "-" : "")
+              + Long.toUnsignedString(Math.abs(magnitude), radix);
+    }
+    return digits.toUpperCase(Locale.ROOT);
   }
 
   private static void decodeHex(Invocation call) {

@@ -39,22 +39,21 @@ public final class Functions {
   private static @Nullable Kernel createOperator(BoundCall call) {
     return switch (call.function()) {
       case CAST, TRY_CAST -> Casts.create(call);
-      case ADD, SUBTRACT, MULTIPLY, DIVIDE, TRY_DIVIDE, MODULO ->
-          call.resultType().isDecimal()
-              ? DecimalArithmetic.create(call)
-              : new PrimitiveArithmetic(call.function());
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO -> createArithmetic(call);
       case YEAR, QUARTER, MONTH, DAY, WEEKDAY, DAY_OF_WEEK, HOUR, MINUTE, SECOND ->
-          UnaryKernel.valueOf(call.function().name());
+          call.isZoned(call.getArgumentType(0))
+              ? null
+              : UnaryKernel.valueOf(call.function().name());
       case LENGTH, OCTET_LENGTH ->
           call.getArgumentType(0).equals(DataType.BINARY)
               ? UnaryKernel.BYTE_COUNT
               : UnaryKernel.CHARACTER_COUNT;
-      case TIMESTAMP_ADD -> new TimestampAddition();
+      case TIMESTAMP_ADD -> new TimestampAddition(call);
       case GREATEST -> RowFunction.nullAware(row -> chooseExtreme(row, 1));
       case LEAST -> RowFunction.nullAware(row -> chooseExtreme(row, -1));
       case IS_NOT_DISTINCT_FROM -> RowFunction.nullAware(row -> row.setBoolean(!isDistinct(row)));
       case IS_DISTINCT_FROM -> RowFunction.nullAware(row -> row.setBoolean(isDistinct(row)));
-      case JSON_ROW -> RowFunction.nullAware(JsonWriter::writeRow);
+      case JSON_ROW -> RowFunction.nullAware(JsonWriter.createForResults(call)::writeRow);
       case RAISE_ERROR ->
           RowFunction.nullAware(
               row -> {
@@ -63,6 +62,15 @@ public final class Functions {
               });
       default -> null;
     };
+  }
+
+  private static Kernel createArithmetic(BoundCall call) {
+    if (call.resultType().isDecimal()) {
+      return DecimalArithmetic.create(call);
+    }
+    return call.resultType().isInterval() && call.getArgumentType(1).isNumeric()
+        ? new IntervalScaling(call).applyErrorMode(call)
+        : new PrimitiveArithmetic(call.function(), call.errorMode());
   }
 
   private static boolean isDistinct(Invocation call) {

@@ -34,9 +34,15 @@ final class JsonFunctions {
   static final JsonFactory UTF8_FACTORY =
       FACTORY.rebuild().disable(JsonFactory.Feature.CHARSET_DETECTION).build();
 
-  /** Spark accepts NaN and Infinity without quotes only in {@code from_json}. */
+  /**
+   * Only {@code from_json} accepts NaN without quotes, and rejects unescaped control characters.
+   */
   private static final JsonFactory FROM_JSON_FACTORY =
-      FACTORY.rebuild().enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS).build();
+      FACTORY
+          .rebuild()
+          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+          .disable(JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS)
+          .build();
 
   /** Sets the result from a parser that is at the first token of argument 0. */
   @FunctionalInterface
@@ -60,27 +66,21 @@ final class JsonFunctions {
       case FROM_JSON ->
           readDocument(
               bound.argumentTypes().size() == 1 ? FACTORY : FROM_JSON_FACTORY,
-              new JsonReader()::readDocument,
+              new JsonReader(bound)::readDocument,
               JsonReader::setMalformedResult);
       case JSON_ARRAY_LENGTH -> readDocument(JsonFunctions::countElements);
       case JSON_OBJECT_KEYS -> readDocument(JsonFunctions::listKeys);
-      case TO_JSON -> createWriter();
+      case TO_JSON -> createWriter(bound);
       default -> null;
     };
   }
 
-  private static RowFunction createWriter() {
-    ParsedArgument<DatePattern> timestampPattern =
-        new ParsedArgument<>(
-            1,
-            pattern ->
-                DatePattern.forFormatting(
-                    pattern.isEmpty() ? "yyyy-MM-dd'T'HH:mm:ss.SSSXXX" : pattern));
-    ParsedArgument<DatePattern> datePattern =
-        new ParsedArgument<>(
-            2, pattern -> DatePattern.forFormatting(pattern.isEmpty() ? "yyyy-MM-dd" : pattern));
+  private static RowFunction createWriter(BoundCall bound) {
+    JsonPatterns patterns = new JsonPatterns(bound);
+    ValueText valueText = new ValueText(bound.createZone(), false);
     return call -> {
-      new JsonWriter(call.getBoolean(3, true), timestampPattern.get(call), datePattern.get(call))
+      patterns.loadPatterns(call);
+      new JsonWriter(valueText, call.getBoolean(4, true), patterns)
           .write(call.getType(0), call.getAddress(0), call.getWriter(), call.getBuffer().next());
       call.setWritten();
     };

@@ -26,9 +26,18 @@ final class JsonPath {
   /** Selects the field {@code name} of an object or, if that is null, elements of an array. */
   private record Step(@Nullable String name, int index) {}
 
+  /** How a match is written. The names and the rules are Spark's. */
+  private enum Style {
+    /** A string has no quotes. */
+    RAW,
+    QUOTED,
+    /** An array is replaced by its elements. */
+    FLATTENED
+  }
+
   private final List<Step> steps = new ArrayList<>();
   private final boolean isWellFormed;
-  private final boolean hasWildcard;
+
   private final @Nullable JsonScanner scanner;
 
   JsonPath(String path) {
@@ -42,7 +51,7 @@ final class JsonPath {
       offset = matcher.end();
     }
     isWellFormed = path.startsWith("$") && offset == path.length();
-    hasWildcard = steps.contains(new Step(null, ALL_ELEMENTS));
+
     List<String> names = steps.stream().flatMap(step -> Stream.ofNullable(step.name())).toList();
     scanner = isWellFormed && names.size() == steps.size() ? new JsonScanner(names) : null;
   }
@@ -55,56 +64,96 @@ final class JsonPath {
   /** Sets the result to the only match, to a JSON array of several matches, or to NULL. */
   void extract(JsonParser parser, Invocation call) throws IOException {
     ByteWriter writer = call.getWriter();
-    int matchCount = isWellFormed ? writeMatches(parser, 0, writer) : 0;
-    if (matchCount == 0) {
-      call.setNull();
-      return;
-    }
-    if (matchCount == 1) {
+    if (isWellFormed && writeMatches(parser, 0, Style.RAW, writer)) {
       NativeMemory.copy(writer.address() + 1, writer.address(), writer.length() - 1);
       writer.truncate(writer.length() - 1);
+      call.setWritten();
     } else {
-      NativeMemory.putByte(writer.address(), (byte) '[');
-      writer.writeByte(']');
+      call.setNull();
     }
-    call.setWritten();
   }
 
-  /** Consumes the current value, appends each match after a comma and returns their count. */
-  private int writeMatches(JsonParser parser, int stepIndex, ByteWriter writer) throws IOException {
+  /**
+   * Consumes the current value, appends each result after a comma and returns whether any matched.
+   */
+  private boolean writeMatches(JsonParser parser, int stepIndex, Style style, ByteWriter writer)
+      throws IOException {
     if (stepIndex == steps.size()) {
+      if (style == Style.FLATTENED && parser.isExpectedStartArrayToken()) {
+        return writeElements(parser, stepIndex, style, writer) > 0;
+      }
       writer.writeByte(',');
-      writeValue(parser, writer);
-      return 1;
+      if (style == Style.RAW && parser.hasToken(JsonToken.VALUE_STRING)) {
+        JsonStrings.readText(parser, writer::writeUtf8);
+      } else {
+        copyValue(parser, writer);
+      }
+      return true;
     }
     Step step = steps.get(stepIndex);
-    int matchCount = 0;
+    boolean hasMatch = false;
     if (step.name() != null && parser.isExpectedStartObjectToken()) {
       while (parser.nextToken() != JsonToken.END_OBJECT) {
-        boolean selected = matchCount == 0 && step.name().equals(parser.currentName());
+        boolean selected = !hasMatch && step.name().equals(parser.currentName());
         if (parser.nextToken() != JsonToken.VALUE_NULL && selected) {
-          matchCount = writeMatches(parser, stepIndex + 1, writer);
+          hasMatch = writeMatches(parser, stepIndex + 1, style, writer);
         }
         parser.skipChildren();
       }
+    } else if (isWildcard(stepIndex) && parser.isExpectedStartArrayToken()) {
+      hasMatch = writeWildcard(parser, stepIndex, style, writer);
     } else if (step.name() == null && parser.isExpectedStartArrayToken()) {
       for (int index = 0; parser.nextToken() != JsonToken.END_ARRAY; index++) {
-        if (step.index() == ALL_ELEMENTS || step.index() == index) {
-          matchCount += writeMatches(parser, stepIndex + 1, writer);
+        if (step.index() == index) {
+          hasMatch =
+              writeMatches(
+                  parser, stepIndex + 1, isWildcard(stepIndex + 1) ? Style.QUOTED : style, writer);
         }
         parser.skipChildren();
       }
     }
     parser.skipChildren();
-    return matchCount;
+    return hasMatch;
   }
 
-  private void writeValue(JsonParser parser, ByteWriter writer) throws IOException {
-    if (parser.hasToken(JsonToken.VALUE_STRING) && !hasWildcard) {
-      JsonStrings.readText(parser, writer::writeUtf8);
-    } else {
-      copyValue(parser, writer);
+  private boolean isWildcard(int stepIndex) {
+    return stepIndex < steps.size()
+        && steps.get(stepIndex).name() == null
+        && steps.get(stepIndex).index() == ALL_ELEMENTS;
+  }
+
+  private boolean writeWildcard(JsonParser parser, int stepIndex, Style style, ByteWriter writer)
+      throws IOException {
+    int start = writer.length();
+    boolean isDouble = isWildcard(stepIndex + 1);
+    int matchCount =
+        writeElements(
+            parser,
+            stepIndex + (isDouble ? 2 : 1),
+            isDouble || style == Style.FLATTENED ? Style.FLATTENED : Style.QUOTED,
+            writer);
+    if (isDouble || style == Style.QUOTED || matchCount > 1) {
+      // The elements move behind an opening bracket, which replaces the first one's comma.
+      int length = Math.max(writer.length() - start - 1, 0);
+      writer.reserve(start + length + 2L - writer.length());
+      NativeMemory.copy(writer.address() + start + 1, writer.address() + start + 2, length);
+      NativeMemory.putByte(writer.address() + start, (byte) ',');
+      NativeMemory.putByte(writer.address() + start + 1, (byte) '[');
+      writer.writeByte(']');
+    } else if (matchCount == 0) {
+      writer.truncate(start);
     }
+    return matchCount > 0;
+  }
+
+  /** Returns the number of the current array's elements that have a match. */
+  private int writeElements(JsonParser parser, int stepIndex, Style style, ByteWriter writer)
+      throws IOException {
+    int matchCount = 0;
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      matchCount += writeMatches(parser, stepIndex, style, writer) ? 1 : 0;
+    }
+    return matchCount;
   }
 
   /** Appends the current value as JSON without whitespace. */

@@ -12,7 +12,6 @@ import io.willow.memory.NativeMemory;
 import java.io.IOException;
 import java.time.DateTimeException;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Converts JSON to a nested type, for {@code from_json}. An absent field, or a value that does not
@@ -24,22 +23,20 @@ final class JsonReader {
 
   private static final int MAX_DATE_BYTES = 256;
 
-  private final TextScanner scanner = new TextScanner();
-  private final ParsedArgument<DatePattern> timestampArgument =
-      new ParsedArgument<>(1, DatePattern::forParsing);
-  private final ParsedArgument<DatePattern> dateArgument =
-      new ParsedArgument<>(2, DatePattern::forParsing);
+  private final TextScanner scanner;
+  private final JsonPatterns patterns;
 
   // The state of the current document.
-  private @Nullable DatePattern timestampPattern;
-  private @Nullable DatePattern datePattern;
   private long documentView;
   private boolean hasMismatch;
 
+  JsonReader(BoundCall bound) {
+    scanner = new TextScanner(bound.mode(), false);
+    patterns = new JsonPatterns(bound);
+  }
+
   void readDocument(Invocation call, JsonParser parser) throws IOException {
-    boolean hasPatterns = call.getArgumentCount() > 1;
-    timestampPattern = hasPatterns && call.getLength(1) > 0 ? timestampArgument.get(call) : null;
-    datePattern = hasPatterns && call.getLength(2) > 0 ? dateArgument.get(call) : null;
+    patterns.loadPatterns(call);
     documentView = call.getAddress(0);
     hasMismatch = false;
     DataType type = call.getResultType();
@@ -111,12 +108,7 @@ final class JsonReader {
 
   /** Replaces the string at {@code address} by its value. */
   private boolean tryParse(DataType type, long address) {
-    DatePattern pattern =
-        switch (type.kind()) {
-          case TIMESTAMP, TIMESTAMP_NTZ -> timestampPattern;
-          case DATE -> datePattern;
-          default -> null;
-        };
+    DatePattern pattern = patterns.findPattern(type);
     if (pattern == null) {
       return scanner.tryParse(address, type, address);
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
 import io.willow.columnar.StringView;
 import io.willow.columnar.TypeKind;
 import io.willow.memory.NativeMemory;
@@ -15,20 +16,20 @@ import org.jspecify.annotations.Nullable;
  * Encodes values as JSON, from off-heap memory to off-heap memory. Dates, timestamps and non-finite
  * numbers are strings, BINARY is Base64, and structs and maps are objects.
  *
- * @param timestampPattern the format of timestamps, or null for that of a cast to VARCHAR
- * @param datePattern likewise for dates
+ * @param patterns those of {@code to_json}, or null for a result row, whose values have the text of
+ *     a cast
  */
-record JsonWriter(
-    boolean omitsNullFields,
-    @Nullable DatePattern timestampPattern,
-    @Nullable DatePattern datePattern) {
-  private static final JsonWriter RESULT_WRITER = new JsonWriter(false, null, null);
+record JsonWriter(ValueText valueText, boolean omitsNullFields, @Nullable JsonPatterns patterns) {
 
   /** A multiple of 3, so that chunks encode without padding. */
   private static final int BASE64_CHUNK_BYTES = 3 << 10;
 
+  static JsonWriter createForResults(BoundCall bound) {
+    return new JsonWriter(new ValueText(bound.createZone(), true), false, null);
+  }
+
   /** Sets the result to a JSON array of the arguments. */
-  static void writeRow(Invocation call) {
+  void writeRow(Invocation call) {
     ByteWriter writer = call.getWriter();
     writer.writeByte('[');
     for (int index = 0; index < call.getArgumentCount(); index++) {
@@ -38,8 +39,7 @@ record JsonWriter(
       if (call.isNull(index)) {
         writer.writeUtf8("null");
       } else {
-        RESULT_WRITER.write(
-            call.getType(index), call.getAddress(index), writer, call.getBuffer().next());
+        write(call.getType(index), call.getAddress(index), writer, call.getBuffer().next());
       }
     }
     writer.writeByte(']');
@@ -56,7 +56,7 @@ record JsonWriter(
             ? Double.isFinite(Numbers.readFloatingPoint(type, address))
             : type.isNumeric() || type.kind() == TypeKind.BOOLEAN;
     if (isLiteral) {
-      ValueText.write(type, address, writer, buffer);
+      valueText.write(type, address, writer, buffer);
     } else {
       writeString(type, address, writer, buffer);
     }
@@ -68,15 +68,15 @@ record JsonWriter(
       writeEscaped(StringView.dataAddress(address), StringView.length(address), writer);
     } else if (type.kind() == TypeKind.BINARY) {
       writeBase64(StringView.dataAddress(address), StringView.length(address), writer);
-    } else if (type.isTimestamp() && timestampPattern != null) {
-      writer.writeUtf8(timestampPattern.format(NativeMemory.getLong(address)));
-    } else if (type.kind() == TypeKind.DATE && datePattern != null) {
+    } else if (patterns != null && patterns.findPattern(type) instanceof DatePattern pattern) {
       writer.writeUtf8(
-          datePattern.format(
-              Math.multiplyExact(Dates.MICROS_PER_DAY, NativeMemory.getInt(address))));
+          pattern.format(
+              type.isTimestamp()
+                  ? NativeMemory.getLong(address)
+                  : Math.multiplyExact(Dates.MICROS_PER_DAY, NativeMemory.getInt(address))));
     } else {
       ByteWriter text = buffer.getWriter();
-      ValueText.write(type, address, text, buffer.next());
+      valueText.write(type, address, text, buffer.next());
       writeEscaped(text.address(), text.length(), writer);
       text.truncate(0);
     }
@@ -100,12 +100,43 @@ record JsonWriter(
       if (cursor.isNull()) {
         writer.writeUtf8("null");
       } else if (type.kind() == TypeKind.MAP && !cursor.isMapValue()) {
-        writeString(cursor.getType(), cursor.getValue(), writer, buffer.next());
+        writeKey(cursor.getType(), cursor.getValue(), writer, buffer.next());
       } else {
         write(cursor.getType(), cursor.getValue(), writer, buffer.next());
       }
     }
     writer.writeByte(type.kind() == TypeKind.ARRAY ? ']' : '}');
+  }
+
+  private void writeKey(DataType type, long address, ByteWriter writer, ValueBuffer buffer) {
+    if (patterns == null || type.kind() == TypeKind.VARCHAR) {
+      writeString(type, address, writer, buffer);
+      return;
+    }
+    writer.writeByte('"');
+    writeInternalValue(type, address, writer, buffer);
+    writer.writeByte('"');
+  }
+
+  /** In a key of {@code to_json}, a date is its epoch day and a struct is a list. */
+  private void writeInternalValue(
+      DataType type, long address, ByteWriter writer, ValueBuffer buffer) {
+    if (type.isNested()) {
+      writer.writeByte('[');
+      for (ElementCursor cursor = new ElementCursor(type, address, buffer); cursor.advance(); ) {
+        writer.writeUtf8((cursor.index() > 0 ? "," : "") + (cursor.isNull() ? "null" : ""));
+        if (!cursor.isNull()) {
+          writeInternalValue(cursor.getType(), cursor.getValue(), writer, buffer.next());
+        }
+      }
+      writer.writeByte(']');
+    } else if (type.isDatetime() || type.isInterval()) {
+      ValueText.writeInteger(Numbers.readInteger(type.physicalType(), address), 1, writer);
+    } else if (type.physicalType() == PhysicalType.VIEW) {
+      writeEscaped(StringView.dataAddress(address), StringView.length(address), writer);
+    } else {
+      valueText.write(type, address, writer, buffer);
+    }
   }
 
   private static void writeFieldName(String name, ByteWriter writer) {

@@ -16,13 +16,13 @@ final class MathFunctions {
   static @Nullable RowFunction create(BoundCall bound) {
     DataType type = bound.resultType();
     return switch (bound.function()) {
-      case NEGATE -> changeSign(type, false);
-      case ABS -> changeSign(type, true);
-      case ROUND -> new Rounding(RoundingMode.HALF_UP);
-      case BROUND -> new Rounding(RoundingMode.HALF_EVEN);
-      case TRUNCATE -> new Rounding(RoundingMode.DOWN);
-      case FLOOR -> new Rounding(RoundingMode.FLOOR);
-      case CEIL -> new Rounding(RoundingMode.CEILING);
+      case NEGATE -> changeSign(bound, false);
+      case ABS -> changeSign(bound, true);
+      case ROUND -> new Rounding(RoundingMode.HALF_UP, bound.errorMode());
+      case BROUND -> new Rounding(RoundingMode.HALF_EVEN, bound.errorMode());
+      case TRUNCATE -> new Rounding(RoundingMode.DOWN, bound.errorMode());
+      case FLOOR -> new Rounding(RoundingMode.FLOOR, bound.errorMode());
+      case CEIL -> new Rounding(RoundingMode.CEILING, bound.errorMode());
       case SIGN -> mapDouble(Math::signum);
       case SQRT -> mapDouble(Math::sqrt);
       case RINT -> mapDouble(Math::rint);
@@ -104,8 +104,8 @@ final class MathFunctions {
         : call -> call.setInteger(narrow.applyAsInt(call.getInt(0), call.getInt(1)));
   }
 
-  private static RowFunction changeSign(DataType type, boolean onlyIfNegative) {
-    if (type.isFloatingPoint()) {
+  private static RowFunction changeSign(BoundCall bound, boolean onlyIfNegative) {
+    if (bound.resultType().isFloatingPoint()) {
       return mapDouble(onlyIfNegative ? Math::abs : value -> -value);
     }
     Int128 value = new Int128();
@@ -114,9 +114,7 @@ final class MathFunctions {
       if (value.isNegative() || !onlyIfNegative) {
         value.negate();
       }
-      if (!Numbers.tryWriteExact(type, call.getResultAddress(), value)) {
-        throw RowException.overflow(call.getRow(), type);
-      }
+      Numbers.setExactResult(call, value, bound.errorMode());
     };
   }
 

@@ -6,6 +6,7 @@ import io.willow.columnar.Int128;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.TypeKind;
 import io.willow.memory.NativeMemory;
+import io.willow.plan.EvaluationMode;
 
 /** Reads and writes numbers whose width is known only at run time. */
 final class Numbers {
@@ -42,6 +43,24 @@ final class Numbers {
       NativeMemory.putInt(address, (int) value);
     }
     return value <= max && value >= ~max;
+  }
+
+  /** Stores the low bits of {@code value} that an integer {@code type} has. */
+  static void writeWrapped(DataType type, long address, long value) {
+    int droppedBitCount = Long.numberOfLeadingZeros(getMaxInteger(type)) - 1;
+    tryWriteInteger(type, address, value << droppedBitCount >> droppedBitCount);
+  }
+
+  /** Stores an integer or unscaled decimal result, which may overflow as the mode says. */
+  static void setExactResult(Invocation call, Int128 value, EvaluationMode.ErrorMode errorMode) {
+    DataType type = call.getResultType();
+    if (tryWriteExact(type, call.getResultAddress(), value)) {
+      return;
+    }
+    if (errorMode != EvaluationMode.ErrorMode.LEGACY || !type.isInteger()) {
+      throw RowException.overflow(call.getRow(), type);
+    }
+    writeWrapped(type, call.getResultAddress(), value.low());
   }
 
   /** Reads an integer or an unscaled decimal into {@code target}. */

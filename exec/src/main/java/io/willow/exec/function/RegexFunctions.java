@@ -1,6 +1,7 @@
 package io.willow.exec.function;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.StringView;
 import io.willow.memory.NativeMemory;
@@ -12,12 +13,39 @@ import org.safere.Pattern;
 import org.safere.Utf8Input;
 import org.safere.Utf8Matcher;
 
-/** Regular expressions, matched in linear time by SafeRE on UTF-8, so all offsets are in bytes. */
+/**
+ * Regular expressions. SafeRE matches in linear time on UTF-8, and the JDK matches what it cannot.
+ */
 final class RegexFunctions {
-  private record Regex(int heapBytes, Pattern pattern) {
-    Utf8Matcher createMatcher(Invocation call, Utf8Input text) {
-      call.reserveHeap(heapBytes);
-      return pattern.matcher(text);
+  @FunctionalInterface
+  private interface Regex {
+    /** Matches in bytes {@code start} to {@code end} of argument 0, whose copy is {@code text}. */
+    RegexMatcher createMatcher(Invocation call, byte[] text, int start, int end);
+
+    default RegexMatcher createMatcher(Invocation call, byte[] text) {
+      return createMatcher(call, text, 0, text.length);
+    }
+  }
+
+  private record LinearMatcher(Utf8Matcher matcher) implements RegexMatcher {
+    @Override
+    public boolean find() {
+      return matcher.find();
+    }
+
+    @Override
+    public int groupCount() {
+      return matcher.groupCount();
+    }
+
+    @Override
+    public int start(int group) {
+      return matcher.start(group);
+    }
+
+    @Override
+    public int end(int group) {
+      return matcher.end(group);
     }
   }
 
@@ -49,29 +77,54 @@ final class RegexFunctions {
     };
   }
 
-  private static RowFunction withMatcher(BiConsumer<Invocation, Utf8Matcher> body) {
+  private static RowFunction withMatcher(BiConsumer<Invocation, RegexMatcher> body) {
     ParsedArgument<Regex> regex = new ParsedArgument<>(1, RegexFunctions::compile);
-    return call ->
-        body.accept(call, regex.get(call).createMatcher(call, Utf8Input.trusted(call.getBytes(0))));
+    return call -> body.accept(call, regex.get(call).createMatcher(call, call.getBytes(0)));
   }
 
   private static Regex compile(String pattern) {
+    int heapBytes = RegexBudget.checkPattern(pattern);
     try {
-      return new Regex(RegexBudget.checkPattern(pattern), Pattern.compile(pattern));
+      Pattern linear = Pattern.compile(pattern);
+      return (call, text, start, end) -> {
+        call.reserveHeap(heapBytes);
+        return new LinearMatcher(linear.matcher(Utf8Input.trusted(text, start, end - start)));
+      };
+    } catch (PatternSyntaxException unsupported) {
+      return compileBacktracking(pattern);
+    }
+  }
+
+  private static Regex compileBacktracking(String pattern) {
+    try {
+      java.util.regex.Pattern compiled = java.util.regex.Pattern.compile(pattern);
+      return (call, text, start, end) -> {
+        if (text.length > Invocation.MAX_STRING_BYTES) {
+          throw new RowException(
+              ErrorCode.LIMIT_EXCEEDED,
+              call.getRow(),
+              "A pattern with lookarounds or backreferences searches at most "
+                  + Invocation.MAX_STRING_BYTES
+                  + " bytes");
+        }
+        call.reserveHeap((1L + BacktrackingMatcher.HEAP_FACTOR) * text.length);
+        return new BacktrackingMatcher(
+            compiled, call.getData(0) + start, end - start, call.getRow());
+      };
     } catch (PatternSyntaxException e) {
       throw new IllegalArgumentException(
           "Invalid regular expression (" + e.getDescription() + ")", e);
     }
   }
 
-  private static int checkGroup(int group, Utf8Matcher matcher) {
+  private static int checkGroup(int group, RegexMatcher matcher) {
     if (group < 0 || group > matcher.groupCount()) {
       throw new IllegalArgumentException("The pattern has no group " + group);
     }
     return group;
   }
 
-  private static void extractFirst(Invocation call, Utf8Matcher matcher) {
+  private static void extractFirst(Invocation call, RegexMatcher matcher) {
     if (matcher.find()) {
       int group = checkGroup(call.getInt(2, 1), matcher);
       call.setSlice(0, matcher.start(group), matcher.end(group));
@@ -80,7 +133,7 @@ final class RegexFunctions {
     }
   }
 
-  private static void extractAll(Invocation call, Utf8Matcher matcher) {
+  private static void extractAll(Invocation call, RegexMatcher matcher) {
     while (matcher.find()) {
       int group = checkGroup(call.getInt(2, 1), matcher);
       writeElement(call, matcher.start(group), matcher.end(group));
@@ -88,7 +141,7 @@ final class RegexFunctions {
     call.setWritten();
   }
 
-  private static void extractMatch(Invocation call, Utf8Matcher matcher) {
+  private static void extractMatch(Invocation call, RegexMatcher matcher) {
     if (matcher.find() && matcher.end() > matcher.start()) {
       call.setSlice(0, matcher.start(), matcher.end());
     } else {
@@ -96,7 +149,7 @@ final class RegexFunctions {
     }
   }
 
-  private static void countMatches(Invocation call, Utf8Matcher matcher) {
+  private static void countMatches(Invocation call, RegexMatcher matcher) {
     int count = 0;
     while (matcher.find()) {
       count++;
@@ -104,7 +157,7 @@ final class RegexFunctions {
     call.setInteger(count);
   }
 
-  private static void replaceAll(Invocation call, Utf8Matcher matcher) {
+  private static void replaceAll(Invocation call, RegexMatcher matcher) {
     int offset = 0;
     while (matcher.find()) {
       writeSlice(call, offset, matcher.start());
@@ -116,7 +169,7 @@ final class RegexFunctions {
   }
 
   /** In the replacement, {@code $n} is a group and a backslash quotes the next character. */
-  private static void writeReplacement(Invocation call, Utf8Matcher matcher) {
+  private static void writeReplacement(Invocation call, RegexMatcher matcher) {
     long position = call.getData(2);
     long end = position + call.getLength(2);
     while (position < end) {
@@ -177,7 +230,7 @@ final class RegexFunctions {
     call.setWritten();
   }
 
-  private static void split(Invocation call, Utf8Matcher matcher) {
+  private static void split(Invocation call, RegexMatcher matcher) {
     int limit = call.getInt(2, -1);
     int offset = 0;
     int partCount = 1;
@@ -196,7 +249,7 @@ final class RegexFunctions {
 
   private static void splitToMap(Invocation call, Regex entryRegex, Regex keyDelimiter) {
     byte[] text = call.getBytes(0);
-    Utf8Matcher entryDelimiter = entryRegex.createMatcher(call, Utf8Input.trusted(text));
+    RegexMatcher entryDelimiter = entryRegex.createMatcher(call, text);
     int offset = 0;
     while (entryDelimiter.find()) {
       writeEntry(call, text, offset, entryDelimiter.start(), keyDelimiter);
@@ -208,8 +261,7 @@ final class RegexFunctions {
 
   private static void writeEntry(
       Invocation call, byte[] text, int start, int end, Regex keyDelimiter) {
-    Utf8Matcher matcher =
-        keyDelimiter.createMatcher(call, Utf8Input.trusted(text, start, end - start));
+    RegexMatcher matcher = keyDelimiter.createMatcher(call, text, start, end);
     if (matcher.find()) {
       writeElement(call, start, start + matcher.start());
       writeElement(call, start + matcher.end(), end);

@@ -3,6 +3,7 @@ package io.willow.exec.function;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Decimals;
 import io.willow.columnar.Int128;
+import io.willow.plan.EvaluationMode;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 
@@ -17,9 +18,11 @@ final class Rounding implements RowFunction {
   private static final double MARGIN = 0x1p-8;
 
   private final RoundingMode mode;
+  private final EvaluationMode.ErrorMode errorMode;
   private final Int128 value = new Int128();
 
-  Rounding(RoundingMode mode) {
+  Rounding(RoundingMode mode, EvaluationMode.ErrorMode errorMode) {
+    this.errorMode = errorMode;
     this.mode = mode;
   }
 
@@ -37,8 +40,10 @@ final class Rounding implements RowFunction {
         roundOffDigits(type.scale() - digits);
       }
       fits =
-          Decimals.tryRescale(value, call.getResultType().scale() - Math.min(digits, type.scale()))
-              && Numbers.tryWriteExact(call.getResultType(), call.getResultAddress(), value);
+          Decimals.tryRescale(value, call.getResultType().scale() - Math.min(digits, type.scale()));
+      if (fits) {
+        Numbers.setExactResult(call, value, errorMode);
+      }
     }
     if (!fits) {
       throw RowException.overflow(call.getRow(), call.getResultType());

@@ -32,6 +32,10 @@ public final class RowException extends RuntimeException {
     return new RowException(ErrorCode.DIVISION_BY_ZERO, row, "Division by zero");
   }
 
+  ErrorCode getCode() {
+    return code;
+  }
+
   /** Returns the error to show to the user for a call of {@code function}. */
   public WillowException toUserError(ScalarFunction function, Batch arguments, Scratch scratch) {
     List<String> values =

@@ -4,6 +4,7 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Vector;
 import io.willow.memory.Scratch;
+import io.willow.plan.EvaluationMode;
 import java.time.DateTimeException;
 
 /**
@@ -34,6 +35,25 @@ interface RowFunction extends Kernel {
   @Override
   default boolean isExpensive() {
     return true;
+  }
+
+  /** Returns this function, which outside ANSI mode gives NULL instead of its errors. */
+  default RowFunction applyErrorMode(BoundCall bound) {
+    if (bound.errorMode() == EvaluationMode.ErrorMode.ANSI) {
+      return this;
+    }
+    return call -> {
+      try {
+        compute(call);
+      } catch (ArithmeticException | DateTimeException | IllegalArgumentException e) {
+        call.setNull();
+      } catch (RowException e) {
+        if (e.getCode() == ErrorCode.LIMIT_EXCEEDED) {
+          throw e;
+        }
+        call.setNull();
+      }
+    };
   }
 
   /** Returns {@code function}; this gives a lambda the type {@link NullAware}. */

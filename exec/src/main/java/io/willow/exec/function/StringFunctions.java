@@ -1,7 +1,6 @@
 package io.willow.exec.function;
 
 import io.willow.columnar.ByteWriter;
-import io.willow.columnar.DataType;
 import io.willow.columnar.TypeKind;
 import io.willow.memory.NativeMemory;
 import java.text.DecimalFormat;
@@ -141,18 +140,18 @@ final class StringFunctions {
             new ElementCursor(call.getType(index), call.getAddress(index), call.getBuffer().next());
         while (cursor.advance()) {
           if (!cursor.isNull()) {
-            writeWithSeparator(call, cursor.getType(), cursor.getValue());
+            writeWithSeparator(call, cursor.getValue());
           }
         }
       } else {
-        writeWithSeparator(call, call.getType(index), call.getAddress(index));
+        writeWithSeparator(call, call.getAddress(index));
       }
     }
     setWithoutLastSeparator(call, call.getLength(0));
   }
 
-  private static void writeWithSeparator(Invocation call, DataType type, long address) {
-    ValueText.write(type, address, call.getWriter(), call.getBuffer().next().next());
+  private static void writeWithSeparator(Invocation call, long address) {
+    call.getWriter().writeView(address);
     call.getWriter().writeView(call.getAddress(0));
   }
 
@@ -350,7 +349,12 @@ final class StringFunctions {
         boolean isLarge =
             call.getType(index).kind() == TypeKind.VARCHAR
                 && call.getLength(index) > Invocation.MAX_SMALL_VALUE_BYTES;
-        values[index - 1] = isLarge ? new LargeFormatArgument(call, index) : call.getObject(index);
+        values[index - 1] =
+            isLarge
+                ? new LargeFormatArgument(call, index)
+                : call.getType(index).isDatetime()
+                    ? (Object) call.getLong(index)
+                    : call.getObject(index);
       }
     }
     new Formatter(new OffHeapText(call.getWriter()), Locale.US).format(format, values).flush();

@@ -21,7 +21,7 @@ final class Substrings {
       case TRIM -> call -> trim(call, 0, true, true);
       case LTRIM -> call -> trim(call, call.getArgumentCount() - 1, true, false);
       case RTRIM -> call -> trim(call, call.getArgumentCount() - 1, false, true);
-      case POSITION -> call -> call.setInteger(locate(call, 1, 0, call.getInt(2, 1)));
+      case POSITION -> RowFunction.nullAware(Substrings::findPosition);
       case INSTR -> call -> call.setInteger(locate(call, 0, 1, 1));
       case STARTS_WITH -> call -> call.setBoolean(hasNeedleAt(call, 0));
       case ENDS_WITH ->
@@ -163,6 +163,16 @@ final class Substrings {
                 character,
                 byteCount)
             >= 0;
+  }
+
+  private static void findPosition(Invocation call) {
+    if (call.getArgumentCount() > 2 && call.isNull(2)) {
+      call.setInteger(0);
+    } else if (call.isNull(0) || call.isNull(1)) {
+      call.setNull();
+    } else {
+      call.setInteger(locate(call, 1, 0, call.getInt(2, 1)));
+    }
   }
 
   private static int locate(Invocation call, int textIndex, int needleIndex, int position) {

@@ -2,15 +2,19 @@ package io.willow.exec.function;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Decimals;
+import io.willow.columnar.IntervalText;
 import io.willow.columnar.StringView;
 import io.willow.columnar.TypeKind;
+import io.willow.columnar.ZoneConverter;
 import io.willow.memory.NativeMemory;
+import io.willow.plan.EvaluationMode;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.Month;
 import java.time.Year;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Parses strings as {@code CAST} does. Surrounding whitespace is ignored. */
 final class TextScanner {
@@ -19,8 +23,20 @@ final class TextScanner {
   /** Parsing a decimal takes quadratic time, so longer strings are refused. */
   private static final int MAX_LENGTH = 2048;
 
+  private final ZoneConverter zone;
+  private final int currentDay;
+  private final boolean truncatesFractions;
   private long position;
   private long end;
+  private String lastStatedName = "";
+  private @Nullable ZoneConverter lastStatedZone;
+
+  /** With {@code truncatesFractions}, an integer may be followed by a point and digits. */
+  TextScanner(EvaluationMode mode, boolean truncatesFractions) {
+    zone = new ZoneConverter(mode.timeZone());
+    currentDay = mode.currentDay();
+    this.truncatesFractions = truncatesFractions;
+  }
 
   /** Parses the string at {@code view} and stores it; returns false if it is malformed. */
   boolean tryParse(long view, DataType type, long target) {
@@ -41,10 +57,12 @@ final class TextScanner {
         case FLOAT, DOUBLE -> parseFloatingPoint(type, target);
         case DECIMAL -> Decimals.tryWrite(type, target, new BigDecimal(readRest()));
         case DATE -> parseDate(target);
-        case TIMESTAMP, TIMESTAMP_NTZ -> parseTimestamp(target);
+        case TIMESTAMP, TIMESTAMP_NTZ -> parseTimestamp(type, target);
+        case INTERVAL_YEAR_MONTH, INTERVAL_DAY_TIME ->
+            Numbers.tryWriteInteger(type, target, IntervalText.parseInterval(type, readRest()));
         default -> parseInteger(type, target);
       };
-    } catch (NumberFormatException | DateTimeException | ArithmeticException e) {
+    } catch (IllegalArgumentException | DateTimeException | ArithmeticException e) {
       return false;
     }
   }
@@ -108,6 +126,10 @@ final class TextScanner {
     while (isAtDigit()) {
       negated = Math.subtractExact(Math.multiplyExact(negated, 10), readDigit());
     }
+    if (truncatesFractions && accept('.')) {
+      hasDigit = true;
+      readMicros();
+    }
     return hasDigit
         && position == end
         && Numbers.tryWriteInteger(type, target, negative ? negated : Math.negateExact(negated));
@@ -151,10 +173,12 @@ final class TextScanner {
     return LocalDate.of(negative ? -year : year, month, day).toEpochDay();
   }
 
-  /** Parses a date and an optional {@code h[:m[:s[.fraction]]][zone]}. */
-  private boolean parseTimestamp(long target) {
-    long epochDay = readEpochDay();
-    int hour = position < end ? readNumber(1, 2) : 0;
+  /** Parses a date, a date and {@code h[:m[:s[.fraction][zone]]]}, or only such a time. */
+  private boolean parseTimestamp(DataType type, long target) {
+    boolean isInstant = type.kind() == TypeKind.TIMESTAMP;
+    long epochDay = isInstant && acceptTimeOnly() ? currentDay : readEpochDay();
+    boolean hasTime = position < end || NativeMemory.getByte(end - 1) == 'T';
+    int hour = hasTime ? readNumber(1, 2) : 0;
     int minute = accept(':') ? readNumber(1, 2) : 0;
     boolean hasSecond = accept(':');
     int second = hasSecond ? readNumber(1, 2) : 0;
@@ -163,15 +187,29 @@ final class TextScanner {
         || (hour | minute | second) < 0
         || hour > 23
         || minute > 59
-        || second > 59) {
+        || second > 59
+        || (position < end && !hasSecond)) {
       return false;
     }
     long timeOfDay = (3600L * hour + 60L * minute + second) * Dates.MICROS_PER_SECOND + fraction;
     long micros = Math.addExact(Math.multiplyExact(epochDay, Dates.MICROS_PER_DAY), timeOfDay);
-    NativeMemory.putLong(
-        target,
-        position == end ? micros : TimeZones.toUtc(micros, TimeZones.parse(readRest().trim())));
+    ZoneConverter statedZone = position == end ? zone : getStatedZone(readRest().trim());
+    NativeMemory.putLong(target, isInstant ? statedZone.toUtc(micros) : micros);
     return true;
+  }
+
+  private boolean acceptTimeOnly() {
+    return accept('T')
+        || (end - position > 1 && NativeMemory.getByte(position + 1) == ':')
+        || (end - position > 2 && NativeMemory.getByte(position + 2) == ':');
+  }
+
+  private ZoneConverter getStatedZone(String name) {
+    if (lastStatedZone == null || !name.equals(lastStatedName)) {
+      lastStatedZone = new ZoneConverter(name);
+      lastStatedName = name;
+    }
+    return lastStatedZone;
   }
 
   private long readMicros() {

@@ -5,6 +5,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
+import io.willow.columnar.ZoneConverter;
 import io.willow.memory.Scratch;
 import io.willow.plan.ScalarFunction;
 
@@ -12,10 +13,21 @@ import io.willow.plan.ScalarFunction;
  * Adds a count of a unit to a timestamp. A constant duration takes the loop of integer addition.
  */
 final class TimestampAddition implements Kernel {
-  private final Kernel integerAddition = new PrimitiveArithmetic(ScalarFunction.ADD);
-  private final Kernel calendarAddition =
-      DateFunctions.withParsed(
-          0, DateUnit::parse, (call, unit) -> unit.add(call.getLong(2), call.getLong(1)));
+  private final Kernel integerAddition;
+  private final Kernel calendarAddition;
+  private final boolean hasFixedOffset;
+
+  TimestampAddition(BoundCall bound) {
+    ZoneConverter zone = bound.createZone(bound.resultType());
+    hasFixedOffset = zone.hasFixedOffset();
+    integerAddition = new PrimitiveArithmetic(ScalarFunction.ADD, bound.errorMode());
+    calendarAddition =
+        DateFunctions.withParsed(
+                0,
+                DateUnit::parse,
+                (call, unit) -> unit.add(call.getLong(2), call.getLong(1), zone))
+            .applyErrorMode(bound);
+  }
 
   @Override
   public void apply(Batch arguments, Vector result, Scratch scratch) {
@@ -23,7 +35,7 @@ final class TimestampAddition implements Kernel {
         arguments.rowCount() == 0
             ? 0
             : findConstantMicros(arguments.column(0), arguments.column(1));
-    if (micros == 0) {
+    if (micros == 0 || (!hasFixedOffset && micros / Dates.MICROS_PER_DAY != 0)) {
       calendarAddition.apply(arguments, result, scratch);
     } else {
       Vector[] operands = {arguments.column(2), Values.constant(DataType.BIGINT, micros, scratch)};

@@ -10,27 +10,40 @@ import io.willow.columnar.PhysicalType;
 import io.willow.columnar.StringView;
 import io.willow.columnar.TypeKind;
 import io.willow.columnar.Vector;
+import io.willow.columnar.ZoneConverter;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
+import io.willow.plan.EvaluationMode;
+import java.math.BigDecimal;
 
-/** Formats values as {@code CAST(value AS VARCHAR)} does. */
-final class ValueText {
+/**
+ * Formats values as {@code CAST(value AS VARCHAR)} does.
+ *
+ * @param usesPlainDecimals if false, a decimal below 0.000001 has an exponent
+ */
+record ValueText(ZoneConverter zone, boolean usesPlainDecimals) {
   private static final int MAX_DESCRIPTION_BYTES = 100;
 
-  private ValueText() {}
+  static ValueText createDefault() {
+    return new ValueText(new ZoneConverter(EvaluationMode.UTC), true);
+  }
 
   /** Appends the non-null value at {@code address}. {@code buffer} must not own {@code writer}. */
-  static void write(DataType type, long address, ByteWriter writer, ValueBuffer buffer) {
+  void write(DataType type, long address, ByteWriter writer, ValueBuffer buffer) {
     switch (type.kind()) {
       case BOOLEAN -> writer.writeUtf8(NativeMemory.getByte(address) != 0 ? "true" : "false");
       case TINYINT, SMALLINT, INTEGER -> writeInteger(NativeMemory.getInt(address), 1, writer);
       case BIGINT -> writeInteger(NativeMemory.getLong(address), 1, writer);
       case FLOAT -> writer.writeUtf8(Float.toString(NativeMemory.getFloat(address)));
       case DOUBLE -> writer.writeUtf8(Double.toString(NativeMemory.getDouble(address)));
-      case DECIMAL -> writer.writeUtf8(Decimals.read(type, address).toPlainString());
+      case DECIMAL -> {
+        BigDecimal value = Decimals.read(type, address);
+        writer.writeUtf8(usesPlainDecimals ? value.toPlainString() : value.toString());
+      }
       case VARCHAR, BINARY, UNREADABLE -> writer.writeView(address);
       case DATE -> writeDate(NativeMemory.getInt(address), writer);
-      case TIMESTAMP, TIMESTAMP_NTZ -> writeTimestamp(NativeMemory.getLong(address), writer);
+      case TIMESTAMP -> writeTimestamp(zone.toLocal(NativeMemory.getLong(address)), writer);
+      case TIMESTAMP_NTZ -> writeTimestamp(NativeMemory.getLong(address), writer);
       case INTERVAL_YEAR_MONTH, INTERVAL_DAY_TIME ->
           writer.writeUtf8(
               IntervalText.formatInterval(type, Numbers.readInteger(type.physicalType(), address)));
@@ -52,7 +65,7 @@ final class ValueText {
           : quote + decode(StringView.dataAddress(address), MAX_DESCRIPTION_BYTES) + "..." + quote;
     }
     ValueBuffer buffer = new ValueBuffer(scratch);
-    write(vector.type(), address, buffer.getWriter(), buffer.next());
+    createDefault().write(vector.type(), address, buffer.getWriter(), buffer.next());
     return quote + decode(buffer.getWriter().address(), buffer.getWriter().length()) + quote;
   }
 
@@ -109,7 +122,7 @@ final class ValueText {
     writeInteger(value, digitCount, writer);
   }
 
-  private static void writeNested(DataType type, long view, ByteWriter writer, ValueBuffer buffer) {
+  private void writeNested(DataType type, long view, ByteWriter writer, ValueBuffer buffer) {
     writer.writeByte(type.kind() == TypeKind.ARRAY ? '[' : '{');
     for (ElementCursor cursor = new ElementCursor(type, view, buffer); cursor.advance(); ) {
       if (cursor.index() > 0) {

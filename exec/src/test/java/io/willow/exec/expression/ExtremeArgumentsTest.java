@@ -58,8 +58,7 @@ class ExtremeArgumentsTest {
 
   static Stream<ScalarFunction> listFunctions() {
     return Stream.of(ScalarFunction.values())
-        .filter(
-            function -> !function.getSignatures().isEmpty() && function != ScalarFunction.EXTRACT);
+        .filter(function -> !function.getSignatures().isEmpty());
   }
 
   @ParameterizedTest
@@ -117,7 +116,7 @@ class ExtremeArgumentsTest {
         switch (type.kind()) {
           case BOOLEAN -> List.of(true, false);
           case INTEGER, DATE -> List.of(0, 1, -1, 2, 16, -5, Integer.MIN_VALUE, Integer.MAX_VALUE);
-          case BIGINT, TIMESTAMP ->
+          case BIGINT, TIMESTAMP, TIMESTAMP_NTZ ->
               List.of(0L, 1L, -1L, 70L, 1L << 50, Long.MIN_VALUE, Long.MAX_VALUE);
           case DOUBLE -> List.of(-0.0, 1.5, -1e308, Double.NaN, Double.POSITIVE_INFINITY);
           case ARRAY ->

@@ -9,6 +9,7 @@ import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
 import io.willow.columnar.testing.TestBatches;
 import io.willow.memory.Scratch;
+import io.willow.plan.EvaluationMode;
 import io.willow.plan.ScalarFunction;
 import java.lang.foreign.Arena;
 import java.math.BigDecimal;
@@ -35,7 +36,7 @@ class KernelModelTest {
     scratch.release(0);
     Batch batch = TestBatches.fromRows(argumentTypes, List.of(List.of(arguments)), scratch);
     Vector result = Vector.allocateNullable(type, 1, scratch);
-    Functions.createKernel(new BoundCall(function, argumentTypes, type))
+    Functions.createKernel(new BoundCall(function, argumentTypes, type, EvaluationMode.DEFAULT))
         .apply(batch, result, scratch);
     return Values.read(result, 0);
   }

@@ -1,6 +1,7 @@
 package io.willow.format.parquet;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.LegacyCalendar;
 import io.willow.format.ColumnStatistics;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.format.parquet.ColumnNode.Representation;
@@ -47,7 +48,7 @@ final class StatisticsReader {
       // A scan may rebase earlier values. They then stay below firstCommonValue + margin.
       boolean isDate = leaf.type().equals(DataType.DATE);
       long firstCommonValue =
-          isDate ? StoredCalendar.FIRST_COMMON_DAY : StoredCalendar.FIRST_COMMON_MICROS;
+          isDate ? LegacyCalendar.FIRST_COMMON_DAY : LegacyCalendar.FIRST_COMMON_MICROS;
       if ((Long) min < firstCommonValue) {
         long margin = isDate ? 2 : TimeUnit.DAYS.toMicros(2);
         return new ColumnStatistics(

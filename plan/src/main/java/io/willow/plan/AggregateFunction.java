@@ -17,8 +17,13 @@ public enum AggregateFunction {
   /** The planner's form of a distinct count over a window. */
   COUNT_DISTINCT,
   COUNT_IF,
-  SUM("try_sum"),
-  AVG("mean", "try_avg"),
+  SUM,
+  AVG("mean"),
+  /** Like SUM, but an overflow gives NULL. */
+  TRY_SUM,
+  TRY_AVG,
+  /** Like SUM of integers, but keeps the low 64 bits. */
+  WRAPPING_SUM,
   MIN("any_value", "arbitrary"),
   MAX,
   /** The least value that is not NULL, because rows have no order. */
@@ -70,7 +75,10 @@ public enum AggregateFunction {
 
   /** Returns the lower-case names under which SQL calls this function. */
   public List<String> getSqlNames() {
-    if (this == COUNT_DISTINCT || this == RANKED_PERCENTILE || this == RANKED_PERCENTILE_APPROX) {
+    if (this == COUNT_DISTINCT
+        || this == WRAPPING_SUM
+        || this == RANKED_PERCENTILE
+        || this == RANKED_PERCENTILE_APPROX) {
       return List.of();
     }
     return Stream.concat(Stream.of(name().toLowerCase(Locale.ROOT)), aliases.stream()).toList();
@@ -109,7 +117,7 @@ public enum AggregateFunction {
         type.kind() == TypeKind.ARRAY ? DataType.array(DataType.DOUBLE) : asDouble;
     boolean isTemporal = type.isDatetime();
     return switch (this) {
-      case SUM, AVG -> asNumber;
+      case SUM, AVG, TRY_SUM, TRY_AVG, WRAPPING_SUM -> asNumber;
       case COUNT_IF, BOOL_AND, BOOL_OR -> type.equals(DataType.BOOLEAN) ? type : null;
       case BIT_AND, BIT_OR, BIT_XOR -> type.isInteger() ? type : null;
       case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP, COVAR_POP, COVAR_SAMP, CORR, MEDIAN ->
@@ -131,11 +139,11 @@ public enum AggregateFunction {
   public DataType getResultType(List<DataType> argumentTypes) {
     return switch (this) {
       case COUNT, COUNT_DISTINCT, COUNT_IF, APPROX_COUNT_DISTINCT -> DataType.BIGINT;
-      case SUM ->
+      case SUM, TRY_SUM, WRAPPING_SUM ->
           argumentTypes.getFirst().isInteger()
               ? DataType.BIGINT
               : widen(argumentTypes.getFirst(), 10, 0);
-      case AVG -> widen(argumentTypes.getFirst(), 4, 4);
+      case AVG, TRY_AVG -> widen(argumentTypes.getFirst(), 4, 4);
       case MIN,
           MAX,
           FIRST,
@@ -164,13 +172,13 @@ public enum AggregateFunction {
   public List<DataType> getIntermediateTypes(List<DataType> argumentTypes) {
     return switch (this) {
       case COUNT, COUNT_IF -> List.of(DataType.BIGINT);
-      case SUM ->
+      case SUM, TRY_SUM, WRAPPING_SUM ->
           switch (argumentTypes.getFirst().physicalType()) {
             case FLOAT, DOUBLE -> List.of(DataType.BINARY);
             case INT128 -> List.of(argumentTypes.getFirst(), DataType.BIGINT);
             default -> List.of(DataType.BIGINT, DataType.BIGINT);
           };
-      case AVG ->
+      case AVG, TRY_AVG ->
           Stream.concat(
                   Stream.of(DataType.BIGINT), SUM.getIntermediateTypes(argumentTypes).stream())
               .toList();

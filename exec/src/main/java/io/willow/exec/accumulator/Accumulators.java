@@ -19,8 +19,9 @@ public final class Accumulators {
       case COUNT_DISTINCT ->
           throw new IllegalArgumentException("COUNT_DISTINCT has no accumulator");
       case COUNT_IF -> CountAccumulator.createConditional(scratch);
-      case SUM -> createSum(call, scratch);
-      case AVG -> CountedAccumulator.createAverage(createSum(call, scratch), call.type(), scratch);
+      case SUM, TRY_SUM, WRAPPING_SUM -> createSum(call, scratch);
+      case AVG, TRY_AVG ->
+          CountedAccumulator.createAverage(createSum(call, scratch), call, scratch);
       case MIN, FIRST, BOOL_AND -> createExtremum(types.getFirst(), false, heap, scratch);
       case MAX, LAST, BOOL_OR -> createExtremum(types.getFirst(), true, heap, scratch);
       case SINGLE_VALUE ->
@@ -48,8 +49,8 @@ public final class Accumulators {
     DataType type = call.getArgumentTypes().getFirst();
     return switch (type.physicalType()) {
       case FLOAT, DOUBLE -> new FloatSumAccumulator(scratch);
-      case INT128 -> new DecimalSumAccumulator(type, call.type(), scratch);
-      default -> new IntegerSumAccumulator(type, call.type(), scratch);
+      case INT128 -> new DecimalSumAccumulator(call, scratch);
+      default -> new IntegerSumAccumulator(call, scratch);
     };
   }
 

@@ -3,12 +3,12 @@ package io.willow.exec.accumulator;
 import static io.willow.memory.NativeMemory.getLong;
 
 import io.willow.columnar.Batch;
-import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.WillowException;
 import io.willow.memory.Scratch;
+import io.willow.plan.AggregateCall;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -23,17 +23,18 @@ abstract class CountedAccumulator implements Accumulator {
   }
 
   /** AVG: a sum divided by the number of its values. */
-  static Accumulator createAverage(SumAccumulator sum, DataType resultType, Scratch scratch) {
+  static Accumulator createAverage(SumAccumulator sum, AggregateCall call, Scratch scratch) {
     return new CountedAccumulator(sum, scratch) {
       @Override
       public Vector emitResult(States states, int count) {
-        Vector result = Vector.allocateNullable(resultType, count, scratch);
+        Vector result = Vector.allocateNullable(call.type(), count, scratch);
         for (int row = 0; row < count; row++) {
           long state = states.getAddress(row);
           if (getLong(state) == 0) {
             Validity.setNull(result.validity(), row);
-          } else {
-            sum.writeMean(state + Long.BYTES, getLong(state), result.valueAddress(row));
+          } else if (!sum.tryWriteMean(
+              state + Long.BYTES, getLong(state), result.valueAddress(row))) {
+            SumAccumulator.handleOverflow(call.function(), result, row);
           }
         }
         return result;

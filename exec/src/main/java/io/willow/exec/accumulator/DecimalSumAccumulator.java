@@ -8,10 +8,13 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Decimals;
 import io.willow.columnar.Int128;
 import io.willow.columnar.Selection;
+import io.willow.columnar.Validity;
 import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.memory.Scratch;
+import io.willow.plan.AggregateCall;
+import io.willow.plan.AggregateFunction;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 
@@ -20,13 +23,15 @@ final class DecimalSumAccumulator implements SumAccumulator {
   private static final int TAG_OFFSET = 16;
 
   private final DataType inputType;
+  private final AggregateFunction function;
   private final DataType resultType;
   private final Scratch scratch;
   private final Int128 sum = new Int128();
 
-  DecimalSumAccumulator(DataType inputType, DataType resultType, Scratch scratch) {
-    this.inputType = inputType;
-    this.resultType = resultType;
+  DecimalSumAccumulator(AggregateCall call, Scratch scratch) {
+    this.function = call.function();
+    this.inputType = call.getArgumentTypes().getFirst();
+    this.resultType = call.type();
     this.scratch = scratch;
   }
 
@@ -78,22 +83,27 @@ final class DecimalSumAccumulator implements SumAccumulator {
 
   @Override
   public Vector emitResult(States states, int count) {
-    Vector[] parts = emitIntermediate(states, count);
+    Vector result = Vector.allocateNullable(resultType, count, scratch);
     for (int row = 0; row < count; row++) {
-      sum.load(parts[0].valueAddress(row));
-      if (parts[1].getLong(row) != 0 || !Decimals.fitsPrecision(sum, resultType.precision())) {
-        throw SumAccumulator.createOverflowError("SUM", resultType);
+      long state = states.getAddress(row);
+      long tag = getLong(state + TAG_OFFSET);
+      sum.load(state);
+      sum.store(result.valueAddress(row));
+      if (tag == 0) {
+        Validity.setNull(result.validity(), row);
+      } else if (tag != 1 || !Decimals.fitsPrecision(sum, resultType.precision())) {
+        SumAccumulator.handleOverflow(function, result, row);
       }
     }
-    return parts[0].withType(resultType);
+    return result;
   }
 
   @Override
-  public void writeMean(long state, long count, long target) {
+  public boolean tryWriteMean(long state, long count, long target) {
     sum.load(state);
     BigInteger wrapped = BigInteger.valueOf(getLong(state + TAG_OFFSET) >> 1).shiftLeft(128);
     BigDecimal exactSum = new BigDecimal(wrapped.add(sum.toBigInteger()), inputType.scale());
-    SumAccumulator.writeDecimalMean(exactSum, count, resultType, target);
+    return SumAccumulator.tryWriteDecimalMean(exactSum, count, resultType, target);
   }
 
   @Override

@@ -83,8 +83,9 @@ final class FloatSumAccumulator implements SumAccumulator {
   }
 
   @Override
-  public void writeMean(long state, long count, long target) {
+  public boolean tryWriteMean(long state, long count, long target) {
     putDouble(target, BinnedSum.roundTwoBins(state) / (double) count);
+    return true;
   }
 
   @Override

@@ -16,6 +16,8 @@ import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongBounds;
 import io.willow.memory.Scratch;
+import io.willow.plan.AggregateCall;
+import io.willow.plan.AggregateFunction;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +31,15 @@ import org.jspecify.annotations.Nullable;
 final class IntegerSumAccumulator implements SumAccumulator {
 
   private final int inputScale;
+  private final AggregateFunction function;
   private final DataType resultType;
   private final Scratch scratch;
   private final Int128 sum = new Int128();
 
-  IntegerSumAccumulator(DataType inputType, DataType resultType, Scratch scratch) {
-    this.inputScale = inputType.scale();
-    this.resultType = resultType;
+  IntegerSumAccumulator(AggregateCall call, Scratch scratch) {
+    this.function = call.function();
+    this.inputScale = call.getArgumentTypes().getFirst().scale();
+    this.resultType = call.type();
     this.scratch = scratch;
   }
 
@@ -127,7 +131,7 @@ final class IntegerSumAccumulator implements SumAccumulator {
       if (getLong(state + 8) == 0) {
         Validity.setNull(result.validity(), row);
       } else if (!tryWriteSum(state, result.valueAddress(row))) {
-        throw SumAccumulator.createOverflowError("SUM", resultType);
+        SumAccumulator.handleOverflow(function, result, row);
       }
     }
     return result;
@@ -148,15 +152,16 @@ final class IntegerSumAccumulator implements SumAccumulator {
   }
 
   @Override
-  public void writeMean(long state, long count, long target) {
+  public boolean tryWriteMean(long state, long count, long target) {
     loadSum(state);
     if (!resultType.isDecimal()) {
       putDouble(target, Decimals.toDouble(sum, inputScale) / (double) count);
     } else if (!tryWriteDecimalMean(count, target)) {
       loadSum(state);
       BigDecimal exactSum = new BigDecimal(sum.toBigInteger(), inputScale);
-      SumAccumulator.writeDecimalMean(exactSum, count, resultType, target);
+      return SumAccumulator.tryWriteDecimalMean(exactSum, count, resultType, target);
     }
+    return true;
   }
 
   private boolean tryWriteDecimalMean(long count, long target) {

@@ -1,0 +1,46 @@
+"""Answer each JSON request on standard input with one JSON line, from a local Spark. See SparkOracle.java."""
+
+import json
+import sys
+from typing import Any
+
+from pyspark.errors import AnalysisException
+from pyspark.logger import PySparkLogger
+from pyspark.sql import SparkSession
+
+
+def answer_request(spark: SparkSession, request: dict[str, Any]) -> dict[str, Any]:
+    try:
+        for name, value in request["settings"].items():
+            spark.conf.set(name, value)
+        result = spark.sql(request["sql"])
+        if request["view"]:
+            result.createOrReplaceTempView(request["view"])
+            return {"rows": []}
+        columns = [f"c{index}" for index in range(len(result.columns))]
+        texts = result.toDF(*columns).selectExpr(*(f"CAST({name} AS STRING)" for name in columns))
+        return {"rows": [list(row) for row in texts.collect()]}
+    except Exception as error:
+        return {"error": str(error)[:300], "isInvalid": isinstance(error, AnalysisException)}
+
+
+def main() -> None:
+    spark = (
+        SparkSession.builder.master("local[1]")
+        .config("spark.ui.enabled", "false")
+        .config("spark.driver.extraJavaOptions", "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=512m")
+        .config("spark.sql.shuffle.partitions", 1)
+        .config("spark.sql.adaptive.enabled", "false")
+        .config("spark.sql.codegen.wholeStage", "false")
+        .config("spark.sql.ui.retainedExecutions", 1)
+        .config("spark.sql.ui.explainMode", "simple")
+        .getOrCreate()
+    )
+    spark.sparkContext.setLogLevel("OFF")
+    PySparkLogger.getLogger("SQLQueryContextLogger").disabled = True
+    for line in sys.stdin:
+        print(json.dumps(answer_request(spark, json.loads(line))), flush=True)
+
+
+if __name__ == "__main__":
+    main()

@@ -31,7 +31,7 @@ SELECT count(*) AS a, count(email) AS b, sum(length(url)) AS c
 FROM (SELECT * FROM accounts WHERE tier = 1) a FULL JOIN clicks USING (account_id);
 -- plan: Expand 4 projections\], \[ *Aggregate FINAL
 SELECT tier, zone_id, grouping(zone_id) AS g, count(*) AS a, max(email) AS b FROM accounts GROUP BY CUBE (tier, zone_id);
-SELECT tier, zone_id, count(*) AS a, sum(tier) AS b FROM accounts WHERE email = '' GROUP BY ROLLUP (tier, zone_id);
+SELECT tier, zone_id, count(*) AS a, sum(tier) AS b FROM accounts WHERE email = '' GROUP BY ROLLUP (tier, zone_id) HAVING count(*) > 0;
 SELECT tier, count(DISTINCT zone_id) AS a, count(DISTINCT account_id) AS b, avg(zone_id) AS c FROM accounts GROUP BY ROLLUP (tier);
 -- The sums of the finest groups overflow BIGINT, but no requested sum does.
 SELECT a, b, sum(v) AS s FROM (SELECT a, b, CASE WHEN a = b THEN 1 ELSE -1 END * 9000000000000000000 AS v

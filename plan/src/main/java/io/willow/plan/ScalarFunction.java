@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The table of scalar functions: SQL names, then {@link Signature}s. docs/functions.md describes
- * their behavior, which is that of Spark SQL in ANSI mode.
+ * their behavior, which is that of Spark SQL in ANSI mode and UTC unless an {@link EvaluationMode}
+ * applies.
  *
  * <p>A function without SQL names implements syntax. A function without signatures takes its result
  * type from the call. The evaluator casts arguments to the bound parameter types, and the result to
@@ -167,6 +168,7 @@ public enum ScalarFunction {
   SPLIT_PART("split_part", "VARCHAR, VARCHAR, INTEGER -> VARCHAR"),
   ASCII("ascii", "VARCHAR -> INTEGER"),
   CHR("chr char", "BIGINT -> VARCHAR"),
+  SOUNDEX("soundex", "VARCHAR -> VARCHAR"),
   LEVENSHTEIN("levenshtein", "VARCHAR, VARCHAR -> INTEGER"),
   FORMAT_STRING("format_string printf", "VARCHAR, ANY?... -> VARCHAR"),
   FORMAT_NUMBER("format_number", "N, INTEGER -> VARCHAR", "N, VARCHAR -> VARCHAR"),
@@ -363,9 +365,9 @@ public enum ScalarFunction {
    * @param argumentTypes with a null element for each untyped NULL literal
    * @throws WillowException if no signature accepts the arguments
    */
-  public Binding bind(List<? extends @Nullable DataType> argumentTypes) {
+  public Binding bind(List<? extends @Nullable DataType> argumentTypes, boolean isAnsi) {
     return signatures.stream()
-        .flatMap(signature -> signature.bind(argumentTypes).stream())
+        .flatMap(signature -> signature.bind(argumentTypes, isAnsi).stream())
         .min(Comparator.comparingInt(Binding::castCost))
         .orElseThrow(
             () ->

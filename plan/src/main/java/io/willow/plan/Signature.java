@@ -44,7 +44,7 @@ public final class Signature {
     return repeats ? Integer.MAX_VALUE : parameters.size();
   }
 
-  Optional<Binding> bind(List<? extends @Nullable DataType> argumentTypes) {
+  Optional<Binding> bind(List<? extends @Nullable DataType> argumentTypes, boolean isAnsi) {
     int count = argumentTypes.size();
     if (count < minArgumentCount() || count > maxArgumentCount()) {
       return Optional.empty();
@@ -52,7 +52,7 @@ public final class Signature {
     Map<String, DataType> variables = new HashMap<>();
     for (int index = 0; index < count; index++) {
       DataType argument = argumentTypes.get(index);
-      if (argument != null && !unify(getPattern(index), argument, variables)) {
+      if (argument != null && !unify(getPattern(index), argument, variables, isAnsi)) {
         return Optional.empty();
       }
     }
@@ -86,12 +86,13 @@ public final class Signature {
   }
 
   /** Widens the variables in {@code pattern} to cover {@code type}; returns false if impossible. */
-  private static boolean unify(String pattern, DataType type, Map<String, DataType> variables) {
+  private static boolean unify(
+      String pattern, DataType type, Map<String, DataType> variables, boolean isAnsi) {
     if (type.equals(TypeCoercion.NULL_TYPE)) {
       return true;
     }
     if (pattern.length() == 1) {
-      return unifyVariable(pattern, type, variables);
+      return unifyVariable(pattern, type, variables, isAnsi);
     }
     if (!pattern.endsWith(">")) {
       return true;
@@ -101,7 +102,7 @@ public final class Signature {
     }
     String[] children = getChildPatterns(pattern);
     for (int index = 0; index < children.length; index++) {
-      if (!unify(children[index], type.childType(index), variables)) {
+      if (!unify(children[index], type.childType(index), variables, isAnsi)) {
         return false;
       }
     }
@@ -109,7 +110,7 @@ public final class Signature {
   }
 
   private static boolean unifyVariable(
-      String name, DataType argument, Map<String, DataType> variables) {
+      String name, DataType argument, Map<String, DataType> variables, boolean isAnsi) {
     boolean constrained = name.equals("N") || name.equals("I");
     DataType type =
         constrained && argument.equals(DataType.VARCHAR) ? getDefaultType(name) : argument;
@@ -117,7 +118,7 @@ public final class Signature {
       return false;
     }
     Optional<DataType> common =
-        TypeCoercion.findCommonType(variables.getOrDefault(name, type), type);
+        TypeCoercion.findCommonType(variables.getOrDefault(name, type), type, isAnsi);
     common.ifPresent(widened -> variables.put(name, widened));
     return common.isPresent();
   }

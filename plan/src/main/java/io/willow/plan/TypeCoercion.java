@@ -9,13 +9,13 @@ import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 
-/** The implicit casts of Spark SQL in ANSI mode. */
+/**
+ * The implicit casts of Spark SQL. {@code isAnsi} is the setting {@code spark.sql.ansi.enabled}.
+ */
 public final class TypeCoercion {
   /**
    * The type of NULL, also inside a constructor such as {@code array(NULL)}, until its context
@@ -24,6 +24,14 @@ public final class TypeCoercion {
   public static final DataType NULL_TYPE =
       DataType.struct(List.of(new Field("$null", DataType.BOOLEAN)));
 
+  /** An interval of months, days and microseconds. It exists only inside expressions. */
+  public static final DataType CALENDAR_INTERVAL =
+      DataType.struct(
+          List.of(
+              new Field("$months", DataType.BIGINT),
+              new Field("$days", DataType.BIGINT),
+              new Field("$microseconds", DataType.BIGINT)));
+
   static final int NO_IMPLICIT_CAST = -1;
 
   private static final int WIDENING_COST = 1;
@@ -31,17 +39,19 @@ public final class TypeCoercion {
 
   private TypeCoercion() {}
 
-  /** Returns the least common type of two types, if they have one. */
+  /** Returns the least common type of two types in ANSI mode, if they have one. */
   public static Optional<DataType> findCommonType(DataType left, DataType right) {
+    return findCommonType(left, right, true);
+  }
+
+  public static Optional<DataType> findCommonType(DataType left, DataType right, boolean isAnsi) {
     if (left.equals(right) || right.equals(NULL_TYPE)) {
       return Optional.of(left);
     }
     if (left.equals(NULL_TYPE)) {
       return Optional.of(right);
     }
-    if (IntervalUnit.findByType(left).orElse(null) instanceof IntervalUnit unit) {
-      return IntervalUnit.findByType(right).map(other -> unit.selectSmaller(other).getType());
-    }
+
     if (left.isInterval() && left.kind() == right.kind()) {
       return Optional.of(
           DataType.interval(
@@ -50,17 +60,28 @@ public final class TypeCoercion {
     }
     // TypeKind declares each type before the types that it widens to.
     if (left.kind().compareTo(right.kind()) > 0) {
-      return findCommonTypeOfOrdered(right, left);
+      return findCommonTypeOfOrdered(right, left, isAnsi);
     }
-    return findCommonTypeOfOrdered(left, right);
+    return findCommonTypeOfOrdered(left, right, isAnsi);
   }
 
-  private static Optional<DataType> findCommonTypeOfOrdered(DataType lower, DataType higher) {
+  private static Optional<DataType> findCommonTypeOfOrdered(
+      DataType lower, DataType higher, boolean isAnsi) {
     if (lower.isNumeric() && higher.isNumeric()) {
-      return Optional.of(widenNumbers(lower, higher));
+      boolean keepsFloat = !isAnsi && lower.isInteger() && higher.kind() == TypeKind.FLOAT;
+      return Optional.of(keepsFloat ? higher : widenNumbers(lower, higher));
+    }
+    if (!isAnsi
+        && !higher.isNested()
+        && (lower.kind() == TypeKind.VARCHAR || higher.kind() == TypeKind.VARCHAR)) {
+      return lower.kind() == TypeKind.BOOLEAN || higher.kind() == TypeKind.BINARY
+          ? Optional.empty()
+          : Optional.of(DataType.VARCHAR);
     }
     if (higher.isNested()) {
-      return lower.kind() == higher.kind() ? widenChildren(lower, higher) : Optional.empty();
+      return lower.kind() == higher.kind()
+          ? widenChildren(lower, higher, isAnsi)
+          : Optional.empty();
     }
     if (higher.kind() == TypeKind.VARCHAR) {
       return Optional.of(
@@ -88,13 +109,14 @@ public final class TypeCoercion {
     return DataType.decimal(integerDigits + scale, scale);
   }
 
-  private static Optional<DataType> widenChildren(DataType left, DataType right) {
+  private static Optional<DataType> widenChildren(DataType left, DataType right, boolean isAnsi) {
     if (left.children().size() != right.children().size()) {
       return Optional.empty();
     }
     List<Field> children = new ArrayList<>();
     for (Field child : left.children()) {
-      Optional<DataType> common = findCommonType(child.type(), right.childType(children.size()));
+      Optional<DataType> common =
+          findCommonType(child.type(), right.childType(children.size()), isAnsi);
       if (common.isEmpty()) {
         return Optional.empty();
       }
@@ -132,23 +154,41 @@ public final class TypeCoercion {
   }
 
   /** Throws unless CAST can convert {@code source} to {@code target}. */
-  public static void checkCast(DataType source, DataType target) {
-    if (!canCast(source, target)) {
+  public static void checkCast(DataType source, DataType target, boolean isAnsi) {
+    if (!canCast(source, target, isAnsi)) {
       throw new WillowException(ErrorCode.INVALID_QUERY, "Cannot cast " + source + " to " + target);
     }
   }
 
-  private static boolean canCast(DataType source, DataType target) {
-    if (target.kind() != TypeKind.VARCHAR && (source.isNested() || target.isNested())) {
+  private static boolean canCast(DataType source, DataType target, boolean isAnsi) {
+    if (source.equals(CALENDAR_INTERVAL)) {
+      return false;
+    }
+    if (source.equals(target) || source.equals(NULL_TYPE) || target.kind() == TypeKind.VARCHAR) {
+      return true;
+    }
+    if (source.isNested() || target.isNested()) {
       return source.kind() == target.kind()
           && source.children().size() == target.children().size()
           && IntStream.range(0, source.children().size())
-              .allMatch(index -> canCast(source.childType(index), target.childType(index)));
+              .allMatch(index -> canCast(source.childType(index), target.childType(index), isAnsi));
     }
-    // Apart from BINARY and DATE, all scalar types convert to each other.
-    Set<TypeKind> kinds = EnumSet.of(source.kind(), target.kind());
-    return findCommonType(source, target).isPresent()
-        || !(kinds.contains(TypeKind.BINARY) || kinds.contains(TypeKind.DATE));
+    boolean toNumber = target.isNumeric() || target.kind() == TypeKind.BOOLEAN;
+    return switch (source.kind()) {
+      case VARCHAR -> true;
+      case BOOLEAN -> toNumber || (!isAnsi && target.kind() == TypeKind.TIMESTAMP);
+      case DATE -> target.isDatetime() || (!isAnsi && toNumber);
+      case TIMESTAMP -> target.isDatetime() || (isAnsi ? target.isNumeric() : toNumber);
+      case TIMESTAMP_NTZ -> target.isDatetime();
+      case INTERVAL_YEAR_MONTH, INTERVAL_DAY_TIME ->
+          target.kind() == source.kind() || target.isInteger() || target.isDecimal();
+      default ->
+          source.isNumeric()
+              && (toNumber
+                  || target.kind() == TypeKind.TIMESTAMP
+                  || (target.isInterval() && !source.isFloatingPoint())
+                  || (!isAnsi && source.isInteger() && target.kind() == TypeKind.BINARY));
+    };
   }
 
   /** Ranks the cast of a function argument: 0 if none is needed, or {@link #NO_IMPLICIT_CAST}. */

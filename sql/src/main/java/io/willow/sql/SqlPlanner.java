@@ -1,7 +1,6 @@
 package io.willow.sql;
 
 import static io.willow.sql.logical.Expressions.createCall;
-import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.requireValue;
 import static java.util.Objects.requireNonNull;
@@ -14,14 +13,16 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
-import io.willow.plan.IntervalUnit;
 import io.willow.plan.JobPlan;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.StageOutput;
+import io.willow.plan.TypeCoercion;
 import io.willow.sql.binder.BoundQuery;
 import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.binder.QueryBinder;
 import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.Dialect;
+import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Project;
@@ -85,6 +86,16 @@ public final class SqlPlanner {
   }
 
   private PlannedStatement planParsedStatement(Statement statement) {
+    ParsedQuery query =
+        (statement instanceof Statement.Explain explain ? explain.explained() : statement).query();
+    Dialect dialect =
+        query == null
+            ? Dialect.getCurrent()
+            : query.getSettings().createDialect(context.getStartTime());
+    return dialect.runInScope(() -> planInDialect(statement));
+  }
+
+  private PlannedStatement planInDialect(Statement statement) {
     return switch (statement) {
       case Statement.Select select ->
           new PlannedStatement.Query(planResult(bindQuery(select.query())));
@@ -165,6 +176,7 @@ public final class SqlPlanner {
     for (Field field : Lists.map(partitionIndexes, querySchema::field)) {
       if (field.type().isNested()
           || field.type().isFloatingPoint()
+          || field.type().isInterval()
           || field.type().equals(DataType.BINARY)) {
         throw new WillowException(
             ErrorCode.UNSUPPORTED,
@@ -244,7 +256,8 @@ public final class SqlPlanner {
             .mapToObj(
                 index ->
                     allocator.assignColumn(
-                        createCast(values.get(index), schema.field(index).type()), casts))
+                        Expressions.createStrictCast(values.get(index), schema.field(index).type()),
+                        casts))
             .toList();
     List<Integer> partitionIndexes = Lists.map(partitionColumns, schema::indexOf);
     List<SortKey> order = query.order();
@@ -270,10 +283,15 @@ public final class SqlPlanner {
       StageOutput output,
       Schema schema) {
     Estimator estimator = new Estimator(context);
-    return new PhysicalPlanner(allocator, estimator, values, order, output)
-        .planJob(
-            new Optimizer(allocator, estimator).optimize(relation, findColumns(values.stream())),
-            schema);
+    return Dialect.getCurrent()
+        .retainReadSettings()
+        .runInScope(
+            () ->
+                new PhysicalPlanner(allocator, estimator, values, order, output)
+                    .planJob(
+                        new Optimizer(allocator, estimator)
+                            .optimize(relation, findColumns(values.stream())),
+                        schema));
   }
 
   private static Schema getSchema(BoundQuery query) {
@@ -287,14 +305,13 @@ public final class SqlPlanner {
   }
 
   private static DataType requireStorable(String column, DataType type) {
-    if (IntervalUnit.findByType(type).isPresent()) {
+    if (type.containsType(TypeCoercion.CALENDAR_INTERVAL::equals)) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
           "The result column "
               + column
-              + " is an interval; CAST(... AS BIGINT) counts its smallest unit");
+              + " is an interval of both months and days; use make_ym_interval or make_dt_interval");
     }
-    type.children().forEach(child -> requireStorable(column, child.type()));
     return type;
   }
 

@@ -156,7 +156,7 @@ class ScriptTest {
         .isEqualTo("[[1]]");
     assertThat(queryText("SELECT * FROM labels ORDER BY n")).isEqualTo("[[2, xd], [3, xd]]");
     assertThat(queryText("TRUNCATE TABLE grid; SELECT count(*) FROM grid")).isEqualTo("[[0]]");
-    assertThatThrownBy(() -> queryText("SET TIME ZONE 'Asia/Tokyo'; SELECT 1"))
+    assertThatThrownBy(() -> queryText("SET spark.sql.caseSensitive=true; SELECT 1"))
         .hasMessageContaining("changes results");
     assertThatThrownBy(() -> queryText("USE mart")).hasMessageContaining("no statement follows");
   }

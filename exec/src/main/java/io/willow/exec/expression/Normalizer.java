@@ -13,12 +13,16 @@ import io.willow.plan.ScalarFunction;
 import io.willow.plan.Signature.Binding;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Makes implicit casts explicit, expands functions that are defined by others, folds constants. */
 final class Normalizer {
+  private static final Set<ScalarFunction> SIGN_CHANGES =
+      Set.of(ScalarFunction.NEGATE, ScalarFunction.ABS);
+
   private final Function<Call, Expression> constantFolder;
 
   /** {@code constantFolder} receives each call whose arguments are all literals. */
@@ -42,7 +46,9 @@ final class Normalizer {
     for (Expression argument : call.arguments()) {
       arguments.add(normalize(argument));
     }
-    return call.function().getSignatures().isEmpty() || call.function() == ScalarFunction.MAKE_ARRAY
+    return call.function().getSignatures().isEmpty()
+            || (call.type().isInterval() && SIGN_CHANGES.contains(call.function()))
+            || call.function() == ScalarFunction.MAKE_ARRAY
         ? callTyped(call.function(), call.type(), arguments)
         : cast(call(call.function(), arguments), call.type());
   }
@@ -57,7 +63,7 @@ final class Normalizer {
     for (Expression argument : arguments) {
       types.add(isNullLiteral(argument) && !argument.type().isNested() ? null : argument.type());
     }
-    Binding binding = function.bind(types);
+    Binding binding = function.bind(types, /* isAnsi= */ true);
     return expand(
         function, binding.returnType(), castEach(arguments, binding.parameterTypes()::get));
   }
@@ -79,6 +85,7 @@ final class Normalizer {
             case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
                 type.isInterval()
                         || (type.isDecimal() && (actual.isDecimal() || actual.isInteger()))
+                        || (type.isInteger() && actual.isDecimal())
                     ? actual
                     : type;
             case MAKE_ARRAY, MAKE_STRUCT, MAKE_MAP -> NestedEncoding.getElementType(type, index);
@@ -147,7 +154,7 @@ final class Normalizer {
         yield call(ScalarFunction.LIKE, operands);
       }
       case PMOD -> expandPositiveModulo(type, first, last);
-      case TIMESTAMP_SECONDS -> first;
+
       default -> null;
     };
   }

@@ -126,7 +126,9 @@ public final class Casts {
       return convertNested(source, target);
     }
     if (source.kind() == TypeKind.VARCHAR) {
-      TextScanner scanner = new TextScanner(cast.mode(), isLegacy);
+      TextScanner scanner =
+          new TextScanner(
+              cast.mode(), isLegacy ? TextScanner.Syntax.LEGACY : TextScanner.Syntax.ANSI);
       return (input, output, _) -> scanner.tryParse(input, target, output);
     }
     if (source.isDatetime() && target.isDatetime()) {

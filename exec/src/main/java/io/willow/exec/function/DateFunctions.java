@@ -4,6 +4,7 @@ import static io.willow.exec.function.Dates.MICROS_PER_DAY;
 import static io.willow.exec.function.Dates.MICROS_PER_SECOND;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.Decimals;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.Values;
 import io.willow.columnar.ZoneConverter;
@@ -72,6 +73,7 @@ final class DateFunctions {
             new ParsedArgument<>(6, EvaluationMode.UTC, ZoneConverter::new);
         yield ((RowFunction) call -> makeTimestamp(call, argument.get(call))).applyErrorMode(bound);
       }
+      case TIMESTAMP_SECONDS -> DateFunctions::convertSeconds;
       case UNIX_MILLIS -> call -> call.setInteger(Math.floorDiv(call.getLong(0), 1000));
       case TIMESTAMP_MILLIS -> call -> call.setInteger(Math.multiplyExact(call.getLong(0), 1000));
       case FROM_UTC_TIMESTAMP ->
@@ -183,6 +185,19 @@ final class DateFunctions {
 
   private static long countSecondsOfDay(long micros, LocalDate date, ZoneConverter zone) {
     return (micros - zone.toUtc(date.toEpochDay() * MICROS_PER_DAY)) / MICROS_PER_SECOND;
+  }
+
+  private static void convertSeconds(Invocation call) {
+    DataType type = call.getType(0);
+    if (type.isInteger()) {
+      call.setInteger(Math.multiplyExact(call.getLong(0), MICROS_PER_SECOND));
+    } else if (type.isDecimal()) {
+      call.setInteger(Decimals.read(type, call.getAddress(0)).movePointRight(6).longValueExact());
+    } else if (Double.isFinite(Numbers.readFloatingPoint(type, call.getAddress(0)))) {
+      call.setInteger((long) (Numbers.readFloatingPoint(type, call.getAddress(0)) * 1e6));
+    } else {
+      call.setNull();
+    }
   }
 
   private static LocalDate makeDate(Invocation call) {

@@ -14,6 +14,8 @@ import java.util.Optional;
 
 /** A unit of timestamp arithmetic: a fixed number of either microseconds or months. */
 enum DateUnit {
+  /** The microseconds of a day-time interval. */
+  INTERVAL(1, 0),
   MICROSECOND(1, 0),
   MILLISECOND(1000, 0),
   SECOND(MICROS_PER_SECOND, 0),
@@ -61,7 +63,7 @@ enum DateUnit {
     return 0;
   }
 
-  /** Whole days and months keep the local time in {@code zone}. */
+  /** Months, days, and the whole days of an interval keep the local time in {@code zone}. */
   long add(long timestamp, long count, ZoneConverter zone) {
     if (months != 0) {
       LocalDateTime time = Values.toLocalDateTime(zone.toLocal(timestamp));
@@ -69,7 +71,8 @@ enum DateUnit {
           Values.toEpochMicros(time.plusMonths(Math.multiplyExact(count, months))), timestamp);
     }
     long duration = Math.multiplyExact(count, micros);
-    long remainder = duration % MICROS_PER_DAY;
+    long remainder =
+        this == INTERVAL || micros >= MICROS_PER_DAY ? duration % MICROS_PER_DAY : duration;
     return Math.addExact(
         zone.toUtc(Math.addExact(zone.toLocal(timestamp), duration - remainder), timestamp),
         remainder);

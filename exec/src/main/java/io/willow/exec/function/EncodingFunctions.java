@@ -17,7 +17,6 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -96,7 +95,8 @@ final class EncodingFunctions {
         if (encodes) {
           ByteBuffer bytes =
               charset.get(call).newEncoder().encode(CharBuffer.wrap(call.getString(0)));
-          call.getWriter().writeBytes(Arrays.copyOf(bytes.array(), bytes.limit()));
+          NativeMemory.asByteBuffer(call.getWriter().reserve(bytes.limit()), bytes.limit())
+              .put(bytes);
           call.setWritten();
         } else {
           call.setString(

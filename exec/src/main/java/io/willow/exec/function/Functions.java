@@ -68,6 +68,9 @@ public final class Functions {
     if (call.resultType().isDecimal()) {
       return DecimalArithmetic.create(call);
     }
+    if (call.getArgumentType(0).isDecimal()) {
+      return new DecimalQuotient().applyErrorMode(call);
+    }
     return call.resultType().isInterval() && call.getArgumentType(1).isNumeric()
         ? new IntervalScaling(call).applyErrorMode(call)
         : new PrimitiveArithmetic(call.function(), call.errorMode());

@@ -12,7 +12,7 @@ final class JsonPatterns {
   private static final List<DataType> TYPES =
       List.of(DataType.DATE, DataType.TIMESTAMP, DataType.TIMESTAMP_NTZ);
   private static final List<String> WRITE_DEFAULTS =
-      List.of("yyyy-MM-dd", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX", "yyyy-MM-dd'T'HH:mm:ss.SSS");
+      List.of("yyyy-MM-dd", "yyyy-MM-dd'T'HH:mm:ss.SSSXXXXX", "yyyy-MM-dd'T'HH:mm:ss.SSS");
 
   private final BoundCall bound;
   private final Map<DataType, DatePattern> patterns = new HashMap<>();

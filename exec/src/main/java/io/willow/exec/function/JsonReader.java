@@ -31,7 +31,7 @@ final class JsonReader {
   private boolean hasMismatch;
 
   JsonReader(BoundCall bound) {
-    scanner = new TextScanner(bound.mode(), false);
+    scanner = new TextScanner(bound.mode(), TextScanner.Syntax.JSON);
     patterns = new JsonPatterns(bound);
   }
 

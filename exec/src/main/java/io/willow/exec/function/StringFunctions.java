@@ -23,6 +23,9 @@ final class StringFunctions {
   private static final int CHUNK_BYTES = 16 << 10;
   private static final int MAX_FORMAT_WIDTH = 9999;
 
+  /** By letter. H and W do not separate equal digits. */
+  private static final String SOUNDEX_DIGITS = "0123012-02245501262301-202";
+
   /** A width or precision of five digits, which could make the formatter exhaust the heap. */
   private static final Pattern EXCESSIVE_WIDTH = Pattern.compile("%[-#+ ,(<.$\\d]{0,32}\\d{5}");
 
@@ -52,6 +55,7 @@ final class StringFunctions {
           call ->
               call.setString(
                   call.getLong(0) < 0 ? "" : Character.toString((int) (call.getLong(0) & 0xFF)));
+      case SOUNDEX -> StringFunctions::computeSoundex;
       case LEVENSHTEIN -> StringFunctions::computeEditDistance;
       case FORMAT_NUMBER ->
           bound.getArgumentType(1).isInteger() ? createNumberFormat() : createNumberPatternFormat();
@@ -227,7 +231,15 @@ final class StringFunctions {
     if (replacedCount < 0) {
       replacedCount = Utf8.countCharacters(call.getData(1), call.getLength(1));
     }
-    int suffixStart = Utf8.skipCharacters(data, length, 0, keptCount + replacedCount);
+    long suffixPosition = keptCount + 1 + replacedCount;
+    int suffixStart =
+        Utf8.skipCharacters(
+            data,
+            length,
+            0,
+            suffixPosition < 0
+                ? suffixPosition + Utf8.countCharacters(data, length)
+                : suffixPosition - 1);
     call.getWriter().writeBytes(data, Utf8.skipCharacters(data, length, 0, keptCount));
     call.getWriter().writeView(call.getAddress(1));
     call.getWriter().writeBytes(data + suffixStart, length - suffixStart);
@@ -277,6 +289,31 @@ final class StringFunctions {
       end = start;
     }
     call.setWritten();
+  }
+
+  /** A string that does not start with an ASCII letter is its own code. */
+  private static void computeSoundex(Invocation call) {
+    StringBuilder code = new StringBuilder();
+    char lastDigit = '0';
+    for (int offset = 0; offset < call.getLength(0) && code.length() < 4; offset++) {
+      int letter = (NativeMemory.getByte(call.getData(0) + offset) & 0xDF) - 'A';
+      char digit =
+          letter >= 0 && letter < SOUNDEX_DIGITS.length() ? SOUNDEX_DIGITS.charAt(letter) : '?';
+      if (offset == 0 && digit == '?') {
+        break;
+      }
+      if (offset == 0) {
+        code.append((char) ('A' + letter));
+      } else if (digit >= '1' && digit <= '6' && digit != lastDigit) {
+        code.append(digit);
+      }
+      lastDigit = digit == '-' && offset > 0 ? lastDigit : digit;
+    }
+    if (code.isEmpty()) {
+      call.setToArgument(0);
+    } else {
+      call.setString(code.append("000").substring(0, 4));
+    }
   }
 
   private static void computeEditDistance(Invocation call) {

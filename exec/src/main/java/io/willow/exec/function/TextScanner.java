@@ -18,6 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses strings as {@code CAST} does. Surrounding whitespace is ignored. */
 final class TextScanner {
+  /** The variants of the accepted text. */
+  enum Syntax {
+    ANSI,
+    /** An integer may be followed by a point and digits. */
+    LEGACY,
+    /** A TIMESTAMP_NTZ may not be followed by a zone. */
+    JSON
+  }
+
   private static final long INVALID = Long.MIN_VALUE;
 
   /** Parsing a decimal takes quadratic time, so longer strings are refused. */
@@ -25,17 +34,16 @@ final class TextScanner {
 
   private final ZoneConverter zone;
   private final int currentDay;
-  private final boolean truncatesFractions;
+  private final Syntax syntax;
   private long position;
   private long end;
   private String lastStatedName = "";
   private @Nullable ZoneConverter lastStatedZone;
 
-  /** With {@code truncatesFractions}, an integer may be followed by a point and digits. */
-  TextScanner(EvaluationMode mode, boolean truncatesFractions) {
+  TextScanner(EvaluationMode mode, Syntax syntax) {
     zone = new ZoneConverter(mode.timeZone());
     currentDay = mode.currentDay();
-    this.truncatesFractions = truncatesFractions;
+    this.syntax = syntax;
   }
 
   /** Parses the string at {@code view} and stores it; returns false if it is malformed. */
@@ -126,7 +134,7 @@ final class TextScanner {
     while (isAtDigit()) {
       negated = Math.subtractExact(Math.multiplyExact(negated, 10), readDigit());
     }
-    if (truncatesFractions && accept('.')) {
+    if (syntax == Syntax.LEGACY && accept('.')) {
       hasDigit = true;
       readMicros();
     }
@@ -188,7 +196,7 @@ final class TextScanner {
         || hour > 23
         || minute > 59
         || second > 59
-        || (position < end && !hasSecond)) {
+        || (position < end && (!hasSecond || (!isInstant && syntax == Syntax.JSON)))) {
       return false;
     }
     long timeOfDay = (3600L * hour + 60L * minute + second) * Dates.MICROS_PER_SECOND + fraction;

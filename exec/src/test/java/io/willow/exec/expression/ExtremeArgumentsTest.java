@@ -69,7 +69,7 @@ class ExtremeArgumentsTest {
       for (int count = minCount;
           count <= Math.min(minCount + 2, signature.maxArgumentCount());
           count++) {
-        checkCall(function, function.bind(Collections.nCopies(count, null)));
+        checkCall(function, function.bind(Collections.nCopies(count, null), true));
       }
     }
   }

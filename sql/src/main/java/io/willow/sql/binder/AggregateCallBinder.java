@@ -12,7 +12,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.ScalarFunction;
-import io.willow.plan.TypeCoercion;
+import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
@@ -179,24 +179,42 @@ final class AggregateCallBinder {
           NestedValues.createArray(results),
           Expressions.UNTYPED_NULL);
     }
-    if (name.matches("sum|avg|mean|median|.*percentile.*")
+    if (name.matches("(try_)?(sum|avg)|mean|median|.*percentile.*")
         && !values.isEmpty()
-        && Interval.find(values.getFirst()) instanceof Interval interval) {
-      return interval
-          .withAmount(bindValues(Lists.replace(values, 0, interval.getAmount()), keys))
-          .toExpression();
-    }
-    if (name.equals("try_sum") && values.size() == 1 && values.getFirst().type().isInteger()) {
-      Expression decimal =
-          createCast(values.getFirst(), TypeCoercion.toDecimalType(DataType.BIGINT));
-      return new Call(
-          ScalarFunction.TRY_CAST, List.of(bindValues(List.of(decimal), keys)), DataType.BIGINT);
+        && values.getFirst().type().isInterval()) {
+      DataType type = values.getFirst().type();
+      Expression amount =
+          bindValues(Lists.replace(values, 0, Intervals.getAmount(values.getFirst())), keys);
+      return Intervals.createFromAmount(
+          name.matches(".*avg|mean")
+              ? Arithmetic.createRounding(ScalarFunction.ROUND, List.of(amount))
+              : amount,
+          name.matches(".*sum|.*approx.*") ? type : Intervals.getWidestType(type));
     }
     if (name.matches("string_agg|listagg") && BinaryStrings.areAllBinary(values)) {
       return BinaryStrings.toBinary(
           bindValues(Lists.map(values, BinaryStrings::toCharacters), keys));
     }
     return evaluateMeasure(createMeasure(values, keys));
+  }
+
+  /**
+   * The optimizer has more rules for SUM and AVG, so they are kept wherever they cannot overflow.
+   */
+  private static AggregateFunction chooseOverflowMode(AggregateFunction function, DataType type) {
+    boolean isTry = function == AggregateFunction.TRY_SUM || function == AggregateFunction.TRY_AVG;
+    boolean isSum = function == AggregateFunction.SUM || function == AggregateFunction.TRY_SUM;
+    if (!isTry
+        && (Dialect.getCurrent().isAnsi() || !(isSum || function == AggregateFunction.AVG))) {
+      return function;
+    }
+    if (isSum && type.equals(DataType.BIGINT)) {
+      return isTry ? AggregateFunction.TRY_SUM : AggregateFunction.WRAPPING_SUM;
+    }
+    if (type.isDecimal() && type.precision() > DataType.MAX_DECIMAL_PRECISION - 10) {
+      return isSum ? AggregateFunction.TRY_SUM : AggregateFunction.TRY_AVG;
+    }
+    return isSum ? AggregateFunction.SUM : AggregateFunction.AVG;
   }
 
   private Expression evaluateMeasure(Measure measure) {
@@ -285,7 +303,7 @@ final class AggregateCallBinder {
           "With DISTINCT, the ORDER BY of " + name + " must be its argument");
     }
     return new Measure(
-        function,
+        arguments.isEmpty() ? function : chooseOverflowMode(function, arguments.getFirst().type()),
         arguments,
         null,
         distinct,

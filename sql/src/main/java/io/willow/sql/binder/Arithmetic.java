@@ -3,21 +3,24 @@ package io.willow.sql.binder;
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createInteger;
+import static io.willow.sql.logical.Expressions.createTypedCall;
 import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.TypeKind;
+import io.willow.plan.EvaluationMode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.TypeCoercion;
+import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import java.math.BigDecimal;
 import java.util.List;
 
-/** Types arithmetic by the rules of Spark SQL in ANSI mode. */
+/** Types arithmetic by the rules of Spark SQL. */
 final class Arithmetic {
   /** A result wider than 38 digits gives up fractional digits, but keeps at least this many. */
   private static final int MIN_ADJUSTED_SCALE = 6;
@@ -25,9 +28,20 @@ final class Arithmetic {
   private Arithmetic() {}
 
   static Expression createOperation(ScalarFunction function, Expression left, Expression right) {
-    if (DateArithmetic.findOperation(function, left, right) instanceof Expression operation) {
-      return operation;
-    }
+    return DateArithmetic.findOperation(function, left, right) instanceof Expression operation
+        ? operation
+        : createNumericOperation(function, convertString(left), convertString(right));
+  }
+
+  /** In ANSI mode, a string takes the type of the other operand instead. */
+  private static Expression convertString(Expression operand) {
+    return operand.type().equals(DataType.VARCHAR) && !Dialect.getCurrent().isAnsi()
+        ? createCast(operand, DataType.DOUBLE)
+        : operand;
+  }
+
+  private static Expression createNumericOperation(
+      ScalarFunction function, Expression left, Expression right) {
     DataType commonType = Expressions.findCommonType(List.of(left, right));
     if (!commonType.isNumeric()) {
       throw Errors.createInvalid("Cannot apply " + function + " to " + commonType);
@@ -41,74 +55,59 @@ final class Arithmetic {
     }
     DataType type = function == ScalarFunction.DIVIDE ? DataType.DOUBLE : commonType;
     return Expressions.createTypedCall(
-        function, List.of(createCast(left, type), createCast(right, type)), type);
+        function,
+        Lists.map(
+            List.of(left, right),
+            operand ->
+                createCast(
+                    operand.type().isNumeric() ? operand : createCast(operand, commonType), type)),
+        type);
   }
 
-  static Expression createNullOnOverflow(
-      ScalarFunction function, Expression left, Expression right) {
+  /** Binds {@code try_add} and the like. */
+  static Expression createNullOnError(ScalarFunction function, Expression left, Expression right) {
     Expression operation = createOperation(function, left, right);
-    DataType type = operation.type();
-
-    if (type.isInteger()) {
-      List<Expression> operands = List.of(createCast(left, type), createCast(right, type));
-      return new Call(
-          ScalarFunction.TRY_CAST,
-          List.of(
-              new Call(function, operands, DataType.decimal(DataType.MAX_DECIMAL_PRECISION, 0))),
-          type);
-    }
-    if (!type.isNumeric() || type.precision() == DataType.MAX_DECIMAL_PRECISION) {
-      throw Errors.createUnsupported("TRY_" + function + " with a result of type " + type);
-    }
-    return operation;
+    return operation.type().isNested() ? operation : Expressions.returnNullOnError(operation);
   }
 
   /** Binds {@code pmod}, which has the type of {@code %}. */
   static Expression createPositiveModulo(Expression left, Expression right) {
-    List<Expression> operands = List.of(left, right);
-    DataType commonType = Expressions.findCommonType(operands);
-    Expression result =
-        createCall(
-            ScalarFunction.PMOD, Lists.map(operands, operand -> createCast(operand, commonType)));
-    return createCast(result, createOperation(ScalarFunction.MODULO, left, right).type());
+    Expression remainder = createOperation(ScalarFunction.MODULO, left, right);
+    DataType type = remainder.type();
+    Expression divisor = type.isDecimal() ? castToDecimal(right) : createCast(right, type);
+    if (type.isDecimal() || type.kind().compareTo(TypeKind.INTEGER) < 0) {
+      // The sum lies between the operands only if the divisor is positive.
+      return Operators.createCase(
+          List.of(
+              createCall(
+                  ScalarFunction.AND,
+                  isNegative(remainder),
+                  createCall(ScalarFunction.GREATER_THAN, divisor, createInteger(0)))),
+          List.of(
+              createTypedCall(ScalarFunction.ADD, List.of(remainder, divisor), type), remainder));
+    }
+    Expression sum =
+        EvaluationMode.DEFAULT
+            .withErrorMode(EvaluationMode.ErrorMode.LEGACY)
+            .configureCall(new Call(ScalarFunction.ADD, List.of(remainder, divisor), type));
+    return Operators.createCase(
+        List.of(isNegative(remainder)),
+        List.of(createOperation(ScalarFunction.MODULO, sum, divisor), remainder));
   }
 
-  /** {@code function} is DIVIDE or MODULO. An overflow also gives NULL. */
-  static Expression createNullOnZeroDivisor(
-      ScalarFunction function, Expression left, Expression right) {
-    Expression divisor =
-        right.type().isNumeric()
-            ? right
-            : createCast(
-                right,
-                Interval.find(left) == null
-                    ? Expressions.findCommonType(List.of(left, right))
-                    : DataType.DOUBLE);
-    Expression operation =
-        createOperation(
-            function, left, createCall(ScalarFunction.NULLIF, divisor, createInteger(0)));
-    return operation instanceof Call division
-            && division.function() == ScalarFunction.DIVIDE
-            && division.type().isDecimal()
-        ? new Call(ScalarFunction.TRY_DIVIDE, division.arguments(), division.type())
-        : operation;
+  private static Expression isNegative(Expression number) {
+    return createCall(ScalarFunction.LESS_THAN, number, createInteger(0));
   }
 
   static Expression createIntegerDivision(Expression left, Expression right) {
-    if (Interval.find(left) != null && Interval.find(right) != null) {
-      List<Expression> amounts = Interval.toComparables(List.of(left, right));
-      return createIntegerDivision(amounts.getFirst(), amounts.getLast());
+    if (left.type().isInterval() && left.type().kind() == right.type().kind()) {
+      return createIntegerDivision(Intervals.getAmount(left), Intervals.getAmount(right));
     }
     DataType commonType = Expressions.findCommonType(List.of(left, right));
     if (commonType.isDecimal()) {
-      return createCast(
-          createOperation(
-              ScalarFunction.DIVIDE,
-              createOperation(
-                  ScalarFunction.SUBTRACT,
-                  left,
-                  createOperation(ScalarFunction.MODULO, left, right)),
-              right),
+      return createTypedCall(
+          ScalarFunction.DIVIDE,
+          List.of(castToDecimal(left), castToDecimal(right)),
           DataType.BIGINT);
     }
     if (!commonType.isInteger()) {
@@ -122,16 +121,19 @@ final class Arithmetic {
 
   static Expression createRounding(ScalarFunction function, List<Expression> arguments) {
     Errors.checkArgumentCount(function.name(), arguments, 1, 2);
-    Expression value =
-        arguments.getFirst().type().isNumeric()
-            ? arguments.getFirst()
-            : createCast(arguments.getFirst(), DataType.DOUBLE);
+    boolean isDirected = function == ScalarFunction.FLOOR || function == ScalarFunction.CEIL;
+    Expression value = arguments.getFirst();
+    if (isDirected && arguments.size() == 2) {
+      value = FunctionCalls.createImplicitCast(value, getImplicitDecimalType(value.type()));
+    } else if (!value.type().isNumeric()) {
+      value = FunctionCalls.createImplicitCast(value, DataType.DOUBLE);
+    }
     int digitCount =
         arguments.size() == 1
             ? 0
             : Math.clamp(FunctionCalls.requireConstantLong(arguments.getLast()), -400, 400);
     DataType type = value.type();
-    if (type.isDecimal()) {
+    if (type.isDecimal() && !(isDirected && arguments.size() == 1 && type.scale() == 0)) {
       int scale = Math.clamp(digitCount, 0, type.scale());
       type =
           DataType.decimal(
@@ -140,12 +142,24 @@ final class Arithmetic {
                   Math.max(type.precision() - type.scale(), -digitCount) + 1 + scale),
               scale);
     }
-    Expression rounded = new Call(function, List.of(value, createInteger(digitCount)), type);
-    boolean returnsInteger =
-        (function == ScalarFunction.FLOOR || function == ScalarFunction.CEIL)
-            && arguments.size() == 1
-            && !type.isDecimal();
-    return returnsInteger ? createCast(rounded, DataType.BIGINT) : rounded;
+    Expression rounded = createTypedCall(function, List.of(value, createInteger(digitCount)), type);
+    if (!isDirected || type.isDecimal()) {
+      return rounded;
+    }
+    // The conversion saturates in both ANSI modes.
+    return type.isInteger()
+        ? createCast(value, DataType.BIGINT)
+        : EvaluationMode.DEFAULT
+            .withErrorMode(EvaluationMode.ErrorMode.LEGACY)
+            .configureCall(new Call(ScalarFunction.CAST, List.of(rounded), DataType.BIGINT));
+  }
+
+  private static DataType getImplicitDecimalType(DataType type) {
+    return switch (type.kind()) {
+      case FLOAT -> DataType.decimal(14, 7);
+      case DOUBLE -> DataType.decimal(30, 15);
+      default -> type.isNumeric() ? TypeCoercion.toDecimalType(type) : DataType.decimal(38, 18);
+    };
   }
 
   /**

@@ -4,11 +4,17 @@ import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createLong;
 import static io.willow.sql.logical.Expressions.createString;
+import static io.willow.sql.logical.Expressions.createTypedCall;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.IntervalField;
+import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
-import io.willow.plan.IntervalUnit;
+import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
+import io.willow.plan.TypeCoercion;
+import io.willow.sql.binder.Intervals.Parts;
+import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import java.util.List;
@@ -16,11 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds arithmetic on dates, timestamps and intervals. */
 final class DateArithmetic {
-  private DateArithmetic() {}
+  private static final DataType DAYS = DataType.interval(IntervalField.DAY, IntervalField.DAY);
 
-  static boolean isTemporal(Expression value) {
-    return value.type().isDatetime();
-  }
+  private DateArithmetic() {}
 
   /** Returns null if the operation is not one on dates, timestamps or intervals. */
   static @Nullable Expression findOperation(
@@ -35,95 +39,175 @@ final class DateArithmetic {
   private static @Nullable Expression findOrderedOperation(
       ScalarFunction function, Expression value, Expression amount) {
     if (function == ScalarFunction.MULTIPLY || function == ScalarFunction.DIVIDE) {
-      return Interval.find(value) instanceof Interval interval && Interval.find(amount) == null
-          ? interval.scaleBy(function, amount).toExpression()
+      return Intervals.isInterval(value) && !Intervals.isInterval(amount)
+          ? scaleInterval(function, value, amount)
           : null;
     }
     boolean subtracts = function == ScalarFunction.SUBTRACT;
     if (!subtracts && function != ScalarFunction.ADD) {
       return null;
     }
-    if (Interval.find(amount) instanceof Interval interval) {
-      return addInterval(value, subtracts ? interval.negate() : interval);
+    boolean isNull =
+        value.equals(Expressions.UNTYPED_NULL) || amount.equals(Expressions.UNTYPED_NULL);
+    if ((Intervals.isInterval(value) && Intervals.isInterval(amount))
+        || (isNull && (value.type().isInterval() || amount.type().isInterval()))) {
+      return combineIntervals(function, value, amount);
+    }
+    if (Intervals.isInterval(amount)) {
+      return addInterval(
+          value, subtracts ? Intervals.changeSign(ScalarFunction.NEGATE, amount) : amount);
     }
     if (subtracts
-        && (isTemporal(amount) || (isTemporal(value) && amount.type().equals(DataType.VARCHAR)))) {
-      return subtractInstants(value, amount);
+        && (amount.type().isDatetime()
+            || (value.type().isDatetime() && amount.type().equals(DataType.VARCHAR)))) {
+      return subtractDatetimes(value, amount);
     }
     return value.type().equals(DataType.DATE)
         ? createCall(subtracts ? ScalarFunction.DATE_SUB : ScalarFunction.DATE_ADD, value, amount)
         : null;
   }
 
-  private static Expression subtractInstants(Expression end, Expression start) {
-    if (Expressions.findCommonType(List.of(end, start)).equals(DataType.DATE)) {
-      return createCall(ScalarFunction.DATE_DIFF, end, start);
+  private static Expression scaleInterval(
+      ScalarFunction function, Expression interval, Expression operand) {
+    Expression factor =
+        operand.type().isNumeric()
+            ? operand
+            : FunctionCalls.createCheckedCast(operand, DataType.DOUBLE);
+    if (!Intervals.isCalendar(interval)) {
+      return createTypedCall(
+          function, List.of(interval, factor), Intervals.getWidestType(interval.type()));
     }
-    Expression microseconds =
-        Arithmetic.createOperation(
-            ScalarFunction.SUBTRACT,
-            createCall(ScalarFunction.UNIX_MICROS, end),
-            createCall(ScalarFunction.UNIX_MICROS, start));
-    return new Interval(Interval.ZERO, microseconds, IntervalUnit.SECOND).toExpression();
+    if (function != ScalarFunction.MULTIPLY || !factor.type().isInteger()) {
+      throw Errors.createUnsupported("A fraction of an interval with both months and days");
+    }
+    return Intervals.splitParts(interval)
+        .mapParts(part -> Arithmetic.createOperation(function, part, factor))
+        .toCalendarInterval();
   }
 
-  private static Expression addInterval(Expression value, Interval interval) {
-    if (Interval.find(value) instanceof Interval other) {
-      return other.add(interval).toExpression();
+  private static Expression combineIntervals(
+      ScalarFunction function, Expression left, Expression right) {
+    if (TypeCoercion.findCommonType(left.type(), right.type()).orElse(null) instanceof DataType type
+        && type.isInterval()) {
+      return createTypedCall(
+          function,
+          Lists.map(
+              List.of(left, right),
+              operand -> operand.type().isInterval() ? operand : createCast(operand, type)),
+          type);
     }
-    boolean hasMonths = !interval.months().equals(Interval.ZERO);
-    if (keepsDate(value, interval)) {
+    Parts first = Intervals.splitParts(left);
+    Parts second = Intervals.splitParts(right);
+    return new Parts(
+            Arithmetic.createOperation(function, first.months(), second.months()),
+            Arithmetic.createOperation(function, first.days(), second.days()),
+            Arithmetic.createOperation(function, first.microseconds(), second.microseconds()))
+        .toCalendarInterval();
+  }
+
+  /** The difference of two timestamps is that of their local times. */
+  private static Expression subtractDatetimes(Expression end, Expression start) {
+    DataType type =
+        Dialect.getCurrent()
+            .withAnsi()
+            .runInScope(() -> Expressions.findCommonType(List.of(end, start)));
+    if (type.equals(DataType.DATE)) {
+      return createTypedCall(
+          ScalarFunction.MULTIPLY,
+          List.of(
+              new Literal(IntervalField.DAY.getLength(), DAYS),
+              createCall(ScalarFunction.DATE_DIFF, end, start)),
+          DAYS);
+    }
+    return createTypedCall(
+        ScalarFunction.SUBTRACT,
+        Lists.map(
+            List.of(end, start),
+            value ->
+                Expressions.reinterpret(
+                    createCast(createCast(value, type), DataType.TIMESTAMP_NTZ),
+                    DataType.INTERVAL_DAY_TIME)),
+        DataType.INTERVAL_DAY_TIME);
+  }
+
+  private static Expression addInterval(Expression value, Expression interval) {
+    Parts parts = Intervals.splitParts(interval);
+    boolean isDate = value.type().equals(DataType.DATE);
+    if (isDate && interval.type().kind() == TypeKind.INTERVAL_YEAR_MONTH) {
+      return createCall(ScalarFunction.ADD_MONTHS, value, parts.months());
+    }
+    if (isDate && interval.type().equals(DAYS)) {
       return createCall(
           ScalarFunction.DATE_ADD,
-          hasMonths ? createCall(ScalarFunction.ADD_MONTHS, value, interval.months()) : value,
+          value,
           Arithmetic.createIntegerDivision(
-              interval.microseconds(), createLong(IntervalUnit.DAY.microseconds)));
+              parts.microseconds(), createLong(IntervalField.DAY.getLength())));
     }
     Expression sum =
-        createCall(
-            ScalarFunction.TIMESTAMP_ADD,
-            createString("MICROSECOND"),
-            interval.microseconds(),
-            hasMonths
-                ? createCall(
-                    ScalarFunction.TIMESTAMP_ADD, createString("MONTH"), interval.months(), value)
-                : value);
-    // As in Spark, a string stays a string.
-    return value.type().equals(DataType.VARCHAR) && !hasMonths
-        ? createCast(sum, DataType.VARCHAR)
-        : sum;
+        addUnits(
+            addUnits(
+                value.type().isTimestamp()
+                    ? value
+                    : FunctionCalls.createImplicitCast(value, DataType.TIMESTAMP),
+                "MONTH",
+                parts.months()),
+            "DAY",
+            parts.days());
+    sum =
+        addUnits(
+            sum, Intervals.isCalendar(interval) ? "MICROSECOND" : "INTERVAL", parts.microseconds());
+    // As in Spark, a string stays a string, and a date stays a date beside a calendar interval.
+    boolean keepsType =
+        isDate
+            ? Intervals.isCalendar(interval)
+            : value.type().equals(DataType.VARCHAR)
+                && interval.type().kind() != TypeKind.INTERVAL_YEAR_MONTH;
+    return keepsType ? createCast(sum, value.type()) : sum;
   }
 
-  private static boolean keepsDate(Expression value, Interval interval) {
-    return value.type().equals(DataType.DATE)
-        && interval.smallestUnit().compareTo(IntervalUnit.DAY) <= 0;
+  private static Expression addUnits(Expression timestamp, String unit, Expression count) {
+    return count.equals(Intervals.ZERO)
+        ? timestamp
+        : createCall(ScalarFunction.TIMESTAMP_ADD, createString(unit), count, timestamp);
   }
 
   static Expression createSequence(List<Expression> arguments) {
-    if (arguments.size() == 2 && Expressions.findCommonType(arguments).isTimestamp()) {
-      Expression direction =
-          createCall(
-              ScalarFunction.IF,
-              createCall(ScalarFunction.GREATER_THAN, arguments),
-              createLong(-1),
-              createLong(1));
-      return createSequence(
-          Lists.concat(
-              arguments,
-              List.of(Interval.createFromAmount(direction, IntervalUnit.DAY).toExpression())));
-    }
-    if (arguments.size() != 3 || !(Interval.find(arguments.getLast()) instanceof Interval step)) {
+    Errors.checkArgumentCount("sequence", arguments, 2, 3);
+    DataType type = Expressions.findCommonType(arguments.subList(0, 2));
+    if (arguments.size() == 2 ? !type.isTimestamp() : !Intervals.isInterval(arguments.getLast())) {
       return createCall(ScalarFunction.SEQUENCE, arguments);
     }
-    Expression timestamps =
-        createCall(
-            ScalarFunction.TIMESTAMP_SEQUENCE,
-            arguments.get(0),
-            arguments.get(1),
-            step.months(),
-            step.microseconds());
-    return Expressions.findCommonType(arguments.subList(0, 2)).equals(DataType.DATE)
-        ? createCast(timestamps, DataType.array(DataType.DATE))
-        : timestamps;
+    List<Expression> bounds = Lists.map(arguments.subList(0, 2), bound -> createCast(bound, type));
+    Parts step =
+        arguments.size() == 3
+            ? Intervals.splitParts(arguments.getLast())
+            : new Parts(
+                Intervals.ZERO,
+                createCall(
+                    ScalarFunction.IF,
+                    createCall(ScalarFunction.GREATER_THAN, bounds),
+                    createLong(-1),
+                    createLong(1)),
+                Intervals.ZERO);
+    if (arguments.getLast().type().kind() == TypeKind.INTERVAL_DAY_TIME) {
+      Expression day = createLong(IntervalField.DAY.getLength());
+      step =
+          new Parts(
+              Intervals.ZERO,
+              Arithmetic.createIntegerDivision(step.microseconds(), day),
+              Arithmetic.createOperation(ScalarFunction.MODULO, step.microseconds(), day));
+    }
+    List<Expression> operands =
+        Lists.concat(bounds, List.of(step.months(), step.days(), step.microseconds()));
+    // Dates and local times have no transitions.
+    Dialect dialect =
+        type.equals(DataType.TIMESTAMP)
+            ? Dialect.getCurrent()
+            : Dialect.getCurrent().retainReadSettings();
+    return dialect.runInScope(
+        () ->
+            createCast(
+                createCall(ScalarFunction.TIMESTAMP_SEQUENCE, operands),
+                DataType.array(type.isDatetime() ? type : DataType.TIMESTAMP)));
   }
 }

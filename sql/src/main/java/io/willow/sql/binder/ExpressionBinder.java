@@ -1,11 +1,13 @@
 package io.willow.sql.binder;
 
+import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.readsOnly;
 import static io.willow.sql.logical.Expressions.requireValue;
 import static io.willow.sql.logical.Expressions.splitConjuncts;
 import static io.willow.sql.logical.Expressions.substitute;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
@@ -272,7 +274,9 @@ final class ExpressionBinder {
       return timeWindows.bindCall(name, arguments);
     }
     return grouping != null && (name.equals("grouping") || name.equals("grouping_id"))
-        ? grouping.createGroupingId(arguments)
+        ? createCast(
+            grouping.createGroupingId(arguments),
+            name.equals("grouping") ? DataType.TINYINT : DataType.BIGINT)
         : FunctionCalls.createFunctionCall(name, arguments, environment);
   }
 

@@ -121,7 +121,13 @@ final class FromBinder {
             environment.context(), environment.allocator(), query, Map.of(), null, views, false);
     return environment
         .allocator()
-        .expandDefinition(name, () -> QueryBinder.bindQuery(query.getRoot(), viewEnvironment))
+        .expandDefinition(
+            name,
+            () ->
+                query
+                    .getSettings()
+                    .createDialect(environment.context().getStartTime())
+                    .runInScope(() -> QueryBinder.bindQuery(query.getRoot(), viewEnvironment)))
         .applyAlias(name, List.of());
   }
 

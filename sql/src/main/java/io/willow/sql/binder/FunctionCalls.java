@@ -4,21 +4,22 @@ import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createInteger;
 import static io.willow.sql.logical.Expressions.createString;
+import static io.willow.sql.logical.Expressions.createTypedCall;
 import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
+import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.TypeCoercion;
+import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.TypeParser;
 import io.willow.sql.syntax.ExpressionNode.Cast;
-import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -29,30 +30,41 @@ final class FunctionCalls {
 
   static Expression createFunctionCall(
       String name, List<Expression> arguments, Environment environment) {
+    if (DatetimeCalls.findCall(name, arguments) instanceof Expression call) {
+      return call;
+    }
     return switch (name) {
       case "round", "bround", "truncate", "floor", "ceil" ->
           Arithmetic.createRounding(
               ScalarFunction.valueOf(name.toUpperCase(Locale.ROOT)), arguments);
       case "ceiling" -> Arithmetic.createRounding(ScalarFunction.CEIL, arguments);
-      case "now", "current_timestamp", "current_date" -> {
-        Errors.checkArgumentCount(name, arguments, 0, 0);
-        LocalDateTime time =
-            LocalDateTime.ofInstant(
-                Instant.ofEpochMilli(environment.context().getStartTime().toEpochMilli()),
-                ZoneOffset.UTC);
-        yield name.equals("current_date")
-            ? new Literal(time.toLocalDate(), DataType.DATE)
-            : new Literal(time, DataType.TIMESTAMP);
+      case "nullif" -> Comparisons.createNullIf(arguments);
+      case "equal_null" -> {
+        Errors.checkArgumentCount(name, arguments, 2, 2);
+        yield Comparisons.createComparison(
+            ScalarFunction.IS_NOT_DISTINCT_FROM, arguments.getFirst(), arguments.getLast());
       }
-      case "extract", "date_part", "datepart" -> createExtract(arguments);
-      case "dateadd", "date_add" ->
+      case "size", "cardinality" -> {
+        Expression size = createCall(ScalarFunction.SIZE, arguments);
+        yield Dialect.getCurrent().isAnsi()
+            ? size
+            : createCall(ScalarFunction.COALESCE, size, createInteger(-1));
+      }
+      case "concat_ws" ->
           createCall(
-              arguments.size() == 3 ? ScalarFunction.TIMESTAMP_ADD : ScalarFunction.DATE_ADD,
-              arguments);
-      case "datediff", "date_diff" ->
-          createCall(
-              arguments.size() == 3 ? ScalarFunction.TIMESTAMP_DIFF : ScalarFunction.DATE_DIFF,
-              arguments);
+              ScalarFunction.CONCAT_WS,
+              Lists.map(
+                  arguments,
+                  value ->
+                      createImplicitCast(
+                          value,
+                          value.type().kind() == TypeKind.ARRAY
+                              ? DataType.array(DataType.VARCHAR)
+                              : DataType.VARCHAR)));
+      case "try_url_decode" ->
+          Expressions.returnNullOnError(createCall(ScalarFunction.URL_DECODE, arguments));
+      case "try_parse_url" ->
+          Expressions.returnNullOnError(createCall(ScalarFunction.PARSE_URL, arguments));
       case "decode" ->
           arguments.size() > 2
               ? createDecode(arguments)
@@ -65,11 +77,13 @@ final class FunctionCalls {
                 Lists.map(
                     arguments.subList(1, arguments.size()),
                     value -> createCast(value, DataType.VARCHAR))),
+            // A position below 1 is out of bounds.
             createCall(
-                ScalarFunction.NVL2,
-                arguments.getFirst(),
-                createCall(ScalarFunction.GREATEST, arguments.getFirst(), createInteger(0)),
-                Expressions.UNTYPED_NULL));
+                ScalarFunction.IF,
+                Comparisons.createComparison(
+                    ScalarFunction.LESS_THAN, arguments.getFirst(), createInteger(1)),
+                createInteger(Integer.MAX_VALUE),
+                createCast(arguments.getFirst(), DataType.INTEGER)));
       }
       case "from_json" -> JsonCalls.createFromJson(arguments, environment.getSettings());
       case "to_json" -> JsonCalls.createToJson(arguments, environment.getSettings());
@@ -78,18 +92,12 @@ final class FunctionCalls {
         yield createString(
             JsonSchemaInference.inferSchema(requireConstantString(arguments.getFirst())));
       }
-      case "regexp_extract" -> RegexLookarounds.createExtraction(arguments);
-      case "regexp_like", "regexp", "rlike" -> RegexLookarounds.createMatch(arguments);
       case "current_database", "current_schema" -> {
         String database = environment.source().getScope().database();
         yield createString(database.isEmpty() ? "default" : database);
       }
-      case "abs" ->
-          arguments.size() == 1 && Interval.find(arguments.getFirst()) instanceof Interval interval
-              ? interval
-                  .withAmount(createCall(ScalarFunction.ABS, interval.getAmount()))
-                  .toExpression()
-              : createCall(ScalarFunction.ABS, arguments);
+      case "abs" -> createSignChange(ScalarFunction.ABS, arguments);
+      case "negative" -> createSignChange(ScalarFunction.NEGATE, arguments);
       case "typeof" -> {
         Errors.checkArgumentCount(name, arguments, 1, 1);
         yield createString(TypeParser.formatType(arguments.getFirst().type()));
@@ -98,8 +106,6 @@ final class FunctionCalls {
         Errors.checkArgumentCount(name, arguments, 1, 1);
         yield NestedValues.createMapFromEntries(requireValue(arguments.getFirst()));
       }
-      case "timestampadd" -> createCall(ScalarFunction.TIMESTAMP_ADD, arguments);
-      case "timestampdiff", "timediff" -> createCall(ScalarFunction.TIMESTAMP_DIFF, arguments);
       case "position" -> createCall(ScalarFunction.POSITION, arguments);
       case "overlay", "lpad", "rpad" ->
           BinaryStrings.createEdit(
@@ -128,17 +134,6 @@ final class FunctionCalls {
                       ScalarFunction.IS_NULL, createCall(ScalarFunction.RAISE_ERROR, arguments)),
                   Expressions.UNTYPED_NULL),
               TypeCoercion.NULL_TYPE);
-      case "make_interval", "make_dt_interval", "make_ym_interval" ->
-          Interval.createFromFields(name, arguments).toExpression();
-
-      case "sequence" -> DateArithmetic.createSequence(arguments);
-      case "to_date", "to_timestamp", "try_to_timestamp", "unix_timestamp", "to_unix_timestamp" ->
-          // The pattern applies only to a value that has to be parsed.
-          createCall(
-              ScalarFunction.findBySqlName(name).orElseThrow(),
-              arguments.size() == 2 && DateArithmetic.isTemporal(arguments.getFirst())
-                  ? arguments.subList(0, 1)
-                  : arguments);
       default ->
           createCall(
               ScalarFunction.findBySqlName(name)
@@ -147,23 +142,68 @@ final class FunctionCalls {
     };
   }
 
+  /** {@code function} is NEGATE or ABS. */
+  static Expression createSignChange(ScalarFunction function, List<Expression> arguments) {
+    return arguments.size() == 1 && Intervals.isInterval(arguments.getFirst())
+        ? Intervals.changeSign(function, arguments.getFirst())
+        : createCall(function, arguments);
+  }
+
   /** Applies a CAST or TRY_CAST to its bound operand. */
   static Expression bindCast(Cast syntax, Expression value) {
-    Expression cast = createCheckedCast(value, syntax.type());
-    return !syntax.isTry() || cast instanceof Literal || Interval.find(value) != null
+    return createExplicitCast(value, syntax.type(), syntax.isTry());
+  }
+
+  static Expression createExplicitCast(Expression value, DataType type, boolean isTry) {
+    if (DatetimeCalls.findSpecialValue(value, type) instanceof Expression special) {
+      return special;
+    }
+    if (!isTry) {
+      return createCheckedCast(value, type);
+    }
+    Expression cast =
+        Dialect.getCurrent().withAnsi().runInScope(() -> createCheckedCast(value, type));
+    return cast instanceof Literal || value.type().equals(type)
         ? cast
-        : new Call(ScalarFunction.TRY_CAST, List.of(requireValue(value)), syntax.type());
+        : createTypedCall(
+            ScalarFunction.TRY_CAST,
+            List.of(createCast(value, replaceNullTypes(value.type(), type))),
+            type);
+  }
+
+  /** Gives each untyped NULL in {@code source} the corresponding type in {@code target}. */
+  private static DataType replaceNullTypes(DataType source, DataType target) {
+    if (source.equals(TypeCoercion.NULL_TYPE)) {
+      return target;
+    }
+    return source.isNested() && target.isNested()
+        ? new DataType(
+            source.kind(),
+            0,
+            0,
+            IntStream.range(0, source.children().size())
+                .mapToObj(
+                    index ->
+                        new Field(
+                            source.children().get(index).name(),
+                            replaceNullTypes(source.childType(index), target.childType(index))))
+                .toList())
+        : TypeCoercion.resolveNullTypes(source);
   }
 
   static Expression createCheckedCast(Expression value, DataType type) {
-    if (Interval.find(value) instanceof Interval interval) {
-      return interval.castToNumber(type);
-    }
-
-    if (TypeCoercion.resolveNullTypes(value.type()).equals(value.type())) {
-      TypeCoercion.checkCast(value.type(), type);
-    }
+    TypeCoercion.checkCast(value.type(), type, Dialect.getCurrent().isAnsi());
     return createCast(value, type);
+  }
+
+  /** Casts a function's argument to the type of its parameter. */
+  static Expression createImplicitCast(Expression value, DataType type) {
+    if (!value.type().equals(DataType.VARCHAR)
+        && !type.containsType(DataType.VARCHAR::equals)
+        && TypeCoercion.findCommonType(value.type(), type).isEmpty()) {
+      throw Errors.createInvalid("Expected a value of type " + type + ", got " + value.type());
+    }
+    return createCheckedCast(value, type);
   }
 
   /** Binds {@code decode(value, search, result, ...[, default])}. */
@@ -177,29 +217,6 @@ final class FunctionCalls {
         Lists.concat(
             selectAlternating(pairs, 1),
             List.of(arguments.size() % 2 == 0 ? arguments.getLast() : Expressions.UNTYPED_NULL)));
-  }
-
-  /** The field SECOND includes the fraction, unlike the function {@code second}. */
-  private static Expression createExtract(List<Expression> arguments) {
-    Errors.checkArgumentCount("extract", arguments, 2, 2);
-    if (Interval.find(arguments.getLast()) instanceof Interval interval) {
-      return interval.extractField(requireConstantString(arguments.getFirst()));
-    }
-    if (arguments.getLast().type().equals(DataType.INTEGER)
-        && requireConstantString(arguments.getFirst()).matches("(?i)days?")) {
-      // A difference of dates is a number of days here, and an interval in Spark.
-      return arguments.getLast();
-    }
-    if (!requireConstantString(arguments.getFirst()).matches("(?i)s|sec(ond)?s?")) {
-      return createCall(ScalarFunction.EXTRACT, arguments);
-    }
-    Expression micros =
-        createCall(
-            ScalarFunction.PMOD,
-            createCall(ScalarFunction.UNIX_MICROS, arguments.getLast()),
-            createInteger(60_000_000));
-    return new Call(
-        ScalarFunction.DIVIDE, List.of(micros, createInteger(1_000_000)), DataType.decimal(8, 6));
   }
 
   static long requireConstantLong(Expression expression) {

@@ -1,14 +1,16 @@
 package io.willow.sql.binder;
 
-import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createString;
+import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.parser.TypeParser;
@@ -20,21 +22,23 @@ import java.util.stream.Stream;
 
 /** Binds {@code from_json} and {@code to_json}, whose options become constant arguments. */
 final class JsonCalls {
-  private static final String TIMESTAMP_FORMAT = "timestampFormat";
-  private static final String DATE_FORMAT = "dateFormat";
+  private static final List<String> PATTERN_OPTIONS =
+      List.of("dateFormat", "timestampFormat", "timestampNTZFormat");
+  private static final String TIME_ZONE = "timeZone";
   private static final String IGNORE_NULL_FIELDS = "ignoreNullFields";
 
   /** The options that only state what Willow does anyway. */
   private static final Pattern DEFAULT_OPTION =
       Pattern.compile(
-          "(?i)mode=permissive|timeZone=UTC|multiLine=\\w+|allow(SingleQuotes|NonNumericNumbers|UnquotedControlChars)=true");
+          "(?i)mode=permissive|multiLine=\\w+|allow(SingleQuotes|NonNumericNumbers)=true|allowUnquotedControlChars=false");
 
   private JsonCalls() {}
 
   static Expression createFromJson(List<Expression> arguments, SessionSettings settings) {
     Errors.checkArgumentCount("from_json", arguments, 2, 3);
     Map<String, String> options = readOptions(arguments.subList(2, arguments.size()));
-    return new Call(
+    return createJsonCall(
+        options,
         ScalarFunction.FROM_JSON,
         Lists.concat(
             List.of(createCast(arguments.getFirst(), DataType.VARCHAR)), listPatterns(options)),
@@ -47,20 +51,33 @@ final class JsonCalls {
     Errors.checkArgumentCount("to_json", arguments, 1, 2);
     Map<String, String> options = readOptions(arguments.subList(1, arguments.size()));
     Expression omitsNullFields =
-        createString(
-            options.getOrDefault(
-                IGNORE_NULL_FIELDS, Boolean.toString(settings.omitsNullJsonFields())));
-    return createCall(
+        new Literal(
+            Boolean.valueOf(
+                options.getOrDefault(
+                    IGNORE_NULL_FIELDS, Boolean.toString(settings.omitsNullJsonFields()))),
+            DataType.BOOLEAN);
+    return createJsonCall(
+        options,
         ScalarFunction.TO_JSON,
         Lists.concat(
-            Lists.concat(arguments.subList(0, 1), listPatterns(options)),
-            List.of(omitsNullFields)));
+            Lists.concat(List.of(requireValue(arguments.getFirst())), listPatterns(options)),
+            List.of(omitsNullFields)),
+        DataType.VARCHAR);
+  }
+
+  private static Expression createJsonCall(
+      Map<String, String> options,
+      ScalarFunction function,
+      List<Expression> arguments,
+      DataType type) {
+    Dialect dialect = Dialect.getCurrent();
+    return dialect
+        .withTimeZone(options.getOrDefault(TIME_ZONE, dialect.timeZone()))
+        .configureCall(new Call(function, arguments, type));
   }
 
   private static List<Expression> listPatterns(Map<String, String> options) {
-    return Lists.map(
-        List.of(TIMESTAMP_FORMAT, DATE_FORMAT),
-        name -> createString(options.getOrDefault(name, "")));
+    return Lists.map(PATTERN_OPTIONS, name -> createString(options.getOrDefault(name, "")));
   }
 
   /** {@code arguments} is empty or holds one map. */
@@ -77,7 +94,7 @@ final class JsonCalls {
     }
     options.forEach(
         (name, value) -> {
-          if (Stream.of(TIMESTAMP_FORMAT, DATE_FORMAT, IGNORE_NULL_FIELDS)
+          if (Stream.concat(PATTERN_OPTIONS.stream(), Stream.of(TIME_ZONE, IGNORE_NULL_FIELDS))
                   .noneMatch(name::equalsIgnoreCase)
               && !DEFAULT_OPTION.matcher(name + "=" + value).matches()) {
             throw Errors.createUnsupported("The JSON option " + name + "=" + value);

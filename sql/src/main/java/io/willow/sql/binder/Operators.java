@@ -42,24 +42,21 @@ record Operators(ExpressionBinder binder) {
           IS_NOT_DISTINCT_FROM ->
           createComparison(getFunction(operation.operator()), bindOperands(operands));
       case BETWEEN -> {
-        List<Expression> values = Interval.toComparables(bindOperands(operands));
+        List<Expression> values = bindOperands(operands);
         yield createCall(
             ScalarFunction.AND,
-            createCall(ScalarFunction.GREATER_THAN_OR_EQUAL, values.get(0), values.get(1)),
-            createCall(ScalarFunction.LESS_THAN_OR_EQUAL, values.get(0), values.get(2)));
+            Comparisons.createComparison(
+                ScalarFunction.GREATER_THAN_OR_EQUAL, values.get(0), values.get(1)),
+            Comparisons.createComparison(
+                ScalarFunction.LESS_THAN_OR_EQUAL, values.get(0), values.get(2)));
       }
-      case RLIKE -> RegexLookarounds.createMatch(bindOperands(operands));
+      case RLIKE -> createCall(ScalarFunction.REGEXP_LIKE, bindOperands(operands));
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
           bindArithmetic(getFunction(operation.operator()), operands);
       case INTEGER_DIVIDE ->
           Arithmetic.createIntegerDivision(
               binder.bindOperand(operands.getFirst()), binder.bindOperand(operands.getLast()));
-      case NEGATE -> {
-        Expression operand = binder.bindOperand(operands.getFirst());
-        yield Interval.find(operand) instanceof Interval interval
-            ? interval.negate().toExpression()
-            : createCall(ScalarFunction.NEGATE, operand);
-      }
+      case NEGATE -> FunctionCalls.createSignChange(ScalarFunction.NEGATE, bindOperands(operands));
       case UNARY_PLUS -> {
         Expression operand = binder.bindOperand(operands.getFirst());
         yield operand.type().equals(DataType.VARCHAR)
@@ -77,7 +74,7 @@ record Operators(ExpressionBinder binder) {
   }
 
   private static Expression createComparison(ScalarFunction function, List<Expression> operands) {
-    return createCall(function, Interval.toComparables(operands));
+    return Comparisons.createComparison(function, operands.getFirst(), operands.getLast());
   }
 
   private static Expression createSubscript(List<Expression> operands) {
@@ -115,22 +112,13 @@ record Operators(ExpressionBinder binder) {
     return switch (name) {
       case "mod" -> bindArithmetic(ScalarFunction.MODULO, operands);
       case "pmod" -> bindNumbers(name, operands, Arithmetic::createPositiveModulo);
-      case "try_mod", "try_divide" ->
-          bindNumbers(
-              name,
-              operands,
-              (left, right) ->
-                  Arithmetic.createNullOnZeroDivisor(
-                      name.equals("try_mod") ? ScalarFunction.MODULO : ScalarFunction.DIVIDE,
-                      left,
-                      right));
-      case "try_add", "try_subtract", "try_multiply" -> {
+      case "try_add", "try_subtract", "try_multiply", "try_divide", "try_mod" -> {
         ScalarFunction function =
-            ScalarFunction.valueOf(name.substring("try_".length()).toUpperCase(Locale.ROOT));
+            name.equals("try_mod")
+                ? ScalarFunction.MODULO
+                : ScalarFunction.valueOf(name.substring("try_".length()).toUpperCase(Locale.ROOT));
         yield bindNumbers(
-            name,
-            operands,
-            (left, right) -> Arithmetic.createNullOnOverflow(function, left, right));
+            name, operands, (left, right) -> Arithmetic.createNullOnError(function, left, right));
       }
       default -> null;
     };

@@ -3,6 +3,7 @@ package io.willow.sql.binder;
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createLong;
 
+import io.willow.columnar.DataType;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
@@ -56,9 +57,9 @@ final class TimeWindows {
   /** Takes the time, the duration, and optionally the slide and the offset. */
   private Expression addFixedWindows(List<Expression> arguments) {
     Errors.checkArgumentCount("window", arguments, 2, 4);
-    long duration = readMicroseconds(arguments.get(1));
-    long slide = arguments.size() > 2 ? readMicroseconds(arguments.get(2)) : duration;
-    long offset = arguments.size() > 3 ? readMicroseconds(arguments.get(3)) : 0;
+    long duration = Intervals.requireMicroseconds(arguments.get(1));
+    long slide = arguments.size() > 2 ? Intervals.requireMicroseconds(arguments.get(2)) : duration;
+    long offset = arguments.size() > 3 ? Intervals.requireMicroseconds(arguments.get(3)) : 0;
     if (slide <= 0 || slide > duration || duration / slide > MAX_WINDOWS_PER_ROW) {
       throw Errors.createInvalid(
           "The duration of a window must be positive, and 1 to "
@@ -80,7 +81,9 @@ final class TimeWindows {
               .getLast();
     }
     return createWindow(
-        start, Arithmetic.createOperation(ScalarFunction.ADD, start, createLong(duration)));
+        getWindowType(arguments.getFirst()),
+        start,
+        Arithmetic.createOperation(ScalarFunction.ADD, start, createLong(duration)));
   }
 
   /**
@@ -89,7 +92,7 @@ final class TimeWindows {
    */
   void addSessions(List<Expression> arguments, List<ColumnReference> keys) {
     Errors.checkArgumentCount("session_window", arguments, 2, 2);
-    long gap = readMicroseconds(arguments.getLast());
+    long gap = Intervals.requireMicroseconds(arguments.getLast());
     if (gap <= 0) {
       throw Errors.createInvalid("The gap of session_window must be positive");
     }
@@ -133,7 +136,9 @@ final class TimeWindows {
     sessionsByArguments.put(
         arguments,
         createWindow(
-            start, Arithmetic.createOperation(ScalarFunction.ADD, lastTime, createLong(gap))));
+            getWindowType(arguments.getFirst()),
+            start,
+            Arithmetic.createOperation(ScalarFunction.ADD, lastTime, createLong(gap))));
   }
 
   private ColumnReference addOrderedWindow(
@@ -152,29 +157,29 @@ final class TimeWindows {
 
   /** Returns the time in microseconds. As in Spark, the rows without one are dropped. */
   private Expression requireTime(Expression timestamp) {
-    Expression time = createCall(ScalarFunction.UNIX_MICROS, binder.applyGrouping(timestamp));
+    Expression time =
+        Expressions.reinterpret(
+            FunctionCalls.createImplicitCast(
+                binder.applyGrouping(timestamp), getWindowType(timestamp)),
+            DataType.BIGINT);
     binder.setRelation(
         new Filter(binder.getRelation(), List.of(createCall(ScalarFunction.IS_NOT_NULL, time))));
     return time;
-  }
-
-  private static long readMicroseconds(Expression duration) {
-    Interval interval = Interval.require(duration);
-    if (!interval.months().equals(Interval.ZERO)) {
-      throw Errors.createInvalid("The durations of a window must have no months");
-    }
-    return FunctionCalls.requireConstantLong(interval.microseconds());
   }
 
   private static Expression subtract(Expression left, Expression right) {
     return Arithmetic.createOperation(ScalarFunction.SUBTRACT, left, right);
   }
 
-  private static Expression createWindow(Expression startMicros, Expression endMicros) {
+  private static DataType getWindowType(Expression time) {
+    return time.type().isTimestamp() ? time.type() : DataType.TIMESTAMP;
+  }
+
+  private static Expression createWindow(
+      DataType type, Expression startMicros, Expression endMicros) {
     return NestedValues.createStruct(
         List.of("start", "end"),
         Lists.map(
-            List.of(startMicros, endMicros),
-            micros -> createCall(ScalarFunction.TIMESTAMP_MICROS, micros)));
+            List.of(startMicros, endMicros), micros -> Expressions.reinterpret(micros, type)));
   }
 }

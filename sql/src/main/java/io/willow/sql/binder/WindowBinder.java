@@ -188,11 +188,7 @@ final class WindowBinder {
       return new Bound(kind, 0, -1);
     }
     Expression offset = binder.bindExpression(bound.offset());
-    Expression amount =
-        Interval.find(offset) instanceof Interval interval
-            ? Arithmetic.createOperation(
-                ScalarFunction.ADD, interval.months(), interval.microseconds())
-            : offset;
+    Expression amount = offset.type().isInterval() ? Intervals.getAmount(offset) : offset;
     if (!(amount instanceof Literal literal)
         || literal.value() == null
         || (literal.value() instanceof Number number && number.doubleValue() < 0)) {
@@ -279,7 +275,7 @@ final class WindowBinder {
 
   /** The default of LAG or LEAD takes the type of the value. */
   private static Expression castDefault(Expression defaultValue, Expression value) {
-    return value.equals(Expressions.UNTYPED_NULL) || Interval.find(value) != null
+    return value.equals(Expressions.UNTYPED_NULL)
         ? defaultValue
         : FunctionCalls.createCheckedCast(defaultValue, requireValue(value).type());
   }

@@ -3,6 +3,9 @@ package io.willow.sql.logical;
 import static java.util.stream.Collectors.joining;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.Values;
+import io.willow.columnar.ZoneConverter;
+import io.willow.plan.EvaluationMode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
@@ -12,10 +15,13 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.ResolverStyle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +52,15 @@ public final class ConstantFolder {
   }
 
   static Expression foldCall(Call call) {
+    if (call.function() == ScalarFunction.CONFIGURED) {
+      return foldConfigured(EvaluationMode.decodeCall(call)) instanceof Literal literal
+          ? literal
+          : call;
+    }
+    if (call.function() == ScalarFunction.CAST
+        && (call.type().isInterval() || call.arguments().getFirst().type().isInterval())) {
+      return call;
+    }
     if (Expressions.COMPARISONS.contains(call.function()) || call.function() == ScalarFunction.IN) {
       return removeWideningCast(call);
     }
@@ -68,6 +83,44 @@ public final class ConstantFolder {
     } catch (ArithmeticException | DateTimeException inexact) {
       return call;
     }
+  }
+
+  /**
+   * The error modes agree on exact results. In a time zone, the call is folded over local times.
+   */
+  private static @Nullable Expression foldConfigured(EvaluationMode.ConfiguredCall configured) {
+    Call call = configured.call();
+    if (!call.arguments().stream().allMatch(Literal.class::isInstance)) {
+      return null;
+    }
+    if (configured.mode().timeZone().equals(EvaluationMode.UTC)) {
+      return foldCall(call);
+    }
+    ZoneConverter zone = new ZoneConverter(configured.mode().timeZone());
+    List<Expression> localArguments =
+        Lists.map(call.arguments(), argument -> shiftInstant(argument, zone::toLocal));
+    Expression local = foldCall(new Call(call.function(), localArguments, call.type()));
+    if (call.function() == ScalarFunction.TIMESTAMP_ADD) {
+      // Across a transition, the result depends on the unit.
+      boolean keepsOffset =
+          local instanceof Literal(LocalDateTime sum, _)
+              && call.arguments().getLast() instanceof Literal(LocalDateTime start, _)
+              && zone.getZone()
+                  .getRules()
+                  .getValidOffsets(sum)
+                  .equals(
+                      List.of(
+                          zone.getZone().getRules().getOffset(start.toInstant(ZoneOffset.UTC))));
+      return keepsOffset ? shiftInstant(local, zone::toUtc) : null;
+    }
+    return shiftInstant(local, zone::toUtc);
+  }
+
+  private static Expression shiftInstant(Expression value, LongUnaryOperator shift) {
+    return value instanceof Literal(LocalDateTime time, DataType type)
+            && type.equals(DataType.TIMESTAMP)
+        ? new Literal(Values.toLocalDateTime(shift.applyAsLong(Values.toEpochMicros(time))), type)
+        : value;
   }
 
   private static @Nullable String evaluateStringCall(ScalarFunction function, List<Object> values) {
@@ -110,6 +163,12 @@ public final class ConstantFolder {
                   && normalizeValue(values.getFirst()) instanceof LocalDateTime time
               ? time.toLocalDate()
               : values.getFirst();
+      case REINTERPRET ->
+          values.getFirst() instanceof BigDecimal decimal
+              ? new BigDecimal(decimal.unscaledValue())
+              : values.getFirst() instanceof Number number
+                  ? BigDecimal.valueOf(number.longValue(), call.type().scale())
+                  : null;
       case NEGATE ->
           normalizeValue(values.getFirst()) instanceof BigDecimal value ? value.negate() : null;
       case ADD, SUBTRACT, MULTIPLY, DIVIDE ->
@@ -146,8 +205,8 @@ public final class ConstantFolder {
           switch (type.kind()) {
             case TINYINT -> (int) number.byteValueExact();
             case SMALLINT -> (int) number.shortValueExact();
-            case INTEGER -> number.intValueExact();
-            case BIGINT -> number.longValueExact();
+            case INTEGER, INTERVAL_YEAR_MONTH -> number.intValueExact();
+            case BIGINT, INTERVAL_DAY_TIME -> number.longValueExact();
             case DOUBLE ->
                 number.precision() <= 15 && !(value instanceof String)
                     ? number.doubleValue()
@@ -170,12 +229,23 @@ public final class ConstantFolder {
 
   /** Compares in the narrower type if each literal has an exact value in it. */
   private static Expression removeWideningCast(Call comparison) {
-    if (!(comparison.arguments().getFirst() instanceof Call cast)
-        || cast.function() != ScalarFunction.CAST) {
+    if (!(comparison.arguments().getFirst() instanceof Call first)) {
+      return comparison;
+    }
+    EvaluationMode mode = EvaluationMode.decodeCall(first).mode();
+    Call cast = EvaluationMode.decodeCall(first).call();
+    if (cast.function() != ScalarFunction.CAST) {
       return comparison;
     }
     Expression operand = cast.arguments().getFirst();
     DataType type = operand.type();
+    // In a time zone, two instants can have one local time.
+    if (type.isTimestamp() && !mode.equals(EvaluationMode.DEFAULT)) {
+      return comparison;
+    }
+    BiFunction<Expression, DataType, Expression> convert =
+        (value, target) ->
+            foldCall(mode.configureCall(new Call(ScalarFunction.CAST, List.of(value), target)));
     if (!(type.isInteger()
             && cast.type().isInteger()
             && type.kind().compareTo(cast.type().kind()) < 0)
@@ -183,12 +253,9 @@ public final class ConstantFolder {
       return comparison;
     }
     List<Expression> bounds =
-        comparison.arguments().stream()
-            .skip(1)
-            .map(bound -> Expressions.createCast(bound, type))
-            .toList();
+        comparison.arguments().stream().skip(1).map(bound -> convert.apply(bound, type)).toList();
     boolean isExact =
-        Lists.map(bounds, bound -> Expressions.createCast(bound, cast.type()))
+        Lists.map(bounds, bound -> convert.apply(bound, cast.type()))
             .equals(comparison.arguments().subList(1, comparison.arguments().size()));
     return isExact && bounds.stream().allMatch(Literal.class::isInstance)
         ? new Call(comparison.function(), Lists.concat(List.of(operand), bounds), DataType.BOOLEAN)

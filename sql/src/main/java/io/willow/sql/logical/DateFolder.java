@@ -26,7 +26,6 @@ final class DateFolder {
   static @Nullable Object evaluateCall(ScalarFunction function, List<Object> values) {
     if (!values.isEmpty() && values.getFirst() instanceof LocalDate date) {
       return switch (function) {
-        case TO_DATE -> date;
         case DATE_ADD -> date.plusDays((Integer) values.getLast());
         case DATE_SUB -> date.minusDays((Integer) values.getLast());
         case ADD_MONTHS -> date.plusMonths((Integer) values.getLast());
@@ -45,7 +44,8 @@ final class DateFolder {
               ((LocalDateTime) values.getLast()).toLocalDate(), (String) values.getFirst());
       case TIMESTAMP_ADD ->
           switch ((String) values.getFirst()) {
-            case "MICROSECOND" ->
+            case "DAY" -> ((LocalDateTime) values.getLast()).plusDays((Long) values.get(1));
+            case "INTERVAL", "MICROSECOND" ->
                 ((LocalDateTime) values.getLast()).plus((Long) values.get(1), ChronoUnit.MICROS);
             case "MONTH" -> ((LocalDateTime) values.getLast()).plusMonths((Long) values.get(1));
             default -> null;

@@ -3,6 +3,7 @@ package io.willow.sql.logical;
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.plan.EvaluationMode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
@@ -67,13 +68,14 @@ public final class Expressions {
                 .map(
                     argument ->
                         argument.type().equals(TypeCoercion.NULL_TYPE) ? null : argument.type())
-                .toList());
+                .toList(),
+            Dialect.getCurrent().isAnsi());
     List<Expression> castArguments =
         IntStream.range(0, arguments.size())
             .mapToObj(
                 index -> createCast(arguments.get(index), binding.parameterTypes().get(index)))
             .toList();
-    return ConstantFolder.foldCall(new Call(function, castArguments, binding.returnType()));
+    return createTypedCall(function, castArguments, binding.returnType());
   }
 
   /** Keeps the operands' type, where SQL's rules would widen it. */
@@ -85,7 +87,34 @@ public final class Expressions {
   /** Creates a call of a function that has no signature. */
   public static Expression createTypedCall(
       ScalarFunction function, List<Expression> arguments, DataType type) {
-    return ConstantFolder.foldCall(new Call(function, arguments, type));
+    return ConstantFolder.foldCall(
+        Dialect.getCurrent().configureCall(new Call(function, arguments, type)));
+  }
+
+  /**
+   * Makes the outermost call of {@code expression}, which must have a kernel, give NULL on errors.
+   */
+  public static Expression returnNullOnError(Expression expression) {
+    if (!(expression instanceof Call call)) {
+      return expression;
+    }
+    EvaluationMode.ConfiguredCall configured = EvaluationMode.decodeCall(call);
+    return configured
+        .mode()
+        .withErrorMode(EvaluationMode.ErrorMode.TRY)
+        .configureCall(configured.call());
+  }
+
+  /** Keeps the bytes of {@code value} under another type of the same physical type. */
+  public static Expression reinterpret(Expression value, DataType type) {
+    return value.type().equals(type)
+        ? value
+        : createTypedCall(ScalarFunction.REINTERPRET, List.of(value), type);
+  }
+
+  /** Casts as an assignment to a column does, which fails on an overflow in both ANSI modes. */
+  public static Expression createStrictCast(Expression expression, DataType type) {
+    return Dialect.getCurrent().withAnsi().runInScope(() -> createCast(expression, type));
   }
 
   public static Expression createCast(Expression expression, DataType type) {
@@ -112,8 +141,7 @@ public final class Expressions {
               .toList(),
           type);
     }
-    return ConstantFolder.foldCall(
-        new Call(ScalarFunction.CAST, List.of(requireValue(expression)), type));
+    return createTypedCall(ScalarFunction.CAST, List.of(requireValue(expression)), type);
   }
 
   /** Returns whether a cast of {@code call} can be applied to the arguments of that constructor. */
@@ -146,7 +174,7 @@ public final class Expressions {
         .reduce(
             TypeCoercion.NULL_TYPE,
             (left, right) ->
-                TypeCoercion.findCommonType(left, right)
+                TypeCoercion.findCommonType(left, right, Dialect.getCurrent().isAnsi())
                     .orElseThrow(
                         () ->
                             new WillowException(

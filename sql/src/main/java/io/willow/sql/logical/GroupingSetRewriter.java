@@ -1,18 +1,12 @@
 package io.willow.sql.logical;
 
-import static java.util.Objects.requireNonNullElse;
-
-import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Project;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedMap;
 import java.util.Set;
 
 /** Expresses grouping sets through expansion and plain aggregation. */
@@ -47,7 +41,7 @@ public record GroupingSetRewriter(ColumnAllocator allocator) {
         Expressions.findColumns(
             aggregate.measures().values().stream().flatMap(Measure::streamColumns));
     List<List<Expression>> projections = new ArrayList<>();
-    List<List<Literal>> emptySetIndexes = new ArrayList<>();
+
     for (List<ColumnReference> set : sets) {
       Literal index = Expressions.createInteger(projections.size());
       projections.add(
@@ -57,41 +51,9 @@ public record GroupingSetRewriter(ColumnAllocator allocator) {
                       aggregate.keys(), key -> Expressions.keepColumnIf(set.contains(key), key)),
                   List.of(index)),
               arguments));
-      if (set.isEmpty()) {
-        emptySetIndexes.add(List.of(index));
-      }
     }
     Relation expanded =
         new Relation.Expand(aggregate.input(), Lists.concat(outputKeys, arguments), projections);
-    if (emptySetIndexes.isEmpty()) {
-      return new Aggregate(expanded, outputKeys, aggregate.measures());
-    }
-    // An empty set has a row even if the input is empty. A padding row that every measure filters
-    // out creates its group.
-    ColumnReference isInputRow = allocator.createColumn(DataType.BOOLEAN);
-    Relation inputRows = Project.appendColumns(expanded, Map.of(isInputRow, Expressions.TRUE));
-    SequencedMap<ColumnReference, Expression> padding = new LinkedHashMap<>();
-    inputRows
-        .columns()
-        .forEach(
-            column ->
-                padding.put(
-                    column, Expressions.keepColumnIf(column.equals(outputKeys.getLast()), column)));
-    SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>();
-    aggregate
-        .measures()
-        .forEach(
-            (output, measure) ->
-                measures.put(
-                    output, measure.withFilter(requireNonNullElse(measure.filter(), isInputRow))));
-    return new Aggregate(
-        new Relation.Union(
-            List.of(
-                inputRows,
-                new Project(
-                    new Relation.Values(List.of(outputKeys.getLast()), emptySetIndexes), padding)),
-            inputRows.columns()),
-        outputKeys,
-        measures);
+    return new Aggregate(expanded, outputKeys, aggregate.measures());
   }
 }

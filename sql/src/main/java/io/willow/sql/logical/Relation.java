@@ -12,7 +12,6 @@ import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.JoinType;
 import io.willow.plan.PlanNode;
-import io.willow.plan.ReadSettings;
 import io.willow.plan.WindowCall;
 import io.willow.sql.CatalogEntry;
 import java.util.ArrayList;
@@ -129,7 +128,7 @@ public sealed interface Relation {
           outputs.size(),
           Expressions.resolveIndexes(conjuncts, layout),
           sampled,
-          ReadSettings.DEFAULT);
+          Dialect.getCurrent().readSettings());
     }
   }
 

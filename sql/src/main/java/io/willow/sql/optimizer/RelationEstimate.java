@@ -3,11 +3,12 @@ package io.willow.sql.optimizer;
 import static io.willow.sql.logical.Expressions.findColumns;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.IntervalField;
 import io.willow.plan.ColumnProfile;
+import io.willow.plan.EvaluationMode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.IntervalUnit;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Lists;
 import java.util.Collection;
@@ -82,11 +83,12 @@ final class RelationEstimate {
       case MONTH -> 12;
       case HOUR -> 24;
       case DAY, YEAR -> 31;
-      case CAST, TO_DATE -> {
+      case CONFIGURED -> estimateExpression(EvaluationMode.decodeCall(call).call()).distinctCount();
+      case CAST, TO_DATE, REINTERPRET -> {
         ColumnEstimate argument = estimateExpression(call.arguments().getFirst());
         double dayCount =
             (argument.domain().max() - argument.domain().min())
-                / (double) IntervalUnit.DAY.microseconds;
+                / (double) IntervalField.DAY.getLength();
         yield call.type().equals(DataType.DATE)
                 && call.arguments().getFirst().type().isTimestamp()
                 && dayCount >= 0

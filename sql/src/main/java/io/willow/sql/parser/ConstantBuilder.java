@@ -26,6 +26,7 @@ import org.antlr.v4.runtime.Token;
 record ConstantBuilder(ParseContext context) {
   private static final Pattern NUMBER =
       Pattern.compile("(?i)(-?[\\d.]{1,1000}(e[+-]?\\d{1,3})?)(|[lsydf]|bd)");
+  private static final Pattern TIME_WITH_ZONE = Pattern.compile(":[\\d.]+\\s*[A-Za-z+-]");
   private static final Pattern ESCAPE =
       Pattern.compile(
           "(?s)\\\\(u\\p{XDigit}{4}|U00(?:0\\p{XDigit}|10)\\p{XDigit}{4}|[01][0-7]{2}|.)|''|\"\"");
@@ -135,7 +136,9 @@ record ConstantBuilder(ParseContext context) {
           new Cast(
               span,
               new Constant(span, Expressions.createString(text)),
-              new TypeParser(context).readSimpleType(tree.literalType()),
+              tree.start.getType() == TIMESTAMP && TIME_WITH_ZONE.matcher(text).find()
+                  ? DataType.TIMESTAMP
+                  : new TypeParser(context).readSimpleType(tree.literalType()),
               /* isTry= */ false);
       default -> throw context.createUnsupported(tree, "A literal of type " + tree.start.getText());
     };

@@ -2,9 +2,16 @@ package io.willow.sql.parser;
 
 import static java.util.stream.Collectors.joining;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.plan.EvaluationMode;
+import io.willow.plan.ReadSettings;
+import io.willow.sql.logical.Dialect;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 
@@ -16,6 +23,11 @@ public record SessionSettings(Map<String, String> values) {
   static final SessionSettings DEFAULT = new SessionSettings(Map.of());
 
   static final String TIME_ZONE = "spark.sql.session.timeZone";
+  private static final String ANSI = "spark.sql.ansi.enabled";
+  private static final String TIMESTAMP_TYPE = "spark.sql.timestampType";
+  private static final String TIME_PARSER_POLICY = "spark.sql.legacy.timeParserPolicy";
+  private static final String DATETIME_REBASE_MODE = "spark.sql.parquet.datetimeRebaseModeInRead";
+  private static final String INT96_REBASE_MODE = "spark.sql.parquet.int96RebaseModeInRead";
   private static final String OVERWRITE_MODE = "spark.sql.sources.partitionOverwriteMode";
   private static final String QUOTED_IDENTIFIERS = "spark.sql.ansi.doubleQuotedIdentifiers";
   private static final String RAW_STRINGS = "spark.sql.parser.escapedStringLiterals";
@@ -32,7 +44,9 @@ public record SessionSettings(Map<String, String> values) {
       Map.of(QUOTED_IDENTIFIERS, LENIENT, RAW_STRINGS, LENIENT);
 
   /** The settings that a stored view keeps if they are set. */
-  private static final List<String> VIEW_SETTINGS = List.of(IGNORE_NULL_FIELDS, MAP_KEY_POLICY);
+  private static final List<String> VIEW_SETTINGS =
+      List.of(
+          IGNORE_NULL_FIELDS, MAP_KEY_POLICY, TIME_ZONE, ANSI, TIMESTAMP_TYPE, TIME_PARSER_POLICY);
 
   public SessionSettings {
     values = Map.copyOf(values);
@@ -40,6 +54,9 @@ public record SessionSettings(Map<String, String> values) {
 
   /** Refuses a value that changes results in a way that Willow does not implement. */
   static void checkSetting(String name, String value) {
+    if (name.equals(TIME_ZONE)) {
+      Dialect.checkTimeZone(value);
+    }
     if (!value.matches("(?is)" + getSupportedValues(name))) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
@@ -49,8 +66,12 @@ public record SessionSettings(Map<String, String> values) {
 
   private static String getSupportedValues(String name) {
     return switch (name) {
-      case TIME_ZONE -> "(Etc/)?(UTC|GMT)|Z|[+-]00:00";
-      case "spark.sql.ansi.enabled",
+      case TIMESTAMP_TYPE -> "timestamp_[ln]tz";
+      case TIME_PARSER_POLICY -> "corrected|legacy|exception";
+      case DATETIME_REBASE_MODE, INT96_REBASE_MODE -> "corrected|legacy|exception";
+      case "spark.sql.storeAssignmentPolicy" -> "ansi";
+      case "spark.sql.parquet.int96AsTimestamp",
+          "spark.sql.parquet.inferTimestampNTZ.enabled",
           "spark.sql.decimalOperations.allowPrecisionLoss",
           "spark.sql.chunkBase64String.enabled",
           "spark.sql.groupByOrdinal",
@@ -59,13 +80,14 @@ public record SessionSettings(Map<String, String> values) {
           "spark.sql.variable.substitute" ->
           "true";
       case "spark.sql.ansi.relationPrecedence",
+          "spark.sql.parquet.int96TimestampConversion",
           "spark.sql.caseSensitive",
           "spark.sql.function.concatBinaryAsString",
           "spark.sql.parquet.binaryAsString",
           "spark.sql.parser.quotedRegexColumnNames",
           RAW_STRINGS ->
           "false";
-      case QUOTED_IDENTIFIERS, IGNORE_NULL_FIELDS -> "true|false";
+      case QUOTED_IDENTIFIERS, IGNORE_NULL_FIELDS, ANSI -> "true|false";
       case MAP_KEY_POLICY -> "exception|last_win";
       case "spark.sql.columnNameOfCorruptRecord" -> "_corrupt_record";
       case OVERWRITE_MODE -> "static|dynamic";
@@ -79,6 +101,27 @@ public record SessionSettings(Map<String, String> values) {
 
   private boolean hasValue(String name, String value) {
     return value.equalsIgnoreCase(values.get(name));
+  }
+
+  public Dialect createDialect(Instant startTime) {
+    String timeZone = values.getOrDefault(TIME_ZONE, EvaluationMode.UTC);
+    return new Dialect(
+        !hasValue(ANSI, "false"),
+        timeZone,
+        getTimestampType(),
+        hasValue(TIME_PARSER_POLICY, "legacy"),
+        startTime.truncatedTo(ChronoUnit.MILLIS),
+        new ReadSettings(
+            timeZone, getRebaseMode(DATETIME_REBASE_MODE), getRebaseMode(INT96_REBASE_MODE)));
+  }
+
+  private ReadSettings.RebaseMode getRebaseMode(String name) {
+    return ReadSettings.RebaseMode.valueOf(
+        values.getOrDefault(name, "corrected").toUpperCase(Locale.ROOT));
+  }
+
+  DataType getTimestampType() {
+    return hasValue(TIMESTAMP_TYPE, "timestamp_ntz") ? DataType.TIMESTAMP_NTZ : DataType.TIMESTAMP;
   }
 
   /** Returns whether a duplicate map key takes its last value instead of failing. */

@@ -5,8 +5,8 @@ import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
+import io.willow.columnar.IntervalField;
 import io.willow.columnar.TypeKind;
-import io.willow.plan.IntervalUnit;
 import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Lists;
 import java.util.Locale;
@@ -39,7 +39,7 @@ public final class TypeParser {
     if (type.equals(TypeCoercion.NULL_TYPE)) {
       return "void";
     }
-    if (IntervalUnit.findByType(type).isPresent()) {
+    if (type.equals(TypeCoercion.CALENDAR_INTERVAL)) {
       return "interval";
     }
     return switch (type.kind()) {
@@ -67,6 +67,7 @@ public final class TypeParser {
         case DECIMAL, DEC, NUMERIC -> readDecimal(tree, parameterized);
         case TIMESTAMP ->
             tree.stop.getType() == ZONE ? DataType.TIMESTAMP_NTZ : readSimpleType(tree);
+        case INTERVAL -> readInterval(tree);
         default -> readSimpleType(tree);
       };
     }
@@ -95,10 +96,22 @@ public final class TypeParser {
       case "STRING", "VARCHAR", "CHAR", "CHARACTER", "TEXT" -> DataType.VARCHAR;
       case "BINARY", "VARBINARY", "BLOB" -> DataType.BINARY;
       case "DATE" -> DataType.DATE;
-      case "TIMESTAMP", "TIMESTAMP_LTZ" -> DataType.TIMESTAMP;
+      case "TIMESTAMP" -> context.settings.getTimestampType();
+      case "TIMESTAMP_LTZ" -> DataType.TIMESTAMP;
       case "TIMESTAMP_NTZ" -> DataType.TIMESTAMP_NTZ;
       default -> throw context.createUnsupported(tree, "The type " + context.getText(tree));
     };
+  }
+
+  private DataType readInterval(DataTypeContext tree) {
+    if (tree.stop.getType() == INTERVAL) {
+      throw context.createUnsupported(tree, "An interval type without fields");
+    }
+    String startField =
+        tree.getText().substring("INTERVAL".length()).toUpperCase(Locale.ROOT).split("TO", -1)[0];
+    return DataType.interval(
+        IntervalField.valueOf(startField),
+        IntervalField.valueOf(tree.stop.getText().toUpperCase(Locale.ROOT)));
   }
 
   private DataType readDecimal(DataTypeContext tree, NonTrivialPrimitiveTypeContext parameters) {

@@ -120,6 +120,7 @@ final class QueryGenerator {
               column.type()));
     }
     List<Column> outputs = new ArrayList<>(keys);
+    List<String> conditions = new ArrayList<>();
     String suffix = "";
     if (!keys.isEmpty() && choices.nextBoolean(15)) {
       suffix =
@@ -127,14 +128,17 @@ final class QueryGenerator {
               + choices
                   .pickOne("ROLLUP (#)", "CUBE (#)", "GROUPING SETS ((#), ())")
                   .replace("#", joinColumns(keys));
+      // Over no rows, DuckDB gives a total row and Spark does not.
+      conditions.add("COUNT(*) > 0");
       outputs.add(new Column("GROUPING(" + keys.getLast().sql() + ")", ValueType.INTEGER));
     } else if (!keys.isEmpty()) {
       suffix = " GROUP BY " + joinColumns(keys);
     }
     outputs.addAll(choices.generateList(1, 3, aggregates::generateAggregate));
     if (choices.nextBoolean(15)) {
-      suffix += " HAVING " + new ExpressionGenerator(choices, outputs).generatePredicate();
+      conditions.add(new ExpressionGenerator(choices, outputs).generatePredicate());
     }
+    suffix += conditions.isEmpty() ? "" : " HAVING " + String.join(" AND ", conditions);
     if (inexact) {
       outputs.add(aggregates.generateInexactAggregate());
     }

@@ -3,7 +3,7 @@ package io.willow.tests.random;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.willow.client.ApiException;
+import io.willow.api.ApiException;
 import io.willow.tests.DuckDbOracle;
 import io.willow.tests.TestCluster;
 import io.willow.tests.random.QueryGenerator.Query;
@@ -105,10 +105,15 @@ class RandomSparkTest {
     }
     Path directory = cluster.getFilesDirectory().resolve("samples");
     spark.createView("samples", settings, grammar.generateSamples(choices));
-    spark.createView(
-        "written",
-        settings,
-        "INSERT OVERWRITE DIRECTORY '" + directory + "' USING parquet SELECT * FROM samples");
+    assertThat(
+            spark
+                .runQuery(
+                    settings,
+                    "INSERT OVERWRITE DIRECTORY '"
+                        + directory
+                        + "' USING parquet SELECT * FROM samples")
+                .error())
+        .isNull();
     cluster.attachTable("samples", directory);
   }
 

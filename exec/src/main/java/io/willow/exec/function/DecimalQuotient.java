@@ -1,0 +1,20 @@
+package io.willow.exec.function;
+
+import io.willow.columnar.Decimals;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+
+/** The operator DIV on decimals. As in Spark, a quotient beyond BIGINT keeps its low bits. */
+final class DecimalQuotient implements RowFunction {
+  @Override
+  public void compute(Invocation call) {
+    BigDecimal divisor = Decimals.read(call.getType(1), call.getAddress(1));
+    if (divisor.signum() == 0) {
+      throw RowException.newDivisionByZero(call.getRow());
+    }
+    call.setInteger(
+        Decimals.read(call.getType(0), call.getAddress(0))
+            .divide(divisor, 0, RoundingMode.DOWN)
+            .longValue());
+  }
+}

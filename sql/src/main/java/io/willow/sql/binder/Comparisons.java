@@ -1,0 +1,45 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createCast;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.Expression;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Dialect;
+import io.willow.sql.logical.Expressions;
+import java.util.List;
+
+/**
+ * Binds comparisons, whose implicit casts differ from those of other functions outside ANSI mode.
+ */
+final class Comparisons {
+  private Comparisons() {}
+
+  static Expression createComparison(ScalarFunction function, Expression left, Expression right) {
+    return createCall(
+        function, convertOperand(left, right.type()), convertOperand(right, left.type()));
+  }
+
+  private static Expression convertOperand(Expression operand, DataType otherType) {
+    boolean isString = operand.type().equals(DataType.VARCHAR);
+    if (isString && otherType.isInterval()) {
+      return createCast(operand, otherType);
+    }
+    if (Dialect.getCurrent().isAnsi() || otherType.isNested()) {
+      return operand;
+    }
+    if (isString || (operand.type().equals(DataType.BOOLEAN) && otherType.isNumeric())) {
+      return createCast(operand, otherType.isDecimal() ? DataType.DOUBLE : otherType);
+    }
+    return operand;
+  }
+
+  static Expression createNullIf(List<Expression> arguments) {
+    Errors.checkArgumentCount("nullif", arguments, 2, 2);
+    Expression value = arguments.getFirst();
+    return Operators.createCase(
+        List.of(createComparison(ScalarFunction.EQUAL, value, arguments.getLast())),
+        List.of(Expressions.UNTYPED_NULL, value));
+  }
+}

@@ -1,14 +1,9 @@
 package io.willow.filesystem;
 
-import io.willow.columnar.ErrorCode;
-import io.willow.columnar.WillowException;
 import io.willow.plan.DataFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -95,49 +90,5 @@ public interface FileStore extends FileOpener {
       input.read(0, content);
       return content.array();
     }
-  }
-
-  /**
-   * Returns the file at {@code location}, or all files beneath it, in name order. Hidden files and
-   * directories are left out.
-   */
-  default List<DataFile> listFiles(String location) throws IOException {
-    FileEntry root = findEntry(location);
-    if (root == null) {
-      throw new WillowException(ErrorCode.FILE_NOT_FOUND, "Path " + location + " does not exist");
-    }
-    if (!root.isDirectory()) {
-      return List.of(root.toDataFile());
-    }
-    List<DataFile> files = new ArrayList<>();
-    for (FileEntry entry : listDirectory(location).toList()) {
-      rejectTransactionLog(entry.getName(), location);
-      if (!isHidden(entry.getName()) && !entry.getName().endsWith("_$folder$")) {
-        files.addAll(
-            entry.isDirectory() ? listFiles(entry.location()) : List.of(entry.toDataFile()));
-      }
-    }
-    files.sort(Comparator.comparing(DataFile::location));
-    return files;
-  }
-
-  /**
-   * Throws if {@code name} is the transaction log that says which files at {@code location} count.
-   */
-  static void rejectTransactionLog(String name, String location) {
-    if (name.equals("_delta_log") || name.equals(".hoodie")) {
-      throw new WillowException(
-          ErrorCode.UNSUPPORTED,
-          location
-              + " contains "
-              + name
-              + ". The files of a Delta Lake or Hudi table include deleted rows; write the table as"
-              + " plain Parquet first");
-    }
-  }
-
-  /** Spark's rule: {@code _SUCCESS} and {@code .x.crc} are hidden, but {@code _day=1} is not. */
-  static boolean isHidden(String name) {
-    return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
   }
 }

@@ -23,6 +23,11 @@ public interface InputFile extends Closeable {
     return false;
   }
 
+  /** Returns whether each read waits for a network request. Such reads may be concurrent. */
+  default boolean isRemote() {
+    return false;
+  }
+
   /** Returns the read size at which the cost per request stops mattering; a power of two. */
   default int getPreferredReadBytes() {
     return 64 << 10;

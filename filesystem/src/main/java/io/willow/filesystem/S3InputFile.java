@@ -71,6 +71,11 @@ final class S3InputFile implements InputFile {
   }
 
   @Override
+  public boolean isRemote() {
+    return true;
+  }
+
+  @Override
   public int getPreferredReadBytes() {
     return READ_BYTES;
   }

@@ -1,54 +1,199 @@
 package io.willow.format;
 
+import static java.util.Map.entry;
+
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.plan.DataFile;
 import java.nio.charset.Charset;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The options of an attach or import. Each overrides something that is otherwise detected. */
-public record FileOptions(Map<String, String> values) {
+/**
+ * The validated options of a table of files, by lower-case name.
+ *
+ * <p>There are two dialects. {@code table attach} detects what its options leave open, and refuses
+ * a value that does not fit. SQL has Spark's options and defaults, and detects nothing.
+ */
+public record FileOptions(SortedMap<String, String> values) {
+  public static final String FORMAT = "format";
+
+  /** Present in the options of a table that SQL has defined. */
+  public static final String SPARK_DIALECT = "spark-dialect";
+
+  public static final String PARTITION_INFERENCE =
+      "spark.sql.sources.partitioncolumntypeinference.enabled";
+
+  private static final String FLAG = "(?i)true|false";
+  private static final String OFF = "(?i)false";
+  private static final String ANY = "(?s).*";
+
+  /** The pattern of each option's values. */
+  private static final Map<String, String> COMMON_OPTIONS =
+      Map.ofEntries(
+          entry("sample", "all"),
+          entry("unknown-keys", "ignore"),
+          entry("mode", "(?i)permissive|dropmalformed|failfast"),
+          entry("columnnameofcorruptrecord", ".+"),
+          entry("multiline", FLAG),
+          entry("basepath", ".+"),
+          entry("pathglobfilter", ".+"),
+          entry("recursivefilelookup", FLAG),
+          entry("mergeschema", FLAG),
+          entry("binaryasstring", FLAG),
+          entry("encoding", "\\p{Alnum}[\\w.-]*"),
+          entry("header", FLAG));
+
+  private static final Map<String, String> ATTACH_OPTIONS =
+      Map.ofEntries(
+          entry(FORMAT, "parquet|csv|json"),
+          entry("delimiter", "tab|[^\"\\r\\n]"),
+          entry("quoting", "doubled|backslash|none"),
+          entry("skip-lines", "\\d{1,6}"),
+          entry("null", ".*"),
+          entry("decimal", "point|comma"),
+          entry("date-order", "dmy|mdy"),
+          entry("types", ".+"),
+          entry("split", "false"));
+
+  /** An option whose other values would change the result allows only its default. */
+  private static final Map<String, String> SPARK_OPTIONS =
+      Map.ofEntries(
+          entry(FORMAT, "parquet|csv|json|text|textfile"),
+          entry(PARTITION_INFERENCE, FLAG),
+          entry("sep", "(?s).+"),
+          entry("quote", ".?"),
+          entry("escape", ".?"),
+          entry("chartoescapequoteescaping", "."),
+          entry("comment", ".?"),
+          entry("inferschema", FLAG),
+          entry("preferdate", FLAG),
+          entry("ignoreleadingwhitespace", FLAG),
+          entry("ignoretrailingwhitespace", FLAG),
+          entry("nullvalue", ANY),
+          entry("emptyvalue", ANY),
+          entry("nanvalue", ANY),
+          entry("positiveinf", ANY),
+          entry("negativeinf", ANY),
+          entry("dateformat", ".+"),
+          entry("timestampformat", ".+"),
+          entry("timestampntzformat", ".+"),
+          entry("timezone", ".+"),
+          entry(
+              "unescapedquotehandling",
+              "(?i)stop_at_closing_quote|back_to_delimiter|stop_at_delimiter|skip_value|raise_error"),
+          entry("primitivesasstring", FLAG),
+          entry("allowcomments", FLAG),
+          entry("allowunquotedfieldnames", FLAG),
+          entry("allowsinglequotes", FLAG),
+          entry("allownumericleadingzeros", FLAG),
+          entry("allownonnumericnumbers", FLAG),
+          entry("allowbackslashescapinganycharacter", FLAG),
+          entry("allowunquotedcontrolchars", FLAG),
+          entry("field.delim", "(?s).+"),
+          entry("collection.delim", "(?s).+"),
+          entry("mapkey.delim", "(?s).+"),
+          entry("escape.delim", "(?s).+"),
+          entry("serialization.null.format", ANY),
+          entry("skip.header.line.count", "\\d{1,6}"),
+          entry("skip.footer.line.count", "0"),
+          entry("linesep", "\r?\n"),
+          entry("locale", "(?i)en([-_]US)?"),
+          entry("enforceschema", "(?i)true"),
+          entry("wholetext", OFF),
+          entry("prefersdecimal", OFF),
+          entry("infertimestamp", OFF),
+          entry("dropfieldifallnull", OFF),
+          entry("ignorecorruptfiles", OFF),
+          entry("ignoremissingfiles", OFF),
+          entry("datetimerebasemode", "(?i)corrected"),
+          entry("int96rebasemode", "(?i)corrected"),
+          entry("singlevariantcolumn", ""),
+          entry("modifiedbefore", ""),
+          entry("modifiedafter", ""));
+
+  private static final Map<String, String> SPARK_ALIASES =
+      Map.of(
+          "delimiter", "sep",
+          "charset", "encoding",
+          "serialization.encoding", "encoding",
+          "line.delim", "linesep",
+          "colelction.delim", "collection.delim",
+          "spark.sql.files.ignorecorruptfiles", "ignorecorruptfiles",
+          "spark.sql.files.ignoremissingfiles", "ignoremissingfiles",
+          "spark.sql.parquet.binaryasstring", "binaryasstring",
+          "spark.sql.parquet.mergeschema", "mergeschema");
+
+  /** Allows one more extension, that of a codec. */
+  private static final Pattern TEXT_EXTENSION =
+      Pattern.compile("(?i)\\.(?:([ctp]sv|tab|tbl|txt)|jsonl?|ndjson)(?:\\.(?!parq)\\w+)?$");
 
   private static final Pattern COLUMN_TYPE =
       Pattern.compile("\\G([^:]+):\\s*(\\w+)(?:\\((\\d{1,2}),\\s*(\\d{1,2})\\))?\\s*(?:,|$)");
 
-  public FileOptions {
-    values = Map.copyOf(values);
-    values.forEach(FileOptions::validateOption);
+  /** Returns options that were validated earlier, and perhaps extended by schema inference. */
+  public static FileOptions of(Map<String, String> values) {
+    return new FileOptions(Collections.unmodifiableSortedMap(new TreeMap<>(values)));
   }
 
-  private static void validateOption(String name, String value) {
-    Map<String, String> patterns =
-        Map.ofEntries(
-            Map.entry("format", "parquet|csv|json"),
-            Map.entry("encoding", "\\p{Alnum}[\\w.-]*"),
-            Map.entry("delimiter", "tab|[^\"\\r\\n]"),
-            Map.entry("quoting", "doubled|backslash|none"),
-            Map.entry("header", "true|false"),
-            Map.entry("skip-lines", "\\d{1,6}"),
-            Map.entry("null", ".*"),
-            Map.entry("decimal", "point|comma"),
-            Map.entry("date-order", "dmy|mdy"),
-            Map.entry("types", ".+"),
-            Map.entry("sample", "all"),
-            Map.entry("unknown-keys", "ignore"),
-            Map.entry("split", "false"));
-    String pattern = patterns.get(name);
-    if (pattern == null) {
-      throw newOptionError(name, value, "the options are " + new TreeSet<>(patterns.keySet()));
-    }
+  /** Validates the options of an attach or an import. */
+  public static FileOptions parseAttachOptions(Map<String, String> options) {
+    Map<String, String> values = new HashMap<>();
+    options.forEach(
+        (name, value) -> {
+          String key = name.toLowerCase(Locale.ROOT);
+          String pattern = ATTACH_OPTIONS.getOrDefault(key, COMMON_OPTIONS.get(key));
+          if (pattern == null) {
+            Set<String> names = new TreeSet<>(ATTACH_OPTIONS.keySet());
+            names.addAll(COMMON_OPTIONS.keySet());
+            throw newOptionError(name, value, "the options are " + names);
+          }
+          values.put(key, validateValue(key, value, pattern));
+        });
+    return of(values);
+  }
+
+  /** Validates the OPTIONS and TBLPROPERTIES of a table. As in Spark, other keys have no effect. */
+  public static FileOptions parseSparkOptions(Map<String, String> options) {
+    Map<String, String> values = new HashMap<>(Map.of(SPARK_DIALECT, "true"));
+    new TreeMap<>(options)
+        .forEach(
+            (name, value) -> {
+              String lowerName = name.toLowerCase(Locale.ROOT);
+              String key = SPARK_ALIASES.getOrDefault(lowerName, lowerName);
+              String pattern = SPARK_OPTIONS.getOrDefault(key, COMMON_OPTIONS.get(key));
+              if (pattern != null) {
+                values.put(key, validateValue(key, value, pattern));
+              }
+            });
+    return of(values);
+  }
+
+  private static String validateValue(String name, String value, String pattern) {
     if (!value.matches(pattern)) {
-      throw newOptionError(name, value, "the value must match " + pattern);
+      throw newOptionError(
+          name,
+          value,
+          pattern.isEmpty()
+              ? "the option is not supported"
+              : "the supported values match "
+                  + pattern.replaceFirst("^\\(\\?.\\)", "").replace("\r?\n", "\\r?\\n"));
     }
     if (name.equals("encoding") && !Charset.isSupported(value)) {
       throw newOptionError(name, value, "expected a character set such as windows-1252");
     }
+    return value;
   }
 
   public Optional<String> get(String name) {
@@ -57,6 +202,58 @@ public record FileOptions(Map<String, String> values) {
 
   public boolean has(String name) {
     return values.containsKey(name);
+  }
+
+  public boolean getFlag(String name, boolean defaultValue) {
+    return get(name).map(Boolean::valueOf).orElse(defaultValue);
+  }
+
+  public String getFormat() {
+    return get(FORMAT).orElseThrow();
+  }
+
+  public boolean isParquet() {
+    return getFormat().equals("parquet");
+  }
+
+  /** Returns these options with the format that the names of {@code files} show, if none is set. */
+  public FileOptions withFormatOf(List<DataFile> files) {
+    if (has(FORMAT)) {
+      return this;
+    }
+    DataFile first = files.getFirst();
+    for (DataFile file : files) {
+      if (!getFormatByExtension(file).equals(getFormatByExtension(first))) {
+        throw new WillowException(
+            ErrorCode.INVALID_ARGUMENT,
+            "%s and %s have different formats; move one away, or set option format or pathGlobFilter"
+                .formatted(first.location(), file.location()));
+      }
+    }
+    return withDefaults(Map.of(FORMAT, getFormatByExtension(first)));
+  }
+
+  /** Hive and Impala write Parquet files without an extension. */
+  private static String getFormatByExtension(DataFile file) {
+    Matcher matcher = TEXT_EXTENSION.matcher(file.location());
+    return !matcher.find() ? "parquet" : matcher.group(1) == null ? "json" : "csv";
+  }
+
+  public FileOptions without(String name) {
+    Map<String, String> others = new HashMap<>(values);
+    others.remove(name);
+    return of(others);
+  }
+
+  public boolean isSparkDialect() {
+    return has(SPARK_DIALECT);
+  }
+
+  /** Returns these options with {@code defaults} for those that are not set. */
+  public FileOptions withDefaults(Map<String, String> defaults) {
+    Map<String, String> merged = new HashMap<>(defaults);
+    merged.putAll(values);
+    return of(merged);
   }
 
   /** Parses {@code types=name:type,...} into types by lower-case column name. */
@@ -82,6 +279,7 @@ public record FileOptions(Map<String, String> values) {
       case "double" -> DataType.DOUBLE;
       case "date" -> DataType.DATE;
       case "timestamp" -> DataType.TIMESTAMP;
+      case "timestamp_ntz" -> DataType.TIMESTAMP_NTZ;
       case "decimal()" ->
           DataType.decimal(Integer.parseInt(matcher.group(3)), Integer.parseInt(matcher.group(4)));
       default ->
@@ -92,7 +290,7 @@ public record FileOptions(Map<String, String> values) {
     };
   }
 
-  private static WillowException newOptionError(String name, String value, String remedy) {
+  public static WillowException newOptionError(String name, String value, String remedy) {
     return new WillowException(
         ErrorCode.INVALID_ARGUMENT, "Invalid option " + name + "=" + value + ": " + remedy);
   }

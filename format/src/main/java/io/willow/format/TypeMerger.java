@@ -19,33 +19,42 @@ public final class TypeMerger {
 
   /** Returns {@code type} with VARCHAR wherever no file has decided the type. */
   public static DataType resolveUnknown(DataType type) {
-    if (type.equals(UNKNOWN)) {
-      return DataType.VARCHAR;
+    return replaceType(type, UNKNOWN, DataType.VARCHAR);
+  }
+
+  /** Returns {@code type} with {@code replacement} for {@code original} at every depth. */
+  public static DataType replaceType(DataType type, DataType original, DataType replacement) {
+    if (type.equals(original)) {
+      return replacement;
     }
     List<Field> children =
         type.children().stream()
-            .map(child -> new Field(child.name(), resolveUnknown(child.type())))
+            .map(child -> new Field(child.name(), replaceType(child.type(), original, replacement)))
             .toList();
     return type.isNested() ? new DataType(type.kind(), 0, 0, children) : type;
   }
 
-  /** Returns whether values of {@code fileType} can be read into a column of {@code tableType}. */
+  /**
+   * Returns whether values of {@code fileType} can be read into a column of {@code tableType}. The
+   * table decides whether bytes are text and microseconds an instant, and which fields a struct
+   * has.
+   */
   public static boolean canReadAs(DataType fileType, DataType tableType) {
-    return unifyTimestamps(tableType).equals(mergeTypes(unifyTimestamps(tableType), fileType));
-  }
-
-  /** A declared type decides whether stored microseconds are an instant or a local time. */
-  private static DataType unifyTimestamps(DataType type) {
-    if (!type.isNested()) {
-      return type.isTimestamp() ? DataType.TIMESTAMP : type;
+    if (fileType.equals(UNKNOWN)
+        || (fileType.isTimestamp() && tableType.isTimestamp())
+        || (isByteString(fileType) && isByteString(tableType))) {
+      return true;
     }
-    return new DataType(
-        type.kind(),
-        0,
-        0,
-        type.children().stream()
-            .map(child -> new Field(child.name(), unifyTimestamps(child.type())))
-            .toList());
+    if (!tableType.isNested() || fileType.kind() != tableType.kind()) {
+      return tableType.equals(mergeTypes(tableType, fileType));
+    }
+    Schema fileChildren = new Schema(fileType.children());
+    return tableType.children().stream()
+        .allMatch(
+            child -> {
+              int index = fileChildren.indexOf(child.name());
+              return index < 0 || canReadAs(fileType.childType(index), child.type());
+            });
   }
 
   /** Returns the narrowest type that both types are read as, or null if there is none. */

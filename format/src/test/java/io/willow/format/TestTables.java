@@ -7,8 +7,8 @@ import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileStore;
 import io.willow.format.parquet.write.ParquetWriter;
 import io.willow.format.table.FileCatalog;
-import io.willow.format.table.TableListing;
 import io.willow.format.testing.DirectoryOutput;
+import io.willow.format.testing.TableListing;
 import io.willow.memory.TaskContext;
 import io.willow.memory.testing.TaskHarness;
 import io.willow.plan.FileMinimums;
@@ -95,14 +95,9 @@ public final class TestTables {
   }
 
   public static Table openTable(Path path, Map<String, String> options) throws IOException {
-    return openTable(ExternalStorage.ofDirectory(path), path.toString(), options);
-  }
-
-  public static Table openTable(FileStore store, String location, Map<String, String> options)
-      throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(path);
     FileCatalog catalog = new FileCatalog(store);
-    TableListing listing = catalog.describe(store, location, options);
-    return new Table(
-        store, listing, catalog.planSplits(listing.files(), listing.schema(), _ -> true, 4 << 20));
+    TableListing listing = TableListing.of(catalog, path, options);
+    return new Table(store, listing, listing.planSplits(catalog, 4 << 20));
   }
 }

@@ -1,6 +1,7 @@
 package io.willow.plan;
 
 import java.util.List;
+import java.util.Map;
 
 /** How the bytes of a {@link DataFile} are decoded. */
 public sealed interface FileFormat {
@@ -28,66 +29,18 @@ public sealed interface FileFormat {
   /** A Roaring bitmap in a Puffin file. */
   record DeletionVector(DataFile file, long offset, long length) implements PositionDeletes {}
 
-  /** A format whose records are text. */
-  sealed interface Text extends FileFormat {
-    TextEncoding encoding();
-  }
-
   /**
-   * Delimited text.
+   * CSV, JSON or other text.
    *
-   * @param skippedLines the lines that precede the header, or the data if there is no header
-   * @param nullText a value that is NULL in every column, besides the empty string
+   * @param options the table's options, with its format. The scan detects what they leave open
+   * @param fieldIndexes for each scanned column its position among the table's data columns, or -1
+   * @param readsAllFields whether the scan reads every data column
+   * @param decoderHeapBytes the heap that the file's decompression takes
    */
-  record Csv(
-      TextEncoding encoding,
-      char delimiter,
-      Quoting quoting,
-      int skippedLines,
-      boolean hasHeader,
-      String nullText,
-      Notation notation)
-      implements Text {
-    public Csv with(TextEncoding newEncoding, Quoting newQuoting, Notation newNotation) {
-      return new Csv(
-          newEncoding, delimiter, newQuoting, skippedLines, hasHeader, nullText, newNotation);
-    }
-  }
-
-  /**
-   * A sequence of JSON objects.
-   *
-   * @param columnHashes the sorted hash codes of the lower-case column names. With them a scan
-   *     reports a key that schema inference missed, instead of dropping its values. Empty if
-   *     unknown keys are ignored
-   */
-  record JsonLines(TextEncoding encoding, List<Integer> columnHashes) implements Text {}
-
-  /**
-   * How a file's bytes become characters.
-   *
-   * @param isSplittable whether each byte 10 ends a record, so that tasks can share the file
-   */
-  record TextEncoding(boolean isGzipped, String charset, boolean isSplittable) {
-    public TextEncoding withoutSplitting() {
-      return new TextEncoding(isGzipped, charset, false);
-    }
-  }
-
-  /** How a CSV field holds a double quote. */
-  enum Quoting {
-    /** Twice, inside quotes, as in RFC 4180. */
-    DOUBLED,
-    /** Like DOUBLED, but neither declared nor proven, so NONE may be meant. */
-    ASSUMED_DOUBLED,
-    /** After a backslash, inside quotes, as Spark writes it. */
-    BACKSLASH,
-    /** As an ordinary character, as in the tab-separated output of databases. */
-    NONE
-  }
-
-  /** The regional spelling of numbers ({@code 1.234,5}) and dates ({@code 31/01/2026}). */
-  record Notation(boolean hasDecimalComma, boolean isDayFirst) {
-    public static final Notation DEFAULT = new Notation(false, false);
-  }
+  record Text(
+      Map<String, String> options,
+      List<Integer> fieldIndexes,
+      boolean readsAllFields,
+      int decoderHeapBytes)
+      implements FileFormat {}
 }

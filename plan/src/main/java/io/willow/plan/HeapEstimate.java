@@ -35,15 +35,21 @@ public final class HeapEstimate {
 
   public static long estimateTaskBytes(
       Stage stage, Function<PlanNode.Scan, List<ScanSplit>> splits) {
-    boolean readsText =
+    long textBytes =
         stage.findNodes(PlanNode.Scan.class).stream()
             .flatMap(scan -> splits.apply(scan).stream())
-            .anyMatch(split -> split.format() instanceof FileFormat.Text);
+            .mapToLong(
+                split ->
+                    split.format() instanceof FileFormat.Text text
+                        ? TEXT_SCAN_BYTES + text.decoderHeapBytes()
+                        : 0)
+            .max()
+            .orElse(0);
     long splitCount =
         stage.findNodes(PlanNode.Scan.class).stream()
             .mapToLong(scan -> splits.apply(scan).size())
             .sum();
-    return estimatePlanBytes(stage) + splitCount * SPLIT_BYTES + (readsText ? TEXT_SCAN_BYTES : 0);
+    return estimatePlanBytes(stage) + splitCount * SPLIT_BYTES + textBytes;
   }
 
   private static long estimatePlanBytes(Stage stage) {

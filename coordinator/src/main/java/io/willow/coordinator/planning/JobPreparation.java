@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.connector.hive.HiveConnector;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.state.Catalog;
@@ -175,10 +176,18 @@ final class JobPreparation {
     shouldCreate(
         source.replace() ? PlannedStatement.IfExists.REPLACE : PlannedStatement.IfExists.FAIL,
         /* isView= */ false);
+    TableSpec files =
+        new TableSpec(
+            Schema.of(),
+            List.of(),
+            HiveConnector.ATTACHED_FORMAT,
+            source.path(),
+            source.options(),
+            false);
     if (!source.isImport()) {
-      return prepareAttach(Schema.of(), source.path(), source.options());
+      return statements.createTable(TableStatements.NO_STAGES, files);
     }
-    context.attachFiles(IMPORT_SOURCE, source.path(), source.options());
+    context.attachFiles(IMPORT_SOURCE, files);
     return prepareCreate(planCopy(IMPORT_SOURCE), List.of());
   }
 

@@ -17,6 +17,7 @@ import io.willow.spi.PartitionField;
 import io.willow.spi.ScanRequest;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.parser.TableScope;
@@ -67,9 +68,9 @@ final class SnapshotContext implements PlanningContext {
     return job;
   }
 
-  /** Makes the files at {@code path} available to this job as the table {@code name}. */
-  void attachFiles(String name, String path, Map<String, String> options) {
-    tables.put(name, connectors.getHive().loadFiles(path, options));
+  /** Makes the files of {@code spec} available to this job as the table {@code name}. */
+  void attachFiles(String name, TableSpec spec) {
+    tables.put(name, connectors.getHive().loadFiles(spec, job));
   }
 
   /**
@@ -87,7 +88,12 @@ final class SnapshotContext implements PlanningContext {
   @Nullable TableSnapshot findTable(String name) {
     TableVersion version = request.tables().get(name);
     if (version == null && !tables.containsKey(name)) {
-      TableScope.findPath(name).ifPresent(path -> attachFiles(name, path, Map.of()));
+      TableScope.findPath(name)
+          .ifPresent(
+              path ->
+                  attachFiles(
+                      name,
+                      new TableSpec(Schema.of(), List.of(), "parquet", path, Map.of(), false)));
     }
     return tables.computeIfAbsent(name, _ -> connectors.loadTable(name, request.tables(), job));
   }

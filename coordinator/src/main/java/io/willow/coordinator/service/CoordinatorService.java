@@ -19,6 +19,7 @@ import io.willow.api.RunRequest;
 import io.willow.api.TableInfo;
 import io.willow.api.TableSource;
 import io.willow.columnar.WillowException;
+import io.willow.connector.hive.HiveConnector;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.state.Command;
@@ -30,7 +31,6 @@ import io.willow.format.table.FileCatalog;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.data.DataClient;
 import io.willow.spi.TableRecord;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
@@ -46,8 +46,7 @@ public final class CoordinatorService implements CoordinatorApi {
 
   private final ControlAccess access;
   private final WorkerTelemetry telemetry;
-  private final ExternalStorage storage;
-  private final FileCatalog files;
+  private final HiveConnector hive;
   private final JobSubmitter submitter;
   private final JobReporter jobReporter;
   private final ClusterReporter clusterReporter;
@@ -63,8 +62,7 @@ public final class CoordinatorService implements CoordinatorApi {
       DataClient dataClient,
       ExternalStorage storage,
       FileCatalog files) {
-    this.storage = storage;
-    this.files = files;
+    hive = new HiveConnector(storage, files);
     this.access = access;
     this.telemetry = telemetry;
     submitter = new JobSubmitter(access);
@@ -247,13 +245,18 @@ public final class CoordinatorService implements CoordinatorApi {
     JobSpec job = new JobSpec(name, statement, name, List.of(), 0);
     String options = source.options().isEmpty() ? "" : new TreeMap<>(source.options()).toString();
     submitter.executeJob(source.id(), job.describeStatement() + options, job, Map.of());
-    return describeTable(findTable(name), listWarnings(source));
+    TableVersion table = findTable(name);
+    return describeTable(
+        table,
+        table.definition().findRecord() instanceof TableRecord record
+            ? HiveConnector.listWarnings(record)
+            : listImportWarnings(source));
   }
 
-  private List<String> listWarnings(TableSource source) {
+  private List<String> listImportWarnings(TableSource source) {
     try {
-      return files.describe(storage, source.path(), source.options()).warnings();
-    } catch (IOException | UncheckedIOException | WillowException _) {
+      return hive.listWarnings(source.path(), source.options());
+    } catch (UncheckedIOException | WillowException _) {
       // The job has committed, so files that have since been removed must not fail the request.
       return List.of();
     }

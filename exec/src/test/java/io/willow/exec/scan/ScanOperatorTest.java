@@ -13,8 +13,8 @@ import io.willow.exec.write.TableWriter;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.format.StatisticsPruner;
 import io.willow.format.table.FileCatalog;
-import io.willow.format.table.TableListing;
 import io.willow.format.testing.DirectoryOutput;
+import io.willow.format.testing.TableListing;
 import io.willow.memory.Scratch;
 import io.willow.memory.testing.TaskHarness;
 import io.willow.plan.Expression;
@@ -123,7 +123,7 @@ class ScanOperatorTest {
   private static List<ScanSplit> planSplits(Expression predicate) throws IOException {
     ExternalStorage storage = ExternalStorage.ofDirectory(directory);
     FileCatalog catalog = new FileCatalog(storage);
-    TableListing table = catalog.describe(storage, directory.toString(), Map.of());
+    TableListing table = TableListing.of(catalog, directory, Map.of());
     return catalog.planSplits(
         table.files(), SCHEMA, s -> StatisticsPruner.mayMatch(List.of(predicate), s), 1 << 20);
   }

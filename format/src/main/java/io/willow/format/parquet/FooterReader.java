@@ -86,7 +86,7 @@ public final class FooterReader {
           trailer.getInt(4) == ENCRYPTED_MAGIC
               ? "encrypted Parquet files are not supported"
               : "the file is truncated or not Parquet: it does not end with PAR1. For CSV or JSON,"
-                  + " plain or gzip, set option format");
+                  + " set option format");
     }
     long footerBytes = Integer.toUnsignedLong(trailer.getInt(0));
     long footerOffset = fileLength - TRAILER_BYTES - footerBytes;

@@ -3,19 +3,24 @@ package io.willow.format.table;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Expiry;
+import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.filesystem.BufferedInputFile;
+import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileOpener;
-import io.willow.filesystem.FileStore;
 import io.willow.filesystem.InputFile;
 import io.willow.format.ColumnStatistics;
 import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
+import io.willow.format.InferredSchema;
 import io.willow.format.MalformedDataException;
+import io.willow.format.TypeMerger;
+import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.FooterReader;
+import io.willow.format.text.TextSampler;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.DataFile;
-import io.willow.plan.FileFormat;
 import io.willow.plan.ScanSplit;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,23 +29,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
-import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 
 /** A coordinator's view of table files: schemas and splits. Thread-safe, and needs no pool. */
 public final class FileCatalog {
-  static final int CONCURRENT_READS = 8;
-  private static final long MAX_UNSPLIT_TEXT_BYTES = 32 << 20;
-  private static final long TEXT_SPLIT_BYTES = 8 << 20;
+  /** Most footers fit, so one request reads them. */
+  private static final int FOOTER_READ_BYTES = 64 << 10;
 
-  /** Weights text against decoded Parquet, which takes far less time per byte. */
-  private static final long TEXT_COST_FACTOR = 4;
-
-  private static final long GZIP_RATIO = 5;
   private static final int MAX_PROFILED_FILES = 32;
 
-  /** The approximate heap of one file or column in a listing. */
-  private static final int LISTING_ENTRY_BYTES = 512;
+  /** The approximate heap of one file or column in a cached schema. */
+  private static final int SCHEMA_ENTRY_BYTES = 512;
 
   /** Jobs replace stored files constantly, and the footers of deleted ones would fill the cache. */
   private static final Duration STORED_FOOTER_IDLE_TIMEOUT = Duration.ofMinutes(5);
@@ -61,15 +60,15 @@ public final class FileCatalog {
           .build();
 
   /** A {@link DataFile} includes its version, so a changed file gives another key. */
-  private record ListingKey(String location, FileOptions options, List<DataFile> files) {}
+  private record SampleKey(
+      List<DataFile> files, boolean hasAllFiles, FileOptions options, long sampleChars) {}
 
-  /** Spares each job the sampling of text files and the merging of schemas. */
-  private final Cache<ListingKey, TableListing> listings =
+  private final Cache<SampleKey, InferredSchema> textSchemas =
       Caffeine.newBuilder()
-          .maximumWeight(Runtime.getRuntime().maxMemory() / 32 / LISTING_ENTRY_BYTES)
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 32 / SCHEMA_ENTRY_BYTES)
           .weigher(
-              (ListingKey _, TableListing listing) ->
-                  listing.files().size() + listing.schema().size())
+              (SampleKey key, InferredSchema inferred) ->
+                  key.files.size() + inferred.schema().size())
           .build();
 
   /** Creates a catalog that reads footers through {@code opener} and caches them by version. */
@@ -77,20 +76,66 @@ public final class FileCatalog {
     this.opener = opener;
   }
 
-  /** Lists the file or directory at {@code location} and derives the table's schema. */
-  public TableListing describe(FileStore store, String location, Map<String, String> options)
-      throws IOException {
-    String directory = store.normalizeLocation(location);
-    ListingKey key =
-        new ListingKey(directory, new FileOptions(options), store.listFiles(directory));
-    TableListing listing = listings.getIfPresent(key);
-    if (listing == null) {
-      listing =
-          new TableDescriber(store, directory, key.options(), this::getFooter)
-              .describeTable(key.files());
-      listings.put(key, listing);
+  /**
+   * Infers a table's format and columns from some of its files.
+   *
+   * @param hasAllFiles whether the table has no other files
+   */
+  public InferredSchema inferSchema(List<DataFile> files, boolean hasAllFiles, FileOptions given) {
+    FileOptions options = given.withFormatOf(files);
+    SchemaMerger merger = new SchemaMerger();
+    if (!options.isParquet()) {
+      InferredSchema sample =
+          sampleText(
+              new SampleKey(
+                  files, hasAllFiles, options, TextSampler.getDefaultSampleChars(options)));
+      merger.addSchema(sample.schema());
+      return new InferredSchema(
+          merger.getSchema(), sample.options(), sample.rowCount(), sample.warnings());
     }
-    return listing;
+    List<InferredSchema> samples =
+        ConcurrentIo.map(files.stream(), file -> inspectFile(file, options)).toList();
+    samples.stream()
+        .limit(options.getFlag("mergeschema", true) ? samples.size() : 1)
+        .forEach(sample -> merger.addSchema(sample.schema()));
+    return new InferredSchema(
+        merger.getSchema(),
+        options,
+        samples.stream().mapToLong(InferredSchema::rowCount).sum(),
+        List.of());
+  }
+
+  /**
+   * Returns the columns of one file, from its footer or its first records. A column without values
+   * has {@link TypeMerger#UNKNOWN}, or is missing.
+   */
+  public InferredSchema inspectFile(DataFile file, FileOptions options) {
+    if (!options.isParquet()) {
+      return sampleText(new SampleKey(List.of(file), false, options.without("sample"), 0));
+    }
+    Footer footer = getFooter(file);
+    boolean readsBinaryAsString = options.getFlag("binaryasstring", false);
+    List<Field> fields = new ArrayList<>();
+    for (ColumnNode column : footer.getColumns()) {
+      DataType type = column.getMergeableType();
+      fields.add(
+          new Field(
+              column.name(),
+              readsBinaryAsString
+                  ? TypeMerger.replaceType(type, DataType.BINARY, DataType.VARCHAR)
+                  : type));
+    }
+    return new InferredSchema(new Schema(fields), options, footer.getRowCount(), List.of());
+  }
+
+  private InferredSchema sampleText(SampleKey key) {
+    InferredSchema inferred = textSchemas.getIfPresent(key);
+    if (inferred == null) {
+      inferred =
+          TextSampler.inferSchema(opener, key.files, key.hasAllFiles, key.options, key.sampleChars);
+      textSchemas.put(key, inferred);
+    }
+    return inferred;
   }
 
   /**
@@ -102,61 +147,30 @@ public final class FileCatalog {
       Schema columns,
       Predicate<List<ColumnStatistics>> mayMatch,
       long targetBytes) {
-    return files.stream()
-        .filter(
-            file -> mayMatch.test(HivePartitions.getStatistics(file.partitionValues(), columns)))
-        .gather(
-            Gatherers.mapConcurrent(CONCURRENT_READS, file -> splitFile(file, columns, mayMatch)))
+    return ConcurrentIo.map(
+            files.stream()
+                .filter(
+                    file ->
+                        mayMatch.test(
+                            HivePartitions.getStatistics(file.partitionValues(), columns))),
+            file -> getFooter(file.file()).splitRowGroups(file, columns, mayMatch))
         .flatMap(splits -> mergeAdjacentSplits(splits, targetBytes).stream())
         .toList();
   }
 
-  /** Estimates a column's profile from evenly spaced footers, the first and the last included. */
-  public ColumnProfile profileColumn(List<TableFile> files, Field column) {
-    return profileColumn(files, column, files.stream().mapToLong(TableFile::rowCount).sum());
-  }
-
-  /** As above, for a sample of the files of a table with {@code rowCount} rows. */
+  /**
+   * Estimates a column's profile from evenly spaced footers of a table with {@code rowCount} rows.
+   */
   ColumnProfile profileColumn(List<TableFile> files, Field column, long rowCount) {
     ColumnProfiler profiler = new ColumnProfiler(column.type());
     int sampleCount = Math.min(files.size(), MAX_PROFILED_FILES);
-    IntStream.range(0, sampleCount)
-        .mapToObj(index -> files.get(index * (files.size() - 1) / Math.max(1, sampleCount - 1)))
-        .filter(file -> !(file.format() instanceof FileFormat.Text))
-        .gather(
-            Gatherers.mapConcurrent(
-                CONCURRENT_READS, file -> Map.entry(file, getFooter(file.file()))))
+    ConcurrentIo.map(
+            IntStream.range(0, sampleCount)
+                .mapToObj(
+                    index -> files.get(index * (files.size() - 1) / Math.max(1, sampleCount - 1))),
+            file -> Map.entry(file, getFooter(file.file())))
         .forEachOrdered(entry -> entry.getValue().profileColumn(entry.getKey(), column, profiler));
     return profiler.createProfile(rowCount);
-  }
-
-  private List<ScanSplit> splitFile(
-      TableFile file, Schema columns, Predicate<List<ColumnStatistics>> mayMatch) {
-    if (!(file.format() instanceof FileFormat.Text text)) {
-      return getFooter(file.file()).splitRowGroups(file, columns, mayMatch);
-    }
-    long length = file.file().length();
-    long splitCount =
-        text.encoding().isSplittable() && length > MAX_UNSPLIT_TEXT_BYTES
-            ? length / TEXT_SPLIT_BYTES
-            : 1;
-    long costFactor = TEXT_COST_FACTOR * (text.encoding().isGzipped() ? GZIP_RATIO : 1);
-    List<ScanSplit> splits = new ArrayList<>();
-    for (long index = 0; index < splitCount; index++) {
-      long start = length * index / splitCount;
-      long bytes = length * (index + 1) / splitCount - start;
-      splits.add(
-          new ScanSplit(
-              file.file(),
-              text,
-              start,
-              bytes,
-              file.partitionValues(),
-              file.rowCount() / splitCount,
-              bytes * costFactor,
-              0));
-    }
-    return splits;
   }
 
   /** Joins contiguous ranges of a file into splits of at most {@code targetBytes}. */
@@ -187,11 +201,19 @@ public final class FileCatalog {
   }
 
   private Footer getFooter(DataFile file) {
-    return footers.get(file, this::readFooter);
+    // Loading inside the cache would block the readers of other files in the same hash bucket.
+    Footer footer = footers.getIfPresent(file);
+    if (footer == null) {
+      footer = readFooter(file);
+      footers.put(file, footer);
+    }
+    return footer;
   }
 
   private Footer readFooter(DataFile file) {
-    try (InputFile input = opener.open(file)) {
+    try (InputFile input =
+        BufferedInputFile.readRange(
+            opener, file, Math.max(0, file.length() - FOOTER_READ_BYTES), FOOTER_READ_BYTES)) {
       Footer footer = new Footer();
       FooterReader.readFooter(input, file.length(), footer);
       return footer;

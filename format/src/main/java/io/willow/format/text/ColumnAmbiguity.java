@@ -3,7 +3,6 @@ package io.willow.format.text;
 import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.FileFormat.Notation;
 import java.util.EnumSet;
 import java.util.Optional;
 import java.util.Set;
@@ -21,6 +20,8 @@ final class ColumnAmbiguity {
       Pattern.compile(
           "[-+]?(\\p{Sc} ?|\\p{Lu}{3}"
               + " )-?\\d[\\d.,]*|[-+]?\\d[\\d.,]*\\h?([%\\p{Sc}]|°?\\p{L}{1,3})");
+
+  private static final Pattern ISO_DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
 
   /** The serial dates of the years 1954 to 2064. */
   private static final int MIN_SERIAL_DATE = 20_000;
@@ -54,10 +55,6 @@ final class ColumnAmbiguity {
     }
   }
 
-  boolean isPossible() {
-    return !alternatives.isEmpty();
-  }
-
   void addValue(String text) {
     firstValue = requireNonNullElse(firstValue, text);
     alternatives.removeIf(alternative -> !matchesAlternative(alternative, text));
@@ -66,17 +63,18 @@ final class ColumnAmbiguity {
   private static boolean matchesAlternative(Alternative alternative, String text) {
     return switch (alternative) {
       case SERIAL_DATE ->
-          TextValues.tryParse(DataType.DOUBLE, text.replace(',', '.'), Notation.DEFAULT)
+          TextValues.tryParse(DataType.DOUBLE, text.replace(',', '.'), Notation.AMERICAN)
                   instanceof Double days
               && days >= MIN_SERIAL_DATE
               && days <= MAX_SERIAL_DATE;
       case UNIT -> NUMBER_WITH_UNIT.matcher(text).matches();
       case QUOTED_NUMBER ->
-          TextValues.tryParse(DataType.DOUBLE, text, Notation.DEFAULT) != null
+          TextValues.tryParse(DataType.DOUBLE, text, Notation.AMERICAN) != null
               && !ColumnProfile.DIGIT_CODE.matcher(text).matches();
       case REGIONAL_DATE ->
-          TextValues.tryParse(DataType.TIMESTAMP, text, Notation.DEFAULT) != null
-              || TextValues.tryParse(DataType.TIMESTAMP, text, ColumnProfile.EUROPEAN) != null;
+          !ISO_DATE.matcher(text).lookingAt()
+              && (TextValues.tryParse(DataType.TIMESTAMP, text, Notation.AMERICAN) != null
+                  || TextValues.tryParse(DataType.TIMESTAMP, text, Notation.EUROPEAN) != null);
     };
   }
 

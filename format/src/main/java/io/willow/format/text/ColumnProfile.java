@@ -2,16 +2,26 @@ package io.willow.format.text;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
+import io.willow.columnar.WillowException;
+import io.willow.format.FileOptions;
+import io.willow.format.MalformedDataException;
+import io.willow.format.TypeMerger;
 import io.willow.plan.DataFile;
-import io.willow.plan.FileFormat.Notation;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Infers the type of a CSV column by trying each type, in both notations, on its values. */
+/**
+ * Infers the type of an attached CSV column by trying each type, in both notations, on its values.
+ * Only its own values decide: a column that could be read in two ways is refused.
+ */
 final class ColumnProfile {
-  static final Notation EUROPEAN = new Notation(true, true);
+  /** Stands for option {@code decimal} of a column with points, but no thousands separators. */
+  static final String PLAIN_POINT = "plain";
+
   private static final List<DataType> TYPES =
       List.of(
           DataType.BOOLEAN, DataType.BIGINT, DataType.DOUBLE, DataType.DATE, DataType.TIMESTAMP);
@@ -32,10 +42,13 @@ final class ColumnProfile {
   /** A value and its position, for error messages. */
   record Example(DataFile file, long line, String text) {}
 
+  /** A column, with the values of {@code decimal} or {@code date-order} that it needs. */
+  record Inference(Field field, Map<String, String> options, Optional<String> warning) {}
+
   /** The assumption that the column has {@code type}. */
-  static final class Hypothesis {
+  private static final class Hypothesis {
     final DataType type;
-    long defaultFailures;
+    long americanFailures;
     long europeanFailures;
 
     /** A value that no notation accepts, or else the first that contradicts the earlier ones. */
@@ -49,27 +62,43 @@ final class ColumnProfile {
     }
 
     long countFailures() {
-      return Math.min(defaultFailures, europeanFailures);
+      return Math.min(americanFailures, europeanFailures);
     }
   }
 
   private final String name;
   private final @Nullable DataType declaredType;
+  private final FileOptions options;
+  private final Notation american;
+  private final Notation european;
   private final List<Hypothesis> hypotheses;
   private final ColumnAmbiguity ambiguity;
   private long valueCount;
   private boolean hasCodes;
   private boolean hasOnlyAddresses = true;
-  private boolean hasPoint;
-  private boolean hasComma;
+  private boolean hasValueWithBothSeparators;
+  private @Nullable Example valueWithPoint;
+  private @Nullable Example valueWithComma;
 
-  ColumnProfile(String name, @Nullable DataType declaredType) {
+  ColumnProfile(String name, @Nullable DataType declaredType, FileOptions options) {
     this.name = name;
     this.declaredType = declaredType;
+    this.options = options;
+    american = createNotation("point", "mdy");
+    european = createNotation("comma", "dmy");
     ambiguity = new ColumnAmbiguity(name);
     hypotheses =
         (declaredType == null ? TYPES : List.of(declaredType))
             .stream().map(Hypothesis::new).toList();
+  }
+
+  private Notation createNotation(String decimal, String dateOrder) {
+    return Notation.of(
+        options.withDefaults(Map.of("decimal", decimal, "date-order", dateOrder)), ZoneOffset.UTC);
+  }
+
+  boolean isEmpty() {
+    return valueCount == 0;
   }
 
   void addValue(Example value) {
@@ -83,76 +112,133 @@ final class ColumnProfile {
     valueCount++;
     hasOnlyAddresses =
         hasOnlyAddresses && declaredType == null && IP_ADDRESS.matcher(value.text).matches();
-    hasPoint |= value.text.contains(".");
-    hasComma |= value.text.contains(",");
     boolean isParsed = false;
     for (Hypothesis hypothesis : hypotheses) {
       if (hypothesis.countFailures() < Math.max(MAX_FAILURES, valueCount / 2)) {
         isParsed |= testHypothesis(hypothesis, value);
       } else {
-        hypothesis.defaultFailures++;
+        hypothesis.americanFailures++;
         hypothesis.europeanFailures++;
       }
     }
+    boolean hasPoint = isParsed && value.text.contains(".");
+    boolean hasComma = isParsed && value.text.contains(",");
+    valueWithPoint = hasPoint && valueWithPoint == null ? value : valueWithPoint;
+    valueWithComma = hasComma && valueWithComma == null ? value : valueWithComma;
+    hasValueWithBothSeparators |= hasPoint && hasComma;
     hasCodes =
         declaredType == null && (isParsed ? DIGIT_CODE : MIXED_CODE).matcher(value.text).matches();
   }
 
-  private static boolean testHypothesis(Hypothesis hypothesis, Example value) {
-    Object standard = TextValues.tryParse(hypothesis.type, value.text, Notation.DEFAULT);
-    Object european = TextValues.tryParse(hypothesis.type, value.text, EUROPEAN);
-    hypothesis.defaultFailures += standard == null ? 1 : 0;
-    hypothesis.europeanFailures += european == null ? 1 : 0;
+  private boolean testHypothesis(Hypothesis hypothesis, Example value) {
+    Object first = TextValues.tryParse(hypothesis.type, value.text, american);
+    Object second = TextValues.tryParse(hypothesis.type, value.text, european);
+    hypothesis.americanFailures += first == null ? 1 : 0;
+    hypothesis.europeanFailures += second == null ? 1 : 0;
     if (hypothesis.counterexample == null && hypothesis.countFailures() > 0) {
       hypothesis.counterexample = value;
     }
-    if (hypothesis.ambiguity == null
-        && standard != null
-        && european != null
-        && !standard.equals(european)) {
+    if (hypothesis.ambiguity == null && first != null && second != null && !first.equals(second)) {
       hypothesis.ambiguity = value;
     }
-    return standard != null || european != null;
+    return first != null || second != null;
   }
 
-  /** Returns the widest hypothesis that holds: the column's evidence about the notation. */
-  @Nullable Hypothesis getEvidence() {
-    return (hasCodes || hasOnlyAddresses)
-        ? null
-        : hypotheses.reversed().stream()
-            .filter(h -> h.countFailures() == 0)
-            .findFirst()
-            .orElse(null);
-  }
-
-  Optional<String> findWarning(Notation notation) {
-    return declaredType == null
-        ? ambiguity.findWarning(inferField(notation).type())
-        : Optional.empty();
+  /** {@code hasSemicolons} is true for a file from a locale that may have a decimal comma. */
+  Inference inferType(boolean hasSemicolons) {
+    Hypothesis hypothesis = selectHypothesis();
+    if (valueCount == 0 && declaredType == null) {
+      return createInference(TypeMerger.UNKNOWN, Map.of());
+    }
+    if (hypothesis == null || hypothesis.type.equals(DataType.VARCHAR)) {
+      return createInference(DataType.VARCHAR, Map.of());
+    }
+    if (hypothesis.type.isNumeric()) {
+      return inferNumberType(hypothesis, hasSemicolons);
+    }
+    if (hypothesis.americanFailures != hypothesis.europeanFailures) {
+      boolean isDayFirst = hypothesis.americanFailures > hypothesis.europeanFailures;
+      return createInference(hypothesis.type, Map.of("date-order", isDayFirst ? "dmy" : "mdy"));
+    }
+    if (hypothesis.ambiguity != null) {
+      throw newAmbiguityError(hypothesis.ambiguity, "date-order=mdy or date-order=dmy");
+    }
+    return createInference(hypothesis.type, Map.of());
   }
 
   /** Refuses a column of numbers or dates with a few other values, which is likely a mistake. */
-  Field inferField(Notation notation) {
+  private @Nullable Hypothesis selectHypothesis() {
     if (declaredType != null) {
-      return new Field(name, declaredType);
+      return hypotheses.getFirst();
     }
-    if (hasCodes || hasOnlyAddresses || valueCount == 0) {
-      return new Field(name, DataType.VARCHAR);
+    if (hasCodes || hasOnlyAddresses) {
+      return null;
     }
-    boolean hasFraction = notation.hasDecimalComma() ? hasComma : hasPoint;
-    for (Hypothesis hypothesis : hypotheses) {
-      if (hypothesis.countFailures() == 0 && !(hypothesis.type.isInteger() && hasFraction)) {
-        return new Field(name, hypothesis.type);
+    long minFailures = hypotheses.stream().mapToLong(Hypothesis::countFailures).min().orElseThrow();
+    if (3 * minFailures > valueCount) {
+      return null;
+    }
+    List<Hypothesis> best =
+        hypotheses.stream().filter(other -> other.countFailures() == minFailures).toList();
+    // The separators decide between BIGINT and DOUBLE later.
+    Hypothesis selected = best.getFirst().type.isInteger() ? best.getLast() : best.getFirst();
+    Example example = selected.counterexample;
+    if (example != null && BadRecords.getMode(options) == BadRecords.Mode.FAILFAST) {
+      throw new MalformedDataException(
+              RecordReader.describeBadValue(
+                      example.line, new Field(name, selected.type), example.text)
+                  + "; "
+                  + BadRecords.REMEDY)
+          .toUserError(example.file);
+    }
+    return selected;
+  }
+
+  private Inference inferNumberType(Hypothesis hypothesis, boolean hasSemicolons) {
+    String decimal = options.get("decimal").orElse(null);
+    boolean isEuropean = hypothesis.europeanFailures < hypothesis.americanFailures;
+    String remedy = "decimal=point or decimal=comma";
+    if (decimal == null && valueWithComma != null) {
+      // Without another separator, 3,4 and 101,102 may be lists.
+      boolean isProven =
+          hypothesis.americanFailures != hypothesis.europeanFailures
+              && (isEuropean
+                  ? hasSemicolons || hasValueWithBothSeparators
+                  : valueWithPoint != null);
+      if (!isProven) {
+        throw newAmbiguityError(valueWithComma, remedy);
       }
-    }
-    for (Hypothesis hypothesis : hypotheses.reversed()) {
-      Example example = hypothesis.counterexample;
-      if (example != null && 3 * hypothesis.countFailures() <= valueCount) {
-        throw RecordReader.newValueError(
-                example.line, new Field(name, hypothesis.type), example.text)
-            .toUserError(example.file);
+      decimal = isEuropean ? "comma" : "point";
+    } else if (decimal == null && valueWithPoint != null) {
+      if (hasSemicolons && hypothesis.americanFailures >= hypothesis.europeanFailures) {
+        throw newAmbiguityError(valueWithPoint, remedy);
       }
+      if (isEuropean && declaredType == null) {
+        return createInference(DataType.VARCHAR, Map.of());
+      }
+      decimal = PLAIN_POINT;
     }
-    return new Field(name, DataType.VARCHAR);
+    boolean hasFraction = ("comma".equals(decimal) ? valueWithComma : valueWithPoint) != null;
+    boolean isInteger =
+        hypotheses.stream()
+            .anyMatch(
+                other ->
+                    other.type.isInteger() && other.countFailures() == hypothesis.countFailures());
+    return createInference(
+        isInteger && !hasFraction ? DataType.BIGINT : DataType.DOUBLE,
+        decimal == null ? Map.of() : Map.of("decimal", decimal));
+  }
+
+  private Inference createInference(DataType type, Map<String, String> neededOptions) {
+    return declaredType == null
+        ? new Inference(new Field(name, type), neededOptions, ambiguity.findWarning(type))
+        : new Inference(new Field(name, declaredType), neededOptions, Optional.empty());
+  }
+
+  private WillowException newAmbiguityError(Example value, String remedy) {
+    return new MalformedDataException(
+            "%s in line %d of column %s is ambiguous; set option %s, or types=%s:string"
+                .formatted(RecordReader.abbreviate(value.text), value.line, name, remedy, name))
+        .toUserError(value.file);
   }
 }

@@ -2,46 +2,58 @@ package io.willow.format.text;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.willow.columnar.Schema;
-import io.willow.plan.FileFormat.Csv;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Converts CSV records to the types of the scanned columns, which it finds by name. */
+/** Converts the records of an attached CSV file to the scanned columns, which it finds by name. */
 final class CsvRecordReader implements RecordReader {
+  private final CsvDialect dialect;
   private final CsvRecords records;
-  private final Csv format;
   private final CsvHeader header;
   private final Schema columns;
+  private final Notation notation;
+  private final BadRecords badRecords;
 
   /** Per field, its scanned column or -1. */
   private final int[] columnIndexes;
 
-  CsvRecordReader(CsvRecords records, Csv format, CsvHeader header, Schema columns) {
-    this.records = records;
-    this.format = format;
-    this.header = header;
-    this.columns = columns;
+  CsvRecordReader(TextFile file, TextInput input, TextScan scan, boolean isFileStart)
+      throws IOException {
+    try (TextInput start = file.openText()) {
+      CsvSniffer sniffer = new CsvSniffer(start, scan.options());
+      dialect = sniffer.detectDialect();
+      header = sniffer.getHeader();
+    }
+    records = dialect.openRecords(input, isFileStart);
+    if (isFileStart && dialect.hasHeader()) {
+      var _ = records.readRecord();
+    }
+    columns = scan.columns();
+    notation = Notation.of(scan.options(), scan.zone());
+    badRecords = new BadRecords(scan.options(), columns);
     columnIndexes = header.names().stream().mapToInt(columns::indexOf).toArray();
   }
 
   @Override
-  public boolean readRecord(@Nullable Object[] row) {
+  public Outcome readRecord(@Nullable Object[] row) {
     CsvRecord record = header.readDataRecord(records);
     if (record == null) {
-      return false;
+      return Outcome.END;
     }
-
-    for (int field = 0; field < columnIndexes.length; field++) {
+    var _ = header.checkFieldCount(record, badRecords);
+    for (int field = 0; field < Math.min(columnIndexes.length, record.getFieldCount()); field++) {
       int column = columnIndexes[field];
       String text = record.getField(field);
-      if (column < 0 || text.isEmpty() || text.equals(format.nullText())) {
+      if (column < 0 || text.isEmpty() || text.equals(dialect.nullText())) {
         continue;
       }
-      row[column] = TextValues.tryParse(columns.field(column).type(), text, format.notation());
+      row[column] = TextValues.tryParse(columns.field(column).type(), text, notation);
       if (row[column] == null && !TextValues.isNullMarker(text)) {
-        throw RecordReader.newValueError(
-            record.getStartingLineNumber(), columns.field(column), text);
+        badRecords.reportValue(record.getStartingLineNumber(), columns.field(column), text);
       }
     }
-    return true;
+    return RecordReader.toOutcome(
+        badRecords.finishRecord(
+            row, () -> String.join(String.valueOf(dialect.delimiter()), record.getFields())));
   }
 }

@@ -7,7 +7,7 @@ import de.siegmar.fastcsv.reader.CsvRecordHandler;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import de.siegmar.fastcsv.reader.FieldModifier;
 import io.willow.format.MalformedDataException;
-import io.willow.plan.FileFormat.Quoting;
+import io.willow.format.text.CsvDialect.Quoting;
 import java.io.Reader;
 import java.util.Iterator;
 import java.util.List;
@@ -15,20 +15,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The records of delimited text, without empty ones and without spaces around unquoted fields. */
 final class CsvRecords {
-  private static final FieldModifier STRIP_UNQUOTED =
-      new FieldModifier() {
-        @Override
-        public String modify(long line, int index, boolean isQuoted, String field) {
-          return isQuoted ? field : field.strip();
-        }
-      };
-
   /** The parser needs a quote character. This noncharacter occurs in no text. */
   private static final char NO_QUOTE = '\uFFFF';
 
   private final Iterator<CsvRecord> records;
   private final int skippedLines;
   private final boolean checksMergedLines;
+
+  /** Tells a line with an empty string from an empty line. */
+  private boolean isLoneQuotedField;
 
   CsvRecords(Reader input, char delimiter, Quoting quoting, int skippedLines) {
     checksMergedLines = delimiter == '\t' && quoting == Quoting.ASSUMED_DOUBLED;
@@ -37,7 +32,14 @@ final class CsvRecords {
         CsvRecordHandler.builder()
             .maxFieldSize(TextInput.MAX_RECORD_CHARS)
             .maxRecordSize(TextInput.MAX_RECORD_CHARS)
-            .fieldModifier(STRIP_UNQUOTED)
+            .fieldModifier(
+                new FieldModifier() {
+                  @Override
+                  public String modify(long line, int index, boolean isQuoted, String field) {
+                    isLoneQuotedField = isQuoted && index == 0;
+                    return isQuoted ? field : field.strip();
+                  }
+                })
             .build();
     records =
         CsvReader.builder()
@@ -57,7 +59,8 @@ final class CsvRecords {
     try {
       while (records.hasNext()) {
         CsvRecord record = records.next();
-        if (record.getStartingLineNumber() > skippedLines && countUsedFields(record) > 0) {
+        if (record.getStartingLineNumber() > skippedLines
+            && (countUsedFields(record) > 0 || isLoneQuotedField)) {
           if (checksMergedLines && mayBeSeveralRecords(record)) {
             throw new MalformedDataException(
                 "the quote in line %d may enclose a value of several lines, or be an ordinary character; set option quoting=doubled or quoting=none"

@@ -3,144 +3,158 @@ package io.willow.format.text;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
-import io.willow.filesystem.InputFile;
 import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
-import io.willow.format.MalformedDataException;
 import io.willow.format.text.ColumnProfile.Example;
-import io.willow.format.text.ColumnProfile.Hypothesis;
-import io.willow.format.text.TextSchemaBuilder.Sample;
+import io.willow.format.text.CsvDialect.Quoting;
 import io.willow.plan.DataFile;
-import io.willow.plan.FileFormat;
-import io.willow.plan.FileFormat.Csv;
-import io.willow.plan.FileFormat.Notation;
-import io.willow.plan.FileFormat.Quoting;
-import io.willow.plan.FileFormat.TextEncoding;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 
-/** Infers the columns of CSV files. Each file has its own dialect; all share one notation. */
-public final class CsvSchemaBuilder implements TextSchemaBuilder {
+/** Infers the columns of attached CSV files. Each has its own dialect; all share one notation. */
+final class CsvSchemaBuilder implements TextSchemaBuilder {
+  private static final int MAX_RECORDED_NAMES = 8;
+
   private final FileOptions options;
   private final Map<String, DataType> declaredTypes;
   private final Map<String, ColumnProfile> columns = new LinkedHashMap<>();
+  private final Set<String> namedColumns = new HashSet<>();
+  private final Map<String, String> detectedOptions = new HashMap<>();
+  private final BadRecords badRecords;
   private boolean hasSemicolons;
-  private boolean hasBackslashEscapes;
-  private Notation notation = Notation.DEFAULT;
+  private List<String> warnings = List.of();
 
-  public CsvSchemaBuilder(FileOptions options) {
+  CsvSchemaBuilder(FileOptions options) {
     this.options = options;
     declaredTypes = options.getColumnTypes();
+    badRecords = new BadRecords(options, Schema.of());
   }
 
   @Override
-  public Sample sampleFile(DataFile file, InputFile input, long maxChars) throws IOException {
-    TextEncoding encoding = TextInput.detectEncoding(input, file.length(), options);
-    Csv format;
-    try (TextInput text = new TextInput(input, 0, file.length(), encoding)) {
-      format = CsvSniffer.detectFormat(text, encoding, options);
+  public Sample sampleFile(DataFile file, TextFile content, long maxChars) throws IOException {
+    CsvDialect dialect;
+    CsvHeader header;
+    try (TextInput text = content.openText()) {
+      CsvSniffer sniffer = new CsvSniffer(text, options.withDefaults(detectedOptions));
+      dialect = sniffer.detectDialect();
+      header = sniffer.getHeader();
     }
-    try (TextInput text = new TextInput(input, 0, file.length(), encoding)) {
-      CsvRecords records =
-          new CsvRecords(text, format.delimiter(), format.quoting(), format.skippedLines());
-      CsvRecord record = records.readRecord();
-      CsvHeader header = CsvHeader.of(record, format.hasHeader());
-      List<ColumnProfile> profiles = header.names().stream().map(this::getOrAddColumn).toList();
-      long rowCount = 0;
-      record = format.hasHeader() ? header.readDataRecord(records) : record;
-      while (record != null) {
-
-        for (int index = 0; index < profiles.size(); index++) {
-          String value = record.getField(index);
-          encoding = value.contains("\n") ? encoding.withoutSplitting() : encoding;
-          if (!value.isEmpty() && !value.equals(format.nullText())) {
-            profiles.get(index).addValue(new Example(file, record.getStartingLineNumber(), value));
-          }
-        }
-        rowCount++;
-        record = text.getCharCount() > maxChars ? null : header.readDataRecord(records);
+    recordDialect(dialect, header);
+    List<ColumnProfile> profiles = header.names().stream().map(this::getOrAddColumn).toList();
+    try (TextInput text = content.openText()) {
+      CsvRecords records = dialect.openRecords(text, true);
+      if (dialect.hasHeader()) {
+        var _ = records.readRecord();
       }
-      hasSemicolons |= format.delimiter() == ';';
-      hasBackslashEscapes |= format.quoting() == Quoting.BACKSLASH;
-      return new Sample(
-          format.with(encoding, format.quoting(), notation), text.estimateTotalRecords(rowCount));
+      long rowCount = 0;
+      for (CsvRecord record; (record = header.readDataRecord(records)) != null; rowCount++) {
+        if (header.checkFieldCount(record, badRecords)) {
+          addRecord(file, dialect, record, profiles);
+        }
+        if (text.getCharCount() > maxChars) {
+          return new Sample(text.estimateTotalRecords(rowCount), false);
+        }
+      }
+      return new Sample(rowCount, true);
+    }
+  }
+
+  private void recordDialect(CsvDialect dialect, CsvHeader header) {
+    hasSemicolons |= dialect.delimiter() == ';';
+    header.names().stream()
+        .limit(header.requiredCount())
+        .forEach(name -> namedColumns.add(HivePartitions.toKey(name)));
+    if (dialect.quoting() == Quoting.BACKSLASH) {
+      // The start of the writer's other files may have no quote.
+      detectedOptions.put(CsvSniffer.DEFAULT_QUOTING, "backslash");
+    }
+    if (dialect.hasHeader() && !header.names().isEmpty()) {
+      detectedOptions.putIfAbsent(
+          CsvSniffer.HEADER_NAMES,
+          header.names().stream()
+              .limit(MAX_RECORDED_NAMES)
+              .map(HivePartitions::toKey)
+              .collect(Collectors.joining("\n")));
+    }
+  }
+
+  private void addRecord(
+      DataFile file, CsvDialect dialect, CsvRecord record, List<ColumnProfile> profiles) {
+    for (int index = 0; index < Math.min(profiles.size(), record.getFieldCount()); index++) {
+      String value = record.getField(index);
+      if (value.contains("\n")) {
+        detectedOptions.put("split", "false");
+      }
+      if (!value.isEmpty() && !value.equals(dialect.nullText())) {
+        profiles.get(index).addValue(new Example(file, record.getStartingLineNumber(), value));
+      }
     }
   }
 
   private ColumnProfile getOrAddColumn(String name) {
     return columns.computeIfAbsent(
-        HivePartitions.toKey(name), key -> new ColumnProfile(name, declaredTypes.get(key)));
+        HivePartitions.toKey(name),
+        key -> new ColumnProfile(name, declaredTypes.get(key), options));
   }
 
   @Override
   public Schema buildSchema() {
-    notation =
-        new Notation(
-            isEuropean(DataType::isNumeric, "decimal", "point", "comma"),
-            isEuropean(type -> !type.isNumeric(), "date-order", "mdy", "dmy"));
-    return new Schema(columns.values().stream().map(c -> c.inferField(notation)).toList());
+    // A delimiter at the end of each line adds no column.
+    columns
+        .entrySet()
+        .removeIf(entry -> !namedColumns.contains(entry.getKey()) && entry.getValue().isEmpty());
+    List<ColumnProfile.Inference> inferences =
+        columns.values().stream().map(column -> column.inferType(hasSemicolons)).toList();
+    for (String option : List.of("decimal", "date-order")) {
+      decideNotation(option, inferences);
+    }
+    warnings = inferences.stream().flatMap(inference -> inference.warning().stream()).toList();
+    List<Field> fields = new ArrayList<>();
+    inferences.forEach(inference -> fields.add(inference.field()));
+    if (BadRecords.getMode(options) == BadRecords.Mode.PERMISSIVE) {
+      fields.add(new Field(BadRecords.getTextColumnName(options), DataType.VARCHAR));
+    }
+    return new Schema(fields);
+  }
+
+  /** Each column has proven its own notation, and they must agree. */
+  private void decideNotation(String option, List<ColumnProfile.Inference> inferences) {
+    Map<String, String> columnsByValue = new TreeMap<>();
+    for (ColumnProfile.Inference inference : inferences) {
+      if (inference.options().get(option) instanceof String value) {
+        columnsByValue.putIfAbsent(value, inference.field().name());
+      }
+    }
+    if (!columnsByValue.containsKey("comma")) {
+      columnsByValue.remove(ColumnProfile.PLAIN_POINT);
+    }
+    if (columnsByValue.size() > 1) {
+      throw new WillowException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "The CSV columns %s use different notations; set option %s, or option types=NAME:string"
+              .formatted(columnsByValue.values(), option));
+    }
+    columnsByValue.keySet().forEach(value -> detectedOptions.put(option, value));
   }
 
   @Override
   public List<String> listWarnings() {
-    return columns.values().stream()
-        .flatMap(column -> column.findWarning(notation).stream())
-        .toList();
-  }
-
-  /** Decides one aspect of the notation, from an option or the columns that it affects. */
-  private boolean isEuropean(
-      Predicate<DataType> isAffected, String option, String defaultValue, String europeanValue) {
-    if (options.has(option)) {
-      return options.get(option).orElseThrow().equals(europeanValue);
-    }
-    boolean needsDefault = false;
-    boolean needsEuropean = false;
-    Example ambiguity = null;
-    for (ColumnProfile column : columns.values()) {
-      Hypothesis evidence = column.getEvidence();
-      if (evidence != null && isAffected.test(evidence.type)) {
-        needsDefault |= evidence.europeanFailures > 0;
-        needsEuropean |= evidence.defaultFailures > 0;
-        if (evidence.ambiguity != null && !isOrdinaryFraction(evidence.ambiguity)) {
-          ambiguity = evidence.ambiguity;
-        }
-      }
-    }
-    String remedy =
-        "set option %s=%s or %s=%s".formatted(option, defaultValue, option, europeanValue);
-    if (needsDefault && needsEuropean) {
-      throw new WillowException(
-          ErrorCode.SCHEMA_MISMATCH, "The CSV columns use different notations; " + remedy);
-    }
-    if (!needsDefault && !needsEuropean && ambiguity != null) {
-      throw new MalformedDataException(
-              "'%s' in line %d is ambiguous; %s"
-                  .formatted(ambiguity.text(), ambiguity.line(), remedy))
-          .toUserError(ambiguity.file());
-    }
-    return needsEuropean;
-  }
-
-  /** 1.234 is only in doubt where semicolons suggest a locale with a decimal comma. */
-  private boolean isOrdinaryFraction(Example value) {
-    return !hasSemicolons && value.text().matches("-?\\d+\\.\\d+([eE].*)?");
+    return warnings;
   }
 
   @Override
-  public FileFormat completeFormat(FileFormat.Text format) {
-    Csv csv = (Csv) format;
-    // The samples of a writer's other files may have no quote.
-    return csv.with(
-        csv.encoding(),
-        hasBackslashEscapes && csv.quoting() == Quoting.ASSUMED_DOUBLED
-            ? Quoting.BACKSLASH
-            : csv.quoting(),
-        notation);
+  public Map<String, String> getDetectedOptions() {
+    return detectedOptions;
   }
 }

@@ -4,16 +4,14 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import de.siegmar.fastcsv.reader.CsvRecord;
-import io.willow.columnar.DataType;
 import io.willow.format.FileOptions;
+import io.willow.format.HivePartitions;
 import io.willow.format.MalformedDataException;
-import io.willow.plan.FileFormat.Csv;
-import io.willow.plan.FileFormat.Notation;
-import io.willow.plan.FileFormat.Quoting;
-import io.willow.plan.FileFormat.TextEncoding;
+import io.willow.format.text.CsvDialect.Quoting;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.StringReader;
+import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -21,8 +19,14 @@ import java.util.Locale;
 import java.util.Map;
 import org.apache.commons.io.IOUtils;
 
-/** Detects the delimiter of a CSV file, and the line at which its table starts. */
+/** Detects the dialect of an attached CSV file from its start, and refuses to guess. */
 final class CsvSniffer {
+  /** An option with the quoting of files whose start has no escaped quote. */
+  static final String DEFAULT_QUOTING = "default-quoting";
+
+  /** An option with names from the table's first header, on a line each. */
+  static final String HEADER_NAMES = "header-names";
+
   private static final int SAMPLE_CHARS = 128 << 10;
   private static final int SAMPLE_RECORDS = 200;
 
@@ -57,55 +61,109 @@ final class CsvSniffer {
     }
   }
 
-  private CsvSniffer() {}
+  private final FileOptions options;
+  private final Candidate best;
+  private final boolean isHive;
+  private final boolean hasHeader;
 
-  static Csv detectFormat(Reader input, TextEncoding encoding, FileOptions options)
-      throws IOException {
-    char[] buffer = new char[SAMPLE_CHARS];
-    String sample = new String(buffer, 0, IOUtils.read(input, buffer));
-    int skippedLines = options.get("skip-lines").map(Integer::valueOf).orElse(0);
-    Candidate best =
+  /** The records from the header on. */
+  private final List<CsvRecord> table;
+
+  CsvSniffer(Reader input, FileOptions options) throws IOException {
+    this.options = options;
+    StringWriter start = new StringWriter();
+    IOUtils.copyLarge(input, start, 0, SAMPLE_CHARS);
+    String sample = start.toString();
+    best =
         options
             .get("delimiter")
             .map(delimiter -> delimiter.equals("tab") ? "\t" : delimiter)
             .orElse(DELIMITERS)
             .chars()
-            .mapToObj(
+            .filter(
                 delimiter ->
-                    options
-                        .get("quoting")
-                        .map(
-                            name ->
-                                parseSample(
-                                    sample,
-                                    (char) delimiter,
-                                    Quoting.valueOf(name.toUpperCase(Locale.ROOT)),
-                                    skippedLines))
-                        .orElseGet(() -> detectQuoting(sample, (char) delimiter, skippedLines)))
+                    delimiter == ',' || options.has("delimiter") || sample.indexOf(delimiter) >= 0)
+            .mapToObj(delimiter -> parseCandidate(sample, (char) delimiter))
             .max(
                 Comparator.comparingLong(Candidate::countRegularRecords)
                     .thenComparing(candidate -> candidate.width == 1 && candidate.delimiter == ','))
             .orElseThrow();
-    boolean isHive = best.delimiter == HIVE_DELIMITER && !options.has("delimiter");
-    boolean hasHeader = options.get("header").map(Boolean::valueOf).orElse(!isHive);
-    String nullText = options.get("null").orElse(isHive ? "\\N" : "");
-    int preambleLines = skippedLines;
-    if (hasHeader && !best.records.isEmpty()) {
-      CsvRecord header = best.records.get(options.has("skip-lines") ? 0 : best.findTableStart());
-      preambleLines = (int) header.getStartingLineNumber() - 1;
-      if (!options.has("header")) {
-        checkLooksLikeHeader(header);
+    isHive = best.delimiter == HIVE_DELIMITER && !options.has("delimiter");
+    hasHeader = options.getFlag("header", !isHive);
+    int titleCount = hasHeader && !options.has("skip-lines") ? best.findTableStart() : 0;
+    table = best.records.subList(titleCount, best.records.size());
+  }
+
+  private int getDeclaredSkippedLines() {
+    return options.get("skip-lines").map(Integer::valueOf).orElse(0);
+  }
+
+  private Candidate parseCandidate(String sample, char delimiter) {
+    return options
+        .get("quoting")
+        .map(name -> Quoting.valueOf(name.toUpperCase(Locale.ROOT)))
+        .map(quoting -> parseSample(sample, delimiter, quoting, getDeclaredSkippedLines()))
+        .orElseGet(() -> detectQuoting(sample, delimiter, getDeclaredSkippedLines()));
+  }
+
+  CsvDialect detectDialect() {
+    int skippedLines = getDeclaredSkippedLines();
+    if (hasHeader && !table.isEmpty()) {
+      skippedLines = (int) table.getFirst().getStartingLineNumber() - 1;
+      checkHeader();
+    }
+    Quoting quoting = best.quoting;
+    if (isHive && !options.has("quoting")) {
+      quoting = Quoting.NONE;
+    } else if (quoting == Quoting.ASSUMED_DOUBLED && options.has(DEFAULT_QUOTING)) {
+      quoting = Quoting.BACKSLASH;
+    }
+    return new CsvDialect(
+        best.delimiter,
+        quoting,
+        skippedLines,
+        hasHeader,
+        options.get("null").orElse(isHive ? "\\N" : ""));
+  }
+
+  CsvHeader getHeader() {
+    return CsvHeader.of(table.isEmpty() ? null : table.getFirst(), hasHeader);
+  }
+
+  private void checkHeader() {
+    CsvRecord header = table.getFirst();
+    List<String> names = getHeader().names().stream().map(HivePartitions::toKey).toList();
+    List<String> knownNames = options.get(HEADER_NAMES).orElse("").lines().toList();
+    int titleCount = best.records.size() - table.size();
+    if (names.containsAll(knownNames) && !knownNames.isEmpty()) {
+      return;
+    }
+    HeaderEvidence evidence = HeaderEvidence.of(table);
+    long line = header.getStartingLineNumber();
+    if (!options.has("header") && evidence instanceof HeaderEvidence.Doubtful doubt) {
+      throw newHeaderError(line, "it has " + RecordReader.abbreviate(doubt.field()));
+    }
+    if (evidence instanceof HeaderEvidence.Proven) {
+      return;
+    }
+    // Only a header that reads like none of the data, or an empty line, sets titles apart.
+    if (titleCount > 0 && best.records.get(titleCount - 1).getStartingLineNumber() == line - 1) {
+      throw new MalformedDataException(
+          ("line %d may be a title above the header, or the header itself; set option"
+                  + " skip-lines=%d or skip-lines=0, and option delimiter")
+              .formatted(line - 1, line - 1));
+    }
+    if (!options.has("header") && !knownNames.isEmpty()) {
+      if (2 * knownNames.stream().filter(names::contains).count() <= knownNames.size()) {
+        throw newHeaderError(line, "other files start with " + knownNames);
       }
     }
-    // Only the first split skips lines, so it must contain the start of the table.
-    return new Csv(
-        best.records.isEmpty() ? encoding.withoutSplitting() : encoding,
-        best.delimiter,
-        isHive && !options.has("quoting") ? Quoting.NONE : best.quoting,
-        preambleLines,
-        hasHeader,
-        nullText,
-        Notation.DEFAULT);
+  }
+
+  private static MalformedDataException newHeaderError(long line, String reason) {
+    return new MalformedDataException(
+        "line %d may be a header or data, because %s; set option header=true or header=false"
+            .formatted(line, reason));
   }
 
   /** Departs from RFC 4180 only if the sample violates it. */
@@ -158,16 +216,5 @@ final class CsvSniffer {
             .map(Map.Entry::getKey)
             .orElse(1);
     return new Candidate(delimiter, quoting, records, width, isMalformed);
-  }
-
-  private static void checkLooksLikeHeader(CsvRecord header) {
-    for (String name : header.getFields()) {
-      if (TextValues.tryParse(DataType.DOUBLE, name, Notation.DEFAULT) != null
-          || TextValues.tryParse(DataType.TIMESTAMP, name, Notation.DEFAULT) != null) {
-        throw new MalformedDataException(
-            "line %d may be a header or data, because it has %s; set option header=true or header=false"
-                .formatted(header.getStartingLineNumber(), RecordReader.abbreviate(name)));
-      }
-    }
   }
 }

@@ -1,73 +1,124 @@
 package io.willow.format.text;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.core.JsonToken;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
-import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
+import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.format.MalformedDataException;
-import io.willow.plan.FileFormat.JsonLines;
-import io.willow.plan.FileFormat.Notation;
 import java.io.IOException;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Converts JSON objects to the types of the scanned columns. */
+/**
+ * Converts JSON objects to the scanned columns. An attached table matches keys regardless of case,
+ * and converts a string such as {@code "12"}; Spark does neither.
+ */
 final class JsonRecordReader implements RecordReader {
+  /** An option of a table whose schema comes from a part of its records. */
+  static final String REJECTS_UNKNOWN_KEYS = "rejects-unknown-keys";
+
+  private static final Map<String, Double> NON_FINITE_VALUES =
+      Map.of(
+          "NaN", Double.NaN,
+          "Infinity", Double.POSITIVE_INFINITY,
+          "+Infinity", Double.POSITIVE_INFINITY,
+          "+INF", Double.POSITIVE_INFINITY,
+          "-Infinity", Double.NEGATIVE_INFINITY,
+          "-INF", Double.NEGATIVE_INFINITY);
+
   private final JsonRecords parser;
-  private final List<Integer> columnHashes;
+  private final BadRecords badRecords;
+  private final DeclaredValues values;
+  private final Notation notation;
+  private final boolean isSparkDialect;
+  private final boolean rejectsUnknownKeys;
+  private final Set<String> partitionKeys;
   private final DataType rowType;
   private final IdentityHashMap<DataType, Map<String, Integer>> fieldIndexes =
       new IdentityHashMap<>();
 
-  JsonRecordReader(TextInput input, JsonLines format, Schema columns) throws IOException {
-    parser = new JsonRecords(input);
-    columnHashes = format.columnHashes();
-    rowType = DataType.struct(columns.fields());
+  JsonRecordReader(TextFile file, TextInput input, TextScan scan, Set<String> partitionKeys)
+      throws IOException {
+    FileOptions options = scan.options();
+    this.partitionKeys = partitionKeys;
+    badRecords = new BadRecords(options, scan.columns());
+    parser =
+        new JsonRecords(input, options, JsonRecords.hasRecordPerLine(file, options), badRecords);
+    values = new DeclaredValues(options, scan.zone());
+    notation = Notation.of(options, scan.zone());
+    isSparkDialect = options.isSparkDialect();
+    rejectsUnknownKeys =
+        options.has(REJECTS_UNKNOWN_KEYS)
+            && !options.has("unknown-keys")
+            && scan.format().readsAllFields();
+    rowType = DataType.struct(scan.columns().fields());
   }
 
   @Override
-  public boolean readRecord(@Nullable Object[] row) throws IOException {
-    return parser.readRecord(() -> readFields(rowType, row, true));
+  public Outcome readRecord(@Nullable Object[] row) throws IOException {
+    JsonRecords.Result result = parser.readRecord(() -> readFields(rowType, row));
+    if (result == JsonRecords.Result.END) {
+      return Outcome.END;
+    }
+    if (result == JsonRecords.Result.MALFORMED) {
+      Arrays.fill(row, null);
+    }
+    return RecordReader.toOutcome(badRecords.finishRecord(row, parser::getRecordText));
   }
 
-  private void readFields(DataType struct, @Nullable Object[] values, boolean isRow)
-      throws IOException {
-    Map<String, Integer> indexes =
-        fieldIndexes.computeIfAbsent(struct, JsonRecordReader::indexFields);
-
+  private void readFields(DataType struct, @Nullable Object[] fields) throws IOException {
+    Map<String, Integer> indexes = fieldIndexes.computeIfAbsent(struct, this::indexFields);
     while (parser.nextToken() == JsonToken.FIELD_NAME) {
-      String key = HivePartitions.toKey(parser.currentName());
-      Integer index = indexes.get(key);
+      String key = parser.currentName();
+      Integer index = indexes.get(toKey(key));
       parser.nextToken();
       if (index != null) {
-        values[index] = readValue(struct.children().get(index));
-      } else if (columnHashes.isEmpty()
-          || (isRow && Collections.binarySearch(columnHashes, key.hashCode()) >= 0)) {
-        parser.skipChildren();
-      } else {
+        Object value = readValue(struct.children().get(index));
+        fields[index] = value instanceof Mismatch ? null : value;
+        continue;
+      }
+      // Inference drops a key whose values are empty objects.
+      boolean isEmpty =
+          parser.currentToken() == JsonToken.VALUE_NULL
+              || (rejectsUnknownKeys && parser.readValueText().matches("[\\[\\]{}\\s]*"));
+      if (rejectsUnknownKeys && !isEmpty && !partitionKeys.contains(HivePartitions.toKey(key))) {
         throw new MalformedDataException(
-            ("line %d has the key %s, which the sampled lines lack; attach the file with option"
-                    + " sample=all or unknown-keys=ignore")
+            ("line %d has the key %s, which the sampled lines lack; declare the columns, or set"
+                    + " option sample=all or unknown-keys=ignore")
                 .formatted(parser.getLine(), RecordReader.abbreviate(key)));
       }
+      parser.skipChildren();
     }
   }
 
-  private static Map<String, Integer> indexFields(DataType struct) {
+  private String toKey(String name) {
+    return isSparkDialect ? name : HivePartitions.toKey(name);
+  }
+
+  private Map<String, Integer> indexFields(DataType struct) {
     Map<String, Integer> indexes = new HashMap<>();
-    struct
-        .children()
-        .forEach(field -> indexes.put(HivePartitions.toKey(field.name()), indexes.size()));
+    for (int index = 0; index < struct.children().size(); index++) {
+      indexes.put(toKey(struct.children().get(index).name()), index);
+    }
     return indexes;
   }
+
+  /** A value that does not have its type. It makes the enclosing field NULL. */
+  private record Mismatch() {}
 
   private @Nullable Object readValue(Field field) throws IOException {
     JsonToken token = parser.currentToken();
@@ -76,9 +127,12 @@ final class JsonRecordReader implements RecordReader {
       return null;
     }
     if (token == JsonToken.START_OBJECT && type.kind() == TypeKind.STRUCT) {
-      @Nullable Object[] values = new Object[type.children().size()];
-      readFields(type, values, false);
-      return Arrays.asList(values);
+      @Nullable Object[] fields = new Object[type.children().size()];
+      readFields(type, fields);
+      return Arrays.asList(fields);
+    }
+    if (token == JsonToken.START_OBJECT && type.kind() == TypeKind.MAP) {
+      return readMap(field);
     }
     if (token == JsonToken.START_ARRAY && type.kind() == TypeKind.ARRAY) {
       List<@Nullable Object> elements = new ArrayList<>();
@@ -86,13 +140,55 @@ final class JsonRecordReader implements RecordReader {
       while (parser.nextToken() != JsonToken.END_ARRAY) {
         elements.add(readValue(element));
       }
-      return elements;
+      return elements.contains(new Mismatch()) ? new Mismatch() : elements;
     }
     String text = parser.readValueText();
-    Object value = TextValues.tryParse(type, text, Notation.DEFAULT);
-    if (value == null) {
-      throw RecordReader.newValueError(parser.getLine(), field, text);
+    Object value =
+        isSparkDialect
+            ? convertScalar(type, token, text)
+            : TextValues.tryParse(type, text, notation);
+    if (value != null || (text.isEmpty() && !isSparkDialect)) {
+      return value;
     }
-    return value;
+    badRecords.reportValue(parser.getLine(), field, text);
+    return new Mismatch();
+  }
+
+  private Object readMap(Field field) throws IOException {
+    Map<Object, @Nullable Object> map = new LinkedHashMap<>();
+    Field valueField = new Field(field.name(), field.type().valueType());
+    boolean isValid = true;
+    while (parser.nextToken() == JsonToken.FIELD_NAME) {
+      Object key = values.tryParse(field.type().keyType(), parser.currentName());
+      parser.nextToken();
+      Object value = readValue(valueField);
+      isValid &= key != null && !(value instanceof Mismatch);
+      map.put(requireNonNullElse(key, ""), value);
+    }
+    return isValid ? map : new Mismatch();
+  }
+
+  private @Nullable Object convertScalar(DataType type, JsonToken token, String text) {
+    boolean isString = token == JsonToken.VALUE_STRING;
+    if (type.kind() == TypeKind.VARCHAR) {
+      return text;
+    }
+    if (type.isFloatingPoint() && NON_FINITE_VALUES.get(text) instanceof Double value) {
+      return value;
+    }
+    if (type.kind() == TypeKind.BINARY) {
+      try {
+        return isString ? Base64.getDecoder().decode(text) : null;
+      } catch (IllegalArgumentException _) {
+        return null;
+      }
+    }
+    if (type.kind() == TypeKind.TIMESTAMP && token == JsonToken.VALUE_NUMBER_INT) {
+      return text.length() > 12
+          ? null
+          : LocalDateTime.ofEpochSecond(Long.parseLong(text), 0, ZoneOffset.UTC);
+    }
+    boolean isQuotedType = type.isDatetime() || type.isInterval();
+    return type.isDecimal() || isString == isQuotedType ? values.tryParse(type, text) : null;
   }
 }

@@ -2,29 +2,29 @@ package io.willow.format.text;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonFactoryBuilder;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import io.willow.format.FileOptions;
 import io.willow.format.MalformedDataException;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** A parser for a sequence of JSON objects, or arrays of them, that limits each object's size. */
+/**
+ * A parser for a sequence of JSON objects, or arrays of them, that limits each object's size.
+ *
+ * <p>Where each line is a record, each gets a parser of its own, so the lines after a malformed one
+ * can be read.
+ */
 final class JsonRecords extends JsonParserDelegate {
   private static final int MAX_DEPTH = 30;
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS, JsonReadFeature.ALLOW_TRAILING_COMMA)
-          .enable(JsonReadFeature.ALLOW_JAVA_COMMENTS)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNestingDepth(MAX_DEPTH)
-                  .maxStringLength(TextInput.MAX_RECORD_CHARS)
-                  .build())
-          .build();
 
   /** Consumes the object at whose start the parser is. */
   @FunctionalInterface
@@ -32,40 +32,135 @@ final class JsonRecords extends JsonParserDelegate {
     void consumeObject() throws IOException;
   }
 
-  private final TextInput input;
-  private long recordStart;
-
-  JsonRecords(TextInput input) throws IOException {
-    super(FACTORY.createParser(input));
-    this.input = input;
+  /** What {@link #readRecord} has found. */
+  enum Result {
+    OBJECT,
+    /** A line that is not JSON or not an object. Part of it may have been consumed. */
+    MALFORMED,
+    END
   }
 
-  /** Passes the next record to {@code consumer}. Returns false at the end. */
-  boolean readRecord(ObjectConsumer consumer) throws IOException {
+  private final JsonFactory factory;
+  private final TextInput input;
+  private final BadRecords badRecords;
+
+  /** Null if a record may span lines. */
+  private final @Nullable LineReader lines;
+
+  private String line = "";
+  private long recordStart;
+
+  JsonRecords(TextInput input, FileOptions options, boolean hasRecordPerLine, BadRecords badRecords)
+      throws IOException {
+    super(null);
+    this.input = input;
+    this.badRecords = badRecords;
+    factory = createFactory(options);
+    lines = hasRecordPerLine ? new LineReader(input) : null;
+    delegate = hasRecordPerLine ? factory.createParser("") : factory.createParser(input);
+  }
+
+  private static JsonFactory createFactory(FileOptions options) {
+    boolean isAttached = !options.isSparkDialect();
+    JsonFactoryBuilder builder = new JsonFactoryBuilder();
+    Map.of(
+            JsonReadFeature.ALLOW_TRAILING_COMMA, isAttached,
+            JsonReadFeature.ALLOW_JAVA_COMMENTS, options.getFlag("allowcomments", isAttached),
+            JsonReadFeature.ALLOW_SINGLE_QUOTES, options.getFlag("allowsinglequotes", true),
+            JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS,
+                options.getFlag("allownonnumericnumbers", true),
+            JsonReadFeature.ALLOW_UNQUOTED_FIELD_NAMES,
+                options.getFlag("allowunquotedfieldnames", false),
+            JsonReadFeature.ALLOW_LEADING_ZEROS_FOR_NUMBERS,
+                options.getFlag("allownumericleadingzeros", false),
+            JsonReadFeature.ALLOW_BACKSLASH_ESCAPING_ANY_CHARACTER,
+                options.getFlag("allowbackslashescapinganycharacter", false),
+            JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS,
+                options.getFlag("allowunquotedcontrolchars", false))
+        .forEach(builder::configure);
+    return builder
+        .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
+        .streamReadConstraints(
+            StreamReadConstraints.builder()
+                .maxNestingDepth(MAX_DEPTH)
+                .maxStringLength(TextInput.MAX_RECORD_CHARS)
+                .build())
+        .build();
+  }
+
+  /** An attached file has a record per line unless it starts with an array or a longer object. */
+  static boolean hasRecordPerLine(TextFile file, FileOptions options) throws IOException {
+    if (options.isSparkDialect() || !TextFile.allowsSplitting(options)) {
+      return TextFile.allowsSplitting(options);
+    }
+    try (TextInput start = file.openText();
+        JsonParser parser = createFactory(options).createParser(start)) {
+      JsonToken token = parser.nextToken();
+      int firstLine = parser.currentTokenLocation().getLineNr();
+      if (token == JsonToken.START_ARRAY) {
+        return false;
+      }
+      parser.skipChildren();
+      return parser.currentTokenLocation().getLineNr() == firstLine;
+    } catch (JacksonException _) {
+      return true;
+    }
+  }
+
+  /** Passes the next object to {@code consumer}. */
+  Result readRecord(ObjectConsumer consumer) throws IOException {
     try {
       JsonToken token;
       do {
         recordStart = input.getCharCount();
         token = nextToken();
-      } while (token == JsonToken.START_ARRAY || token == JsonToken.END_ARRAY);
+      } while (token == JsonToken.START_ARRAY
+          || token == JsonToken.END_ARRAY
+          || (token == null && startLine()));
       if (token == null) {
-        return false;
+        return Result.END;
       }
       if (token != JsonToken.START_OBJECT) {
-        throw new MalformedDataException("line " + getLine() + " is not a JSON object");
+        return rejectLine("line " + getLine() + " is not a JSON object");
       }
       consumer.consumeObject();
-      return true;
-    } catch (JacksonException e) {
+      return Result.OBJECT;
+    } catch (StreamConstraintsException e) {
       throw new MalformedDataException(
-          "invalid JSON in line " + currentLocation().getLineNr() + ": " + e.getOriginalMessage(),
-          e);
+          "line " + getLine() + " exceeds a limit: " + e.getOriginalMessage(), e);
+    } catch (JacksonException e) {
+      return rejectLine(
+          "invalid JSON in line %d: %s%s"
+              .formatted(
+                  getLine(),
+                  e.getOriginalMessage(),
+                  lines == null ? "" : ". If records span lines, set option multiLine=true"));
     }
+  }
+
+  private boolean startLine() throws IOException {
+    if (lines == null || !(lines.readLine() instanceof String next)) {
+      return false;
+    }
+    line = next;
+    delegate.close();
+    delegate = factory.createParser(next);
+    return true;
+  }
+
+  private Result rejectLine(String problem) throws IOException {
+    if (lines == null) {
+      throw new MalformedDataException(problem);
+    }
+    badRecords.reportProblem(() -> problem);
+    delegate.close();
+    delegate = factory.createParser("");
+    return Result.MALFORMED;
   }
 
   @Override
   public JsonToken nextToken() throws IOException {
-    if (input.getCharCount() - recordStart > TextInput.MAX_RECORD_CHARS) {
+    if (lines == null && input.getCharCount() - recordStart > TextInput.MAX_RECORD_CHARS) {
       throw new MalformedDataException(
           "the record in line %d is longer than %d characters"
               .formatted(getLine(), TextInput.MAX_RECORD_CHARS));
@@ -73,8 +168,12 @@ final class JsonRecords extends JsonParserDelegate {
     return super.nextToken();
   }
 
-  int getLine() {
-    return currentTokenLocation().getLineNr();
+  long getLine() {
+    return lines == null ? currentTokenLocation().getLineNr() : lines.getLineNumber();
+  }
+
+  String getRecordText() {
+    return lines == null ? "the record that ends in line " + getLine() : line;
   }
 
   /** Consumes the current value, and returns a scalar's text or a container's JSON. */
@@ -82,8 +181,13 @@ final class JsonRecords extends JsonParserDelegate {
     if (currentToken().isScalarValue()) {
       return getText();
     }
+    if (lines != null) {
+      int start = (int) currentTokenLocation().getCharOffset();
+      skipChildren();
+      return line.substring(start, (int) currentLocation().getCharOffset());
+    }
     StringWriter text = new StringWriter();
-    try (JsonGenerator generator = FACTORY.createGenerator(text)) {
+    try (JsonGenerator generator = factory.createGenerator(text)) {
       generator.copyCurrentStructureExact(this);
     }
     return text.toString();

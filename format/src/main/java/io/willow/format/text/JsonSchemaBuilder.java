@@ -6,55 +6,66 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
-import io.willow.filesystem.InputFile;
 import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.format.MalformedDataException;
+import io.willow.format.TypeMerger;
 import io.willow.plan.DataFile;
-import io.willow.plan.FileFormat;
-import io.willow.plan.FileFormat.JsonLines;
-import io.willow.plan.FileFormat.Notation;
-import io.willow.plan.FileFormat.TextEncoding;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Infers the columns of JSON objects. Values of conflicting types are kept as their JSON text. */
-public final class JsonSchemaBuilder implements TextSchemaBuilder {
+/**
+ * Infers the columns of JSON objects as Spark does: in name order, with every string as VARCHAR.
+ * Values of conflicting types are kept as their JSON text.
+ */
+final class JsonSchemaBuilder implements TextSchemaBuilder {
   /** An object with more distinct keys is used as a map, and is not turned into columns. */
   private static final int MAX_FIELDS = 2000;
 
+  /** The precision of the decimal that Spark widens BIGINT to. */
+  private static final int BIGINT_DIGITS = 20;
+
   private final FileOptions options;
   private final Shape row = new Shape("");
-  private boolean hasOneRecordPerLine;
+  private boolean hasMalformedLine;
+  private boolean hasMultiLineFile;
 
-  public JsonSchemaBuilder(FileOptions options) {
+  JsonSchemaBuilder(FileOptions options) {
     this.options = options;
   }
 
   @Override
-  public Sample sampleFile(DataFile file, InputFile input, long maxChars) throws IOException {
-    TextEncoding encoding = TextInput.detectEncoding(input, file.length(), options);
-    try (TextInput text = new TextInput(input, 0, file.length(), encoding)) {
-      JsonRecords parser = new JsonRecords(text);
-      hasOneRecordPerLine = true;
+  public Sample sampleFile(DataFile file, TextFile content, long maxChars) throws IOException {
+    boolean hasRecordPerLine = JsonRecords.hasRecordPerLine(content, options);
+    hasMultiLineFile |= !hasRecordPerLine;
+    try (TextInput text = content.openText()) {
+      JsonRecords parser =
+          new JsonRecords(text, options, hasRecordPerLine, new BadRecords(options, Schema.of()));
       long rowCount = 0;
-      while (text.getCharCount() <= maxChars && parser.readRecord(() -> addRecord(parser))) {
-        rowCount++;
+      for (; text.getCharCount() <= maxChars; rowCount++) {
+        JsonRecords.Result result = parser.readRecord(() -> addRecord(parser));
+        if (result == JsonRecords.Result.END) {
+          return new Sample(rowCount, true);
+        }
+        hasMalformedLine |= result == JsonRecords.Result.MALFORMED;
       }
-      return new Sample(
-          new JsonLines(hasOneRecordPerLine ? encoding : encoding.withoutSplitting(), List.of()),
-          text.estimateTotalRecords(rowCount));
+      return new Sample(text.estimateTotalRecords(rowCount), false);
     }
   }
 
+  /** A line that turns out to be malformed must leave no trace, so each has a shape of its own. */
   private void addRecord(JsonRecords parser) throws IOException {
-    int firstLine = parser.getLine();
-    row.addValue(parser);
-    hasOneRecordPerLine &= parser.getLine() == firstLine && parser.getParsingContext().inRoot();
+    Shape record = new Shape("");
+    record.addValue(parser);
+    row.merge(record);
     if (row.kinds.contains(TypeKind.VARCHAR)) {
       throw new MalformedDataException(
           "the objects have more than " + MAX_FIELDS + " distinct keys");
@@ -63,14 +74,19 @@ public final class JsonSchemaBuilder implements TextSchemaBuilder {
 
   @Override
   public Schema buildSchema() {
+    if (BadRecords.getMode(options) == BadRecords.Mode.PERMISSIVE
+        && (hasMalformedLine || !options.isSparkDialect())) {
+      row.getOrAddField(BadRecords.getTextColumnName(options)).kinds.add(TypeKind.VARCHAR);
+    }
     Map<String, DataType> declaredTypes = options.getColumnTypes();
     return new Schema(
-        row.fields.entrySet().stream()
+        row.inferFields().stream()
             .map(
-                entry ->
+                field ->
                     new Field(
-                        entry.getValue().name,
-                        declaredTypes.getOrDefault(entry.getKey(), entry.getValue().inferType())))
+                        field.name(),
+                        declaredTypes.getOrDefault(
+                            HivePartitions.toKey(field.name()), field.type())))
             .toList());
   }
 
@@ -80,69 +96,82 @@ public final class JsonSchemaBuilder implements TextSchemaBuilder {
     return row.fields.entrySet().stream()
         .filter(entry -> !declaredColumns.contains(entry.getKey()))
         .map(Map.Entry::getValue)
-        .flatMap(column -> column.ambiguity.findWarning(column.inferType()).stream())
+        .flatMap(column -> column.findWarning().stream())
         .toList();
   }
 
   @Override
-  public FileFormat completeFormat(FileFormat.Text format) {
-    return options.has("unknown-keys")
-        ? format
-        : new JsonLines(
-            format.encoding(),
-            row.fields.keySet().stream().map(String::hashCode).sorted().toList());
+  public Map<String, String> getDetectedOptions() {
+    return hasMultiLineFile ? Map.of("split", "false") : Map.of();
   }
 
   /** The values that were seen at one path. */
-  private static final class Shape {
+  private final class Shape {
+    private static final int MAX_EXAMPLES = 200;
+
     private final String name;
-    private final ColumnAmbiguity ambiguity;
     private final Set<TypeKind> kinds = EnumSet.noneOf(TypeKind.class);
+    private final List<String> examples = new ArrayList<>(1);
+    private int maxDigitCount;
 
     /** The members of objects by lower-case key, or the elements of arrays under an empty key. */
     private final Map<String, Shape> fields = new LinkedHashMap<>();
 
     Shape(String name) {
       this.name = name;
-      ambiguity = new ColumnAmbiguity(name);
     }
 
     void addValue(JsonRecords parser) throws IOException {
-      if (ambiguity.isPossible() && parser.currentToken() != JsonToken.VALUE_NULL) {
-        ambiguity.addValue(parser.getText());
-      }
-      if (kinds.contains(TypeKind.VARCHAR)) {
-        parser.skipChildren();
-        return;
-      }
-      switch (parser.currentToken()) {
-        case START_OBJECT -> {
-          kinds.add(TypeKind.STRUCT);
-          while (parser.nextToken() == JsonToken.FIELD_NAME) {
-            Shape field = getOrAddField(parser.currentName());
-            parser.nextToken();
-            field.addValue(parser);
-          }
-          if (fields.size() > MAX_FIELDS) {
-            kinds.add(TypeKind.VARCHAR);
-          }
+      JsonToken token = parser.currentToken();
+      if (token == JsonToken.START_OBJECT) {
+        kinds.add(TypeKind.STRUCT);
+        while (parser.nextToken() == JsonToken.FIELD_NAME) {
+          Shape field = getOrAddField(parser.currentName());
+          parser.nextToken();
+          field.addValue(parser);
         }
-        case START_ARRAY -> {
-          kinds.add(TypeKind.ARRAY);
-          Shape element = getOrAddField("");
-          while (parser.nextToken() != JsonToken.END_ARRAY) {
-            element.addValue(parser);
-          }
+      } else if (token == JsonToken.START_ARRAY) {
+        kinds.add(TypeKind.ARRAY);
+        Shape element = getOrAddField("");
+        while (parser.nextToken() != JsonToken.END_ARRAY) {
+          element.addValue(parser);
         }
-        case VALUE_TRUE, VALUE_FALSE -> kinds.add(TypeKind.BOOLEAN);
-        case VALUE_NUMBER_FLOAT -> kinds.add(TypeKind.DOUBLE);
-        case VALUE_NUMBER_INT ->
-            kinds.add(
-                parser.getNumberType() == NumberType.BIG_INTEGER
-                    ? TypeKind.VARCHAR
-                    : TypeKind.BIGINT);
-        case VALUE_STRING -> kinds.add(classifyString(parser.getText()));
-        default -> {}
+      } else if (token != JsonToken.VALUE_NULL && parser.getTextLength() > 0) {
+        kinds.add(classifyScalar(parser));
+        if (examples.isEmpty()) {
+          examples.add(parser.getText());
+        }
+      }
+    }
+
+    private TypeKind classifyScalar(JsonRecords parser) throws IOException {
+      JsonToken token = parser.currentToken();
+      if (token == JsonToken.VALUE_STRING || options.getFlag("primitivesasstring", false)) {
+        return TypeKind.VARCHAR;
+      }
+      if (token != JsonToken.VALUE_NUMBER_INT) {
+        return token.isBoolean() ? TypeKind.BOOLEAN : TypeKind.DOUBLE;
+      }
+      if (parser.getNumberType() != NumberType.BIG_INTEGER) {
+        return TypeKind.BIGINT;
+      }
+      maxDigitCount = Math.max(maxDigitCount, parser.getDecimalValue().precision());
+      return maxDigitCount > DataType.MAX_DECIMAL_PRECISION ? TypeKind.DOUBLE : TypeKind.DECIMAL;
+    }
+
+    void merge(Shape other) {
+      kinds.addAll(other.kinds);
+      maxDigitCount = Math.max(maxDigitCount, other.maxDigitCount);
+      if (examples.size() < MAX_EXAMPLES) {
+        other.examples.stream()
+            .filter(text -> text.length() < 64 || examples.isEmpty())
+            .forEach(examples::add);
+      }
+      if (!kinds.contains(TypeKind.VARCHAR)) {
+        other.fields.values().forEach(field -> getOrAddField(field.name).merge(field));
+      }
+      if (fields.size() > MAX_FIELDS) {
+        kinds.add(TypeKind.VARCHAR);
       }
     }
 
@@ -150,31 +179,46 @@ public final class JsonSchemaBuilder implements TextSchemaBuilder {
       return fields.computeIfAbsent(HivePartitions.toKey(fieldName), _ -> new Shape(fieldName));
     }
 
-    /** A date is recognized only in a spelling that has no day-first or month-first variant. */
-    private static TypeKind classifyString(String text) {
-      if (TextValues.tryParse(DataType.TIMESTAMP, text, Notation.DEFAULT) == null
-          || text.strip().matches("\\d\\d?\\W\\d.*")) {
-        return TypeKind.VARCHAR;
-      }
-      boolean isDate = TextValues.tryParse(DataType.DATE, text, Notation.DEFAULT) != null;
-      return isDate ? TypeKind.DATE : TypeKind.TIMESTAMP;
+    Optional<String> findWarning() {
+      ColumnAmbiguity ambiguity = new ColumnAmbiguity(name);
+      examples.forEach(ambiguity::addValue);
+      return Optional.ofNullable(inferType())
+          .filter(_ -> !kinds.contains(TypeKind.STRUCT) && !kinds.contains(TypeKind.ARRAY))
+          .flatMap(ambiguity::findWarning);
     }
 
-    DataType inferType() {
-      if (kinds.equals(EnumSet.of(TypeKind.BIGINT, TypeKind.DOUBLE))) {
-        return DataType.DOUBLE;
+    List<Field> inferFields() {
+      List<Field> inferred = new ArrayList<>();
+      for (Shape field : fields.values()) {
+        if (field.inferType() instanceof DataType type) {
+          inferred.add(new Field(field.name, type));
+        }
       }
-      if (kinds.equals(EnumSet.of(TypeKind.DATE, TypeKind.TIMESTAMP))) {
-        return DataType.TIMESTAMP;
+      inferred.sort(Comparator.comparing(Field::name));
+      return inferred;
+    }
+
+    /** Returns null for objects without fields, which Spark leaves out. */
+    @Nullable DataType inferType() {
+      if (kinds.isEmpty()) {
+        return TypeMerger.UNKNOWN;
+      }
+      if (EnumSet.of(TypeKind.BIGINT, TypeKind.DECIMAL, TypeKind.DOUBLE).containsAll(kinds)) {
+        if (kinds.contains(TypeKind.DOUBLE) || !kinds.contains(TypeKind.DECIMAL)) {
+          return kinds.contains(TypeKind.DOUBLE) ? DataType.DOUBLE : DataType.BIGINT;
+        }
+        return DataType.decimal(Math.max(maxDigitCount, kinds.size() > 1 ? BIGINT_DIGITS : 0), 0);
       }
       TypeKind kind = kinds.size() == 1 ? kinds.iterator().next() : TypeKind.VARCHAR;
       return switch (kind) {
-        case ARRAY -> DataType.array(getOrAddField("").inferType());
-        case STRUCT ->
-            fields.isEmpty()
-                ? DataType.VARCHAR
-                : DataType.struct(
-                    fields.values().stream().map(f -> new Field(f.name, f.inferType())).toList());
+        case ARRAY ->
+            getOrAddField("").inferType() instanceof DataType element
+                ? DataType.array(element)
+                : null;
+        case STRUCT -> {
+          List<Field> members = inferFields();
+          yield members.isEmpty() ? null : DataType.struct(members);
+        }
         default -> DataType.of(kind);
       };
     }

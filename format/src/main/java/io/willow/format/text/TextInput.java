@@ -1,18 +1,14 @@
 package io.willow.format.text;
 
-import io.willow.filesystem.InputFile;
+import io.airlift.compress.v3.MalformedInputException;
 import io.willow.filesystem.RangeInputStream;
-import io.willow.format.FileOptions;
 import io.willow.format.MalformedDataException;
-import io.willow.plan.FileFormat.TextEncoding;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.Reader;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.util.Objects;
-import java.util.zip.GZIPInputStream;
+import java.util.Locale;
 import org.apache.commons.io.ByteOrderMark;
 import org.apache.commons.io.input.BOMInputStream;
 
@@ -21,50 +17,42 @@ final class TextInput extends Reader {
   /** Records are parsed on the heap, of which a small worker has little. */
   static final int MAX_RECORD_CHARS = 1 << 20;
 
-  private static final int GZIP_BUFFER_BYTES = 8 << 10;
-
   private final RangeInputStream bytes;
   private final long totalBytes;
-  private final String charset;
+  private final TextCodec codec;
+  private final Charset charset;
   private final Reader reader;
   private long charCount;
+  private boolean isAtEnd;
 
-  TextInput(InputFile file, long offset, long length, TextEncoding encoding) {
-    bytes = new RangeInputStream(file, offset, length);
-    totalBytes = length;
-    charset = encoding.charset();
+  TextInput(
+      RangeInputStream bytes,
+      long totalBytes,
+      TextCodec codec,
+      Charset defaultCharset,
+      boolean replacesInvalidBytes) {
+    this.bytes = bytes;
+    this.totalBytes = totalBytes;
+    this.codec = codec;
     try {
+      BOMInputStream content =
+          BOMInputStream.builder()
+              .setInputStream(codec.openContent(bytes))
+              .setByteOrderMarks(
+                  ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
+              .get();
+      charset = content.hasBOM() ? Charset.forName(content.getBOMCharsetName()) : defaultCharset;
       reader =
-          new InputStreamReader(
-              openContent(bytes, encoding.isGzipped()), Charset.forName(charset).newDecoder());
-    } catch (IOException e) {
-      throw newGzipError(e);
+          replacesInvalidBytes
+              ? new InputStreamReader(content, charset)
+              : new InputStreamReader(content, charset.newDecoder());
+    } catch (IOException
+        | MalformedInputException
+        | IndexOutOfBoundsException
+        | IllegalArgumentException
+        | IllegalStateException e) {
+      throw newCodecError(codec, e);
     }
-  }
-
-  /** The result is splittable as far as the encoding is concerned. */
-  static TextEncoding detectEncoding(InputFile file, long length, FileOptions options) {
-    RangeInputStream magic = new RangeInputStream(file, 0, Math.min(length, 2));
-    boolean isGzipped = (magic.read() | (magic.read() << 8)) == GZIPInputStream.GZIP_MAGIC;
-    try (BOMInputStream content = openContent(new RangeInputStream(file, 0, length), isGzipped)) {
-      String charset =
-          Objects.requireNonNullElse(
-              content.getBOMCharsetName(), options.get("encoding").orElse("UTF-8"));
-      boolean isAsciiCompatible =
-          new String(new byte[] {'\n'}, Charset.forName(charset)).equals("\n");
-      return new TextEncoding(
-          isGzipped, charset, !isGzipped && isAsciiCompatible && !options.has("split"));
-    } catch (IOException e) {
-      throw newGzipError(e);
-    }
-  }
-
-  private static BOMInputStream openContent(InputStream bytes, boolean isGzipped)
-      throws IOException {
-    return BOMInputStream.builder()
-        .setInputStream(isGzipped ? new GZIPInputStream(bytes, GZIP_BUFFER_BYTES) : bytes)
-        .setByteOrderMarks(ByteOrderMark.UTF_8, ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE)
-        .get();
   }
 
   /** Returns how many characters were read, which a parser's buffer puts ahead of its record. */
@@ -80,21 +68,29 @@ final class TextInput extends Reader {
   @Override
   public int read(char[] target, int offset, int length) {
     try {
-      int count = reader.read(target, offset, length);
+      int count = isAtEnd ? -1 : reader.read(target, offset, length);
       charCount += Math.max(0, count);
+      isAtEnd = count < 0;
       return count;
     } catch (CharacterCodingException e) {
       throw new MalformedDataException(
           "it is not " + charset + " text; name its encoding, as in option encoding=windows-1252",
           e);
-    } catch (IOException e) {
-      throw newGzipError(e);
+    } catch (IOException
+        | MalformedInputException
+        | IndexOutOfBoundsException
+        | IllegalArgumentException
+        | IllegalStateException e) {
+      throw newCodecError(codec, e);
     }
   }
 
   /** Failures of the file itself are unchecked, so a checked one comes from the codec. */
-  private static MalformedDataException newGzipError(IOException cause) {
-    return new MalformedDataException("the gzip data is corrupt or truncated: " + cause, cause);
+  private static MalformedDataException newCodecError(TextCodec codec, Exception cause) {
+    return new MalformedDataException(
+        "the %s data is corrupt or truncated: %s"
+            .formatted(codec.name().toLowerCase(Locale.ROOT), cause),
+        cause);
   }
 
   @Override

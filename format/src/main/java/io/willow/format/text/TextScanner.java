@@ -5,7 +5,7 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
 import io.willow.filesystem.InputFile;
-import io.willow.filesystem.RangeInputStream;
+import io.willow.format.FileOptions;
 import io.willow.format.HivePartitions;
 import io.willow.format.InputCursor;
 import io.willow.format.MalformedDataException;
@@ -13,10 +13,10 @@ import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
 import io.willow.memory.Scratch;
 import io.willow.plan.FileFormat;
-import io.willow.plan.FileFormat.Csv;
-import io.willow.plan.FileFormat.JsonLines;
+import io.willow.plan.MetadataColumns;
 import io.willow.plan.ScanSplit;
 import java.io.IOException;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,64 +48,50 @@ public final class TextScanner {
     if (filter == null) {
       return;
     }
-    long start = findLineStart(split.offset());
-    long end = findLineStart(split.offset() + split.length());
+    FileOptions options = FileOptions.of(format.options());
+    TextFile text = new TextFile(split.file(), file, options);
+    long start = text.findLineStart(split.offset());
+    long end = text.findLineStart(split.offset() + split.length());
     if (start == end) {
       return;
     }
-    try (TextInput input = new TextInput(file, start, end - start, format.encoding())) {
-      scanRecords(openRecords(input, start), input, filter);
+    TextScan scan =
+        new TextScan(format, options, context.columns(), ZoneId.of(context.settings().timeZone()));
+    try (TextInput input = text.openRange(start, end)) {
+      scanRecords(openRecords(text, input, scan, start == 0), input, filter);
     } catch (MalformedDataException e) {
       if (end - start == split.file().length()) {
         throw e;
       }
       // A record that spans a split boundary always fails the split in which it starts.
       throw new MalformedDataException(
-          "%s (counting lines from byte %d; if records span lines, set option split=false)"
+          "%s (counting lines from byte %d; if records span lines, set option multiLine=true)"
               .formatted(e.getMessage(), start),
           e);
     }
   }
 
-  /** Returns the first position from {@code offset} on at which a record starts. */
-  private long findLineStart(long offset) {
-    long fileLength = split.file().length();
-    if (offset == 0) {
-      return 0;
-    }
-    if (offset >= fileLength || !format.encoding().isSplittable()) {
-      return fileLength;
-    }
-    RangeInputStream bytes = new RangeInputStream(file, offset - 1, fileLength - offset + 1);
-    int next;
-    do {
-      next = bytes.read();
-    } while (next >= 0 && next != '\n');
-    return offset - 1 + bytes.getConsumedBytes();
-  }
-
-  private RecordReader openRecords(TextInput input, long start) throws IOException {
-    return switch (format) {
-      case JsonLines json -> new JsonRecordReader(input, json, context.columns());
-      case Csv csv -> {
-        CsvRecords records =
-            new CsvRecords(
-                input, csv.delimiter(), csv.quoting(), start == 0 ? csv.skippedLines() : 0);
-        CsvHeader header =
-            start == 0 && csv.hasHeader()
-                ? CsvHeader.of(records.readRecord(), true)
-                : readHeader(csv);
-        yield new CsvRecordReader(records, csv, header, context.columns());
-      }
+  private RecordReader openRecords(
+      TextFile text, TextInput input, TextScan scan, boolean isFileStart) throws IOException {
+    return switch (scan.options().getFormat()) {
+      case "json" -> new JsonRecordReader(text, input, scan, split.partitionValues().keySet());
+      case "csv" ->
+          scan.options().isSparkDialect()
+              ? new DeclaredCsvReader(input, scan, isFileStart)
+              : new CsvRecordReader(text, input, scan, isFileStart);
+      case "textfile" -> new HiveTextReader(input, scan, isFileStart);
+      default -> openLines(new LineReader(input), format.fieldIndexes().indexOf(0));
     };
   }
 
-  private CsvHeader readHeader(Csv csv) throws IOException {
-    try (TextInput input = new TextInput(file, 0, split.file().length(), csv.encoding())) {
-      CsvRecords records =
-          new CsvRecords(input, csv.delimiter(), csv.quoting(), csv.skippedLines());
-      return CsvHeader.of(records.readRecord(), csv.hasHeader());
-    }
+  private static RecordReader openLines(LineReader lines, int column) {
+    return row -> {
+      String line = lines.readLine();
+      if (column >= 0) {
+        row[column] = line;
+      }
+      return line == null ? RecordReader.Outcome.END : RecordReader.Outcome.ROW;
+    };
   }
 
   private void scanRecords(RecordReader reader, TextInput input, Residual filter)
@@ -115,7 +101,7 @@ public final class TextScanner {
     List<@Nullable Object[]> rows = new ArrayList<>();
     InputCursor cursor = context.cursor();
     for (long index = 0; index < cursor.getStartRow(); index++) {
-      if (!reader.readRecord(new Object[columnCount])) {
+      if (reader.readRecord(new Object[columnCount]) == RecordReader.Outcome.END) {
         return;
       }
       context.task().safePoint();
@@ -125,14 +111,17 @@ public final class TextScanner {
     for (int stepRows;
         hasRecords && (stepRows = Math.min(maxRows, cursor.claimRows(nextRow))) > 0; ) {
       long batchEnd = input.getCharCount() + MAX_BATCH_CHARS;
-      while (hasRecords && rows.size() < stepRows && input.getCharCount() <= batchEnd) {
+      // The cursor counts records, including those that give no row.
+      int rowCount = 0;
+      while (hasRecords && rowCount < stepRows && input.getCharCount() <= batchEnd) {
         @Nullable Object[] row = new Object[columnCount];
-        hasRecords = reader.readRecord(row);
-        if (hasRecords) {
+        RecordReader.Outcome outcome = reader.readRecord(row);
+        hasRecords = outcome != RecordReader.Outcome.END;
+        rowCount += hasRecords ? 1 : 0;
+        if (outcome == RecordReader.Outcome.ROW) {
           rows.add(row);
         }
       }
-      int rowCount = rows.size();
       long startNanos = System.nanoTime();
       pushRows(rows, filter);
       cursor.finishStep(rowCount, startNanos);
@@ -162,6 +151,9 @@ public final class TextScanner {
     if (partitionValue != null) {
       return Values.constant(
           field.type(), HivePartitions.parseValue(field, partitionValue), scratch);
+    }
+    if (field.equals(MetadataColumns.FILE_NAME)) {
+      return Values.constant(field.type(), split.file().location(), scratch);
     }
     List<@Nullable Object> values = new ArrayList<>(rows.size());
     rows.forEach(row -> values.add(row[column]));

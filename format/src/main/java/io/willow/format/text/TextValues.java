@@ -2,7 +2,7 @@ package io.willow.format.text;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.TypeKind;
-import io.willow.plan.FileFormat.Notation;
+import io.willow.format.SparkValues;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -105,6 +105,9 @@ final class TextValues {
     if (!(notation.hasDecimalComma() ? COMMA_NUMBER : POINT_NUMBER).matcher(text).matches()) {
       return null;
     }
+    if (notation.decimal() == Notation.Decimal.UNKNOWN && text.contains(",")) {
+      return null;
+    }
     StringBuilder number = new StringBuilder();
     for (int index = 0; index < text.length(); index++) {
       char character = text.charAt(index);
@@ -130,7 +133,7 @@ final class TextValues {
 
   private static @Nullable Object parseDateTime(DataType type, String text, Notation notation) {
     if (hasIsoLayout(text)) {
-      return parseIso(type, text);
+      return parseIso(type, text, notation);
     }
     Matcher matcher = DATE_TIME.matcher(text);
     if (!matcher.matches() || (matcher.group(1).length() != 4 && matcher.group(3).length() != 4)) {
@@ -141,7 +144,9 @@ final class TextValues {
     if (type.kind() == TypeKind.DATE) {
       return hasTime ? null : date;
     }
-    return hasTime ? parseTime(date, matcher) : date.atStartOfDay();
+    return hasTime
+        ? parseTime(type, date, matcher, notation)
+        : localize(type, date.atStartOfDay(), notation.zone());
   }
 
   /** Recognizes the common case, an ISO date or local time, without a pattern. */
@@ -160,17 +165,31 @@ final class TextValues {
     return true;
   }
 
-  private static @Nullable Object parseIso(DataType type, String text) {
+  private static @Nullable Object parseIso(DataType type, String text, Notation notation) {
     LocalDate date =
         LocalDate.of(parseDigits(text, 0, 4), parseDigits(text, 5, 2), parseDigits(text, 8, 2));
     if (text.length() == 10) {
-      return type.kind() == TypeKind.DATE ? date : date.atStartOfDay();
+      return type.kind() == TypeKind.DATE
+          ? date
+          : localize(type, date.atStartOfDay(), notation.zone());
     }
     int nanos = text.length() > 20 ? parseFraction(text.substring(20)) : 0;
     return type.kind() == TypeKind.DATE
         ? null
-        : date.atTime(
-            parseDigits(text, 11, 2), parseDigits(text, 14, 2), parseDigits(text, 17, 2), nanos);
+        : localize(
+            type,
+            date.atTime(
+                parseDigits(text, 11, 2),
+                parseDigits(text, 14, 2),
+                parseDigits(text, 17, 2),
+                nanos),
+            notation.zone());
+  }
+
+  private static LocalDateTime localize(DataType type, LocalDateTime time, ZoneId zone) {
+    return type.kind() == TypeKind.TIMESTAMP_NTZ || zone.equals(ZoneOffset.UTC)
+        ? time
+        : SparkValues.toUtc(time, zone);
   }
 
   private static int parseDigits(String text, int start, int count) {
@@ -186,7 +205,15 @@ final class TextValues {
     if (third.length() != 4) {
       return LocalDate.of(Integer.parseInt(first), parseMonth(second), Integer.parseInt(third));
     }
-    boolean isDayFirst = isMonthName(second) || (notation.isDayFirst() && !isMonthName(first));
+    if (notation.dateOrder() == Notation.DateOrder.UNKNOWN
+        && !isMonthName(first)
+        && !isMonthName(second)
+        && Integer.parseInt(first) != Integer.parseInt(second)) {
+      throw new DateTimeException("The order of day and month is unknown");
+    }
+    boolean isDayFirst =
+        isMonthName(second)
+            || (notation.dateOrder() == Notation.DateOrder.DMY && !isMonthName(first));
     return LocalDate.of(
         Integer.parseInt(third),
         parseMonth(isDayFirst ? second : first),
@@ -203,7 +230,8 @@ final class TextValues {
         : Integer.parseInt(text);
   }
 
-  private static LocalDateTime parseTime(LocalDate date, Matcher matcher) {
+  private static LocalDateTime parseTime(
+      DataType type, LocalDate date, Matcher matcher, Notation notation) {
     int hour = Integer.parseInt(matcher.group("hour"));
     String period = matcher.group("period");
     if (period != null && hour <= 12) {
@@ -218,9 +246,7 @@ final class TextValues {
             Integer.parseInt(matcher.group("minute")),
             second == null ? 0 : Integer.parseInt(second),
             fraction == null ? 0 : parseFraction(fraction));
-    return zone == null
-        ? time
-        : LocalDateTime.ofInstant(
-            time.atZone(ZoneId.of(zone.toUpperCase(Locale.ROOT))).toInstant(), ZoneOffset.UTC);
+    return localize(
+        type, time, zone == null ? notation.zone() : ZoneId.of(zone.toUpperCase(Locale.ROOT)));
   }
 }

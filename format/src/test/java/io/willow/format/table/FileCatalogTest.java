@@ -9,6 +9,7 @@ import io.willow.filesystem.ExternalStorage;
 import io.willow.format.DuckDb;
 import io.willow.format.TestTables.Memory;
 import io.willow.format.TestTables.Table;
+import io.willow.format.testing.TableListing;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -19,22 +20,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FileCatalogTest {
   @TempDir Path directory;
-
-  @Test
-  void readsHiveDirectoriesWithoutHiddenFiles() throws Exception {
-    writeFile("Day=2026-03-01/hour=07/city=a%2Fb+c/part-0", "SELECT 1 AS n");
-    writeFile("Day=2026-03-02/hour=11/city=__HIVE_DEFAULT_PARTITION__/part-0", "SELECT 2 AS n");
-    writeFile("_temporary/part-0", "SELECT 3 AS n");
-    Files.createFile(directory.resolve("_SUCCESS"));
-    Files.createFile(directory.resolve(".part-0.crc"));
-
-    Table table = openTable(directory);
-
-    assertThat(table.schema()).hasToString("[n INTEGER, day DATE, hour INTEGER, city VARCHAR]");
-    assertThat(table.listing().partitionColumns()).containsExactly("day", "hour", "city");
-    assertThat(table.readRows())
-        .hasToString("[[1, 2026-03-01, 7, a/b+c], [2, 2026-03-02, 11, null]]");
-  }
 
   @Test
   void mergesAddedReorderedAndWidenedColumns() throws Exception {
@@ -51,20 +36,12 @@ class FileCatalogTest {
   }
 
   @Test
-  void refusesADeltaLakeTable() throws Exception {
-    writeFile("part-0.parquet", "SELECT 1 AS n");
-    Files.createDirectory(directory.resolve("_delta_log"));
-
-    assertThatThrownBy(() -> openTable(directory)).hasMessageContaining("Delta Lake");
-  }
-
-  @Test
-  void namesBothFilesOfATypeConflict() throws Exception {
+  void keepsTheFirstTypeAndNamesAFileWithAnother() throws Exception {
     writeFile("first", "SELECT 1 AS n");
     writeFile("second", "SELECT 'x' AS n");
 
     assertThatThrownBy(() -> openTable(directory))
-        .hasMessageContainingAll("INTEGER", "first", "VARCHAR", "second");
+        .hasMessageContainingAll("VARCHAR in", "second", "INTEGER in the table");
   }
 
   @Test
@@ -115,7 +92,7 @@ class FileCatalogTest {
     ExternalStorage storage = ExternalStorage.ofDirectory(allowed);
 
     for (Path path : new Path[] {outside, allowed, allowed.resolve("../outside")}) {
-      assertThatThrownBy(() -> openTable(storage, path.toString(), Map.of()))
+      assertThatThrownBy(() -> TableListing.of(new FileCatalog(storage), path, Map.of()))
           .hasMessageContaining("--allow-path");
     }
   }

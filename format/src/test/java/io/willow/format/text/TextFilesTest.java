@@ -8,6 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import io.airlift.compress.v3.bzip2.BZip2HadoopStreams;
+import io.airlift.compress.v3.deflate.JdkDeflateHadoopStreams;
+import io.airlift.compress.v3.hadoop.HadoopStreams;
+import io.airlift.compress.v3.lz4.Lz4HadoopStreams;
+import io.airlift.compress.v3.snappy.SnappyHadoopStreams;
+import io.airlift.compress.v3.zstd.ZstdHadoopStreams;
 import io.willow.columnar.WillowException;
 import io.willow.format.FileFuzzer;
 import io.willow.format.TestTables.Memory;
@@ -42,12 +48,12 @@ class TextFilesTest {
   private static final String JSON =
       """
       {"id": 1, "at": "2026-03-01T10:00:00+01:00", "tags": ["a", null], "geo": {"x": 1}, "any": 1}
-      {"geo": {"x": 2.5, "city": "Köln"}, "ID": 2, "tags": [], "any": {"k": [1.10]}}
+      {"geo": {"x": 2.5, "city": "Köln"}, "ID": 2, "tags": [], "any": {"k":[1.10]}}
       """;
   private static final String JSON_CONTENT =
-      "[id BIGINT, at TIMESTAMP, tags ARRAY<VARCHAR>, geo STRUCT<x DOUBLE, city VARCHAR>, any"
-          + " VARCHAR][[1, 2026-03-01T09:00, [a, null], [1.0, null], 1], [2, null, [], [2.5, Köln],"
-          + " {\"k\":[1.10]}]]";
+      "[any VARCHAR, at VARCHAR, geo STRUCT<city VARCHAR, x DOUBLE>, id BIGINT, tags"
+          + " ARRAY<VARCHAR>][[1, 2026-03-01T10:00:00+01:00, [null, 1.0], 1, [a, null]],"
+          + " [{\"k\":[1.10]}, null, [Köln, 2.5], 2, []]]";
 
   @TempDir Path directory;
 
@@ -88,6 +94,9 @@ class TextFilesTest {
         arguments("RFC 4180", "id,s\n1,\"C:\\\"\n2,\"\\\\x\"\n", "[[1, C:\\], [2, \\\\x]]"),
         arguments("MySQL", "id\ts\n1\t\"a\" b\n2\t\"c\"\n", "[[1, \"a\" b], [2, \"c\"]]"),
         arguments("Hive", "1\1\"a,b\"\n2\1\\N\n", "[[1, \"a,b\"], [2, null]]"),
+        arguments("duplicate names", "id,name,Name\n1,a,b\n", "[[1, a, b]]"),
+        arguments("dotted codes", "p,c\n1.250,10.200.300\n", "[[1.25, 10.200.300]]"),
+        arguments("empty string", "name\nann\n\"\"\n\nbob\n", "[[ann], [null], [bob]]"),
         arguments("addresses", "ip,x\n10.100.200.123,1.5\n", "[[10.100.200.123, 1.5]]"));
   }
 
@@ -129,9 +138,15 @@ class TextFilesTest {
         arguments("a.csv", "a,b\n1,2\n3,4\nTotal,6\n", "line 4 has 'Total' in column a"),
         arguments("a.csv", "a,b\n1,2\n3,4\n5\n", "has 1 fields"),
         arguments("a.csv", "a,b\n1,2\n3,\"x\n", "invalid CSV"),
-        arguments("a.csv", "a,A\nx,y\n", "two columns named"),
+        arguments("a.csv", "price,pump\n1.659,3\n1.729,\"3,4\"\n", "types=pump:string"),
+        arguments("a.csv", "price;pump\n1.659;3\n1.729;3,4\n", "column price is ambiguous"),
+        arguments("a.csv", "id,items\n1,\"101,102\"\n2,7\n", "types=items:string"),
+        arguments("a.csv", "a,b\n31/01/2026,01/02/2026\n", "column b is ambiguous"),
+        arguments("a.csv", "alpha,red\nbeta,green\ngamma,red\n", "header=false"),
+        arguments("a.csv", "u1,view\nu2,click\n", "header=false"),
+        arguments("a.csv", "name,\nann,x\nbob,y\ncat,z\n", "skip-lines=0"),
+        arguments("a.csv", "recipients\nann;bob\ncat;dan\n", "option delimiter"),
         arguments("a.csv", "a,b\nx," + "y".repeat(2 << 20), "invalid CSV"),
-        arguments("a.csv", "", "is empty"),
         arguments("a.tsv", "id\tquery\n1\t\"red\n2\ttv 55\"\n", "quoting=doubled or quoting=none"),
         arguments("a.log", "{\"level\": \"info\"}\n", "set option format"),
         arguments("a.json", "{\"a\": 1}\n{\"a\": ", "invalid JSON in line 2"),
@@ -165,11 +180,12 @@ class TextFilesTest {
       String name, String text, String column, String expectedMessage) throws IOException {
     Path file = writeFile(name, text);
 
-    assertThat(openTable(file).listing().warnings())
+    assertThat(openTable(file).listing().inferred().warnings())
         .singleElement()
         .asString()
         .contains("column " + column, expectedMessage);
-    assertThat(openTable(file, Map.of("types", column + ":string")).listing().warnings()).isEmpty();
+    assertThat(openTable(file, Map.of("types", column + ":string")).listing().inferred().warnings())
+        .isEmpty();
   }
 
   @Test
@@ -206,6 +222,51 @@ class TextFilesTest {
     FileFuzzer.fuzzFile(file, Memory.AMPLE, 2);
   }
 
+  static Stream<Arguments> listCodecs() {
+    return Stream.of(
+        arguments("zst", new ZstdHadoopStreams()),
+        arguments("bz2", new BZip2HadoopStreams()),
+        arguments("deflate", new JdkDeflateHadoopStreams()),
+        arguments("snappy", new SnappyHadoopStreams()),
+        arguments("lz4", new Lz4HadoopStreams()));
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("listCodecs")
+  void readsHadoopCodecsAndRejectsCorruptData(String extension, HadoopStreams codec)
+      throws IOException {
+    Path file = directory.resolve("a.csv." + extension);
+    try (OutputStream output = codec.createOutputStream(Files.newOutputStream(file))) {
+      output.write(CSV.getBytes(UTF_8));
+    }
+    assertThat(readContent(file)).isEqualTo(CSV_CONTENT);
+    FileFuzzer.fuzzFile(file, Memory.AMPLE, 2);
+  }
+
+  @Test
+  void skipsOrKeepsBadRecords() throws IOException {
+    Path csv = writeFile("a.csv", "a,b\n1,x\n2,y\n3\n4,z\nTotal,\n");
+    Path json = writeFile("a.json", "{\"a\": 1}\n{\"b\": 2, \n{\"a\": 3}\n");
+
+    assertThat(openTable(csv, Map.of("mode", "DROPMALFORMED")).readRows())
+        .hasToString("[[1, x], [2, y], [4, z]]");
+    assertThat(openTable(csv, Map.of("mode", "PERMISSIVE")).readRows())
+        .hasToString(
+            "[[1, x, null], [2, y, null], [3, null, 3], [4, z, null], [null, null, Total,]]");
+    assertThat(openTable(json, Map.of("mode", "PERMISSIVE")).readRows())
+        .hasToString("[[null, 1], [{\"b\": 2, , null], [null, 3]]");
+  }
+
+  @Test
+  void refusesPartsWhoseFirstLinesDiffer() throws IOException {
+    writeFile("part-0.csv", "ann,view\nbob,click\n");
+    writeFile("part-1.csv", "cat,buy\ndan,click\n");
+
+    assertThatThrownBy(() -> openTable(directory))
+        .hasMessageContainingAll("part-1", "header=false");
+    assertThat(openTable(directory, Map.of("header", "false")).readRows()).hasSize(4);
+  }
+
   @Test
   void readsEachLineOnceWhereverSplitsEnd() throws IOException {
     for (Path file : List.of(writeFile("a.csv", "Title\n\n" + CSV), writeFile("a.json", JSON))) {
@@ -220,12 +281,12 @@ class TextFilesTest {
     Table table = openTable(writeFile("a.csv", lines + "x,\"y\nx,y\"\n"));
     Table splitTable = splitTable(table, lines.getBytes(UTF_8).length + 1, 100);
 
-    assertThatThrownBy(splitTable::readRows).hasMessageContaining("split=false");
+    assertThatThrownBy(splitTable::readRows).hasMessageContaining("multiLine=true");
   }
 
   @Test
   void reportsAKeyThatTheSampleLacks() throws IOException {
-    String lines = ("{\"a\": \"" + "x".repeat(1000) + "\"}\n").repeat(4500);
+    String lines = ("{\"a\": \"" + "x".repeat(1000) + "\"}\n").repeat(17_500);
     Path file = writeFile("a.json", lines + "{\"late\": 1}\n");
 
     assertThatThrownBy(() -> openTable(file).readRows()).hasMessageContaining("key 'late'");
@@ -259,7 +320,7 @@ class TextFilesTest {
 
   private static String readContent(Path file) throws IOException {
     Table table = openTable(file);
-    assertThat(table.listing().warnings()).isEmpty();
+    assertThat(table.listing().inferred().warnings()).isEmpty();
     return table.schema().toString() + table.readRows();
   }
 }

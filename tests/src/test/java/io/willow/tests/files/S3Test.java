@@ -72,7 +72,7 @@ class S3Test {
       assertThat(cluster.queryRows("SELECT count(s) FROM attached"))
           .containsExactly(List.of("400000"));
       oracle.assertTableMatches("imported", "SELECT * FROM source");
-      assertThat(storage.listFiles(ROOT + "/export"))
+      assertThat(storage.listDirectory(ROOT + "/export"))
           .as("a multipart upload")
           .anyMatch(file -> file.length() > 8 << 20);
     }
@@ -109,7 +109,7 @@ class S3Test {
   @Test
   void detectsAReplacedObject() throws IOException {
     writeObject("/single.csv", "a\n1");
-    DataFile file = storage.listFiles(ROOT + "/single.csv").getFirst();
+    DataFile file = storage.findEntry(ROOT + "/single.csv").toDataFile();
     writeObject("/single.csv", "a\n2");
 
     assertThatThrownBy(() -> storage.open(file).read(0, ByteBuffer.allocate(3)))
@@ -118,7 +118,7 @@ class S3Test {
 
   @Test
   void reportsAWrongSecretKey() {
-    assertThatThrownBy(() -> newStorage("wrong").listFiles(ROOT))
+    assertThatThrownBy(() -> newStorage("wrong").listDirectory(ROOT))
         .hasMessageContaining("s3.secret-key");
   }
 

@@ -10,8 +10,8 @@ import io.willow.format.ScanFilter;
 import io.willow.format.SplitScanner;
 import io.willow.format.parquet.write.ParquetWriter;
 import io.willow.format.table.FileCatalog;
-import io.willow.format.table.TableListing;
 import io.willow.format.testing.DirectoryOutput;
+import io.willow.format.testing.TableListing;
 import io.willow.plan.ReadSettings;
 import io.willow.plan.ScanSplit;
 import java.io.IOException;
@@ -45,7 +45,7 @@ public class ParquetBenchmark extends RowBenchmark {
     writeEvents(new DirectoryOutput(tableDirectory));
     storage = ExternalStorage.ofDirectory(tableDirectory);
     FileCatalog catalog = new FileCatalog(storage);
-    TableListing table = catalog.describe(storage, tableDirectory.toString(), Map.of());
+    TableListing table = TableListing.of(catalog, tableDirectory, Map.of());
     splits = catalog.planSplits(table.files(), schema, _ -> true, Long.MAX_VALUE);
   }
 

@@ -12,6 +12,7 @@ import io.willow.plan.DataFile;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
@@ -74,10 +75,7 @@ final class DirectoryLog {
     }
     long version = getVersion(latest.get());
     if (latest.get().getName().endsWith(".commit")) {
-      applyCommit(
-          version,
-          DirectoryCommit.decode(
-              store.readFile(latest.get().toDataFile()), latest.get().location()));
+      applyCommit(version, readCommit(latest.get()));
     }
     return version;
   }
@@ -87,6 +85,22 @@ final class DirectoryLog {
     return listEntries()
         .takeWhile(entry -> getVersion(entry) > version)
         .anyMatch(entry -> entry.getName().endsWith(".applied-" + id));
+  }
+
+  /** Returns the directories, as relative paths, that the commits after {@code version} change. */
+  Set<String> listDirectoriesChangedAfter(long version) throws IOException {
+    Set<String> directories = new HashSet<>();
+    for (FileEntry entry : listEntries().takeWhile(entry -> getVersion(entry) > version).toList()) {
+      if (entry.getName().endsWith(".commit")) {
+        DirectoryCommit commit = readCommit(entry);
+        directories.addAll(listChangedDirectories(commit.added(), commit.removed()));
+      }
+    }
+    return directories;
+  }
+
+  private DirectoryCommit readCommit(FileEntry entry) throws IOException {
+    return DirectoryCommit.decode(store.readFile(entry.toDataFile()), entry.location());
   }
 
   private Stream<FileEntry> listEntries() throws IOException {

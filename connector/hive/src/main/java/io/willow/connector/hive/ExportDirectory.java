@@ -55,7 +55,7 @@ public final class ExportDirectory implements Closeable {
   }
 
   private boolean isDirectoryEmpty() throws IOException {
-    return store.findEntry(directory) == null || store.listFiles(directory).isEmpty();
+    return DirectoryWalker.listAllFiles(store, directory).findAny().isEmpty();
   }
 
   /** Returns whether an earlier attempt has published this export. */

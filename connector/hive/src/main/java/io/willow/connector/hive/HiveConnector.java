@@ -2,86 +2,186 @@ package io.willow.connector.hive;
 
 import static java.util.Objects.requireNonNull;
 
-import io.willow.filesystem.ExternalStorage;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.FileStore;
+import io.willow.format.FileOptions;
 import io.willow.format.table.FileCatalog;
-import io.willow.format.table.TableListing;
+import io.willow.format.text.TextSplitter;
 import io.willow.spi.CommitLog;
 import io.willow.spi.Connector;
 import io.willow.spi.JobContext;
+import io.willow.spi.PartitionField;
 import io.willow.spi.RecordSwap;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Directories of Parquet, CSV and JSON files. Each job lists the files again. */
+/** Directories of Parquet, CSV and JSON files. */
 public final class HiveConnector implements Connector {
   public static final String NAME = "hive";
 
-  /** Present if the columns come from CREATE TABLE and not from the files. */
-  private static final String DECLARED_SCHEMA = "schema";
+  /** The format of a {@link TableSpec} whose properties are the options of {@code table attach}. */
+  public static final String ATTACHED_FORMAT = "$attached";
 
-  private final ExternalStorage storage;
-  private final FileCatalog files;
+  /** A property of an earlier release's entry, whose columns come from CREATE TABLE. */
+  private static final String OLD_DECLARED_SCHEMA = "schema";
 
-  public HiveConnector(ExternalStorage storage, FileCatalog files) {
-    this.storage = storage;
-    this.files = files;
+  private final FileStore store;
+  private final FileCatalog catalog;
+
+  public HiveConnector(FileStore store, FileCatalog catalog) {
+    this.store = store;
+    this.catalog = catalog;
   }
 
-  /** Returns the files at {@code location} as a table without a catalog entry. */
-  public TableSnapshot loadFiles(String location, Map<String, String> options) {
-    return new HiveTable(listFiles(location, options), files);
+  /** Returns the files of {@code spec} as a table without a catalog entry. */
+  public TableSnapshot loadFiles(TableSpec spec, JobContext job) {
+    HiveDefinition given = toDefinition(spec);
+    boolean isQuick = given.options().isSparkDialect() && given.options().isParquet();
+    return createTable(
+        inferTable(given, isQuick ? TableSample.Budget.QUERY : TableSample.Budget.THOROUGH), job);
   }
 
-  private TableListing listFiles(String location, Map<String, String> options) {
-    try {
-      return files.describe(storage, location, options);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private HiveTable createTable(TableInference.Result inferred, JobContext job) {
+    return new HiveTable(
+        store, catalog, job, inferred.definition(), inferred.directory(), inferred.record());
+  }
+
+  private TableInference.Result inferTable(HiveDefinition given, TableSample.Budget budget) {
+    TableInference.Result result =
+        ConcurrentIo.callUnchecked(
+            () -> new TableInference(store, catalog, budget).inferTable(given));
+    if (!result.definition().options().isParquet()) {
+      TextSplitter.checkTable(result.definition().options(), result.definition().getDataColumns());
     }
+    return result;
+  }
+
+  private HiveDefinition toDefinition(TableSpec spec) {
+    List<String> partitionColumns = PartitionField.listIdentityColumns(spec.partitionFields());
+    if (partitionColumns.size() < spec.partitionFields().size()) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED, "Partition transforms need a table USING iceberg");
+    }
+    Map<String, String> properties = new TreeMap<>(spec.properties());
+    FileOptions options;
+    if (spec.format().equals(ATTACHED_FORMAT)) {
+      options = FileOptions.parseAttachOptions(properties);
+    } else {
+      Map<String, String> withFormat = new TreeMap<>(properties);
+      withFormat.put(FileOptions.FORMAT, spec.format().isEmpty() ? "parquet" : spec.format());
+      options = FileOptions.parseSparkOptions(withFormat);
+    }
+    if (!partitionColumns.isEmpty()) {
+      options = options.withDefaults(Map.of(HiveDefinition.DECLARED_PARTITIONS, "true"));
+    }
+    if (spec.hasQuery()) {
+      options = options.withDefaults(Map.of(HiveDefinition.DECLARED_COLUMNS, "true"));
+    }
+    return new HiveDefinition(
+        store.normalizeLocation(requireNonNull(spec.location())),
+        spec.schema(),
+        partitionColumns,
+        options,
+        properties,
+        Map.of());
   }
 
   @Override
   public TableSnapshot loadTable(String name, @Nullable TableRecord record, JobContext job) {
-    Map<String, String> options = new HashMap<>(requireNonNull(record).properties());
+    HiveDefinition table = HiveDefinition.fromRecord(requireNonNull(record));
+    if (table == null) {
+      return loadOldTable(record, job);
+    }
+    TableDirectory directory =
+        ConcurrentIo.callUnchecked(
+            () -> new TableDirectory(store, table.location(), table.options()));
+    if (directory.getRoots().isEmpty() && !table.options().has(HiveDefinition.DECLARED_COLUMNS)) {
+      throw new WillowException(
+          ErrorCode.FILE_NOT_FOUND, "Path " + table.location() + " does not exist");
+    }
+    return new HiveTable(store, catalog, job, table, directory, record);
+  }
+
+  /** Such an entry lacks the format and the dialect, so they are inferred again. */
+  private TableSnapshot loadOldTable(TableRecord record, JobContext job) {
+    Map<String, String> options = new HashMap<>(record.properties());
     String location = requireNonNull(options.remove(TableRecord.LOCATION));
-    boolean isDeclared = options.remove(DECLARED_SCHEMA) != null;
-    TableListing listing = listFiles(location, options);
-    return new HiveTable(isDeclared ? listing.withSchema(record.schema()) : listing, files);
+    boolean isDeclared = options.remove(OLD_DECLARED_SCHEMA) != null;
+    TableInference.Result inferred =
+        inferTable(toAttachedDefinition(location, options), TableSample.Budget.QUERY);
+    HiveDefinition table = inferred.definition();
+    HiveDefinition fixed =
+        new HiveDefinition(
+            table.location(),
+            record.schema(),
+            record.partitionColumns(),
+            table
+                .options()
+                .withDefaults(
+                    isDeclared ? Map.of(HiveDefinition.DECLARED_COLUMNS, "true") : Map.of()),
+            options,
+            Map.of());
+    return new HiveTable(store, catalog, job, fixed, inferred.directory(), record);
+  }
+
+  /** Describes the columns of a table that may be meant as another type. */
+  public static List<String> listWarnings(TableRecord record) {
+    return HiveDefinition.fromRecord(record) instanceof HiveDefinition table
+        ? table.options().get(HiveDefinition.WARNINGS).orElse("").lines().toList()
+        : List.of();
+  }
+
+  /** Returns the warnings that attaching {@code location} would give. */
+  public List<String> listWarnings(String location, Map<String, String> options) {
+    return listWarnings(
+        inferTable(toAttachedDefinition(location, options), TableSample.Budget.THOROUGH).record());
+  }
+
+  private HiveDefinition toAttachedDefinition(String location, Map<String, String> options) {
+    return toDefinition(
+        new TableSpec(Schema.of(), List.of(), ATTACHED_FORMAT, location, options, false));
   }
 
   @Override
   public Transaction beginCreate(String name, TableSpec spec, boolean mayReplace, JobContext job) {
+    HiveDefinition given = toDefinition(spec);
     if (spec.hasQuery()) {
-      throw HiveTable.createReadOnlyError();
+      return beginFill(given, DirectoryWrite.Kind.CREATE_TABLE, mayReplace, job);
     }
-    String location = requireNonNull(spec.location());
-    TableListing listing = listFiles(location, spec.properties());
-    Map<String, String> properties = new TreeMap<>(spec.properties());
-    properties.put(TableRecord.LOCATION, location);
-    if (spec.schema().size() > 0) {
-      listing = listing.withSchema(spec.schema());
-      properties.put(DECLARED_SCHEMA, "declared");
-    }
-    TableSnapshot.Metadata metadata = new HiveTable(listing, files).getMetadata();
+    TableInference.Result inferred = inferTable(given, TableSample.Budget.THOROUGH);
     return new RecordSwap(
-        new TableRecord(
-            NAME,
-            listing.schema(),
-            listing.partitionColumns(),
-            properties,
-            metadata.rowCount(),
-            metadata.sizeBytes(),
-            listing.files().size()));
+        inferred.record().rowCount() > 0
+            ? inferred.record()
+            : createTable(inferred, job).toRecord());
   }
 
+  /** Begins INSERT OVERWRITE DIRECTORY. */
+  public Transaction beginDirectoryWrite(TableSpec spec, JobContext job) {
+    return beginFill(toDefinition(spec), DirectoryWrite.Kind.OVERWRITE_DIRECTORY, true, job);
+  }
+
+  /** Begins an export to a directory that is new or empty. */
+  public Transaction beginExport(TableSpec spec, JobContext job) {
+    return beginFill(toDefinition(spec), DirectoryWrite.Kind.EXPORT, false, job);
+  }
+
+  private Transaction beginFill(
+      HiveDefinition table, DirectoryWrite.Kind kind, boolean mayReplace, JobContext job) {
+    return ConcurrentIo.callUnchecked(
+        () -> DirectoryWrite.beginFill(store, table, kind, mayReplace, job));
+  }
+
+  /** As for Spark's external tables, the files stay. */
   @Override
   public Transaction beginDrop(String name, JobContext job) {
     return new RecordSwap(null);
@@ -89,6 +189,6 @@ public final class HiveConnector implements Connector {
 
   @Override
   public boolean recoverCommit(Map<String, String> intent, JobContext job, CommitLog log) {
-    return false;
+    return ConcurrentIo.callUnchecked(() -> DirectoryWrite.recoverCommit(store, intent, job));
   }
 }

@@ -3,65 +3,231 @@ package io.willow.connector.hive;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
-import io.willow.format.StatisticsPruner;
+import io.willow.connector.hive.DirectoryWalker.Node;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.FileStore;
+import io.willow.format.FileOptions;
+import io.willow.format.InferredSchema;
 import io.willow.format.table.FileCatalog;
+import io.willow.format.table.SplitPlanner;
 import io.willow.format.table.TableFile;
-import io.willow.format.table.TableListing;
+import io.willow.format.text.TextSplitter;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.FileFormat;
 import io.willow.plan.ScanSplit;
+import io.willow.spi.JobContext;
 import io.willow.spi.PartitionField;
+import io.willow.spi.RecordSwap;
 import io.willow.spi.ScanRequest;
 import io.willow.spi.TableChange;
+import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
+import java.time.ZoneOffset;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** One listing of a directory. */
-record HiveTable(TableListing listing, FileCatalog files) implements TableSnapshot {
+/** One job's view of a directory table. Only a scan lists all of its partitions' files. */
+final class HiveTable implements TableSnapshot {
+  /** For a table none of whose sampled files can be read. */
+  private static final double DEFAULT_ROWS_PER_BYTE = 0.01;
+
+  /** Of the text files that inference has seen already, this many give the size of a row. */
+  private static final int MEASURED_TEXT_FILE_COUNT = 2;
+
+  private final FileStore store;
+  private final SplitPlanner splitPlanner;
+  private final JobContext job;
+  private final HiveDefinition definition;
+  private final TableDirectory directory;
+  private final long sizeBytes;
+  private final long fileCount;
+  private final double rowsPerByte;
+
+  /** The sampled files that are readable. */
+  private final Map<Node, InferredSchema> inspectedFiles = new LinkedHashMap<>();
+
+  /** {@code record} has the size of the table when it was last listed thoroughly. */
+  HiveTable(
+      FileStore store,
+      FileCatalog catalog,
+      JobContext job,
+      HiveDefinition fixed,
+      TableDirectory directory,
+      TableRecord record) {
+    this.store = store;
+    this.job = job;
+    this.directory = directory;
+    splitPlanner = new SplitPlanner(catalog);
+    PartitionSelector selector = new PartitionSelector(fixed, ZoneOffset.UTC);
+    TableSample sample =
+        new TableSample(
+            directory.getWalker(),
+            Stream.concat(directory.getRoots().stream(), selector.streamAddedPartitions()).toList(),
+            selector::isTableData,
+            TableSample.Budget.REFRESH);
+    inspectFiles(catalog, fixed, sample);
+    boolean isFixed =
+        fixed.options().has(HiveDefinition.DECLARED_COLUMNS)
+            || !fixed.options().getFlag("mergeschema", true);
+    definition =
+        isFixed
+            ? fixed
+            : fixed.withSchema(
+                TableInference.evolveSchema(
+                    fixed,
+                    sample,
+                    inspectedFiles.entrySet().stream()
+                        .filter(
+                            entry -> fixed.options().isParquet() || isNew(fixed, entry.getKey()))
+                        .map(entry -> entry.getValue().schema())));
+    sizeBytes = Math.max(sample.getSizeBytes(), sample.isTruncated() ? record.sizeBytes() : 0);
+    fileCount = Math.max(sample.getFileCount(), sample.isTruncated() ? record.fileCount() : 0);
+    long inspectedBytes =
+        inspectedFiles.keySet().stream().mapToLong(file -> file.entry().length()).sum();
+    rowsPerByte =
+        inspectedBytes == 0
+            ? DEFAULT_ROWS_PER_BYTE
+            : inspectedFiles.values().stream().mapToDouble(InferredSchema::rowCount).sum()
+                / inspectedBytes;
+  }
+
+  private static boolean isNew(HiveDefinition table, Node file) {
+    return file.entry().modifiedMillis()
+        > table
+            .options()
+            .get(HiveDefinition.INFERRED_UNTIL)
+            .map(Long::valueOf)
+            .orElse(Long.MAX_VALUE);
+  }
+
+  private void inspectFiles(FileCatalog catalog, HiveDefinition table, TableSample sample) {
+    List<Node> files = sample.getFiles();
+    Stream<Node> selected =
+        IntStream.range(0, files.size())
+            .filter(
+                index ->
+                    table.options().isParquet()
+                        || index >= files.size() - MEASURED_TEXT_FILE_COUNT
+                        || isNew(table, files.get(index)))
+            .mapToObj(files::get);
+    ConcurrentIo.map(
+            selected, file -> Map.entry(file, tryInspectFile(catalog, file, table.options())))
+        .forEachOrdered(
+            entry ->
+                entry.getValue().ifPresent(schema -> inspectedFiles.put(entry.getKey(), schema)));
+  }
+
+  /** A file fails only the queries that read it. */
+  private static Optional<InferredSchema> tryInspectFile(
+      FileCatalog catalog, Node file, FileOptions options) {
+    try {
+      return Optional.of(catalog.inspectFile(file.entry().toDataFile(), options));
+    } catch (WillowException _) {
+      return Optional.empty();
+    }
+  }
+
+  TableRecord toRecord() {
+    return definition.toRecord(getMetadata().rowCount(), sizeBytes, fileCount);
+  }
+
   @Override
   public Metadata getMetadata() {
     return new Metadata(
-        listing.schema(),
-        listing.partitionColumns().stream().map(PartitionField::ofColumn).toList(),
-        listing.files().stream().mapToLong(TableFile::rowCount).sum(),
-        listing.files().stream().mapToLong(file -> file.file().length()).sum(),
-        listing.files().stream().allMatch(file -> file.format().equals(FileFormat.PARQUET)),
-        Map.of());
+        definition.schema(),
+        definition.partitionColumns().stream().map(PartitionField::ofColumn).toList(),
+        Math.round(sizeBytes * rowsPerByte),
+        sizeBytes,
+        definition.options().isParquet(),
+        definition.properties());
   }
 
   @Override
   public Stream<ScanSplit> openSplits(ScanRequest request) {
-    return files
-        .planSplits(
-            listing.files().stream()
-                .filter(file -> request.partitionFilter().test(file.partitionValues()))
-                .toList(),
-            request.columns(),
-            statistics -> StatisticsPruner.mayMatch(request.filters(), statistics),
-            request.targetSplitBytes())
-        .stream();
+    PartitionSelector selector = new PartitionSelector(definition, ZoneOffset.UTC);
+    Predicate<List<PartitionNames.Segment>> mayMatch =
+        segments -> request.partitionFilter().test(selector.getKnownValues(segments));
+    Stream<TableFile> files =
+        selector
+            .listFiles(directory, mayMatch)
+            .filter(file -> request.fileFilter().test(file.entry().location()))
+            .map(file -> toTableFile(file, selector));
+    Stream<ScanSplit> check =
+        Stream.of(mayMatch)
+            .flatMap(
+                isRead ->
+                    ConcurrentIo.callUnchecked(
+                        () -> {
+                          directory.checkUnchanged(isRead);
+                          return Stream.of();
+                        }));
+    return Stream.concat(planSplits(files, request), check);
+  }
+
+  private Stream<ScanSplit> planSplits(Stream<TableFile> files, ScanRequest request) {
+    if (definition.options().isParquet()) {
+      return splitPlanner.planSplits(
+          files, request.columns(), request.filters(), request.targetSplitBytes());
+    }
+    FileOptions options =
+        definition
+            .options()
+            .without(HiveDefinition.WARNINGS)
+            .without(HiveDefinition.INFERRED_UNTIL);
+    TextSplitter splitter =
+        new TextSplitter(options, definition.getDataColumns(), request.columns(), rowsPerByte);
+    return files.flatMap(file -> splitter.splitFile(file.file(), file.partitionValues()).stream());
+  }
+
+  /** The row count is an estimate, and at least 1, so that the file is read. */
+  private TableFile toTableFile(Node file, PartitionSelector selector) {
+    return new TableFile(
+        file.entry().toDataFile(),
+        FileFormat.PARQUET,
+        selector.getFileValues(file),
+        Math.max(1, Math.round(file.entry().length() * rowsPerByte)));
   }
 
   @Override
   public ColumnProfile getColumnProfile(Field column) {
-    return files.profileColumn(listing.files(), column);
+    PartitionSelector selector = new PartitionSelector(definition, ZoneOffset.UTC);
+    long rowCount = getMetadata().rowCount();
+    try {
+      return splitPlanner.profileColumn(
+          inspectedFiles.keySet().stream()
+              .filter(_ -> definition.options().isParquet())
+              .map(file -> toTableFile(file, selector))
+              .toList(),
+          column,
+          rowCount);
+    } catch (WillowException _) {
+      // The query may prune the file whose column or partition value does not fit.
+      return ColumnProfile.createUnknown((double) rowCount);
+    }
   }
 
   @Override
   public Transaction beginWrite(WriteMode mode) {
-    throw createReadOnlyError();
+    if (directory.hasStreamingLog()) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          definition.location()
+              + " is the output of a streaming query, whose readers would not see other files");
+    }
+    return DirectoryWrite.beginInsert(store, definition, mode, job);
   }
 
   @Override
   public Transaction beginChange(TableChange change) {
-    throw createReadOnlyError();
-  }
-
-  static WillowException createReadOnlyError() {
-    return new WillowException(
-        ErrorCode.UNSUPPORTED, "An attached table is read-only. Import it first");
+    return new RecordSwap(
+        DefinitionChanges.applyChange(store, definition, change, ZoneOffset.UTC)
+            .toRecord(getMetadata().rowCount(), sizeBytes, fileCount));
   }
 }

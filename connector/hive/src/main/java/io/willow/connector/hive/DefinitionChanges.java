@@ -1,0 +1,79 @@
+package io.willow.connector.hive;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.filesystem.FileStore;
+import io.willow.format.FileOptions;
+import io.willow.spi.TableChange;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Applies ALTER TABLE to a directory table. No file changes. */
+final class DefinitionChanges {
+  private DefinitionChanges() {}
+
+  static HiveDefinition applyChange(
+      FileStore store, HiveDefinition table, TableChange change, ZoneId zone) {
+    return switch (change) {
+      case TableChange.AlterProperties alter -> changeProperties(table, alter);
+      case TableChange.AlterColumns alter -> addColumns(table, alter.changes());
+      default -> throw newUnsupportedError();
+    };
+  }
+
+  private static HiveDefinition changeProperties(
+      HiveDefinition table, TableChange.AlterProperties change) {
+    Map<String, String> properties = new TreeMap<>(table.properties());
+    properties.keySet().removeAll(change.removals());
+    properties.putAll(change.updates());
+    FileOptions options = table.options();
+    if (options.isSparkDialect()) {
+      Map<String, String> kept = new HashMap<>(options.values());
+      kept.keySet()
+          .removeAll(
+              FileOptions.parseSparkOptions(table.properties())
+                  .without(FileOptions.FORMAT)
+                  .values()
+                  .keySet());
+      options =
+          FileOptions.parseSparkOptions(properties).without(FileOptions.FORMAT).withDefaults(kept);
+    }
+    return new HiveDefinition(
+        table.location(),
+        table.schema(),
+        table.partitionColumns(),
+        options,
+        properties,
+        table.partitionLocations());
+  }
+
+  /** New columns precede the partition columns, as in Spark. */
+  private static HiveDefinition addColumns(
+      HiveDefinition table, List<TableChange.ColumnChange> changes) {
+    List<Field> fields = new ArrayList<>(table.getDataColumns().fields());
+    for (TableChange.ColumnChange change : changes) {
+      if (!(change instanceof TableChange.AddColumn added) || added.path().size() > 1) {
+        throw newUnsupportedError();
+      }
+      String name = added.path().getFirst();
+      if (table.schema().indexOf(name) >= 0 || new Schema(fields).indexOf(name) >= 0) {
+        throw new WillowException(ErrorCode.INVALID_QUERY, "Column " + name + " already exists");
+      }
+      fields.add(new Field(name, added.type()));
+    }
+    fields.addAll(table.getPartitionFields());
+    return table.withSchema(new Schema(fields));
+  }
+
+  private static WillowException newUnsupportedError() {
+    return new WillowException(
+        ErrorCode.UNSUPPORTED,
+        "A directory table can only change its properties and partitions, and add top-level columns. Other changes need a table USING iceberg");
+  }
+}

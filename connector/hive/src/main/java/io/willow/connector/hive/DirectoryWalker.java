@@ -1,0 +1,196 @@
+package io.willow.connector.hive;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.connector.hive.PartitionNames.Segment;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.FileEntry;
+import io.willow.filesystem.FileStore;
+import io.willow.format.FileOptions;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+
+/**
+ * Lists a table's files lazily and in a fixed order: a directory's files, then its subdirectories.
+ * Sibling directories are listed concurrently, and only the start of each is held.
+ */
+final class DirectoryWalker {
+  private static final int MAX_DEPTH = 64;
+  private static final int PREFETCHED_ENTRY_COUNT = 1000;
+
+  /**
+   * A file or directory of a table.
+   *
+   * @param segments the {@code column=value} directories from the table's root down to it
+   * @param basePath the directory above the first of those, or else the nearest directory
+   * @param plainDepth how many other directories lie between it and the root
+   * @param isCommitted whether a file with a name is table data
+   */
+  record Node(
+      FileEntry entry,
+      List<Segment> segments,
+      String basePath,
+      int plainDepth,
+      Predicate<String> isCommitted) {
+    static Node ofRoot(FileEntry entry, List<Segment> segments) {
+      return new Node(entry, segments, entry.location(), 0, _ -> true);
+    }
+
+    boolean isDirectory() {
+      return entry.isDirectory();
+    }
+  }
+
+  private final FileStore store;
+  private final Predicate<String> nameFilter;
+  private final boolean findsPartitions;
+
+  /** Complete listings from this job's sample of the table, which its scans need not repeat. */
+  private final Map<String, List<Node>> listings = new ConcurrentHashMap<>();
+
+  DirectoryWalker(FileStore store, FileOptions options) {
+    this.store = store;
+    nameFilter = options.get("pathglobfilter").map(PathGlobs::compilePattern).orElse(_ -> true);
+    findsPartitions = !options.getFlag("recursivefilelookup", false);
+  }
+
+  /** Spark's rule: {@code _SUCCESS} and {@code .x.crc} are hidden, but {@code _day=1} is not. */
+  static boolean isHidden(String name) {
+    return name.startsWith(".")
+        || (name.startsWith("_") && !name.contains("="))
+        || name.endsWith("._COPYING_");
+  }
+
+  /** Returns the files beneath {@code directory} that any reader may take for data. */
+  static Stream<FileEntry> listAllFiles(FileStore store, String directory) {
+    return new DirectoryWalker(store, FileOptions.of(Map.of()))
+        .listFiles(Stream.of(Node.ofRoot(FileEntry.ofDirectory(directory), List.of())), _ -> true)
+        .map(Node::entry);
+  }
+
+  /**
+   * Returns the files at or beneath {@code nodes}, without any node that {@code filter} rejects.
+   */
+  Stream<Node> listFiles(Stream<Node> nodes, Predicate<Node> filter) {
+    return concatenate(
+        ConcurrentIo.map(nodes.filter(filter), this::prefetchChildren)
+            .map(
+                children -> {
+                  List<Node> directories = new ArrayList<>();
+                  Stream<Node> files =
+                      children.filter(
+                          child ->
+                              child.isDirectory() ? !directories.add(child) : filter.test(child));
+                  Stream<Supplier<Stream<Node>>> parts =
+                      Stream.of(
+                          () -> files,
+                          () ->
+                              directories.isEmpty()
+                                  ? Stream.of()
+                                  : listFiles(directories.stream(), filter));
+                  return concatenate(parts.map(Supplier::get));
+                }));
+  }
+
+  private Stream<Node> prefetchChildren(Node node) throws IOException {
+    Iterator<Node> children = listChildren(node).iterator();
+    List<Node> first = new ArrayList<>();
+    while (first.size() < PREFETCHED_ENTRY_COUNT && children.hasNext()) {
+      first.add(children.next());
+    }
+    return Stream.concat(first.stream(), toStream(children));
+  }
+
+  /** Returns the visible entries of a directory, or a file itself. */
+  Stream<Node> listChildren(Node node) throws IOException {
+    if (!node.isDirectory()) {
+      return Stream.of(node).filter(file -> isData(file.entry));
+    }
+    String directory = node.entry.location();
+    if (listings.get(directory) instanceof List<Node> children) {
+      return children.stream();
+    }
+    if (node.segments.size() + node.plainDepth > MAX_DEPTH) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "%s is more than %d directories deep; a symbolic link may form a cycle"
+              .formatted(directory, MAX_DEPTH));
+    }
+    return store
+        .listDirectory(directory)
+        .filter(
+            entry -> {
+              ForeignLogs.rejectTableFormat(store, entry);
+              String name = entry.getName();
+              return !isHidden(name)
+                  && (entry.isDirectory() || (isData(entry) && node.isCommitted.test(name)));
+            })
+        .map(entry -> createChild(node, entry));
+  }
+
+  /** Empty files are markers, such as {@code day=1_$folder$}, or the output of idle tasks. */
+  private boolean isData(FileEntry file) {
+    return file.length() > 0 && nameFilter.test(file.getName());
+  }
+
+  private Node createChild(Node parent, FileEntry entry) {
+    if (!entry.isDirectory()) {
+      return new Node(
+          entry, parent.segments, parent.basePath, parent.plainDepth, parent.isCommitted);
+    }
+    Segment segment = findsPartitions ? PartitionNames.parseName(entry.getName()) : null;
+    if (segment == null) {
+      String basePath = parent.segments.isEmpty() ? entry.location() : parent.basePath;
+      return new Node(entry, parent.segments, basePath, parent.plainDepth + 1, parent.isCommitted);
+    }
+    List<Segment> segments = new ArrayList<>(parent.segments);
+    segments.add(segment);
+    return new Node(entry, segments, parent.basePath, parent.plainDepth, parent.isCommitted);
+  }
+
+  void keepListing(Node directory, List<Node> children) {
+    listings.put(directory.entry.location(), children);
+  }
+
+  /** Unlike {@link Stream#flatMap}, this does not buffer a whole part when it is iterated. */
+  private static Stream<Node> concatenate(Stream<Stream<Node>> parts) {
+    return toStream(
+        new Iterator<>() {
+          private final Iterator<Stream<Node>> remainingParts = parts.iterator();
+          private Iterator<Node> part = Collections.emptyIterator();
+
+          @Override
+          public boolean hasNext() {
+            while (!part.hasNext() && remainingParts.hasNext()) {
+              part = remainingParts.next().iterator();
+            }
+            return part.hasNext();
+          }
+
+          @Override
+          public Node next() {
+            if (!hasNext()) {
+              throw new NoSuchElementException();
+            }
+            return part.next();
+          }
+        });
+  }
+
+  private static Stream<Node> toStream(Iterator<Node> nodes) {
+    return StreamSupport.stream(
+        Spliterators.spliteratorUnknownSize(nodes, Spliterator.ORDERED), false);
+  }
+}

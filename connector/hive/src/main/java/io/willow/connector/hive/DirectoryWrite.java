@@ -1,0 +1,307 @@
+package io.willow.connector.hive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.WillowException;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.FileEntry;
+import io.willow.filesystem.FileStore;
+import io.willow.format.parquet.write.ParquetWriter;
+import io.willow.plan.DataFile;
+import io.willow.plan.TableTarget;
+import io.willow.plan.WrittenFile;
+import io.willow.spi.CommitLog;
+import io.willow.spi.ExternalTransaction;
+import io.willow.spi.JobContext;
+import io.willow.spi.RecordSwap;
+import io.willow.spi.WriteMode;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One job's write to a directory. Tasks write to the job's staging directory, and the commit gives
+ * the files of the accepted attempts their names through the {@link DirectoryLog}.
+ */
+final class DirectoryWrite implements ExternalTransaction {
+  private static final String LOCATION = "location";
+  private static final String KIND = "kind";
+
+  /** Lists the files that a commit replaces, or throws if the commit is not allowed. */
+  @FunctionalInterface
+  private interface ReplacedFiles {
+    /** {@code writtenPartitions} are relative paths that end with a slash. */
+    Stream<FileEntry> list(Set<String> writtenPartitions) throws IOException;
+  }
+
+  private final FileStore store;
+  private final HiveDefinition table;
+  private final JobContext job;
+  private final DirectoryLog log;
+  private final ReplacedFiles replacedFiles;
+  private final Kind kind;
+
+  /** What a write does besides adding files. */
+  enum Kind {
+    INSERT,
+    /** Also creates the catalog entry. */
+    CREATE_TABLE,
+    /** Leaves at least one file. */
+    OVERWRITE_DIRECTORY,
+    /** Like OVERWRITE_DIRECTORY, with plain file names that are safe in an empty directory only. */
+    EXPORT
+  }
+
+  private DirectoryWrite(
+      FileStore store,
+      HiveDefinition table,
+      JobContext job,
+      Kind kind,
+      ReplacedFiles replacedFiles) {
+    this.store = store;
+    this.table = table;
+    this.job = job;
+    this.kind = kind;
+    this.replacedFiles = replacedFiles;
+    log = new DirectoryLog(store, table.location());
+    String problem = findProblem();
+    if (problem != null) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED, "Cannot write to " + table.location() + ": " + problem);
+    }
+  }
+
+  private @Nullable String findProblem() {
+    FileEntry root =
+        ConcurrentIo.callUnchecked(() -> Optional.ofNullable(store.findEntry(table.location())))
+            .orElse(null);
+    if (!table.options().isSparkDialect()) {
+      return "an attached table is read-only. Import it, or define it with CREATE TABLE ... LOCATION";
+    }
+    if (!table.options().isParquet()) {
+      return "only Parquet is written, but the format is " + table.options().getFormat();
+    }
+    if (root == null
+        ? PathGlobs.isPattern(table.location())
+        : !root.isDirectory() || table.options().has("basepath")) {
+      return "the table's location is not its directory";
+    }
+    return table.getDataColumns().size() == 0 ? "all columns are partition columns" : null;
+  }
+
+  static DirectoryWrite beginInsert(
+      FileStore store, HiveDefinition table, WriteMode mode, JobContext job) {
+    if (mode instanceof WriteMode.ReplaceFiles) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "DELETE, UPDATE and MERGE need a managed table or one USING iceberg, not a directory table");
+    }
+    return new DirectoryWrite(
+        store,
+        table,
+        job,
+        Kind.INSERT,
+        written -> listReplacedFiles(store, table, mode, written, ZoneOffset.UTC));
+  }
+
+  private static Stream<FileEntry> listReplacedFiles(
+      FileStore store, HiveDefinition table, WriteMode mode, Set<String> written, ZoneId zone)
+      throws IOException {
+    PartitionSelector selector = new PartitionSelector(table, zone);
+    List<Field> columns = table.getPartitionFields();
+    Set<String> writtenPrefixes = new HashSet<>();
+    for (String path : written) {
+      for (int end = path.length(); end > 0; end = path.lastIndexOf('/', end - 2) + 1) {
+        writtenPrefixes.add(path.substring(0, end));
+      }
+      writtenPrefixes.add("");
+    }
+    Predicate<List<PartitionNames.Segment>> isReplaced =
+        segments -> {
+          Map<String, String> values = selector.getKnownValues(segments);
+          return switch (mode) {
+            case WriteMode.Overwrite overwrite ->
+                values.entrySet().stream()
+                    .allMatch(
+                        entry ->
+                            overwrite
+                                .partitionValues()
+                                .getOrDefault(entry.getKey(), entry.getValue())
+                                .equals(entry.getValue()));
+            case WriteMode.OverwriteWrittenPartitions _ ->
+                columns.isEmpty()
+                    || writtenPrefixes.contains(
+                        PartitionNames.formatPath(columns.subList(0, values.size()), values, zone));
+            default -> false;
+          };
+        };
+    for (String path : table.partitionLocations().keySet()) {
+      if (written.contains(path)
+          || (!table.partitionLocations().getOrDefault(path, "").isEmpty()
+              && isReplaced.test(PartitionNames.parsePath(path)))) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED,
+            "Partition %s was dropped or has its own location. Add it without LOCATION before writing to it"
+                .formatted(path));
+      }
+    }
+    if (mode instanceof WriteMode.Append) {
+      return Stream.of();
+    }
+    // A file in a directory that is no valid partition fails the commit instead of being deleted.
+    return selector
+        .listFiles(new TableDirectory(store, table.location(), table.options()), isReplaced)
+        .filter(file -> selector.getFileValues(file).size() == columns.size())
+        .map(DirectoryWalker.Node::entry);
+  }
+
+  /** Begins a write that replaces all files if {@code mayReplace}, and otherwise needs none. */
+  static DirectoryWrite beginFill(
+      FileStore store, HiveDefinition table, Kind kind, boolean mayReplace, JobContext job)
+      throws IOException {
+    DirectoryWrite write =
+        new DirectoryWrite(
+            store,
+            table,
+            job,
+            kind,
+            _ -> {
+              Stream<FileEntry> files = DirectoryWalker.listAllFiles(store, table.location());
+              if (!mayReplace && files.findAny().isPresent()) {
+                throw new WillowException(
+                    ErrorCode.TABLE_ALREADY_EXISTS,
+                    "The directory " + table.location() + " is not empty");
+              }
+              return mayReplace ? files : Stream.of();
+            });
+    write.log.applyLatestCommit();
+    if (!write.log.isAppliedAfter(0, job.id())) {
+      // Fails before any task has run.
+      var _ = write.replacedFiles.list(Set.of()).findAny();
+    }
+    return write;
+  }
+
+  @Override
+  public TableTarget getTarget() {
+    // Without an extension, a reader's recursive pattern does not match a staged file.
+    return new TableTarget(
+        new TableTarget.Directory(log.getStagingDirectory(job.id()), "", "", false),
+        true,
+        List.of());
+  }
+
+  @Override
+  public void commit(List<WrittenFile> files, CommitLog commitLog) {
+    try {
+      // A table's creation is repeated if its driver is lost between the files and the entry.
+      log.applyLatestCommit();
+      if (kind != Kind.CREATE_TABLE || !log.isAppliedAfter(0, job.id())) {
+        commitFiles(nameFiles(files), commitLog);
+      }
+      finishCommit(store, table.location(), job, kind != Kind.EXPORT);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+    if (kind == Kind.CREATE_TABLE) {
+      long rowCount = files.stream().mapToLong(WrittenFile::rowCount).sum();
+      long sizeBytes = files.stream().mapToLong(WrittenFile::sizeBytes).sum();
+      new RecordSwap(table.toRecord(rowCount, sizeBytes, files.size()))
+          .commit(List.of(), commitLog);
+    }
+  }
+
+  /** Returns the staged files by their final paths. Name order is row order. */
+  private SequencedMap<String, String> nameFiles(List<WrittenFile> files) throws IOException {
+    int digitCount = Math.max(5, Integer.toString(files.size()).length());
+    String pattern =
+        "part-%0" + digitCount + "d" + (kind == Kind.EXPORT ? "" : "-" + job.id()) + ".parquet";
+    List<Field> columns = table.getPartitionFields();
+    SequencedMap<String, String> paths = new LinkedHashMap<>();
+    for (WrittenFile file : files) {
+      paths.put(
+          PartitionNames.formatPath(columns, file.partitionValues(), ZoneOffset.UTC)
+              + pattern.formatted(paths.size()),
+          file.location());
+    }
+    if (paths.isEmpty() && kind != Kind.INSERT && (columns.isEmpty() || kind == Kind.EXPORT)) {
+      String location = log.getStagingDirectory(job.id()) + "/" + UUID.randomUUID();
+      store.writeFile(
+          location, new ByteArrayInputStream(ParquetWriter.encodeEmptyFile(table.schema())));
+      paths.put(pattern.formatted(0), location);
+    }
+    return paths;
+  }
+
+  private void commitFiles(SequencedMap<String, String> added, CommitLog commitLog)
+      throws IOException {
+    Set<String> partitions =
+        added.keySet().stream()
+            .map(path -> path.substring(0, path.lastIndexOf('/') + 1))
+            .collect(Collectors.toSet());
+    Map<String, String> intent =
+        new TreeMap<>(Map.of(LOCATION, table.location(), KIND, kind.name()));
+    long version;
+    List<DataFile> removed;
+    do {
+      version = log.applyLatestCommit();
+      removed = replacedFiles.list(partitions).map(FileEntry::toDataFile).toList();
+      // A later driver takes the next version before it goes on, so this attempt cannot follow it.
+      commitLog.beginAttempt(HiveConnector.NAME, intent);
+    } while (!log.tryCommit(version, job.id(), added, removed));
+  }
+
+  /** Schedulers wait for Hadoop's {@code _SUCCESS}. */
+  private static void finishCommit(
+      FileStore store, String location, JobContext job, boolean marksSuccess) throws IOException {
+    store.deleteDirectory(new DirectoryLog(store, location).getStagingDirectory(job.id()));
+    if (marksSuccess) {
+      store.writeIfAbsent(location + "/_SUCCESS", new byte[0]);
+    }
+  }
+
+  /** Implements {@link Connector#recoverCommit} by taking the version that an old attempt needs. */
+  static boolean recoverCommit(FileStore store, Map<String, String> intent, JobContext job)
+      throws IOException {
+    String location = requireNonNull(intent.get(LOCATION));
+    Kind kind = Kind.valueOf(requireNonNull(intent.get(KIND)));
+    DirectoryLog log = new DirectoryLog(store, location);
+    long version = log.applyLatestCommit();
+    if (!log.isAppliedAfter(0, job.id())) {
+      // Whoever wins this version, no attempt that began earlier can commit afterwards.
+      var _ =
+          log.tryCommit(version, "fence-" + UUID.randomUUID(), new LinkedHashMap<>(), List.of());
+    }
+    if (kind == Kind.CREATE_TABLE || !log.isAppliedAfter(0, job.id())) {
+      return false;
+    }
+    finishCommit(store, location, job, kind != Kind.EXPORT);
+    return true;
+  }
+
+  @Override
+  public void deleteWrittenFiles() {
+    try {
+      store.deleteDirectory(log.getStagingDirectory(job.id()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

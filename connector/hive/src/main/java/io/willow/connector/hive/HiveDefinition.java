@@ -1,0 +1,99 @@
+package io.willow.connector.hive;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.format.FileOptions;
+import io.willow.spi.TableRecord;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What is fixed about a directory table when it is attached or declared.
+ *
+ * @param location a file, a directory or a pattern
+ * @param options the user's options, and those that inference has decided
+ * @param properties the user's properties, as they were given
+ * @param partitionLocations by the partition's path, its directory outside {@code location}, or an
+ *     empty string for a partition that was dropped
+ */
+record HiveDefinition(
+    String location,
+    Schema schema,
+    List<String> partitionColumns,
+    FileOptions options,
+    Map<String, String> properties,
+    Map<String, String> partitionLocations) {
+  /** An option of a table whose columns come from its statement and not from its files. */
+  static final String DECLARED_COLUMNS = "declared-columns";
+
+  /** An option of a table whose statement has PARTITIONED BY. */
+  static final String DECLARED_PARTITIONS = "declared-partitions";
+
+  /** An option with the latest modification time among the files that inference has seen. */
+  static final String INFERRED_UNTIL = "inferred-until";
+
+  static final String WARNINGS = "warnings";
+
+  private static final String OPTION_PREFIX = "hive.option.";
+  private static final String PARTITION_PREFIX = "hive.partition.";
+
+  /** Returns null for the record of a release that inferred everything anew in each job. */
+  static @Nullable HiveDefinition fromRecord(TableRecord record) {
+    Map<String, String> properties = new TreeMap<>(record.properties());
+    Map<String, String> options = removePrefixed(properties, OPTION_PREFIX);
+    Map<String, String> partitions = removePrefixed(properties, PARTITION_PREFIX);
+    String location = requireNonNull(properties.remove(TableRecord.LOCATION));
+    return options.isEmpty()
+        ? null
+        : new HiveDefinition(
+            location,
+            record.schema(),
+            record.partitionColumns(),
+            FileOptions.of(options),
+            properties,
+            partitions);
+  }
+
+  private static Map<String, String> removePrefixed(Map<String, String> properties, String prefix) {
+    Map<String, String> removed = new TreeMap<>();
+    properties.forEach(
+        (key, value) -> {
+          if (key.startsWith(prefix)) {
+            removed.put(key.substring(prefix.length()), value);
+          }
+        });
+    properties.keySet().removeIf(key -> key.startsWith(prefix));
+    return removed;
+  }
+
+  TableRecord toRecord(long rowCount, long sizeBytes, long fileCount) {
+    Map<String, String> all = new TreeMap<>(properties);
+    all.keySet().removeIf(key -> key.startsWith(OPTION_PREFIX) || key.startsWith(PARTITION_PREFIX));
+    all.put(TableRecord.LOCATION, location);
+    options.values().forEach((key, value) -> all.put(OPTION_PREFIX + key, value));
+    partitionLocations.forEach((path, directory) -> all.put(PARTITION_PREFIX + path, directory));
+    return new TableRecord(
+        HiveConnector.NAME, schema, partitionColumns, all, rowCount, sizeBytes, fileCount);
+  }
+
+  HiveDefinition withSchema(Schema newSchema) {
+    return new HiveDefinition(
+        location, newSchema, partitionColumns, options, properties, partitionLocations);
+  }
+
+  List<Field> getPartitionFields() {
+    return partitionColumns.stream().map(name -> schema.field(schema.indexOf(name))).toList();
+  }
+
+  /** Returns the columns that the files have. */
+  Schema getDataColumns() {
+    Set<Field> partitionFields = Set.copyOf(getPartitionFields());
+    return new Schema(
+        schema.fields().stream().filter(field -> !partitionFields.contains(field)).toList());
+  }
+}

@@ -1,0 +1,146 @@
+package io.willow.connector.hive;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.WillowException;
+import io.willow.connector.hive.DirectoryWalker.Node;
+import io.willow.connector.hive.PartitionNames.Segment;
+import io.willow.filesystem.FileEntry;
+import io.willow.format.HivePartitions;
+import io.willow.plan.ScanSplit;
+import java.time.ZoneId;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Decides which files and directories belong to a table, and to which of its partitions. */
+final class PartitionSelector {
+  private final List<Field> columns;
+  private final ZoneId zone;
+  private final boolean isDeclared;
+  private final boolean isRecursive;
+  private final Map<String, String> partitionLocations;
+
+  /** The files of a directory are adjacent and share their list of segments. */
+  private List<Segment> lastSegments = List.of();
+
+  private Map<String, String> lastValues = Map.of();
+
+  PartitionSelector(HiveDefinition table, ZoneId zone) {
+    this.zone = zone;
+    columns = table.getPartitionFields();
+    isDeclared = table.options().has(HiveDefinition.DECLARED_PARTITIONS);
+    isRecursive = table.options().getFlag("recursivefilelookup", false);
+    partitionLocations = table.partitionLocations();
+  }
+
+  /**
+   * Follows Spark: a declared partition has only the files directly in its directory, an inferred
+   * one all beneath it, and other subdirectories are ignored. Thread-safe.
+   */
+  boolean isTableData(Node node) {
+    List<Segment> segments = node.segments();
+    if (columns.isEmpty()) {
+      return isRecursive || node.plainDepth() == 0;
+    }
+    if (segments.isEmpty()) {
+      return node.isDirectory() && node.plainDepth() == 0;
+    }
+    return !isDeclared
+        || (node.plainDepth() == 0
+            && countMatchingSegments(segments) == segments.size()
+            && (node.isDirectory() || segments.size() == columns.size()));
+  }
+
+  private int countMatchingSegments(List<Segment> segments) {
+    int count = 0;
+    while (count < Math.min(segments.size(), columns.size())
+        && segments.get(count).column().equalsIgnoreCase(columns.get(count).name())) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Returns the directories that ADD PARTITION has named. */
+  Stream<Node> streamAddedPartitions() {
+    return partitionLocations.entrySet().stream()
+        .filter(entry -> !entry.getValue().isEmpty())
+        .map(
+            entry ->
+                Node.ofRoot(
+                    FileEntry.ofDirectory(entry.getValue()),
+                    PartitionNames.parsePath(entry.getKey())));
+  }
+
+  /** Returns the table's files, without listing a directory that {@code mayMatch} rejects. */
+  Stream<Node> listFiles(TableDirectory directory, Predicate<List<Segment>> mayMatch) {
+    Stream<Node> roots = Stream.concat(directory.getRoots().stream(), streamAddedPartitions());
+    return directory
+        .getWalker()
+        .listFiles(
+            roots.filter(root -> mayMatch.test(root.segments())),
+            node ->
+                isTableData(node)
+                    && (!node.isDirectory()
+                        || (!isReplaced(node) && mayMatch.test(node.segments()))));
+  }
+
+  /** Returns whether {@code node} is a partition that has been dropped or moved elsewhere. */
+  private boolean isReplaced(Node node) {
+    return !partitionLocations.isEmpty()
+        && countMatchingSegments(node.segments()) == columns.size()
+        && partitionLocations.get(
+                PartitionNames.formatPath(columns, getKnownValues(node.segments()), zone))
+            instanceof String location
+        && !location.equals(node.entry().location());
+  }
+
+  /**
+   * Returns the values for pruning. A name such as {@code day=tmp} matches no comparison, like
+   * NULL; a number that overflows its column may match, so it is left out.
+   */
+  Map<String, String> getKnownValues(List<Segment> segments) {
+    Map<String, String> values = new LinkedHashMap<>();
+    for (int index = 0; index < countMatchingSegments(segments); index++) {
+      Field column = columns.get(index);
+      String text = segments.get(index).text();
+      String value = PartitionNames.toSplitValue(column.type(), text, zone);
+      if (value != null || isDeclared || !PartitionNames.inferType(text).isNumeric()) {
+        values.put(
+            HivePartitions.toKey(column.name()),
+            requireNonNullElse(value, ScanSplit.NULL_PARTITION_VALUE));
+      }
+    }
+    return values;
+  }
+
+  /** Returns the values of a file that a scan reads. */
+  Map<String, String> getFileValues(Node file) {
+    List<Segment> segments = file.segments();
+    if (segments.equals(lastSegments) && !lastValues.isEmpty()) {
+      return lastValues;
+    }
+    if (countMatchingSegments(segments) < columns.size()) {
+      throw new WillowException(
+          ErrorCode.SCHEMA_MISMATCH,
+          "%s is not in directories of the partition columns %s"
+              .formatted(file.entry().location(), columns));
+    }
+    for (int index = 0; index < columns.size(); index++) {
+      String text = segments.get(index).text();
+      if (PartitionNames.toSplitValue(columns.get(index).type(), text, zone) == null) {
+        throw new WillowException(
+            ErrorCode.SCHEMA_MISMATCH,
+            "'%s' in %s is not a value of partition column %s; rename the directory, or define the table again"
+                .formatted(text, file.entry().location(), columns.get(index)));
+      }
+    }
+    lastSegments = segments;
+    lastValues = getKnownValues(segments);
+    return lastValues;
+  }
+}

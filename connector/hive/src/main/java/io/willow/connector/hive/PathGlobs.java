@@ -1,0 +1,78 @@
+package io.willow.connector.hive;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.FileEntry;
+import io.willow.filesystem.FileStore;
+import java.io.IOException;
+import java.nio.file.FileSystems;
+import java.nio.file.Path;
+import java.nio.file.PathMatcher;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import java.util.stream.Stream;
+
+/** Hadoop's patterns in a table's path: {@code *}, {@code ?}, {@code [a-z]} and alternatives. */
+final class PathGlobs {
+  private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
+  private static final int MAX_MATCH_COUNT = 100_000;
+
+  private PathGlobs() {}
+
+  static boolean isPattern(String location) {
+    return WILDCARD.matcher(location).find();
+  }
+
+  /** Returns the entry at {@code location}, or else those that match it, in name order. */
+  static List<FileEntry> expandLocation(FileStore store, String location) throws IOException {
+    if (store.findEntry(location) instanceof FileEntry entry) {
+      return List.of(entry);
+    }
+    Matcher wildcard = WILDCARD.matcher(location);
+    if (!wildcard.find()) {
+      return List.of();
+    }
+    int start = location.lastIndexOf('/', wildcard.start());
+    Stream<FileEntry> matches = Stream.of(FileEntry.ofDirectory(location.substring(0, start)));
+    for (String segment : location.substring(start + 1).split("/", -1)) {
+      Predicate<String> pattern = compilePattern(segment);
+      matches =
+          ConcurrentIo.map(
+                  matches.filter(FileEntry::isDirectory),
+                  parent ->
+                      store
+                          .listDirectory(parent.location())
+                          .filter(child -> pattern.test(child.getName()))
+                          .filter(child -> !DirectoryWalker.isHidden(child.getName()))
+                          .limit(MAX_MATCH_COUNT + 1)
+                          .toList())
+              .flatMap(List::stream);
+    }
+    List<FileEntry> entries = matches.limit(MAX_MATCH_COUNT + 1).toList();
+    if (entries.size() > MAX_MATCH_COUNT) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "%s matches more than %,d paths; name the directory, with option pathGlobFilter"
+              .formatted(location, MAX_MATCH_COUNT));
+    }
+    return entries;
+  }
+
+  /** Returns the test of a single name. */
+  static Predicate<String> compilePattern(String glob) {
+    try {
+      PathMatcher matcher =
+          FileSystems.getDefault().getPathMatcher("glob:" + glob.replace("[^", "[!"));
+      return name -> matcher.matches(Path.of(name));
+    } catch (PatternSyntaxException e) {
+      throw new WillowException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Invalid path pattern " + glob + ": " + e.getDescription(),
+          e);
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package io.willow.connector.hive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.columnar.Schema;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.filesystem.FileStore;
+import io.willow.format.table.FileCatalog;
+import io.willow.spi.JobContext;
+import io.willow.spi.RecordSwap;
+import io.willow.spi.ScanRequest;
+import io.willow.spi.TableRecord;
+import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which files, partitions and columns a directory gives. The files are JSON. */
+class HiveConnectorTest {
+  private static final JobContext JOB = new JobContext("job", Instant.EPOCH);
+
+  @TempDir Path root;
+  private final List<String> listedDirectories = new CopyOnWriteArrayList<>();
+  private HiveConnector connector;
+
+  @BeforeEach
+  void createConnector() {
+    FileStore storage = ExternalStorage.ofDirectory(root);
+    FileStore store =
+        (FileStore)
+            Proxy.newProxyInstance(
+                FileStore.class.getClassLoader(),
+                new Class<?>[] {FileStore.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("listDirectory")) {
+                    listedDirectories.add((String) arguments[0]);
+                  }
+                  try {
+                    return method.invoke(storage, arguments);
+                  } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                  }
+                });
+    connector = new HiveConnector(store, new FileCatalog(store));
+  }
+
+  @Test
+  void skipsFilesThatAreNotTableData() throws IOException {
+    writeFiles(
+        "Day=2026-03-01/hour=07/city=a%2Fb+c/a.json",
+        "Day=2026-03-02/hour=11/city=__HIVE_DEFAULT_PARTITION__/b.json");
+    writeFiles(
+        "_temporary/c.json", ".d.json", "Day=2026-03-01/hour=07/city=a%2Fb+c/e.json._COPYING_");
+    Files.createFile(root.resolve("Day=2026-03-01_$folder$"));
+
+    TableSnapshot table = load(attach("", Map.of()));
+
+    assertThat(table.getMetadata().schema())
+        .hasToString("[n BIGINT, Day DATE, hour INTEGER, city VARCHAR]");
+    assertThat(listSplits(table, _ -> true))
+        .containsExactly(
+            "a.json{day=2026-03-01, hour=7, city=a/b+c}",
+            "b.json{day=2026-03-02, hour=11, city=__HIVE_DEFAULT_PARTITION__}");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          2025.0                   | 2026                       | DOUBLE
+          1                        | 5000000000                 | BIGINT
+          99999999999999999999     | 100000000000000000000      | DECIMAL(21,0)
+          1.5                      | 5000000000                 | VARCHAR
+          2026-03-01 10%3A00%3A00  | 2026-03-02                 | TIMESTAMP
+          007                      | __HIVE_DEFAULT_PARTITION__ | INTEGER
+          2026-3-1                 | 2026-03-02                 | VARCHAR
+          """)
+  void infersPartitionTypesAsSparkDoes(String first, String second, String expectedType)
+      throws IOException {
+    writeFiles("p=" + first + "/a.json", "p=" + second + "/a.json");
+
+    assertThat(attach("", Map.of()).schema().field(1).type()).hasToString(expectedType);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "_delta_log/0.json, '', Delta Lake",
+    "_delta_log/0.json, data/day=1, Delta Lake",
+    "metadata/v1.metadata.json, data, Iceberg",
+    "metadata/v1.metadata.json, '', Iceberg",
+    "data/backup/day=1/a.json, data, different directories",
+    "data/day=1/backup/a.json, data/day=1, recursiveFileLookup"
+  })
+  void refusesAmbiguousDirectories(String otherFile, String path, String expectedMessage)
+      throws IOException {
+    writeFiles("data/day=1/a.json", otherFile);
+
+    assertThatThrownBy(() -> attach(path, Map.of())).hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void readsOnlyWhatAStreamHasCommitted() throws IOException {
+    writeFiles("day=1/a.json", "day=1/b c.json", "day=1/abandoned.json");
+    Files.createDirectory(root.resolve("_spark_metadata"));
+    Files.writeString(
+        root.resolve("_spark_metadata/8"), "v1\n{\"path\":\"file:///t/abandoned.json\"}");
+    Files.writeString(
+        root.resolve("_spark_metadata/9.compact"), "v1\n{\"path\":\"file:///t/a.json\"}");
+    Files.writeString(
+        root.resolve("_spark_metadata/10"), "v1\n{\"path\":\"file:///t/b%20c.json\"}");
+
+    assertThat(listSplits(load(attach("", Map.of())), _ -> true))
+        .containsExactly("a.json{day=1}", "b c.json{day=1}");
+  }
+
+  @Test
+  void expandsPatterns() throws IOException {
+    writeFiles("day=1/a.json", "day=2/a.json", "day=2/b.json", "day=3/a.json");
+
+    assertThat(
+            listSplits(
+                load(attach("day={1,2}/a*", Map.of("basePath", root.toString()))), _ -> true))
+        .containsExactly("a.json{day=1}", "a.json{day=2}");
+    assertThat(listSplits(load(attach("day=[23]", Map.of("pathGlobFilter", "b*"))), _ -> true))
+        .containsExactly("b.json{}");
+  }
+
+  @Test
+  void laterFilesOnlyAddAndWidenColumns() throws IOException {
+    writeFile("day=1/a.json", "{\"amount\": 9, \"rate\": 1}");
+    TableRecord record = attach("", Map.of());
+    for (Path file :
+        List.of(
+            writeFile("day=2/a.json", "{\"amount\": \"12\", \"rate\": 1.5, \"note\": \"x\"}"),
+            writeFile("day=3/a.json", "{\"amount\": "),
+            writeFile("day=tmp/a.json", "{}"))) {
+      Files.setLastModifiedTime(file, FileTime.from(Instant.now().plusSeconds(60)));
+    }
+
+    TableSnapshot table = load(record);
+
+    assertThat(table.getMetadata().schema())
+        .hasToString("[amount BIGINT, rate DOUBLE, day INTEGER, note VARCHAR]");
+    assertThat(listSplits(table, values -> values.getOrDefault("day", "1").equals("1")))
+        .containsExactly("a.json{day=1}");
+    assertThatThrownBy(() -> listSplits(table, _ -> true)).hasMessageContaining("'tmp'");
+  }
+
+  @Test
+  void listsOnlyASampleOfThePrunedPartitions() throws IOException {
+    for (int day = 0; day < 200; day++) {
+      writeFiles("day=" + day + "/a.json");
+    }
+    TableRecord record = attach("", Map.of());
+    listedDirectories.clear();
+
+    assertThat(listSplits(load(record), values -> values.getOrDefault("day", "77").equals("77")))
+        .containsExactly("a.json{day=77}");
+    assertThat(listedDirectories)
+        .filteredOn(directory -> directory.contains("day="))
+        .hasSizeLessThan(6);
+  }
+
+  @Test
+  void listsALargeDirectoryInNameOrder() throws IOException {
+    List<String> expected =
+        IntStream.range(0, 5000).mapToObj(index -> index + ".json").sorted().toList();
+    writeFiles(expected.toArray(String[]::new));
+
+    TableRecord record = attach("", Map.of());
+
+    assertThat(record.fileCount()).isEqualTo(5000);
+    assertThat(listSplits(load(record), _ -> true))
+        .map(split -> split.replace("{}", ""))
+        .isEqualTo(expected);
+  }
+
+  private TableRecord attach(String path, Map<String, String> options) {
+    TableSpec spec =
+        new TableSpec(
+            Schema.of(),
+            List.of(),
+            HiveConnector.ATTACHED_FORMAT,
+            root.resolve(path).toString(),
+            options,
+            false);
+    return ((RecordSwap) connector.beginCreate("t", spec, false, JOB)).replacement();
+  }
+
+  private TableSnapshot load(TableRecord record) {
+    return connector.loadTable("t", record, JOB);
+  }
+
+  private static List<String> listSplits(
+      TableSnapshot table, Predicate<Map<String, String>> filter) {
+    return table
+        .openSplits(
+            new ScanRequest(
+                table.getMetadata().schema(), List.of(), filter, ScanRequest.ALL_FILES, 1 << 20))
+        .map(
+            split ->
+                Path.of(split.file().location()).getFileName().toString() + split.partitionValues())
+        .toList();
+  }
+
+  private void writeFiles(String... paths) throws IOException {
+    for (String path : paths) {
+      writeFile(path, "{\"n\": 1}");
+    }
+  }
+
+  private Path writeFile(String path, String text) throws IOException {
+    Files.createDirectories(root.resolve(path).getParent());
+    return Files.writeString(root.resolve(path), text);
+  }
+}

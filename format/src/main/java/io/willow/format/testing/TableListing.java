@@ -1,0 +1,57 @@
+package io.willow.format.testing;
+
+import io.willow.columnar.Schema;
+import io.willow.filesystem.LocalInputFile;
+import io.willow.format.FileOptions;
+import io.willow.format.InferredSchema;
+import io.willow.format.table.FileCatalog;
+import io.willow.format.table.TableFile;
+import io.willow.format.text.TextSplitter;
+import io.willow.plan.DataFile;
+import io.willow.plan.FileFormat;
+import io.willow.plan.ScanSplit;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** The files beneath a path and their inferred schema, for tests and benchmarks of the codecs. */
+public record TableListing(InferredSchema inferred, List<TableFile> files) {
+  public static TableListing of(FileCatalog catalog, Path path, Map<String, String> options)
+      throws IOException {
+    List<DataFile> files = new ArrayList<>();
+    try (Stream<Path> paths = Files.walk(path)) {
+      for (Path file : paths.filter(Files::isRegularFile).sorted().toList()) {
+        files.add(LocalInputFile.describe(file));
+      }
+    }
+    InferredSchema inferred =
+        catalog.inferSchema(files, true, FileOptions.parseAttachOptions(options));
+    return new TableListing(
+        inferred,
+        files.stream()
+            .map(
+                file ->
+                    new TableFile(
+                        file, FileFormat.PARQUET, Map.of(), inferred.rowCount() / files.size()))
+            .toList());
+  }
+
+  public Schema schema() {
+    return inferred.schema();
+  }
+
+  /** Returns the splits of a scan of all columns. */
+  public List<ScanSplit> planSplits(FileCatalog catalog, long targetBytes) {
+    if (inferred.options().isParquet()) {
+      return catalog.planSplits(files, schema(), _ -> true, targetBytes);
+    }
+    TextSplitter splitter = new TextSplitter(inferred.options(), schema(), schema(), 0);
+    return files.stream()
+        .flatMap(file -> splitter.splitFile(file.file(), Map.of()).stream())
+        .toList();
+  }
+}

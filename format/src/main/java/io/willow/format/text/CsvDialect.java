@@ -1,0 +1,28 @@
+package io.willow.format.text;
+
+import java.io.Reader;
+
+/**
+ * The syntax of one attached CSV file.
+ *
+ * @param skippedLines the lines that precede the header, or the data if there is no header
+ * @param nullText a value that is NULL in every column, besides the empty string
+ */
+record CsvDialect(
+    char delimiter, Quoting quoting, int skippedLines, boolean hasHeader, String nullText) {
+  /** How a field holds a double quote. */
+  enum Quoting {
+    /** Twice, inside quotes, as in RFC 4180. */
+    DOUBLED,
+    /** Like DOUBLED, but neither declared nor proven, so NONE may be meant. */
+    ASSUMED_DOUBLED,
+    /** After a backslash, inside quotes, as Spark writes it. */
+    BACKSLASH,
+    /** As an ordinary character, as in the tab-separated output of databases. */
+    NONE
+  }
+
+  CsvRecords openRecords(Reader input, boolean isFileStart) {
+    return new CsvRecords(input, delimiter, quoting, isFileStart ? skippedLines : 0);
+  }
+}

@@ -1,0 +1,59 @@
+package io.willow.format.text;
+
+import io.willow.columnar.Schema;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a CSV file as Spark does: by position, and converting only the scanned columns. */
+final class DeclaredCsvReader implements RecordReader {
+  private final DeclaredCsvRecords records;
+  private final DeclaredValues values;
+  private final BadRecords badRecords;
+  private final Schema columns;
+  private final int[] fieldIndexes;
+  private final String nullText;
+
+  /** Spark checks the number of fields only if it reads all of them; otherwise this is -1. */
+  private final long expectedFieldCount;
+
+  DeclaredCsvReader(TextInput input, TextScan scan, boolean isFileStart) {
+    records = new DeclaredCsvRecords(input, scan.options());
+    values = new DeclaredValues(scan.options(), scan.zone());
+    badRecords = new BadRecords(scan.options(), scan.columns());
+    columns = scan.columns();
+    fieldIndexes = scan.getFieldIndexes();
+    nullText = scan.options().get("nullvalue").orElse("");
+    expectedFieldCount =
+        scan.format().readsAllFields()
+            ? Arrays.stream(fieldIndexes).filter(index -> index >= 0).count()
+            : -1;
+    if (isFileStart && scan.options().getFlag("header", false)) {
+      var _ = records.readFields();
+    }
+  }
+
+  @Override
+  public Outcome readRecord(@Nullable Object[] row) {
+    String[] fields = records.readFields();
+    if (fields == null) {
+      return Outcome.END;
+    }
+    if (expectedFieldCount >= 0 && fields.length != expectedFieldCount) {
+      badRecords.reportProblem(
+          () ->
+              "line %d has %d fields, but the table has %d columns"
+                  .formatted(records.getLineNumber(), fields.length, expectedFieldCount));
+    }
+    for (int column = 0; column < fieldIndexes.length; column++) {
+      int index = fieldIndexes[column];
+      String text = index < 0 || index >= fields.length ? null : fields[index];
+      if (text != null && !text.equals(nullText)) {
+        row[column] = values.tryParse(columns.field(column).type(), text);
+        if (row[column] == null) {
+          badRecords.reportValue(records.getLineNumber(), columns.field(column), text);
+        }
+      }
+    }
+    return RecordReader.toOutcome(badRecords.finishRecord(row, records::getRecordText));
+  }
+}

@@ -1,0 +1,75 @@
+package io.willow.format.text;
+
+import io.airlift.compress.v3.lz4.Lz4HadoopStreams;
+import io.airlift.compress.v3.snappy.SnappyHadoopStreams;
+import io.airlift.compress.v3.zstd.ZstdInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.regex.Pattern;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.InflaterInputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+
+/** The compression of a whole text file. Snappy and LZ4 have Hadoop's framing. */
+public enum TextCodec {
+  NONE("", "", 0),
+  GZIP("gz|gzip", "1f8b", 0),
+  DEFLATE("deflate|zlib", "", 0),
+  ZSTD("zst|zstd", "28b52ffd", 9 << 20),
+  BZIP2("bz2", "425a683[1-9]314159265359", 5 << 20),
+  SNAPPY("snappy", "", 1 << 20),
+  LZ4("lz4", "", 1 << 20);
+
+  static final int MAX_MAGIC_BYTES = 10;
+  private static final int BUFFER_BYTES = 8 << 10;
+
+  private final Pattern extensions;
+  private final Pattern magic;
+  private final int heapBytes;
+
+  TextCodec(String extensions, String magic, int heapBytes) {
+    this.extensions = Pattern.compile(extensions, Pattern.CASE_INSENSITIVE);
+    this.magic = Pattern.compile(magic);
+    this.heapBytes = heapBytes;
+  }
+
+  public static TextCodec ofName(String location) {
+    String extension = location.substring(location.lastIndexOf('.') + 1);
+    return Arrays.stream(values())
+        .filter(codec -> codec.extensions.matcher(extension).matches())
+        .findFirst()
+        .orElse(NONE);
+  }
+
+  /** The content decides where a codec has a signature, because downloads drop or keep suffixes. */
+  static TextCodec detect(String location, byte[] firstBytes) {
+    String hex = HexFormat.of().formatHex(firstBytes);
+    TextCodec named = ofName(location);
+    return Arrays.stream(values())
+        .filter(codec -> codec.hasMagic() && codec.magic.matcher(hex).lookingAt())
+        .findFirst()
+        .orElse(named == GZIP ? NONE : named);
+  }
+
+  private boolean hasMagic() {
+    return !magic.pattern().isEmpty();
+  }
+
+  int getHeapBytes() {
+    return heapBytes;
+  }
+
+  InputStream openContent(InputStream bytes) throws IOException {
+    return switch (this) {
+      case NONE -> bytes;
+      case GZIP -> new GZIPInputStream(bytes, BUFFER_BYTES);
+      case DEFLATE -> new InflaterInputStream(bytes);
+      case ZSTD -> new ZstdInputStream(bytes);
+      case BZIP2 -> new BZip2CompressorInputStream(bytes, /* decompressConcatenated= */ true);
+      case SNAPPY -> new SnappyHadoopStreams().createInputStream(bytes);
+      case LZ4 -> new Lz4HadoopStreams().createInputStream(bytes);
+    };
+  }
+}

@@ -169,7 +169,9 @@ def run_job(cluster: ClusterClient, directory: Path, name: str, query: str) -> d
         "job": name,
         "seconds": round(report["seconds"], 1),
         "task_cpu_seconds": round(sum(stage["cpu_seconds"] for stage in stages)),
-        "decoded_gigabytes": round(sum(stage["usage"]["input_bytes"] - stage["usage"]["scan_bytes"] for stage in stages) / 1e9, 1),
+        "decoded_gigabytes": round(
+            sum(stage["usage"]["input_bytes"] - stage["usage"]["scan_bytes"] for stage in stages) / 1e9, 1
+        ),
         "shuffled_gigabytes": round(sum(stage["usage"]["encoded_output_bytes"] for stage in stages) / 1e9, 1),
         "spilled_gigabytes": round(report["spilled_bytes"] / 1e9, 1),
         "repeated_attempts": report["task_retry_count"] + report["speculative_task_count"],
@@ -194,7 +196,9 @@ def check_output(cluster: ClusterClient, directory: Path, name: str, query: str,
         return f"totals are {totals}, expected {expected_totals}"
     with duckdb.connect() as connection:
         for table in ("events", "users"):
-            connection.execute(f"CREATE VIEW {table} AS FROM {export_sample(cluster, directory, table, sample_modulus)}")
+            connection.execute(
+                f"CREATE VIEW {table} AS FROM {export_sample(cluster, directory, table, sample_modulus)}"
+            )
         rows = connection.sql(f"FROM {export_sample(cluster, directory, name, sample_modulus)}").fetchall()
         expected_rows = connection.sql(query).fetchall()
     if "ORDER BY user_id" not in query:

@@ -133,7 +133,11 @@ public final class CoordinatorNode implements AutoCloseable {
                 Math.toIntExact(
                     config.getLong(
                         "coordinator.push-merge-min-sources",
-                        PushMergePolicy.DEFAULT_MIN_SOURCE_COUNT))),
+                        PushMergePolicy.DEFAULT_MIN_SOURCE_COUNT)),
+                Math.toIntExact(
+                    config.getLong(
+                        "coordinator.forwarding-min-hosts",
+                        PushMergePolicy.DEFAULT_MIN_FORWARDING_HOST_COUNT))),
             new DemandPredictor(
                 config.memoryPolicy().equals("peak"),
                 config.getLong("scheduler.history-nights", 1) > 0,

@@ -7,6 +7,7 @@ import io.willow.memory.TaskStatistics;
 import io.willow.plan.InputCoverage;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
@@ -61,7 +62,7 @@ public final class StubMessages {
     return new WorkerEvent.TaskSucceeded(
         attempt,
         1,
-        partitionBytes,
+        PartitionSizes.summarize(partitionBytes, attempt.taskIndex()),
         Arrays.stream(partitionBytes).sum(),
         8,
         blocks,

@@ -43,10 +43,11 @@ public final class ShuffleMinimums {
             Math.max(maxRowBytes, MIN_BLOCK_BYTES) + (columnCount + 1) * COLUMN_OVERHEAD_BYTES));
   }
 
-  /** Returns the size of the read buffer, and of a page of local output or a remote dictionary. */
+  /** Returns the size of the read buffer, a page of local output and a remote dictionary. */
   public static long getReaderBytes(List<DataType> types, int pageBytes, long maxRowBytes) {
     boolean hasStrings = types.stream().anyMatch(type -> type.physicalType() == PhysicalType.VIEW);
     return getReadBufferBytes(types.size(), pageBytes, maxRowBytes)
-        + Math.max(pageBytes, hasStrings ? DICTIONARY_BYTES : 0);
+        + pageBytes
+        + (hasStrings ? DICTIONARY_BYTES : 0);
   }
 }

@@ -9,12 +9,23 @@ import java.util.List;
  * small that their fixed cost dominates, or so large that they spill or become stragglers.
  */
 public final class StageSizing {
-  private static final int MAX_PARTITION_COUNT = 4_096;
+  /**
+   * A shuffle's segments are as many as maps times partitions. So beyond this many tasks, a stage's
+   * growth is shared equally between their number and their size.
+   */
+  private static final int WIDE_TASK_COUNT = 4_096;
+
+  /** Wide stages keep this many tasks for each core, so that the last ones even out. */
+  private static final int MIN_WIDE_TASKS_PER_CORE = 2;
+
+  /** A writer's heap grows with the partition count, and a worker's heap with its pool. */
+  private static final long POOL_BYTES_PER_PARTITION = 32 << 10;
 
   /** Each partition shortens the blocks that a map task encodes from its buffer. */
   private static final int MAX_SPARE_PARTITION_COUNT = 512;
 
   private static final int MAX_SCAN_TASK_COUNT = 20_000;
+  private static final int MAX_SCAN_TASKS_PER_CORE = 8;
   private static final long MIN_TASK_BYTES = 4L << 20;
   private static final long MAX_SCAN_TASK_BYTES = 128L << 20;
   private static final long MAX_SHUFFLE_TASK_BYTES = 64L << 20;
@@ -52,10 +63,7 @@ public final class StageSizing {
     coreCount = Math.max(1, capacity.coreCount());
     // Operator state is about twice its input, and one task per core holds state at a time.
     maxShuffleTaskBytes =
-        Math.clamp(
-            (long) (capacity.poolBytes() / heldFraction) / coreCount / 2,
-            MIN_TASK_BYTES,
-            MAX_SHUFFLE_TASK_BYTES);
+        Math.max((long) (capacity.poolBytes() / heldFraction) / coreCount / 2, MIN_TASK_BYTES);
   }
 
   /**
@@ -83,11 +91,12 @@ public final class StageSizing {
    * the high side, because partitions are merged once their exact sizes are known.
    */
   public int choosePartitionCount(long scanBytes) {
-    long taskCount = scanBytes / chooseTaskBytes(scanBytes, maxShuffleTaskBytes);
+    long taskCount = scanBytes / chooseShuffleTaskBytes(scanBytes);
+    long workerPoolBytes = capacity.poolBytes() / Math.max(1, capacity.workerCount());
     return Math.clamp(
         taskCount + Math.min(taskCount, MAX_SPARE_PARTITION_COUNT),
         Math.min(coreCount, 16),
-        MAX_PARTITION_COUNT);
+        Math.clamp(workerPoolBytes / POOL_BYTES_PER_PARTITION, WIDE_TASK_COUNT, Integer.MAX_VALUE));
   }
 
   /** Groups adjacent splits into tasks of similar size. */
@@ -95,7 +104,8 @@ public final class StageSizing {
     long totalBytes = Arrays.stream(splitBytes).sum();
     long taskBytes =
         Math.max(
-            chooseTaskBytes(totalBytes, MAX_SCAN_TASK_BYTES), totalBytes / MAX_SCAN_TASK_COUNT);
+            chooseTaskBytes(totalBytes, growIfWide(totalBytes, MAX_SCAN_TASK_BYTES)),
+            totalBytes / Math.max(MAX_SCAN_TASK_COUNT, MAX_SCAN_TASKS_PER_CORE * coreCount));
     return groupAdjacent(splitBytes, taskBytes, TaskSlice.Splits::new);
   }
 
@@ -106,7 +116,14 @@ public final class StageSizing {
   }
 
   long chooseShuffleTaskBytes(long totalBytes) {
-    return chooseTaskBytes(totalBytes, maxShuffleTaskBytes);
+    return chooseTaskBytes(
+        totalBytes, Math.min(maxShuffleTaskBytes, growIfWide(totalBytes, MAX_SHUFFLE_TASK_BYTES)));
+  }
+
+  private long growIfWide(long totalBytes, long taskBytes) {
+    long grownBytes = (long) Math.sqrt((double) totalBytes * taskBytes / WIDE_TASK_COUNT);
+    return Math.max(
+        taskBytes, Math.min(grownBytes, totalBytes / coreCount / MIN_WIDE_TASKS_PER_CORE));
   }
 
   private long chooseTaskBytes(long totalBytes, long maxTaskBytes) {

@@ -2,19 +2,24 @@ package io.willow.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Shuffles that are pushed to mergers keep their results. */
+/** Shuffles that are pushed to mergers, or forwarded to their readers, keep their results. */
 class PushMergeTest {
-  @Test
-  void pushedAggregateJoinAndSortMatchDuckDb() throws Exception {
+  @ParameterizedTest
+  @CsvSource({
+    "coordinator.push-merge-min-sources=2, workers push to",
+    "coordinator.forwarding-min-hosts=1, forwards its output"
+  })
+  void pushedAggregateJoinAndSortMatchDuckDb(String property, String expectedLog) throws Exception {
     try (TestCluster cluster =
             TestCluster.start(
                 "--coordinators=1",
                 "--workers=3",
                 "--worker-memory=256m",
                 "--worker-cores=1",
-                "--set=coordinator.push-merge-min-sources=2",
+                "--set=" + property,
                 "--set=coordinator.max-task-bytes=300000");
         DuckDbOracle oracle = new DuckDbOracle(cluster)) {
       oracle.createTable(
@@ -28,7 +33,7 @@ class PushMergeTest {
       oracle.assertQueryMatches("SELECT id, agent FROM visits WHERE id % 4 = 1 ORDER BY id, agent");
       assertThat(cluster.getDirectory().resolve("nodes/coordinator-1/node.0.log"))
           .content()
-          .contains("workers push to")
+          .contains(expectedLog)
           .doesNotContain("failed");
     }
   }

@@ -70,6 +70,7 @@ final class DataService implements RpcServer.Handler {
     switch (request) {
       case DataRequest.FetchShuffle fetch -> shuffle.serveFetch(fetch, connection);
       case DataRequest.PushShuffle push -> shuffle.pushMerger().servePush(push, connection);
+      case DataRequest.ForwardOutput forward -> shuffle.serveForward(forward, connection);
       case DataRequest.FetchDictionary fetch -> shuffle.serveDictionary(fetch, connection);
       case DataRequest.ReadResult(TaskAttemptId attemptId) ->
           shuffle.serveResult(attemptId, connection);

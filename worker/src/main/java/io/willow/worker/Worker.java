@@ -85,7 +85,8 @@ public final class Worker implements AutoCloseable {
                 config.nodeId(),
                 memory,
                 4 * cores + 4,
-                (int) Math.min(Runtime.getRuntime().maxMemory() / 12, Integer.MAX_VALUE)),
+                (int) Math.min(Runtime.getRuntime().maxMemory() / 12, Integer.MAX_VALUE),
+                config.tlsKeystore() != null),
             new BlockStore(
                 config.nodeId(),
                 disks,
@@ -196,6 +197,7 @@ public final class Worker implements AutoCloseable {
               .toNanos());
       tasks.releaseIdleStages();
       tasks.endLongPauses();
+      environment.shuffle().freeIdleCaches();
       boolean isLongIdle =
           isIdle && System.nanoTime() - lastJobCommandNanos > LONG_IDLE_DURATION.toNanos();
       idleDelayMillis = isLongIdle ? LONG_IDLE_DELAY_MILLIS : 0;

@@ -47,7 +47,7 @@ public final class DataNode implements AutoCloseable {
                 .cores(2)
                 .stress(stress)
                 .build());
-    shuffle = new ShuffleStore(id, memory, 2, stress ? 0 : 1 << 20);
+    shuffle = new ShuffleStore(id, memory, 2, stress ? 0 : 1 << 20, /* spansHosts= */ true);
     disks = new DataDisks(List.of(directory));
     blocks = new BlockStore(id, disks, memory, 2, connections, corruptBlocks::add);
     DataService service = new DataService(shuffle, blocks, connections, MAX_CONNECTIONS);

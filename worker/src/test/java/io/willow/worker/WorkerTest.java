@@ -123,7 +123,7 @@ class WorkerTest {
               JOB_ID,
               epoch,
               0,
-              new MapLocations(List.of(address), new int[1], new long[] {map.attempt()})));
+              new MapLocations(List.of(address), new int[1], new long[] {map.attempt()}).encode()));
       return startTask(
           epoch, RESULT_STAGE, attempt, Map.of(0, new TaskInput.Shuffle(0, 0, 1, 0, 1, false)));
     }

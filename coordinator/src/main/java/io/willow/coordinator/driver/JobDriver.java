@@ -247,6 +247,11 @@ public final class JobDriver {
     }
     ClusterCapacity capacity =
         context.workers().getCapacity().getJobShare(context.state().getJobs().getRunningJobCount());
+    for (StageExecution stage : current.getGraph().findStagesWithNewHotKey()) {
+      if (capacity.workerCount() > 0 && trySwitchPlan(current, stage, capacity)) {
+        break;
+      }
+    }
     runnableStages =
         capacity.workerCount() == 0 ? List.of() : current.getGraph().findRunnableStages();
     for (StageExecution stage : runnableStages) {
@@ -289,7 +294,14 @@ public final class JobDriver {
     stage.mayBePushed =
         context
             .pushMergePolicy()
-            .mayPush(stage.getLayout().shape(), current.execution().getAffinity().getWorkerCount());
+            .mayPush(
+                stage.getLayout().shape(),
+                current.execution().getAffinity().getWorkerCount(),
+                capacity);
+    // Among several jobs, some use the network while others use the cores.
+    if (capacity.equals(context.workers().getCapacity())) {
+      stage.forwardTargets = current.execution().getForwarding().chooseTargets(stage);
+    }
     // Tasks start without waiting for the log. If the layout is never committed, the next
     // driver discards their output.
     context

@@ -64,6 +64,8 @@ final class JobExecution {
   private final PushMerges merges;
   private final Set<String> replicaWorkerIds = new HashSet<>();
   private final TaskInputs taskInputs;
+  private final Forwarding forwarding;
+  private final TaskLocality locality;
   private final CrashIsolation isolation;
   private final TaskDivision division;
   private final TaskPlacement placement;
@@ -94,6 +96,8 @@ final class JobExecution {
     links = new WorkerLinks(jobId, epoch);
     merges = new PushMerges(context, links, jobId, firstAttemptNumber);
     taskInputs = new TaskInputs(context);
+    forwarding = new Forwarding(context, jobId);
+    locality = new TaskLocality(context, taskInputs, forwarding);
     isolation = new CrashIsolation(context, graph);
     division = new TaskDivision(context, graph, links);
     placement = context.workers().getPlacement();
@@ -105,6 +109,10 @@ final class JobExecution {
 
   JobAffinity getAffinity() {
     return affinity;
+  }
+
+  Forwarding getForwarding() {
+    return forwarding;
   }
 
   PushMerges getMerges() {
@@ -151,9 +159,26 @@ final class JobExecution {
   /** Starts the stage's next pending task, or delays it if no worker can run it now. */
   void startNextTask(StageExecution stage, boolean mayExceedSlots) {
     Task task = stage.getNextPendingTask();
+    TaskLocality.Choice local =
+        locality.chooseTask(
+            stage,
+            () ->
+                affinity.chooseWorker(
+                    predictDemand(stage, task),
+                    List.of(),
+                    slots -> isEligible(getSession(slots), stage)));
+    if (local != null
+        && tryStartAttempt(stage, local.task(), false, local.worker(), _ -> true) == null) {
+      waitReason = null;
+      return;
+    }
     waitReason =
         tryStartAttempt(
-            stage, task, mayExceedSlots, worker -> !worker.getId().equals(task.failedWorkerId));
+            stage,
+            task,
+            mayExceedSlots,
+            null,
+            worker -> !worker.getId().equals(task.failedWorkerId));
     if (waitReason != null) {
       task.failedWorkerId = null;
       delayTask(stage, task, BLOCKED_RETRY_MILLIS);
@@ -162,7 +187,11 @@ final class JobExecution {
 
   /** Returns null on success, and otherwise the reason why the attempt cannot start. */
   private @Nullable String tryStartAttempt(
-      StageExecution stage, Task task, boolean mayExceedSlots, Predicate<WorkerSession> filter) {
+      StageExecution stage,
+      Task task,
+      boolean mayExceedSlots,
+      @Nullable WorkerSlots chosen,
+      Predicate<WorkerSession> filter) {
     Map<Integer, TaskInput> inputs = taskInputs.createInputs(stage, task.slice);
     if (task.slice instanceof TaskSlice.Partitions) {
       inputs.replaceAll((_, input) -> merges.redirectInput(input));
@@ -176,8 +205,10 @@ final class JobExecution {
     Predicate<WorkerSlots> eligible =
         candidate -> isEligible(getSession(candidate), stage) && filter.test(getSession(candidate));
     WorkerSlots slots =
-        affinity.chooseWorker(
-            demand, taskInputs.findPreferredWorkers(stage, task.slice, inputs), eligible);
+        chosen != null
+            ? chosen
+            : affinity.chooseWorker(
+                demand, taskInputs.findPreferredWorkers(stage, task.slice, inputs), eligible);
     if (slots == null && mayExceedSlots) {
       slots =
           TaskPlacement.chooseOverflowWorker(
@@ -568,6 +599,7 @@ final class JobExecution {
                   stage,
                   task,
                   false,
+                  null,
                   worker ->
                       !worker.equals(attempt.worker())
                           && worker.getSlots().hasIdleCore()

@@ -8,6 +8,7 @@ import io.willow.coordinator.planning.Fingerprints;
 import io.willow.coordinator.state.StageLayout;
 import io.willow.plan.InputRange;
 import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.ForwardTarget;
 import io.willow.rpc.control.MapLocations;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.ProfileStore;
@@ -15,6 +16,7 @@ import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,7 +59,7 @@ final class StageExecution {
   private int[] attemptCounts = new int[0];
 
   private @Nullable StageLayout layout;
-  private @Nullable MapLocations locations;
+  private byte @Nullable [] locations;
   private WorkEstimate work = WorkEstimate.ZERO;
 
   /** Each stage is assumed to halve its input, since exact sizes are known only when it ends. */
@@ -75,6 +77,9 @@ final class StageExecution {
 
   /** Whether {@link PushMerges} may merge the output. Set before the first task starts. */
   boolean mayBePushed;
+
+  /** Where {@link Forwarding} sends the output. Set before the first task starts. */
+  List<ForwardTarget> forwardTargets = List.of();
 
   StageExecution(PreparedStage plan, List<StageExecution> producers) {
     this.plan = plan;
@@ -178,7 +183,7 @@ final class StageExecution {
     return outputCount;
   }
 
-  /** Returns a number that changes whenever {@link #getLocations()} does. */
+  /** Returns a number that changes whenever {@link #encodeLocations()} does. */
   int getOutputVersion() {
     return outputVersion;
   }
@@ -198,6 +203,14 @@ final class StageExecution {
 
   boolean hasUnstartedTasks() {
     return layout == null || !pendingTasks.isEmpty();
+  }
+
+  NavigableSet<Task> getPendingTasks() {
+    return Collections.unmodifiableNavigableSet(pendingTasks);
+  }
+
+  long getEstimatedInputBytes() {
+    return estimatedInputBytes;
   }
 
   Task getNextPendingTask() {
@@ -225,7 +238,7 @@ final class StageExecution {
   }
 
   /** Returns where the output of this complete stage is. */
-  MapLocations getLocations() {
+  byte[] encodeLocations() {
     if (locations == null) {
       Map<WorkerAddress, Integer> workers = new LinkedHashMap<>();
       int[] workerIndexes = new int[tasks.size()];
@@ -238,10 +251,11 @@ final class StageExecution {
       }
       locations =
           new MapLocations(
-              List.copyOf(workers.keySet()),
-              tasks.stream().mapToInt(task -> task.index).toArray(),
-              workerIndexes,
-              attempts);
+                  List.copyOf(workers.keySet()),
+                  tasks.stream().mapToInt(task -> task.index).toArray(),
+                  workerIndexes,
+                  attempts)
+              .encode();
     }
     return locations;
   }

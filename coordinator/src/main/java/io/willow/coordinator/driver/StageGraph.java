@@ -114,6 +114,19 @@ final class StageGraph {
         .findFirst();
   }
 
+  /**
+   * Returns the stages for which {@link #findFallback} can already tell, because their input has a
+   * partition that is the largest of most finished maps. Each is returned once.
+   */
+  List<StageExecution> findStagesWithNewHotKey() {
+    return fallbacks.isEmpty()
+        ? List.of()
+        : stages.values().stream()
+            .filter(stage -> !stage.hasLayout() && stage.producers.size() == 1)
+            .filter(stage -> stage.producers.getFirst().statistics.pollHotPartition())
+            .toList();
+  }
+
   Collection<StageExecution> getStages() {
     return stages.values();
   }

@@ -2,6 +2,7 @@ package io.willow.coordinator.driver;
 
 import io.willow.api.StageUsage;
 import io.willow.memory.MemoryCurve;
+import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.StageProfile;
@@ -36,15 +37,38 @@ final class StageStatistics {
   /** Spilled while the tasks ran; output that is written out later is not included. */
   long spilledBytes;
 
+  // The Boyer-Moore vote for the partition that is the largest of most tasks.
+  private int hotPartition;
+  private int hotPartitionLead;
+  private int nextPolledTaskCount = 32;
+
+  /** Returns true, at most once per doubling of the finished tasks, if most agree on a hot key. */
+  boolean pollHotPartition() {
+    if (profile.taskCount() < nextPolledTaskCount) {
+      return false;
+    }
+    nextPolledTaskCount = 2 * profile.taskCount();
+    return 2 * hotPartitionLead > profile.taskCount();
+  }
+
+  private void addPartitionSizes(PartitionSizes sizes) {
+    if (partitionBytes.length < sizes.partitionCount()) {
+      partitionBytes = Arrays.copyOf(partitionBytes, sizes.partitionCount());
+    }
+    int largest = 0;
+    for (int index = 0; index < sizes.bytes().length; index++) {
+      partitionBytes[sizes.partitions()[index]] += sizes.bytes()[index];
+      outputBytes += sizes.bytes()[index];
+      largest = sizes.bytes()[index] > sizes.bytes()[largest] ? index : largest;
+    }
+    if (sizes.bytes().length > 0) {
+      hotPartition = hotPartitionLead == 0 ? sizes.partitions()[largest] : hotPartition;
+      hotPartitionLead += sizes.partitions()[largest] == hotPartition ? 1 : -1;
+    }
+  }
+
   void addTask(TaskSlice slice, long predictedPeakBytes, WorkerEvent.TaskSucceeded result) {
-    long[] sizes = result.partitionBytes();
-    if (partitionBytes.length < sizes.length) {
-      partitionBytes = Arrays.copyOf(partitionBytes, sizes.length);
-    }
-    for (int partition = 0; partition < sizes.length; partition++) {
-      partitionBytes[partition] += sizes[partition];
-      outputBytes += sizes[partition];
-    }
+    addPartitionSizes(result.partitionSizes());
     for (WrittenBlock block : result.blocks()) {
       outputBytes += block.sizeBytes();
     }

@@ -115,6 +115,10 @@ final class WorkerLinks {
               stage.getPartitionCount(),
               stage.mayBePushed,
               encodeLayoutId(stage)));
+      if (!stage.forwardTargets.isEmpty()) {
+        worker.send(
+            new WorkerCommand.ForwardOutputs(jobId, epoch, stage.plan.id(), stage.forwardTargets));
+      }
     }
     for (StageExecution producer : stage.producers) {
       if (!pullsFrom(assignment, producer)) {
@@ -125,7 +129,7 @@ final class WorkerLinks {
       if (sentVersion == null || sentVersion != producer.getOutputVersion()) {
         worker.send(
             new WorkerCommand.SetMapLocations(
-                jobId, epoch, producer.plan.id(), producer.getLocations()));
+                jobId, epoch, producer.plan.id(), producer.encodeLocations()));
       }
     }
     worker.send(new WorkerCommand.StartTasks(jobId, epoch, List.of(assignment)));

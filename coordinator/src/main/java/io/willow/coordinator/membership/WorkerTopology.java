@@ -66,7 +66,7 @@ public final class WorkerTopology {
     return capacity;
   }
 
-  List<WorkerSession> getRing() {
+  public List<WorkerSession> getRing() {
     return ring;
   }
 

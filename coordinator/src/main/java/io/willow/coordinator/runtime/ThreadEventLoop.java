@@ -10,11 +10,13 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /** An {@link EventLoop} on one platform thread. All methods are thread-safe. */
 public final class ThreadEventLoop implements EventLoop, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ThreadEventLoop.class);
-  private static final long SLOW_ACTION_MILLIS = 500;
+  private static final long SLOW_ACTION_MILLIS = 50;
+  private static final long ALARMING_ACTION_MILLIS = 500;
 
   private final ScheduledThreadPoolExecutor executor =
       new ScheduledThreadPoolExecutor(
@@ -63,7 +65,8 @@ public final class ThreadEventLoop implements EventLoop, AutoCloseable {
     action.run();
     long millis = getElapsedMillis() - startMillis;
     if (millis >= SLOW_ACTION_MILLIS) {
-      LOG.warn("{} blocked the event loop for {} ms", action.getClass().getName(), millis);
+      LOG.atLevel(millis >= ALARMING_ACTION_MILLIS ? Level.WARN : Level.INFO)
+          .log("{} blocked the event loop for {} ms", action.getClass().getName(), millis);
     }
   }
 

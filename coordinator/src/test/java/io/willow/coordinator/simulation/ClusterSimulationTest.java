@@ -61,7 +61,10 @@ class ClusterSimulationTest {
     for (long seed = 0; seed < Long.getLong("willow.simulation.seeds", 100); seed++) {
       SimulatedCluster cluster =
           new SimulatedCluster(
-              seed, ProtocolBug.NONE, new PushMergePolicy(2, 1L << 40, 2), seed % 2 == 0 ? 1 : 16);
+              seed,
+              ProtocolBug.NONE,
+              new PushMergePolicy(2, 1L << 40, 2, 1),
+              seed % 2 == 0 ? 1 : 16);
       assertThatCode(new RandomFaultScenario(cluster)::run)
           .as("seed %d", seed)
           .doesNotThrowAnyException();
@@ -73,7 +76,7 @@ class ClusterSimulationTest {
   @Test
   void smallJobsOnABusyClusterShuffleWithinOneWorkerGroup() {
     SimulatedCluster cluster =
-        new SimulatedCluster(1, ProtocolBug.NONE, new PushMergePolicy(Integer.MAX_VALUE), 16);
+        new SimulatedCluster(1, ProtocolBug.NONE, new PushMergePolicy(Integer.MAX_VALUE, 1), 16);
     cluster.submitRun(createIndependentJobs(200));
     cluster.waitForJobs();
     // Each of the five workers is a group, so random placement would make a fifth local.

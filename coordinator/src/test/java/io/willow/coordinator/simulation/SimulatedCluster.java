@@ -49,7 +49,7 @@ final class SimulatedCluster {
   int missingOutputCount;
 
   SimulatedCluster(long seed, ProtocolBug bug) {
-    this(seed, bug, new PushMergePolicy(PushMergePolicy.DEFAULT_MIN_SOURCE_COUNT), 1);
+    this(seed, bug, new PushMergePolicy(PushMergePolicy.DEFAULT_MIN_SOURCE_COUNT, 1), 1);
   }
 
   SimulatedCluster(

@@ -189,6 +189,7 @@ final class SimulatedWorker extends SimulatedNode {
             new Merge(start.sourceCount(), job.channel, new HashSet<>(), new TreeMap<>()));
         job.channel.send(new WorkerEvent.MergeStarted(start.outputId()));
       }
+      case WorkerCommand.ForwardOutputs _ -> {}
       case WorkerCommand.PushOutputs push -> {
         SimulatedChannel channel = job.channel;
         for (MergeTarget target : push.targets()) {

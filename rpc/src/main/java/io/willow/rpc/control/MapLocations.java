@@ -1,6 +1,7 @@
 package io.willow.rpc.control;
 
 import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.codec.RecordCodec;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +16,8 @@ import java.util.stream.IntStream;
  */
 public record MapLocations(
     List<WorkerAddress> workers, int[] taskIndexes, int[] workerIndexes, long[] attempts) {
+  private static final RecordCodec<MapLocations> CODEC = RecordCodec.of(MapLocations.class);
+
   public MapLocations {
     if (workerIndexes.length != attempts.length || taskIndexes.length != attempts.length) {
       throw new IllegalArgumentException(
@@ -26,6 +29,26 @@ public record MapLocations(
   /** Creates the locations of a stage in which each task has one output. */
   public MapLocations(List<WorkerAddress> workers, int[] workerIndexes, long[] attempts) {
     this(workers, IntStream.range(0, attempts.length).toArray(), workerIndexes, attempts);
+  }
+
+  /** Returns a compact form, which a driver computes once and sends to every worker. */
+  public byte[] encode() {
+    int[] taskSteps = new int[taskIndexes.length];
+    long[] attemptSteps = new long[attempts.length];
+    for (int index = 0; index < attempts.length; index++) {
+      taskSteps[index] = taskIndexes[index] - (index == 0 ? 0 : taskIndexes[index - 1]);
+      attemptSteps[index] = attempts[index] - (index == 0 ? 0 : attempts[index - 1]);
+    }
+    return CODEC.encode(new MapLocations(workers, taskSteps, workerIndexes, attemptSteps));
+  }
+
+  public static MapLocations decode(byte[] encoded) {
+    MapLocations locations = CODEC.decode(encoded);
+    for (int index = 1; index < locations.attempts.length; index++) {
+      locations.taskIndexes[index] += locations.taskIndexes[index - 1];
+      locations.attempts[index] += locations.attempts[index - 1];
+    }
+    return locations;
   }
 
   public int mapCount() {

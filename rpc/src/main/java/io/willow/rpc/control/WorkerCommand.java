@@ -40,7 +40,18 @@ public sealed interface WorkerCommand {
    * reads the stage on each channel, and is sent again after a map task was rerun. A task uses the
    * locations that were current when its {@link StartTasks} arrived.
    */
-  record SetMapLocations(long jobId, long epoch, int stageId, MapLocations locations)
+  record SetMapLocations(long jobId, long epoch, int stageId, byte[] encodedLocations)
+      implements JobCommand {
+    public MapLocations locations() {
+      return MapLocations.decode(encodedLocations);
+    }
+  }
+
+  /**
+   * Follows a {@link DefineStage}. Until the stage's {@link SetMapLocations}, the worker copies the
+   * partitions of each finished map to their targets, and keeps such copies from other workers.
+   */
+  record ForwardOutputs(long jobId, long epoch, int stageId, List<ForwardTarget> targets)
       implements JobCommand {}
 
   /** Queues tasks. Each ends in one {@link WorkerEvent.TaskEnded}, unless it is cancelled. */

@@ -50,8 +50,7 @@ public sealed interface WorkerEvent {
   /**
    * An attempt's output is complete, and every file in {@code blocks} is synced on its replicas.
    *
-   * @param partitionBytes the estimated decoded size of each shuffle partition, 0 only if it is
-   *     empty; or the size of the query result
+   * @param partitionSizes of the shuffle output or the query result
    * @param encodedBytes the size of all partitions in memory or on disk
    * @param maxRowBytes an upper bound on the size of an output row
    * @param blocks the table files, in row order
@@ -60,7 +59,7 @@ public sealed interface WorkerEvent {
   record TaskSucceeded(
       TaskAttemptId attemptId,
       long rowCount,
-      long[] partitionBytes,
+      PartitionSizes partitionSizes,
       long encodedBytes,
       long maxRowBytes,
       List<WrittenBlock> blocks,

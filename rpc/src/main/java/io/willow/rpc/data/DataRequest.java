@@ -40,6 +40,36 @@ public sealed interface DataRequest {
    */
   record PushShuffle(TaskAttemptId outputId, int sourceIndex) implements DataRequest {}
 
+  /**
+   * Offers {@code partitionCount} partitions of a map output to the worker that will read them. If
+   * that answers with the integer {@link #ACCEPTED}, the sender follows with one chunk stream of
+   * all runs. The empty response then means that they have arrived.
+   *
+   * @param endOffsets run after run, where each of those partitions ends after the first starts
+   */
+  record ForwardOutput(
+      TaskAttemptId attemptId, int firstPartition, int partitionCount, int[] endOffsets)
+      implements DataRequest {
+    public static final int ACCEPTED = 1;
+
+    public ForwardOutput {
+      requireNonNull(attemptId, "attemptId");
+      if (firstPartition < 0 || partitionCount <= 0 || endOffsets.length % partitionCount != 0) {
+        throw new IllegalArgumentException(
+            "Invalid piece: firstPartition=%d, partitionCount=%d, %d endOffsets"
+                .formatted(firstPartition, partitionCount, endOffsets.length));
+      }
+    }
+
+    public long getTotalBytes() {
+      long totalBytes = 0;
+      for (int index = partitionCount - 1; index < endOffsets.length; index += partitionCount) {
+        totalBytes += endOffsets[index];
+      }
+      return totalBytes;
+    }
+  }
+
   /** Reads the strings that a stage's shuffle blocks on the worker refer to, and their checksum. */
   record FetchDictionary(long jobId, int stageId, int dictionaryId, long skipBytes)
       implements DataRequest {}

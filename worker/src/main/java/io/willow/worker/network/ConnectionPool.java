@@ -21,7 +21,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConnectionPool {
   /** Several for each worker of the same group and for each replica partner. */
-  private static final int MAX_IDLE_CONNECTIONS = 128;
+  private static final int MIN_IDLE_LIMIT = 128;
+
+  /** An idle connection takes some KB of heap at both ends, so large workers keep thousands. */
+  private static final int LARGE_IDLE_LIMIT =
+      Math.clamp(Runtime.getRuntime().maxMemory() >> 19, MIN_IDLE_LIMIT, 4096);
 
   /** Servers close a connection that is idle for this long. A TLS handshake costs 4 to 16 ms. */
   public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
@@ -109,7 +113,7 @@ public final class ConnectionPool {
 
   private synchronized void addIdleConnection(WorkerAddress worker, Connection connection) {
     idleConnections.addFirst(new IdleConnection(worker, connection, System.nanoTime()));
-    if (idleConnections.size() > MAX_IDLE_CONNECTIONS) {
+    if (idleConnections.size() > (usesSmallBuffers ? MIN_IDLE_LIMIT : LARGE_IDLE_LIMIT)) {
       idleConnections.removeLast().connection.close();
     }
   }

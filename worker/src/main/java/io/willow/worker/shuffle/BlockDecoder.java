@@ -33,10 +33,6 @@ final class BlockDecoder {
     this.validities = new long[types.size()];
   }
 
-  boolean hasDictionary() {
-    return dictionary != 0;
-  }
-
   /** Sets the address of the stage dictionary that the blocks' codes refer to. */
   void setDictionary(long address) {
     dictionary = address;
@@ -93,8 +89,8 @@ final class BlockDecoder {
     return switch (type) {
       case VIEW ->
           (flags & BlockFormat.HAS_CODES) != 0
-              ? decodeCodes(source, count, target)
-              : decodeLiterals(source, count, target);
+              ? decodeCodes(source, count, target, flags)
+              : decodeLiterals(source, count, target, flags);
       case INT128 ->
           PackedIntegers.decode(
               PackedIntegers.decode(source, count, target, 16), count, target + 8, 16);
@@ -113,7 +109,7 @@ final class BlockDecoder {
     }
   }
 
-  private long decodeCodes(long source, int count, long views) {
+  private long decodeCodes(long source, int count, long views, int flags) {
     long literals = PackedIntegers.decode(source, count, views, StringView.BYTES);
     long literalRows = scratch.allocate(4L * count);
     int literalCount = resolveCodes(views, count, literalRows);
@@ -121,7 +117,7 @@ final class BlockDecoder {
       return literals;
     }
     long literalViews = scratch.allocate((long) StringView.BYTES * literalCount);
-    long end = decodeLiterals(literals, literalCount, literalViews);
+    long end = decodeLiterals(literals, literalCount, literalViews, flags);
     CopyKernels.scatter(
         PhysicalType.VIEW, literalViews, Selection.IDENTITY, literalCount, views, literalRows);
     return end;
@@ -143,7 +139,10 @@ final class BlockDecoder {
     return literalCount;
   }
 
-  private long decodeLiterals(long source, int count, long views) {
+  private long decodeLiterals(long source, int count, long views, int flags) {
+    if ((flags & BlockFormat.HAS_SYMBOLS) != 0) {
+      return decodeSymbols(source, count, views);
+    }
     long prefix = PackedIntegers.decode(source, count, views, StringView.BYTES) + 1;
     int prefixLength = NativeMemory.getByte(prefix - 1);
     if (prefixLength == 0) {
@@ -155,6 +154,18 @@ final class BlockDecoder {
         prefixLength == BlockFormat.IS_COMPRESSED
             ? LiteralCompressor.decompress(prefix, strings, totalBytes)
             : restorePrefixes(views, count, prefix, prefixLength, strings);
+    completeViews(views, count, strings);
+    return end;
+  }
+
+  private long decodeSymbols(long source, int count, long views) {
+    long tableCode = PackedIntegers.decode(source, count, views, StringView.BYTES);
+    long table =
+        StageDictionary.getEntryAddress(
+            dictionary, Short.toUnsignedInt(NativeMemory.getShort(tableCode)));
+    long totalBytes = sumLengths(views, count);
+    long strings = scratch.allocate(totalBytes + SymbolTable.MAX_SYMBOL_BYTES);
+    long end = SymbolTable.decode(table, tableCode + Short.BYTES, strings, totalBytes);
     completeViews(views, count, strings);
     return end;
   }

@@ -8,10 +8,11 @@ import io.willow.memory.NativeMemory;
 import io.willow.memory.RangeChecksum;
 import io.willow.memory.Scratch;
 
-/** Encodes the rows of a sorted {@link RowBuffer} in the {@link BlockFormat}. Lives in scratch. */
+/** Encodes the rows of a {@link RowBuffer} in the {@link BlockFormat}. Lives in scratch. */
 final class BlockEncoder {
   private final BufferedRowLayout layout;
-  private final RowBuffer buffer;
+  private final RowAppender appender;
+  private final StringShortener shortener;
   private final StageDictionary dictionary;
   private final PackedIntegers integers = new PackedIntegers();
   private final StringEncoder strings;
@@ -29,16 +30,18 @@ final class BlockEncoder {
 
   private int rowCount;
   private long rowBytes;
-  private boolean hasCodes;
+  private boolean usesDictionary;
 
   BlockEncoder(
       BufferedRowLayout layout,
-      RowBuffer buffer,
+      RowAppender appender,
+      StringShortener shortener,
       StageDictionary dictionary,
       LiteralCompressor compressor,
       Scratch scratch) {
     this.layout = layout;
-    this.buffer = buffer;
+    this.appender = appender;
+    this.shortener = shortener;
     this.scratch = scratch;
     this.maxRowCount =
         Math.clamp(BlockFormat.TARGET_BYTES / layout.getRowBytes(), 1, Batch.MAX_ROWS);
@@ -63,15 +66,11 @@ final class BlockEncoder {
     boolean tryAppendBlock(long block, int length);
   }
 
-  /**
-   * Appends one block with a prefix of the sorted rows {@code [start, end)}. Returns the end of
-   * that prefix, which is {@code start} if {@code output} refuses the block.
-   */
-  int encodeBlock(int start, int end, BlockSink output) {
-    int limit = Math.min(end - start, maxRowCount);
-    buffer.copyRowAddresses(start, limit, rows);
-    selectRows(limit);
-    hasCodes = false;
+  /** Appends a block with the next rows of {@code buffer}, unless {@code output} refuses it. */
+  boolean tryEncodeBlock(RowBuffer buffer, BlockSink output) {
+    rowCount = buffer.listBlockRows(rows, maxRowCount);
+    rowBytes = buffer.getBlockBytes();
+    usesDictionary = false;
     long mark = scratch.mark();
     long block =
         scratch.allocate(
@@ -83,39 +82,22 @@ final class BlockEncoder {
     }
     int length = (int) (position - block);
     BlockFormat.writeHeader(
-        block, length, rowCount, (int) rowBytes, hasCodes ? dictionary.getId() : 0, checksum);
+        block, length, rowCount, (int) rowBytes, usesDictionary ? dictionary : null, checksum);
     boolean isAppended = output.tryAppendBlock(block, length);
     scratch.release(mark);
-    return isAppended ? start + rowCount : start;
+    if (isAppended) {
+      buffer.skipBlock();
+    }
+    return isAppended;
   }
 
   /** Returns the size of the last block's values. It is positive even without columns. */
   long getDecodedBytes() {
-    return rowBytes - rowCount * (BufferedRowLayout.NULL_BITS_OFFSET - 1L);
-  }
-
-  /** Sets the block's row count. Its independent loads also bring the rows into the cache. */
-  private void selectRows(int limit) {
-    long bytes = 0;
-    int count = 0;
-    int lastOffset = layout.getRowBytes() - 1;
-    int lastBytes = 0;
-    for (; count < limit; count++) {
-      long row = LongArrays.get(rows, count);
-      int size = NativeMemory.getInt(row + BufferedRowLayout.SIZE_OFFSET);
-      lastBytes += NativeMemory.getByte(row + lastOffset);
-      if (bytes + size > BlockFormat.TARGET_BYTES && count > 0) {
-        break;
-      }
-      bytes += size;
-    }
-    LongArrays.set(values, 0, lastBytes); // Keeps the loads of the second cache lines alive.
-    rowCount = count;
-    rowBytes = bytes;
+    return rowBytes - (long) rowCount * BufferedRowLayout.SIZE_OVERHEAD_BYTES;
   }
 
   private long encodeColumn(int column, long start) {
-    long validity = buffer.mayHaveNulls(column) && writeValidity(column, bitmap) ? bitmap : 0;
+    long validity = appender.mayHaveNulls(column) && writeValidity(column, bitmap) ? bitmap : 0;
     int validityBytes = validity == 0 ? 0 : (rowCount + 7) >>> 3;
     NativeMemory.putByte(start, (byte) (validity == 0 ? 0 : BlockFormat.HAS_NULLS));
     NativeMemory.copy(bitmap, start + 1, validityBytes);
@@ -126,8 +108,9 @@ final class BlockEncoder {
       case VIEW -> {
         long end =
             strings.encodeColumn(
-                column, rows, rowCount, offset, dictionary.getAddress(), start, target);
-        hasCodes |= (NativeMemory.getByte(start) & BlockFormat.HAS_CODES) != 0;
+                column, rows, rowCount, offset, shortener.getTableCode(column), start, target);
+        usesDictionary |=
+            (NativeMemory.getByte(start) & (BlockFormat.HAS_CODES | BlockFormat.HAS_SYMBOLS)) != 0;
         yield end;
       }
       case INT128 ->
@@ -169,7 +152,7 @@ final class BlockEncoder {
 
   /** Loads the {@code width} bytes at {@code offset} of each row, sign-extended. */
   private static void gatherValues(long rows, int count, int offset, int width, long values) {
-    // The load ends with the value and starts within the row, whose header has 8 bytes.
+    // The load ends with the value and starts within the row, whose header has more than 8 bytes.
     int loadOffset = offset + width - 8;
     int shift = Long.SIZE - 8 * width;
     for (int i = 0; i < count; i++) {

@@ -2,6 +2,7 @@ package io.willow.worker.shuffle;
 
 import io.willow.memory.NativeMemory;
 import io.willow.memory.RangeChecksum;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of a shuffle block. It lives no longer than the worker that wrote it, so the
@@ -9,12 +10,14 @@ import io.willow.memory.RangeChecksum;
  *
  * <pre>
  * block    = length (4) | inverted length (4) | CRC32C of the rest (4) | row count (2)
- *            | decoded size (4) | ID of the stage dictionary, or 0 (4) | column...
+ *            | decoded size (4) | ID of the stage dictionary, or 0 (4)
+ *            | its size in words (2) | column...
  * column   = flags (1) | validity bitmap, if HAS_NULLS | values
  * values   = packed                                 fixed-width types; INT128 has two
  *          | packed codes, if HAS_CODES | literals  strings; literals are those without a code
  * literals = packed lengths | common prefix length (1) | common prefix | suffixes
  *          | packed lengths | IS_COMPRESSED (1) | compressed
+ *          | packed lengths | code of a symbol table (2) | symbols, if HAS_SYMBOLS
  * </pre>
  *
  * where {@code packed} is {@link PackedIntegers} and {@code compressed} is {@link
@@ -26,10 +29,12 @@ final class BlockFormat {
   private static final int ROW_COUNT_OFFSET = 12;
   private static final int DECODED_SIZE_OFFSET = 14;
   private static final int DICTIONARY_ID_OFFSET = 18;
-  static final int HEADER_BYTES = 22;
+  private static final int DICTIONARY_SIZE_OFFSET = 22;
+  static final int HEADER_BYTES = 24;
 
   static final int HAS_NULLS = 1;
   static final int HAS_CODES = 2;
+  static final int HAS_SYMBOLS = 4;
 
   static final int MAX_PREFIX_BYTES = 32;
 
@@ -43,7 +48,7 @@ final class BlockFormat {
 
   /** Returns a bound on the length of a block whose rows have {@code rowBytes} when buffered. */
   static long getMaxBlockBytes(long rowBytes, int columnCount) {
-    return HEADER_BYTES + rowBytes + columnCount * (4L + 2 * PackedIntegers.HEADER_BYTES);
+    return HEADER_BYTES + rowBytes + columnCount * (6L + 2 * PackedIntegers.HEADER_BYTES);
   }
 
   static int getLength(long block) {
@@ -62,18 +67,26 @@ final class BlockFormat {
     return NativeMemory.getInt(block + DICTIONARY_ID_OFFSET);
   }
 
+  /** Returns how much of the dictionary existed when the block was written. */
+  static int getDictionaryBytes(long block) {
+    return Long.BYTES * Short.toUnsignedInt(NativeMemory.getShort(block + DICTIONARY_SIZE_OFFSET));
+  }
+
   static void writeHeader(
       long block,
       int length,
       int rowCount,
       int decodedBytes,
-      int dictionaryId,
+      @Nullable StageDictionary dictionary,
       RangeChecksum checksum) {
     NativeMemory.putInt(block, length);
     NativeMemory.putInt(block + INVERTED_LENGTH_OFFSET, ~length);
     NativeMemory.putShort(block + ROW_COUNT_OFFSET, (short) rowCount);
     NativeMemory.putInt(block + DECODED_SIZE_OFFSET, decodedBytes);
-    NativeMemory.putInt(block + DICTIONARY_ID_OFFSET, dictionaryId);
+    NativeMemory.putInt(block + DICTIONARY_ID_OFFSET, dictionary == null ? 0 : dictionary.getId());
+    NativeMemory.putShort(
+        block + DICTIONARY_SIZE_OFFSET,
+        (short) (dictionary == null ? 0 : dictionary.getUsedBytes() / Long.BYTES));
     NativeMemory.putInt(block + CHECKSUM_OFFSET, computeChecksum(block, checksum));
   }
 

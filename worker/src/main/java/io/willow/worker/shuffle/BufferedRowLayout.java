@@ -5,45 +5,69 @@ import io.willow.columnar.PhysicalType;
 import io.willow.memory.Loops;
 import io.willow.memory.NativeMemory;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * The layout of a row in the {@link RowBuffer}. Rows are contiguous so that reading them in
- * partition order costs one cache miss for all columns.
+ * The layout of a row in the {@link RowBuffer}. A row is contiguous, so reading it costs one cache
+ * miss for all columns.
  *
  * <pre>
- * row    = partition (4) | size including strings (4) | one null bit per column | value...
- * string = address (8) | length (4)
+ * row    = partition (4) | length (4) | decoded size (4) | one null bit per column
+ *          | string... | fixed-width value... | bytes of the strings
+ * string = offset in the row (4) | descriptor (4)
  * </pre>
+ *
+ * A descriptor is a negated dictionary code, or else the length. In a column that has a symbol
+ * table it is the length times 65,536 plus the encoded length.
  */
 final class BufferedRowLayout {
-  static final int SIZE_OFFSET = 4;
-  static final int NULL_BITS_OFFSET = 8;
-  static final int STRING_LENGTH_OFFSET = 8;
+  static final int LENGTH_OFFSET = 4;
+  static final int SIZE_OFFSET = 8;
+  static final int NULL_BITS_OFFSET = 12;
+  static final int STRING_BYTES = 8;
+  static final int DESCRIPTOR_OFFSET = 4;
 
   /** {@link #copyString} writes fewer than this many bytes past the end of the string. */
   static final int COPY_SLACK_BYTES = NativeMemory.STEP_BYTES;
 
-  private static final int STRING_BYTES = 12;
+  /** The part of each row's decoded size that is not data. It bounds the headers of a wide row. */
+  static final int SIZE_OVERHEAD_BYTES = 7;
+
+  private static final int DECODED_STRING_BYTES = 12;
   private static final int MAX_INLINE_COPY_BYTES = 256;
 
   private final PhysicalType[] types;
   private final int[] offsets;
+  private final int[] stringColumns;
   private final int rowBytes;
 
   BufferedRowLayout(List<DataType> columnTypes) {
-    types = new PhysicalType[columnTypes.size()];
+    types = columnTypes.stream().map(DataType::physicalType).toArray(PhysicalType[]::new);
+    stringColumns =
+        IntStream.range(0, types.length)
+            .filter(column -> types[column] == PhysicalType.VIEW)
+            .toArray();
     offsets = new int[types.length];
-    int offset = NULL_BITS_OFFSET + getNullBitsBytes();
-    for (int column = 0; column < types.length; column++) {
-      types[column] = columnTypes.get(column).physicalType();
+    int offset = getFirstStringOffset();
+    for (int column : stringColumns) {
       offsets[column] = offset;
-      offset += types[column] == PhysicalType.VIEW ? STRING_BYTES : types[column].byteWidth();
+      offset += STRING_BYTES;
+    }
+    for (int column = 0; column < types.length; column++) {
+      if (types[column] != PhysicalType.VIEW) {
+        offsets[column] = offset;
+        offset += types[column].byteWidth();
+      }
     }
     rowBytes = offset;
   }
 
   int getColumnCount() {
     return types.length;
+  }
+
+  int[] getStringColumns() {
+    return stringColumns;
   }
 
   PhysicalType getType(int column) {
@@ -58,9 +82,22 @@ final class BufferedRowLayout {
     return (types.length + 7) >>> 3;
   }
 
-  /** Returns the size of a row without the bytes of its strings. */
+  int getFirstStringOffset() {
+    return NULL_BITS_OFFSET + getNullBitsBytes();
+  }
+
+  /** Returns the length of a row without the bytes of its strings. */
   int getRowBytes() {
     return rowBytes;
+  }
+
+  /** Returns the decoded size of a row without the bytes of its strings. */
+  int getDecodedRowBytes() {
+    return rowBytes
+        - NULL_BITS_OFFSET
+        + (DECODED_STRING_BYTES - STRING_BYTES) * stringColumns.length
+        + SIZE_OVERHEAD_BYTES
+        + 1;
   }
 
   /** Copies in 32-byte steps, which avoids the call and the length dispatch of an exact copy. */

@@ -15,10 +15,10 @@ final class DictionaryCodes {
   /** Bounds the heap of one task. Larger dictionaries would not fit the stage dictionary anyway. */
   private static final int MAX_CACHED_ENTRIES = 16 << 10;
 
-  /** Shorter strings do not repay the readers' requests for a dictionary. */
+  /** Shorter strings do not repay their lookups, unless they repeat often. */
   private static final int MIN_MEAN_LENGTH = 16;
 
-  /** This many shorter strings of a column may join a dictionary that exists anyway. */
+  /** Shorter strings get codes only if their column has this few. */
   private static final int MAX_SHORT_ENTRIES = 256;
 
   /**
@@ -26,6 +26,9 @@ final class DictionaryCodes {
    * byte is only sent, and once for all of a reader's partitions.
    */
   private static final int LITERAL_COST_FACTOR = 8;
+
+  /** A worker fetches a dictionary once, and a shuffle among more workers is pushed without one. */
+  private static final int MAX_FETCH_COUNT = 64;
 
   private static final int LENGTH_SAMPLE_SIZE = 64;
 
@@ -63,8 +66,13 @@ final class DictionaryCodes {
     if (cache == null) {
       return null;
     }
-    dictionary.addBudget((long) rowCount * cache.meanLength * LITERAL_COST_FACTOR / partitionCount);
-    return cache.codes;
+    dictionary.addBudget(
+        (long) rowCount
+            * cache.meanLength
+            * LITERAL_COST_FACTOR
+            / Math.min(partitionCount, MAX_FETCH_COUNT));
+    // Before that, lookups would fail, and their results would stay cached.
+    return dictionary.isWorthFetching() ? cache.codes : null;
   }
 
   private void replaceCache(int column, Vector vector) {
@@ -72,8 +80,7 @@ final class DictionaryCodes {
     cachedEntryCount -= previous == null ? 0 : previous.codes.length;
     caches[column] = null;
     int meanLength = estimateMeanLength(vector);
-    if ((meanLength >= MIN_MEAN_LENGTH
-            || (dictionary.getAddress() != 0 && vector.dictionarySize() <= MAX_SHORT_ENTRIES))
+    if ((meanLength >= MIN_MEAN_LENGTH || (vector.dictionarySize() <= MAX_SHORT_ENTRIES))
         && vector.dictionarySize() <= MAX_CACHED_ENTRIES - cachedEntryCount) {
       char[] codes = new char[vector.dictionarySize()];
       Arrays.fill(codes, UNKNOWN);

@@ -27,11 +27,13 @@ final class DictionaryRegistry implements AutoCloseable {
   /** The pages take 2% of a small pool. */
   private static final long POOL_BYTES_PER_PAGE = 50L * StageDictionary.PAGE_BYTES;
 
+  static final int HEADER_BYTES = 2 * Integer.BYTES;
+
   private static final int MAX_PAGES = 256;
 
   private final Reservation reservation;
   private final ArrayDeque<Page> freePages = new ArrayDeque<>();
-  private final Map<StageDictionary.Key, StageDictionary> dictionaries = new HashMap<>();
+  private final Map<StageKey, StageDictionary> dictionaries = new HashMap<>();
 
   DictionaryRegistry(MemoryManager memory) {
     long pageCount =
@@ -43,7 +45,7 @@ final class DictionaryRegistry implements AutoCloseable {
     }
   }
 
-  synchronized StageDictionary retainOrCreate(StageDictionary.Key key) {
+  synchronized StageDictionary retainOrCreate(StageKey key) {
     StageDictionary dictionary =
         dictionaries.computeIfAbsent(key, _ -> new StageDictionary(this, key));
     dictionary.referenceCount++;
@@ -52,8 +54,7 @@ final class DictionaryRegistry implements AutoCloseable {
 
   /** Returns the requested dictionary with one more reference, or null if it does not exist. */
   synchronized @Nullable StageDictionary tryRetain(DataRequest.FetchDictionary request) {
-    StageDictionary dictionary =
-        dictionaries.get(new StageDictionary.Key(request.jobId(), request.stageId()));
+    StageDictionary dictionary = dictionaries.get(new StageKey(request.jobId(), request.stageId()));
     return dictionary == null
             || dictionary.getId() != request.dictionaryId()
             || dictionary.getPage() == null
@@ -75,7 +76,7 @@ final class DictionaryRegistry implements AutoCloseable {
     return freePages.poll();
   }
 
-  /** Sends the entries and then their checksum. */
+  /** Sends the size of the entries, their checksum, and the entries. */
   void serveFetch(DataRequest.FetchDictionary request, Connection connection) throws IOException {
     StageDictionary dictionary = tryRetain(request);
     if (dictionary == null) {
@@ -86,16 +87,18 @@ final class DictionaryRegistry implements AutoCloseable {
     try {
       int length = dictionary.getUsedBytes();
       int checksum = new RangeChecksum().computeChecksum(dictionary.getAddress(), length);
-      int skipped = Math.clamp(request.skipBytes(), 0, length);
+      ByteBuffer header =
+          ByteBuffer.allocate(HEADER_BYTES)
+              .order(ByteOrder.LITTLE_ENDIAN)
+              .putInt(length)
+              .putInt(checksum);
+      ChunkStream.writeChunk(
+          connection, header.position(Math.clamp(request.skipBytes(), 0, HEADER_BYTES)));
+      int skipped = Math.clamp(request.skipBytes() - HEADER_BYTES, 0, length);
       ChunkStream.writeChunk(
           connection,
           NativeMemory.asByteBuffer(dictionary.getAddress() + skipped, length - skipped));
-      // The checksum's chunk and the end of the stream share one write.
-      connection.writeWithHeader(
-          Integer.BYTES,
-          ByteBuffer.allocate(2 * Integer.BYTES)
-              .order(ByteOrder.LITTLE_ENDIAN)
-              .putInt(0, checksum));
+      ChunkStream.writeEnd(connection);
     } finally {
       dictionary.release();
     }

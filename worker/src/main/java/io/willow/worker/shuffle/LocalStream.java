@@ -21,8 +21,8 @@ final class LocalStream implements SourceStream {
   }
 
   @Override
-  public ShuffleSource getSource() {
-    return source;
+  public InputLostException reportCorruption(String cause) {
+    return source.createLostException(false, cause);
   }
 
   @Override
@@ -42,8 +42,11 @@ final class LocalStream implements SourceStream {
   }
 
   @Override
-  public long loadDictionary(int dictionaryId) {
-    dictionary = store.getDictionaries().tryRetain(source.createDictionaryRequest(dictionaryId, 0));
+  public long loadDictionary(int dictionaryId, int minBytes) {
+    if (dictionary == null) {
+      dictionary =
+          store.getDictionaries().tryRetain(source.createDictionaryRequest(dictionaryId, 0));
+    }
     if (dictionary == null) {
       throw source.createLostException(false, "the dictionary does not exist");
     }

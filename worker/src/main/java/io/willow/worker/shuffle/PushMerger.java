@@ -1,10 +1,6 @@
 package io.willow.worker.shuffle;
 
 import io.willow.memory.MemoryManager;
-import io.willow.memory.NativeMemory;
-import io.willow.memory.Page;
-import io.willow.memory.Reservation;
-import io.willow.plan.ShuffleMinimums;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
@@ -16,7 +12,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -25,23 +20,15 @@ import java.util.function.Predicate;
  * one output, so that a reducer makes one request instead of one per worker. Thread-safe.
  */
 public final class PushMerger implements AutoCloseable {
-  /** Each has reserved pages, so a push never waits for a task's memory. */
-  static final int MAX_CONCURRENT_PUSHES = 4;
-
   private final ShuffleStore store;
   private final int pageBytes;
-  private final Reservation reservation;
-  private final PagePinner pinner;
-  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_PUSHES, true);
+  private final ReceiveBuffers buffers;
   private final Map<TaskAttemptId, PushedRuns> merges = new ConcurrentHashMap<>();
 
-  PushMerger(ShuffleStore store, MemoryManager memory) {
+  PushMerger(ShuffleStore store, MemoryManager memory, ReceiveBuffers buffers) {
     this.store = store;
     pageBytes = memory.pageBytes();
-    reservation =
-        memory.newReservation(
-            "pushed shuffle", MAX_CONCURRENT_PUSHES * ShuffleMinimums.getRunWriterBytes(pageBytes));
-    pinner = new PagePinner(reservation, MAX_CONCURRENT_PUSHES);
+    this.buffers = buffers;
   }
 
   public void startMerge(WorkerCommand.StartMerge command, Consumer<WorkerEvent> driver) {
@@ -72,7 +59,7 @@ public final class PushMerger implements AutoCloseable {
   }
 
   public void servePush(DataRequest.PushShuffle request, Connection connection) throws IOException {
-    permits.acquireUninterruptibly();
+    buffers.acquire();
     try {
       PushedRuns merge = merges.get(request.outputId());
       if (merge == null) {
@@ -87,45 +74,31 @@ public final class PushMerger implements AutoCloseable {
       ChunkStream.writeFailure(connection, new RemoteFailure(e.toString(), List.of()));
       throw new IOException(e); // Closes the connection, on which data may be unread.
     } finally {
-      permits.release();
+      buffers.release();
     }
     ChunkStream.writeEnd(connection);
   }
 
   private Run receiveRun(Connection connection, int partitionCount) throws IOException {
     try (RunWriter writer = newRunWriter(partitionCount)) {
-      Page buffer = reservation.allocate(pageBytes);
-      try {
-        for (int partition = 0; partition < partitionCount; partition++) {
-          receivePartition(connection, buffer.address(), writer);
-          writer.endPartition(partition);
+      ChunkReader reader = new ChunkReader(connection);
+      for (int partition = 0; partition < partitionCount; partition++) {
+        for (int chunkBytes; (chunkBytes = reader.readLength()) > 0; ) {
+          if (chunkBytes > Run.MAX_BYTES - writer.sizeBytes()) {
+            throw new IllegalStateException("A push exceeds " + Run.MAX_BYTES + " bytes");
+          }
+          writer.receive(reader, chunkBytes);
         }
-      } finally {
-        reservation.free(buffer);
+        writer.endPartition(partition);
       }
       return writer.finish();
-    }
-  }
-
-  private void receivePartition(Connection connection, long buffer, RunWriter writer)
-      throws IOException {
-    for (int chunkBytes; (chunkBytes = ChunkStream.readChunkLength(connection)) > 0; ) {
-      if (chunkBytes > Run.MAX_BYTES - writer.sizeBytes()) {
-        throw new IllegalStateException("A push exceeds " + Run.MAX_BYTES + " bytes");
-      }
-      while (chunkBytes > 0) {
-        int length = Math.min(chunkBytes, pageBytes);
-        connection.readFully(NativeMemory.asByteBuffer(buffer, length));
-        writer.append(buffer, length);
-        chunkBytes -= length;
-      }
     }
   }
 
   private Run combineRuns(List<Run> sources, PushedRuns merge) {
     int partitionCount = merge.getPartitionCount();
     try (RunWriter writer = newRunWriter(partitionCount)) {
-      return new RunMerge(pinner, writer, _ -> {}).mergeRuns(sources, partitionCount);
+      return new RunMerge(buffers.getPinner(), writer, _ -> {}).mergeRuns(sources, partitionCount);
     } catch (RuntimeException e) {
       merge.fail(e);
       throw e;
@@ -135,13 +108,11 @@ public final class PushMerger implements AutoCloseable {
   }
 
   private RunWriter newRunWriter(int partitionCount) {
-    return new RunWriter(
-        reservation, pageBytes, partitionCount, Run.MAX_BYTES, store.indexBudget());
+    return buffers.newRunWriter(partitionCount, Run.MAX_BYTES);
   }
 
   @Override
   public void close() {
     removeMerges(_ -> true);
-    reservation.close();
   }
 }

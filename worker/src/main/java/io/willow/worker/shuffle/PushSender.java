@@ -18,7 +18,7 @@ public final class PushSender {
   private final ConnectionPool connections;
 
   /** One worker never holds all receive buffers of a merger. */
-  private final Semaphore permits = new Semaphore(PushMerger.MAX_CONCURRENT_PUSHES / 2, true);
+  private final Semaphore permits = new Semaphore(ReceiveBuffers.MIN_TRANSFER_COUNT / 2, true);
 
   public PushSender(ShuffleStore store, ConnectionPool connections) {
     this.store = store;

@@ -3,196 +3,157 @@ package io.willow.worker.shuffle;
 import io.willow.columnar.Batch;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Selection;
-import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
+import io.willow.columnar.row.LongArrays;
+import io.willow.memory.Loops;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 
-/**
- * Copies batches into buffered rows, one column at a time. Row {@code i} is at {@code firstRow - i
- * * rowBytes}: rows grow down from the end of a page, and strings grow up from its start.
- */
+/** Copies batches into the rows of a {@link RowBuffer}. */
 final class RowAppender {
   private final BufferedRowLayout layout;
-  private final int rowBytes;
-  private final DictionaryCodes dictionaryCodes;
   private final Scratch scratch;
+  private final boolean[] mayHaveNulls;
 
-  RowAppender(BufferedRowLayout layout, DictionaryCodes dictionaryCodes, Scratch scratch) {
-    this.dictionaryCodes = dictionaryCodes;
+  RowAppender(BufferedRowLayout layout, Scratch scratch) {
     this.layout = layout;
-    this.rowBytes = layout.getRowBytes();
     this.scratch = scratch;
+    this.mayHaveNulls = new boolean[layout.getColumnCount()];
   }
 
-  /** Returns an array in scratch with the buffered size of each row, including its strings. */
-  long computeRowSizes(Batch batch) {
-    int count = batch.rowCount();
-    long sizes = scratch.allocate(4L * count);
-    Selection.fill(sizes, count, rowBytes);
-    long mark = scratch.mark();
-    for (int column = 0; column < layout.getColumnCount(); column++) {
-      if (layout.getType(column) == PhysicalType.VIEW) {
-        Vector vector = batch.column(column);
-        addLengths(
-            vector.values(),
-            vector.validity(),
-            Vectors.valueIndexes(vector, batch, scratch),
-            count,
-            sizes);
-        scratch.release(mark);
-      }
-    }
-    return sizes;
-  }
-
-  private static void addLengths(long views, long validity, long indexes, int count, long sizes) {
-    for (int i = 0; i < count; i++) {
-      int index = Selection.get(indexes, i);
-      int length = Validity.isValid(validity, index) ? StringView.length(views + 16L * index) : 0;
-      Selection.set(sizes, i, Selection.get(sizes, i) + length);
-    }
-  }
-
-  /** Writes each row's partition, size and cleared null bits, and counts the rows by partition. */
-  void writeHeaders(
-      long firstRow, long partitions, long sizes, int count, int[] partitionRowCounts) {
-    long row = firstRow;
-    for (int i = 0; i < count; i++, row -= rowBytes) {
-      int partition = Selection.get(partitions, i);
-      partitionRowCounts[partition]++;
-      NativeMemory.putInt(row, partition);
-      NativeMemory.putInt(row + BufferedRowLayout.SIZE_OFFSET, Selection.get(sizes, i));
-    }
-    clearNullBits(firstRow + BufferedRowLayout.NULL_BITS_OFFSET, count);
-  }
-
-  private void clearNullBits(long firstBits, int count) {
-    for (int offset = 0; offset < layout.getNullBitsBytes(); offset++) {
-      writeBytes(Selection.ZEROS, Selection.ZEROS, count, firstBits + offset);
-    }
+  /** Returns whether any batch may have had a NULL in {@code column}. */
+  boolean mayHaveNulls(int column) {
+    return mayHaveNulls[column];
   }
 
   /**
-   * Writes one column of {@code batch}.
+   * Writes {@code batch} to the addresses in {@code rows}.
    *
-   * @param strings where to copy string bytes
-   * @return the address after the copied string bytes
+   * @param strings the entries that {@link StringShortener#tryPrepare} made for the batch
    */
-  long writeColumn(Batch batch, int column, long firstRow, long strings) {
+  void writeRows(Batch batch, long rows, long strings, long partitions, long lengths, long sizes) {
+    int count = batch.rowCount();
+    // Strings come first and in row order, because a copy overwrites the bytes after its end.
+    if (layout.getStringColumns().length > 0) {
+      writeStrings(strings, count, rows);
+    }
+    writeHeaders(partitions, lengths, sizes, count, rows);
+    for (int offset = 1; offset < layout.getNullBitsBytes(); offset++) {
+      writeBytes(
+          Selection.ZEROS,
+          Selection.ZEROS,
+          count,
+          rows,
+          BufferedRowLayout.NULL_BITS_OFFSET + offset);
+    }
+    for (int column = 0; column < layout.getColumnCount(); column++) {
+      writeColumn(batch, column, rows);
+    }
+  }
+
+  private void writeStrings(long entry, int count, long rows) {
+    int firstSlot = layout.getFirstStringOffset();
+    long slotBytes = (long) BufferedRowLayout.STRING_BYTES * layout.getStringColumns().length;
+    int rowBytes = layout.getRowBytes();
+    for (int i = 0; i < count; i++) {
+      long row = LongArrays.get(rows, i);
+      long slot = row + firstSlot;
+      long slotEnd = slot + slotBytes;
+      int offset = rowBytes;
+      do {
+        int length = NativeMemory.getInt(entry + StringShortener.LENGTH_OFFSET);
+        BufferedRowLayout.copyString(NativeMemory.getLong(entry), row + offset, length);
+        NativeMemory.putInt(slot, offset);
+        NativeMemory.putInt(
+            slot + BufferedRowLayout.DESCRIPTOR_OFFSET,
+            NativeMemory.getInt(entry + StringShortener.DESCRIPTOR_OFFSET));
+        offset += length;
+        entry += StringShortener.ENTRY_BYTES;
+        slot += BufferedRowLayout.STRING_BYTES;
+      } while (Loops.continuesShortLoop(slot, slotEnd));
+    }
+  }
+
+  /** Also clears the first byte of null bits, before the size that overlaps it without columns. */
+  private void writeHeaders(long partitions, long lengths, long sizes, int count, long rows) {
+    int firstNullBits =
+        BufferedRowLayout.NULL_BITS_OFFSET + Math.min(1, layout.getNullBitsBytes()) - 1;
+    for (int i = 0; i < count; i++) {
+      long row = LongArrays.get(rows, i);
+      NativeMemory.putByte(row + firstNullBits, (byte) 0);
+      NativeMemory.putInt(row, Selection.get(partitions, i));
+      NativeMemory.putInt(row + BufferedRowLayout.LENGTH_OFFSET, Selection.get(lengths, i));
+      NativeMemory.putInt(row + BufferedRowLayout.SIZE_OFFSET, Selection.get(sizes, i));
+    }
+  }
+
+  private void writeColumn(Batch batch, int column, long rows) {
     long mark = scratch.mark();
     Vector vector = batch.column(column);
     int count = batch.rowCount();
     long values = vector.values();
-    long indexes = Vectors.valueIndexes(vector, batch, scratch);
-    long slot = firstRow + layout.getOffset(column);
+    PhysicalType type = layout.getType(column);
+    long indexes =
+        type == PhysicalType.VIEW && !vector.mayHaveNulls()
+            ? 0
+            : Vectors.valueIndexes(vector, batch, scratch);
+    int offset = layout.getOffset(column);
     if (vector.mayHaveNulls()) {
+      mayHaveNulls[column] = true;
       writeNullBits(
           vector.validity(),
           indexes,
           count,
-          firstRow + BufferedRowLayout.NULL_BITS_OFFSET + (column >>> 3),
+          rows,
+          BufferedRowLayout.NULL_BITS_OFFSET + (column >>> 3),
           column & 7);
     }
-    switch (layout.getType(column)) {
-      case BOOLEAN -> writeBytes(values, indexes, count, slot);
-      case INT32, FLOAT -> writeInts(values, indexes, count, slot);
-      case INT64, DOUBLE -> writeLongs(values, 8, indexes, count, slot);
+    switch (type) {
+      case BOOLEAN -> writeBytes(values, indexes, count, rows, offset);
+      case INT32, FLOAT -> writeInts(values, indexes, count, rows, offset);
+      case INT64, DOUBLE -> writeLongs(values, 8, indexes, count, rows, offset);
       case INT128 -> {
-        writeLongs(values, 16, indexes, count, slot);
-        writeLongs(values + 8, 16, indexes, count, slot + 8);
+        writeLongs(values, 16, indexes, count, rows, offset);
+        writeLongs(values + 8, 16, indexes, count, rows, offset + 8);
       }
-      case VIEW -> {
-        char[] codes = dictionaryCodes.prepareCodes(column, vector, count);
-        strings =
-            codes == null
-                ? writeStrings(values, vector.validity(), indexes, count, slot, strings)
-                : writeDictionaryStrings(
-                    values, vector.validity(), indexes, count, slot, strings, codes);
-      }
+      case VIEW -> {}
     }
     scratch.release(mark);
-    return strings;
   }
 
-  private void writeNullBits(long validity, long indexes, int count, long slot, int bit) {
-    for (int i = 0; i < count; i++, slot -= rowBytes) {
+  private static void writeNullBits(
+      long validity, long indexes, int count, long rows, int offset, int bit) {
+    for (int i = 0; i < count; i++) {
+      long slot = LongArrays.get(rows, i) + offset;
       int nullBit = Validity.getBit(validity, Selection.get(indexes, i)) ^ 1;
       NativeMemory.putByte(slot, (byte) (NativeMemory.getByte(slot) | (nullBit << bit)));
     }
   }
 
-  private void writeBytes(long values, long indexes, int count, long slot) {
-    for (int i = 0; i < count; i++, slot -= rowBytes) {
-      NativeMemory.putByte(slot, NativeMemory.getByte(values + Selection.get(indexes, i)));
-    }
-  }
-
-  private void writeInts(long values, long indexes, int count, long slot) {
-    for (int i = 0; i < count; i++, slot -= rowBytes) {
-      NativeMemory.putInt(slot, NativeMemory.getInt(values + 4L * Selection.get(indexes, i)));
-    }
-  }
-
-  private void writeLongs(long values, long stride, long indexes, int count, long slot) {
-    for (int i = 0; i < count; i++, slot -= rowBytes) {
-      NativeMemory.putLong(slot, NativeMemory.getLong(values + stride * Selection.get(indexes, i)));
-    }
-  }
-
-  private long writeStrings(
-      long views, long validity, long indexes, int count, long slot, long strings) {
-    for (int i = 0; i < count; i++, slot -= rowBytes) {
-      strings = writeString(getView(views, validity, Selection.get(indexes, i)), slot, strings);
-    }
-    return strings;
-  }
-
-  /** Returns the view of a value, or for NULL a view of the empty string. */
-  private static long getView(long views, long validity, int index) {
-    return Validity.isValid(validity, index) ? views + 16L * index : Selection.ZEROS;
-  }
-
-  private static long writeString(long view, long slot, long strings) {
-    int length = StringView.length(view);
-    BufferedRowLayout.copyString(StringView.dataAddress(view), strings, length);
-    writeSlot(slot, strings, length);
-    return strings + length;
-  }
-
-  private static void writeSlot(long slot, long address, int length) {
-    NativeMemory.putLong(slot, address);
-    NativeMemory.putInt(slot + BufferedRowLayout.STRING_LENGTH_OFFSET, length);
-  }
-
-  /** Refers to the strings that the stage dictionary has, and copies the others. */
-  private long writeDictionaryStrings(
-      long views, long validity, long indexes, int count, long slot, long strings, char[] codes) {
-    lookUpCodes(views, validity, indexes, count, codes);
-    long entries = dictionaryCodes.getDictionary().getAddress();
-    for (int i = 0; i < count; i++, slot -= rowBytes) {
-      int index = Selection.get(indexes, i);
-      if (codes[index] == StageDictionary.NO_CODE) {
-        strings = writeString(getView(views, validity, index), slot, strings);
-      } else {
-        writeSlot(
-            slot,
-            StageDictionary.getStringAddress(entries, codes[index]),
-            StringView.length(getView(views, validity, index)));
-      }
-    }
-    return strings;
-  }
-
-  private void lookUpCodes(long views, long validity, long indexes, int count, char[] codes) {
+  private static void writeBytes(long values, long indexes, int count, long rows, int offset) {
     for (int i = 0; i < count; i++) {
-      int index = Selection.get(indexes, i);
-      if (codes[index] == DictionaryCodes.UNKNOWN) {
-        codes[index] =
-            (char) dictionaryCodes.getDictionary().findOrAdd(getView(views, validity, index));
-      }
+      NativeMemory.putByte(
+          LongArrays.get(rows, i) + offset,
+          NativeMemory.getByte(values + Selection.get(indexes, i)));
+    }
+  }
+
+  private static void writeInts(long values, long indexes, int count, long rows, int offset) {
+    for (int i = 0; i < count; i++) {
+      NativeMemory.putInt(
+          LongArrays.get(rows, i) + offset,
+          NativeMemory.getInt(values + 4L * Selection.get(indexes, i)));
+    }
+  }
+
+  private static void writeLongs(
+      long values, long stride, long indexes, int count, long rows, int offset) {
+    for (int i = 0; i < count; i++) {
+      NativeMemory.putLong(
+          LongArrays.get(rows, i) + offset,
+          NativeMemory.getLong(values + stride * Selection.get(indexes, i)));
     }
   }
 }

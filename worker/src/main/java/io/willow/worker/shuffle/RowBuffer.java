@@ -1,190 +1,319 @@
 package io.willow.worker.shuffle;
 
-import io.willow.columnar.Batch;
 import io.willow.columnar.Selection;
-import io.willow.columnar.Vector;
+import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
-import io.willow.memory.TaskContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
 /**
- * The rows of the next run, in pinned pages. Its size does not depend on the partition count, and
- * sorting it allocates nothing: the pages of the sorted order are reserved as rows arrive.
+ * A writer's rows before they are encoded, in pinned pages.
+ *
+ * <p>Rows are partitioned in two levels, so that the cost of a row does not depend on the number of
+ * partitions. Appending puts a row into the list of chunks of its <em>group</em> of adjacent
+ * partitions. Reading takes one group at a time, which fits the cache, and sorts its row addresses
+ * by partition. The pages for those are reserved as rows arrive, so a revocation can always flush
+ * the buffer.
+ *
+ * <pre>chunk = address of the next chunk (8) | end of the rows (8) | row...</pre>
  */
 final class RowBuffer {
-  private final BufferedRowLayout layout;
-  private final RowAppender appender;
+  private static final int CHUNK_BYTES = 16 << 10;
+  private static final int CHUNK_END_OFFSET = 8;
+  private static final int CHUNK_HEADER_BYTES = 16;
+  private static final int CHUNK_OVERHEAD_BYTES =
+      CHUNK_HEADER_BYTES + BufferedRowLayout.COPY_SLACK_BYTES;
+
+  /** Half of a small L2 cache. */
+  private static final int GROUP_BYTES = 256 << 10;
+
+  private static final int MAX_GROUP_COUNT = 512;
+  private static final int CACHE_LINE_BYTES = 64;
+
+  private final int partitionCount;
   private final Reservation reservation;
   private final int pageBytes;
-  private final int orderShift;
-
-  private final List<Page> rowPages = new ArrayList<>();
-  private final List<Page> orderPages = new ArrayList<>();
-  private int[] pageRowCounts = new int[8];
-
-  /** The row count of each partition; after sorting, its end position in the order. */
-  private final int[] partitionEnds;
-
-  private final boolean[] mayHaveNulls;
-
-  private int rowCount;
+  private final List<Page> pages = new ArrayList<>();
   private long sizeBytes;
+  private long rowCount;
   private int maxRowBytes;
 
-  // The unused range of the last row page.
+  // The unused range of the last page.
   private long freeStart;
   private long freeEnd;
 
-  RowBuffer(
-      BufferedRowLayout layout,
-      int partitionCount,
-      StageDictionary dictionary,
-      Reservation reservation,
-      TaskContext task) {
-    this.layout = layout;
-    this.appender =
-        new RowAppender(
-            layout,
-            new DictionaryCodes(dictionary, layout.getColumnCount(), partitionCount),
-            task.scratch());
+  /** A partition's group is {@code partition >>> groupShift}. */
+  private int groupShift;
+
+  private long[] firstChunks = new long[0];
+  private long[] lastChunks = new long[0];
+
+  /** For each group, the start and the end of the unused range of its last chunk. */
+  private long[] freeRanges = new long[0];
+
+  private int[] groupRowCounts = new int[0];
+
+  /** The row count of each partition; once its group is sorted, its end position in the order. */
+  private final int[] partitionEnds;
+
+  private final List<Page> orderPages = new ArrayList<>();
+  private final int orderShift;
+
+  // The reading position.
+  private int sortedGroup;
+  private int currentPartition;
+  private int position;
+  private int blockRowCount;
+  private long blockBytes;
+
+  /** Keeps alive the loads whose only purpose is to fetch cache lines. */
+  @SuppressWarnings("UnusedVariable")
+  private int prefetchedBits;
+
+  RowBuffer(int partitionCount, long expectedBytes, Reservation reservation, int pageBytes) {
+    this.partitionCount = partitionCount;
     this.reservation = reservation;
-    this.pageBytes = task.pageBytes();
+    this.pageBytes = pageBytes;
     this.orderShift = Integer.numberOfTrailingZeros(pageBytes / Long.BYTES);
     this.partitionEnds = new int[partitionCount];
-    this.mayHaveNulls = new boolean[layout.getColumnCount()];
+    reset(expectedBytes);
   }
 
-  long computeRowSizes(Batch batch) {
-    return appender.computeRowSizes(batch);
+  /** Drops all rows, frees all pages, and chooses the groups for {@code expectedBytes} of rows. */
+  void reset(long expectedBytes) {
+    pages.forEach(reservation::free);
+    pages.clear();
+    orderPages.forEach(reservation::free);
+    orderPages.clear();
+    Arrays.fill(partitionEnds, 0);
+    sizeBytes = 0;
+    rowCount = 0;
+    freeStart = 0;
+    freeEnd = 0;
+    int groupLimit = Math.clamp(expectedBytes / GROUP_BYTES, 1, MAX_GROUP_COUNT);
+    groupShift = Integer.SIZE - Integer.numberOfLeadingZeros((partitionCount - 1) / groupLimit);
+    int groupCount = ((partitionCount - 1) >>> groupShift) + 1;
+    firstChunks = new long[groupCount];
+    lastChunks = new long[groupCount];
+    freeRanges = new long[2 * groupCount];
+    groupRowCounts = new int[groupCount];
+    sortedGroup = -1;
+    currentPartition = 0;
   }
 
   /**
-   * Appends the rows of {@code batch} from {@code offset} on that fit one page.
+   * Finds room for a prefix of {@code count} rows, which the caller must then write. Returns its
+   * length, which is less than {@code count} if memory was refused.
    *
-   * @param partitions the partition of each row of the batch
-   * @param sizes the result of {@link #computeRowSizes}
-   * @return the number of appended rows, which is 0 if memory was refused
+   * @param rows receives the address of each row
    */
-  int appendRows(Batch batch, int offset, long partitions, long sizes) {
-    int limit = Math.min(batch.rowCount() - offset, 1 << orderShift);
-    if (!tryReserveOrder(limit) || !tryReserveRow(Selection.get(sizes, offset))) {
+  int allocateRows(long partitions, long lengths, long sizes, int count, long rows) {
+    if (!tryReserveOrder(count)) {
       return 0;
     }
-    int count = countFittingRows(sizes + 4L * offset, limit);
-    Batch slice = batch.slice(offset, count);
-    long firstRow = freeEnd - layout.getRowBytes();
-    appender.writeHeaders(
-        firstRow, partitions + 4L * offset, sizes + 4L * offset, count, partitionEnds);
-    for (int column = 0; column < layout.getColumnCount(); column++) {
-      Vector vector = batch.column(column);
-      mayHaveNulls[column] |= vector.mayHaveNulls();
-      freeStart = appender.writeColumn(slice, column, firstRow, freeStart);
+    int index = 0;
+    while ((index = placeRows(partitions, lengths, index, count, rows)) < count) {
+      if (!tryAddChunk(
+          Selection.get(partitions, index) >>> groupShift, Selection.get(lengths, index))) {
+        break;
+      }
     }
-    freeEnd -= (long) count * layout.getRowBytes();
-    pageRowCounts[rowPages.size() - 1] += count;
-    rowCount += count;
-    return count;
+    maxRowBytes = Math.max(maxRowBytes, findMaximum(sizes, index));
+    rowCount += index;
+    return index;
   }
 
   private boolean tryReserveOrder(int additionalRows) {
-    return rowCount + additionalRows <= orderPages.size() << orderShift
+    int maxGroupRows = 0;
+    for (int count : groupRowCounts) {
+      maxGroupRows = Math.max(maxGroupRows, count);
+    }
+    return maxGroupRows + additionalRows <= orderPages.size() << orderShift
         || tryAddPage(orderPages, pageBytes);
   }
 
-  private boolean tryReserveRow(int size) {
-    // A nearly full page would take a few rows at a time, at the cost of a whole slice each.
-    long requiredBytes = (long) size + BufferedRowLayout.COPY_SLACK_BYTES;
-    if (freeEnd - freeStart >= Math.max(requiredBytes, pageBytes / 16)) {
-      return true;
-    }
-    if (!tryAddPage(rowPages, Math.max(pageBytes, requiredBytes))) {
-      return false;
-    }
-    if (rowPages.size() > pageRowCounts.length) {
-      pageRowCounts = Arrays.copyOf(pageRowCounts, 2 * pageRowCounts.length);
-    }
-    freeStart = rowPages.getLast().address();
-    freeEnd = freeStart + rowPages.getLast().sizeBytes();
-    return true;
-  }
-
-  private boolean tryAddPage(List<Page> pages, long bytes) {
+  private boolean tryAddPage(List<Page> target, long bytes) {
     Page page = reservation.tryAllocate(bytes);
     if (page != null) {
-      pages.add(page);
+      target.add(page);
       sizeBytes += page.sizeBytes();
     }
     return page != null;
   }
 
-  private int countFittingRows(long sizes, int limit) {
-    long freeBytes = freeEnd - freeStart - BufferedRowLayout.COPY_SLACK_BYTES;
+  /** Returns the index of the first row whose group has no room for it. */
+  private int placeRows(long partitions, long lengths, int start, int end, long rows) {
+    long[] ranges = freeRanges;
+    int shift = groupShift;
+    int index = start;
+    for (; index < end; index++) {
+      int partition = Selection.get(partitions, index);
+      int range = 2 * (partition >>> shift);
+      long row = ranges[range];
+      long rowEnd = row + Selection.get(lengths, index);
+      if (rowEnd > ranges[range + 1]) {
+        break;
+      }
+      ranges[range] = rowEnd;
+      partitionEnds[partition]++;
+      groupRowCounts[partition >>> shift]++;
+      LongArrays.set(rows, index, row);
+    }
+    return index;
+  }
 
-    int largestSize = maxRowBytes;
-    int count = 0;
-    for (; count < limit; count++) {
-      int size = Selection.get(sizes, count);
-      largestSize = Math.max(largestSize, size);
-      freeBytes -= size;
-      if (freeBytes < 0) {
+  private static int findMaximum(long values, int count) {
+    int maximum = 0;
+    for (int i = 0; i < count; i++) {
+      maximum = Math.max(maximum, Selection.get(values, i));
+    }
+    return maximum;
+  }
+
+  private boolean tryAddChunk(int group, int rowBytes) {
+    long requiredBytes = (long) rowBytes + CHUNK_OVERHEAD_BYTES;
+    if (freeEnd - freeStart < requiredBytes) {
+      if (!tryAddPage(pages, Math.max(pageBytes, requiredBytes))) {
+        return false;
+      }
+      freeStart = pages.getLast().address();
+      freeEnd = freeStart + pages.getLast().sizeBytes();
+    }
+    long chunk = freeStart;
+    freeStart = Math.min(freeEnd, chunk + ((8 * requiredBytes + CHUNK_BYTES - 1) & -CHUNK_BYTES));
+    NativeMemory.putLong(chunk, 0);
+    if (lastChunks[group] == 0) {
+      firstChunks[group] = chunk;
+    } else {
+      NativeMemory.putLong(lastChunks[group], chunk);
+      NativeMemory.putLong(lastChunks[group] + CHUNK_END_OFFSET, freeRanges[2 * group]);
+    }
+    lastChunks[group] = chunk;
+    freeRanges[2 * group] = chunk + CHUNK_HEADER_BYTES;
+    freeRanges[2 * group + 1] = freeStart - BufferedRowLayout.COPY_SLACK_BYTES;
+    return true;
+  }
+
+  private long getChunkEnd(int group, long chunk) {
+    return chunk == lastChunks[group]
+        ? freeRanges[2 * group]
+        : NativeMemory.getLong(chunk + CHUNK_END_OFFSET);
+  }
+
+  /** Samples the plain strings at {@code offset} of the rows. Only before reading starts. */
+  SymbolTableBuilder sampleStrings(int offset) {
+    SymbolTableBuilder builder = new SymbolTableBuilder();
+    long step =
+        Math.max(
+            1, Math.min(rowCount / 128, sizeBytes / (8 * SymbolTableBuilder.MAX_SAMPLE_BYTES)) / 4);
+    long rowIndex = 0;
+    for (int group = 0; group < firstChunks.length; group++) {
+      for (long chunk = firstChunks[group]; chunk != 0; chunk = NativeMemory.getLong(chunk)) {
+        for (long row = chunk + CHUNK_HEADER_BYTES, end = getChunkEnd(group, chunk);
+            row < end;
+            row += NativeMemory.getInt(row + BufferedRowLayout.LENGTH_OFFSET)) {
+          if (rowIndex++ % step == 0) {
+            builder.addSample(
+                row + NativeMemory.getInt(row + offset),
+                NativeMemory.getInt(row + offset + BufferedRowLayout.DESCRIPTOR_OFFSET));
+          }
+        }
+      }
+    }
+    return builder;
+  }
+
+  /** Returns the partition of the first unread row, or the partition count. Ends appending. */
+  int findNextPartition() {
+    for (; currentPartition < partitionCount; currentPartition++) {
+      if (currentPartition >>> groupShift != sortedGroup) {
+        sortGroup(currentPartition >>> groupShift);
+      }
+      if (position < partitionEnds[currentPartition]) {
         break;
       }
     }
-    maxRowBytes = largestSize;
-    return count;
+    return currentPartition;
   }
 
-  /** Orders the rows by partition with a stable counting sort. */
-  void sortByPartition() {
-    int start = 0;
-    for (int partition = 0; partition < partitionEnds.length; partition++) {
+  /** A stable counting sort. */
+  private void sortGroup(int group) {
+    sortedGroup = group;
+    position = 0;
+    int end = (int) Math.min(partitionCount, (group + 1L) << groupShift);
+    for (int partition = group << groupShift, start = 0; partition < end; partition++) {
       int count = partitionEnds[partition];
       partitionEnds[partition] = start;
       start += count;
     }
     long[] orderAddresses = new long[orderPages.size()];
     Arrays.setAll(orderAddresses, index -> orderPages.get(index).address());
-    for (int index = 0; index < rowPages.size(); index++) {
-      Page page = rowPages.get(index);
-      scatterRows(page.address() + page.sizeBytes(), pageRowCounts[index], orderAddresses);
+    for (long chunk = firstChunks[group]; chunk != 0; chunk = NativeMemory.getLong(chunk)) {
+      long chunkEnd = getChunkEnd(group, chunk);
+      prefetchRange(chunk, Math.toIntExact((chunkEnd - chunk) / CACHE_LINE_BYTES));
+      scatterRows(chunk + CHUNK_HEADER_BYTES, chunkEnd, orderAddresses);
     }
   }
 
-  private void scatterRows(long pageEnd, int count, long[] orderAddresses) {
+  /** These loads overlap, whereas each step from row to row depends on the last. */
+  private void prefetchRange(long start, int lineCount) {
+    int bits = 0;
+    for (int line = 0; line < lineCount; line++) {
+      bits += NativeMemory.getByte(start + (long) CACHE_LINE_BYTES * line);
+    }
+    prefetchedBits = bits;
+  }
+
+  private void scatterRows(long row, long end, long[] orderAddresses) {
     int mask = (1 << orderShift) - 1;
-    int rowBytes = layout.getRowBytes();
-    long row = pageEnd;
-    for (int i = 0; i < count; i++) {
-      row -= rowBytes;
-      int position = partitionEnds[NativeMemory.getInt(row)]++;
-      NativeMemory.putLong(orderAddresses[position >>> orderShift] + 8L * (position & mask), row);
+    for (; row < end; row += NativeMemory.getInt(row + BufferedRowLayout.LENGTH_OFFSET)) {
+      int index = partitionEnds[NativeMemory.getInt(row)]++;
+      LongArrays.set(orderAddresses[index >>> orderShift], index & mask, row);
     }
   }
 
-  /** Returns the position in the sorted order after the last row of {@code partition}. */
-  int getPartitionEnd(int partition) {
-    return partitionEnds[partition];
-  }
-
-  /** Copies the addresses of {@code count} rows from {@code position} in the sorted order. */
-  void copyRowAddresses(int position, int count, long target) {
-    while (count > 0) {
-      int offset = position & ((1 << orderShift) - 1);
-      int length = Math.min(count, (1 << orderShift) - offset);
+  /**
+   * Lists the addresses of the next block's rows, of the partition that {@link #findNextPartition}
+   * returned, and returns their number. They stay unread until {@link #skipBlock}.
+   */
+  int listBlockRows(long rows, int maxCount) {
+    int limit = Math.min(maxCount, partitionEnds[currentPartition] - position);
+    for (int count = 0, length; count < limit; count += length) {
+      int offset = (position + count) & ((1 << orderShift) - 1);
+      length = Math.min(limit - count, (1 << orderShift) - offset);
       NativeMemory.copy(
-          orderPages.get(position >>> orderShift).address() + 8L * offset, target, 8L * length);
-      position += length;
-      count -= length;
-      target += 8L * length;
+          LongArrays.slice(orderPages.get((position + count) >>> orderShift).address(), offset),
+          LongArrays.slice(rows, count),
+          8L * length);
     }
+    selectRows(rows, limit);
+    return blockRowCount;
   }
 
-  boolean mayHaveNulls(int column) {
-    return mayHaveNulls[column];
+  private void selectRows(long rows, int limit) {
+    long bytes = 0;
+    int count = 0;
+    for (; count < limit; count++) {
+      int size = NativeMemory.getInt(LongArrays.get(rows, count) + BufferedRowLayout.SIZE_OFFSET);
+      if (bytes + size > BlockFormat.TARGET_BYTES && count > 0) {
+        break;
+      }
+      bytes += size;
+    }
+    blockRowCount = count;
+    blockBytes = bytes;
+  }
+
+  /** Returns the decoded size of the rows that {@link #listBlockRows} listed. */
+  long getBlockBytes() {
+    return blockBytes;
+  }
+
+  void skipBlock() {
+    position += blockRowCount;
   }
 
   boolean isEmpty() {
@@ -195,23 +324,8 @@ final class RowBuffer {
     return sizeBytes;
   }
 
-  /** Returns the size of the largest row that was ever appended. */
+  /** Returns the decoded size of the largest row that was ever appended. */
   int maxRowBytes() {
     return maxRowBytes;
-  }
-
-  /** Drops all rows and frees all pages. */
-  void clear() {
-    rowPages.forEach(reservation::free);
-    rowPages.clear();
-    orderPages.forEach(reservation::free);
-    orderPages.clear();
-    Arrays.fill(mayHaveNulls, false);
-    Arrays.fill(partitionEnds, 0);
-    Arrays.fill(pageRowCounts, 0);
-    rowCount = 0;
-    sizeBytes = 0;
-    freeStart = 0;
-    freeEnd = 0;
   }
 }

@@ -3,6 +3,7 @@ package io.willow.worker.shuffle;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -47,6 +48,15 @@ final class RunWriter implements AutoCloseable {
     }
   }
 
+  /** Appends {@code length} bytes straight from the network. */
+  void receive(ChunkReader reader, int length) throws IOException {
+    while (length > 0) {
+      int count = Math.min(length, getPageRemainder());
+      reader.readFully(extend(count), count);
+      length -= count;
+    }
+  }
+
   private int getPageRemainder() {
     return pageBytes - (sizeBytes & (pageBytes - 1));
   }
@@ -70,6 +80,11 @@ final class RunWriter implements AutoCloseable {
   /** Ends {@code partition}. Every partition is ended once, in ascending order. */
   void endPartition(int partition) {
     partitionEnds[partition] = sizeBytes;
+  }
+
+  /** Ends all partitions, at the offsets from {@code firstIndex} of {@code endOffsets} on. */
+  void setPartitionEnds(int[] endOffsets, int firstIndex) {
+    System.arraycopy(endOffsets, firstIndex, partitionEnds, 0, partitionEnds.length);
   }
 
   /** Appends the index and transfers the pages to the returned run. */

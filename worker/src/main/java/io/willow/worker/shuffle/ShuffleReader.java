@@ -10,13 +10,17 @@ import io.willow.memory.Page;
 import io.willow.memory.RangeChecksum;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
+import io.willow.memory.TaskContext;
 import io.willow.plan.ShuffleMinimums;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.MapLocations;
 import io.willow.rpc.control.TaskInput;
 import io.willow.worker.network.ConnectionPool;
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** Reads a task's part of a stage's output, one source worker after another. */
 public final class ShuffleReader implements Operator {
@@ -32,6 +36,11 @@ public final class ShuffleReader implements Operator {
   private final ConnectionPool connections;
   private final RangeChecksum checksum = new RangeChecksum();
   private final SourceOrder sourceOrder;
+
+  /** The sources that had forwarded pieces at the first read. A repeated read keeps its order. */
+  private final Map<String, ForwardedCopies.Division> divisions = new HashMap<>();
+
+  private boolean isRepeated;
 
   public ShuffleReader(
       OperatorContext context,
@@ -65,6 +74,7 @@ public final class ShuffleReader implements Operator {
     long bufferBytes =
         ShuffleMinimums.getReadBufferBytes(
             types.size(), context.getPageBytes(), context.maxRowBytes());
+    SourceIndex sources = new SourceIndex(readerId.jobId(), input, locations);
     ArrayDeque<SourceStream> streams = new ArrayDeque<>();
     try (Reservation reservation =
         context
@@ -78,12 +88,10 @@ public final class ShuffleReader implements Operator {
       try {
         int workerCount = locations.workers().size();
         for (int step = 0; step < workerCount || !streams.isEmpty(); ) {
-          for (; step < workerCount && streams.size() < MAX_OPEN_SOURCES; step++) {
-            ShuffleSource source =
-                ShuffleSource.findSource(
-                    readerId.jobId(), input, locations, sourceOrder.chooseWorkerIndex(step));
+          for (; step < workerCount && needsAnotherSource(streams); step++) {
+            ShuffleSource source = sources.findSource(sourceOrder.chooseWorkerIndex(step));
             if (source != null) {
-              streams.add(openStream(source, reservation));
+              openStreams(source, reservation, streams);
             }
           }
           if (!streams.isEmpty()) {
@@ -92,16 +100,47 @@ public final class ShuffleReader implements Operator {
           }
         }
       } finally {
+        isRepeated = true;
         streams.forEach(SourceStream::close);
         reservation.free(buffer);
       }
     }
   }
 
-  private SourceStream openStream(ShuffleSource source, Reservation reservation) {
-    return source.worker().id().equals(store.getWorkerId())
-        ? new LocalStream(source, store, context.task(), reservation)
-        : new RemoteStream(source, connections, context.task(), reservation);
+  private static boolean needsAnotherSource(Collection<SourceStream> streams) {
+    return streams.size() < 2 * MAX_OPEN_SOURCES
+        && streams.stream().filter(stream -> !(stream instanceof CopiedStream)).count()
+            < MAX_OPEN_SOURCES;
+  }
+
+  private void openStreams(
+      ShuffleSource source, Reservation reservation, Collection<SourceStream> streams) {
+    TaskContext task = context.task();
+    if (source.worker().id().equals(store.getWorkerId())) {
+      streams.add(new LocalStream(source, store, task, reservation));
+      return;
+    }
+    ForwardedCopies.Division division =
+        isRepeated
+            ? divisions.getOrDefault(
+                source.worker().id(), new ForwardedCopies.Division(null, source))
+            : store.getForwardedCopies().divideSource(source);
+    // The two streams are read one after the other, so they can share it.
+    RemoteDictionary dictionary =
+        new RemoteDictionary(source, connections, store.getDictionaryCache(), task, reservation);
+    if (division.copied() != null) {
+      divisions.put(source.worker().id(), division);
+      streams.add(
+          new CopiedStream(
+              new ShuffleSource(source.worker(), division.copied()),
+              dictionary,
+              store,
+              task,
+              reservation));
+    }
+    if (division.remaining() != null) {
+      streams.add(new RemoteStream(division.remaining(), dictionary, connections, task));
+    }
   }
 
   private void readStream(SourceStream stream, Page buffer, BatchSink sink) {
@@ -121,16 +160,16 @@ public final class ShuffleReader implements Operator {
       }
     }
     if (bufferedBytes != 0) {
-      throw stream.getSource().createLostException(false, "the last block is truncated");
+      throw stream.reportCorruption("the last block is truncated");
     }
   }
 
-  private static boolean isComplete(ShuffleSource source, long block, long end) {
+  private static boolean isComplete(SourceStream stream, long block, long end) {
     if (end - block < BlockFormat.HEADER_BYTES) {
       return false;
     }
     if (!BlockFormat.hasValidLength(block)) {
-      throw source.createLostException(false, "a block has an invalid length");
+      throw stream.reportCorruption("a block has an invalid length");
     }
     return BlockFormat.getLength(block) <= end - block;
   }
@@ -143,7 +182,7 @@ public final class ShuffleReader implements Operator {
       long block = start;
       int rowCount = 0;
       long remainingBytes = context.getScratch().capacityBytes() / 6;
-      while (isComplete(stream.getSource(), block, end)) {
+      while (isComplete(stream, block, end)) {
         remainingBytes -=
             Math.max(BlockFormat.getDecodedBytes(block), types.size() * Scratch.ALIGNMENT);
         if (rowCount > 0
@@ -151,10 +190,12 @@ public final class ShuffleReader implements Operator {
           break;
         }
         if (!BlockFormat.hasValidChecksum(block, checksum)) {
-          throw stream.getSource().createLostException(false, "a block fails its checksum");
+          throw stream.reportCorruption("a block fails its checksum");
         }
-        if (BlockFormat.getDictionaryId(block) != 0 && !decoder.hasDictionary()) {
-          decoder.setDictionary(stream.loadDictionary(BlockFormat.getDictionaryId(block)));
+        if (BlockFormat.getDictionaryId(block) != 0) {
+          decoder.setDictionary(
+              stream.loadDictionary(
+                  BlockFormat.getDictionaryId(block), BlockFormat.getDictionaryBytes(block)));
         }
         rowCount += BlockFormat.getRowCount(block);
         block += BlockFormat.getLength(block);

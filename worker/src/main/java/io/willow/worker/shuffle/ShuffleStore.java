@@ -7,17 +7,20 @@ import io.willow.memory.PageLostException;
 import io.willow.memory.Reservation;
 import io.willow.memory.SpillDiskFullException;
 import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.data.RemoteFailure;
 import io.willow.rpc.transport.Connection;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 
 /** Holds and serves the outputs of a worker's finished attempts. Thread-safe. */
 public final class ShuffleStore implements AutoCloseable {
@@ -30,20 +33,30 @@ public final class ShuffleStore implements AutoCloseable {
   private final String workerId;
   private final MemoryManager memory;
   private final long poolBytes;
+  private final boolean spansHosts;
+  private final DictionaryCache dictionaryCache = new DictionaryCache();
   private final Reservation reservation;
   private final PagePinner pinner;
   private final Semaphore indexBudget;
   private final DictionaryRegistry dictionaries;
   private final MergedRuns mergedRuns;
+  private final ReceiveBuffers receiveBuffers;
   private final PushMerger pushMerger;
+  private final ForwardedCopies forwardedCopies;
   private final Map<TaskAttemptId, TaskOutput> outputs = new ConcurrentHashMap<>();
 
   /**
    * @param servingPageCount how many pages are reserved for serving other workers
    * @param indexHeapBytes the heap that cached run indexes may use
+   * @param spansHosts whether the cluster has workers on other hosts
    */
   public ShuffleStore(
-      String workerId, MemoryManager memory, int servingPageCount, int indexHeapBytes) {
+      String workerId,
+      MemoryManager memory,
+      int servingPageCount,
+      int indexHeapBytes,
+      boolean spansHosts) {
+    this.spansHosts = spansHosts;
     this.workerId = workerId;
     this.memory = memory;
     this.poolBytes = memory.getStatistics().grants().poolBytes();
@@ -55,7 +68,9 @@ public final class ShuffleStore implements AutoCloseable {
     this.indexBudget = new Semaphore(indexEntryCount - indexEntryCount / 4);
     this.mergedRuns = new MergedRuns(memory, new Semaphore(indexEntryCount / 4));
     this.dictionaries = new DictionaryRegistry(memory);
-    this.pushMerger = new PushMerger(this, memory);
+    this.receiveBuffers = new ReceiveBuffers(memory, poolBytes, indexBudget);
+    this.pushMerger = new PushMerger(this, memory, receiveBuffers);
+    this.forwardedCopies = new ForwardedCopies(this, receiveBuffers);
   }
 
   public PushMerger pushMerger() {
@@ -64,10 +79,13 @@ public final class ShuffleStore implements AutoCloseable {
 
   /** Makes the stage's writers use no dictionary, until the returned action is run. */
   public Runnable disableDictionary(long jobId, int stageId) {
-    StageDictionary dictionary =
-        dictionaries.retainOrCreate(new StageDictionary.Key(jobId, stageId));
+    StageDictionary dictionary = dictionaries.retainOrCreate(new StageKey(jobId, stageId));
     dictionary.disable();
     return dictionary::release;
+  }
+
+  ForwardedCopies getForwardedCopies() {
+    return forwardedCopies;
   }
 
   MergedRuns getMergedRuns() {
@@ -103,6 +121,29 @@ public final class ShuffleStore implements AutoCloseable {
         || statistics.pages().pinnedBytes() + statistics.pages().unpinnedBytes() > poolBytes / 2;
   }
 
+  /**
+   * Returns whether strings should get symbol tables. An encrypted link costs more CPU time per
+   * byte than they do, however fast it is, and so does a disk. See journal/shuffle-compression.md.
+   */
+  boolean shouldCompress() {
+    return spansHosts || isSpillLikely();
+  }
+
+  /** Returns whether pages leave enough of the pool for the state of tasks. */
+  boolean hasSpareMemory() {
+    MemoryStatistics.Pages pages = memory.getStatistics().pages();
+    return pages.pinnedBytes() + pages.unpinnedBytes() < poolBytes / 3 * 2;
+  }
+
+  DictionaryCache getDictionaryCache() {
+    return dictionaryCache;
+  }
+
+  /** Frees the cached data that no task has used for a while. */
+  public void freeIdleCaches() {
+    dictionaryCache.freeIdleCopies();
+  }
+
   long getPoolBytes() {
     return poolBytes;
   }
@@ -126,12 +167,30 @@ public final class ShuffleStore implements AutoCloseable {
   }
 
   /** Returns the size of each partition of an output, or throws {@link InputLostException}. */
-  public long[] readPartitionBytes(TaskAttemptId attemptId) {
+  public PartitionSizes readPartitionSizes(TaskAttemptId attemptId) {
     try {
-      return getOutput(attemptId).readPartitionBytes(pinner);
+      return PartitionSizes.summarize(
+          getOutput(attemptId).readPartitionBytes(pinner), attemptId.taskIndex());
     } catch (PageLostException | IllegalStateException e) {
       throw discardOutputs(List.of(attemptId), e);
     }
+  }
+
+  /**
+   * Returns, run after run, where each of {@code count} partitions ends after {@code first} starts.
+   */
+  int[] readRelativeOffsets(TaskOutput output, int first, int count) {
+    IntStream.Builder offsets = IntStream.builder();
+    for (Run run : output.runs()) {
+      int start = run.readStartOffset(first, pinner);
+      Arrays.stream(run.readEndOffsets(first, count, pinner))
+          .forEach(end -> offsets.add(end - start));
+    }
+    return offsets.build().toArray();
+  }
+
+  boolean hasOutput(TaskAttemptId attemptId) {
+    return outputs.containsKey(attemptId);
   }
 
   TaskOutput getOutput(TaskAttemptId attemptId) {
@@ -170,6 +229,11 @@ public final class ShuffleStore implements AutoCloseable {
   public void serveDictionary(DataRequest.FetchDictionary request, Connection connection)
       throws IOException {
     dictionaries.serveFetch(request, connection);
+  }
+
+  public void serveForward(DataRequest.ForwardOutput request, Connection connection)
+      throws IOException {
+    forwardedCopies.serveForward(request, connection);
   }
 
   public void serveResult(TaskAttemptId id, Connection connection) throws IOException {
@@ -214,7 +278,9 @@ public final class ShuffleStore implements AutoCloseable {
   @Override
   public void close() {
     outputs.keySet().forEach(this::removeOutput);
+    dictionaryCache.freeAllCopies();
     pushMerger.close();
+    receiveBuffers.close();
     mergedRuns.close();
     dictionaries.close();
     reservation.close();

@@ -3,6 +3,7 @@ package io.willow.worker.shuffle;
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Selection;
+import io.willow.columnar.row.LongArrays;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.Reservation;
@@ -14,23 +15,33 @@ import java.util.List;
 
 /** Writes a map task's rows as runs of blocks. Revocation ends the current run early. */
 public final class ShuffleWriter implements OutputWriter {
-  /** Above this size the buffer's cache misses cost more than longer segments save. */
-  private static final long MAX_BUFFER_BYTES = 4 << 20;
+  private static final long MAX_BUFFER_BYTES = 128 << 20;
 
   /** With few partitions the buffer stays in the L2 cache. See journal/shuffle.md. */
   private static final long MIN_BUFFER_BYTES = 384 << 10;
 
-  private static final long BUFFER_BYTES_PER_PARTITION = 6 << 10;
+  /** About a hundred rows, over which a block's setup costs little. */
+  private static final long BUFFER_BYTES_PER_PARTITION = 8 << 10;
+
+  /** Where bytes are expensive, blocks are longer to spread their headers too. */
+  private static final long COMPRESSING_BUFFER_BYTES_PER_PARTITION = 16 << 10;
+
+  /** Strings are prepared for this many rows at a time, so that they stay in the cache. */
+  private static final int MAX_SLICE_ROWS = 1024;
+
+  private static final long MIN_SLICE_SCRATCH_BYTES = 32 << 10;
 
   /** Reading a segment of this size costs little more than its bytes. */
   private static final long TARGET_SEGMENT_BYTES = 64 << 10;
 
-  private static final long MAX_RUN_BYTES = 32 << 20;
+  private static final long MAX_RUN_BYTES = 128 << 20;
 
   private final TaskContext task;
   private final Partitioner partitioner;
   private final int partitionCount;
-  private final long targetBufferBytes;
+  private final long maxBufferBytes;
+  private final StringShortener strings;
+  private final RowAppender appender;
   private final BufferedRowLayout layout;
   private final Reservation reservation;
   private final RowBuffer buffer;
@@ -38,6 +49,10 @@ public final class ShuffleWriter implements OutputWriter {
   private final RunList runs;
   private final StageDictionary dictionary;
   private final LiteralCompressor compressor;
+
+  /** Falls when memory is refused, so that the buffer does not start more groups than it fills. */
+  private long targetBufferBytes;
+
   private long rowCount;
   private long decodedBytes;
   private boolean isFlushing;
@@ -52,11 +67,15 @@ public final class ShuffleWriter implements OutputWriter {
     this.task = context.task();
     this.partitioner = partitionCount == 1 ? Partitioner.SINGLE : partitioner;
     this.partitionCount = partitionCount;
-    this.targetBufferBytes =
+    boolean compresses = store.shouldCompress();
+    long partitionBytes =
+        compresses ? COMPRESSING_BUFFER_BYTES_PER_PARTITION : BUFFER_BYTES_PER_PARTITION;
+    this.maxBufferBytes =
         Math.clamp(
-            Math.min(partitionCount * BUFFER_BYTES_PER_PARTITION, task.getFairShareBytes() / 6),
+            Math.min(partitionCount * partitionBytes, task.getFairShareBytes() / 4),
             MIN_BUFFER_BYTES,
             MAX_BUFFER_BYTES);
+    this.targetBufferBytes = maxBufferBytes;
     this.layout = new BufferedRowLayout(types);
     this.runs = new RunList(task, partitionCount, store);
     this.reservation =
@@ -65,10 +84,11 @@ public final class ShuffleWriter implements OutputWriter {
             ShuffleMinimums.getRowBufferBytes(
                 types.size(), task.pageBytes(), context.maxRowBytes()));
     this.dictionary =
-        store
-            .getDictionaries()
-            .retainOrCreate(new StageDictionary.Key(writerId.jobId(), writerId.stageId()));
-    this.buffer = new RowBuffer(layout, partitionCount, dictionary, reservation, task);
+        store.getDictionaries().retainOrCreate(new StageKey(writerId.jobId(), writerId.stageId()));
+    this.buffer = new RowBuffer(partitionCount, targetBufferBytes, reservation, task.pageBytes());
+    this.strings =
+        new StringShortener(layout, dictionary, partitionCount, compresses, task.scratch());
+    this.appender = new RowAppender(layout, task.scratch());
     this.blocks = new BlockBuffer(partitionCount, reservation, task.pageBytes());
     this.compressor = new LiteralCompressor(types.size(), task.scratch(), store.isSpillLikely());
     reservation.setRevocable(_ -> revokeBuffer());
@@ -77,6 +97,8 @@ public final class ShuffleWriter implements OutputWriter {
   private void revokeBuffer() {
     if (task.scratch().availableBytes()
         >= BlockEncoder.getScratchBytes(layout, buffer.maxRowBytes())) {
+      targetBufferBytes =
+          Math.max(MIN_BUFFER_BYTES, Math.max(buffer.sizeBytes(), targetBufferBytes / 2));
       flushRows(true, false);
     }
   }
@@ -90,22 +112,71 @@ public final class ShuffleWriter implements OutputWriter {
     long mark = scratch.mark();
     long partitions = scratch.allocate(4L * batch.rowCount());
     partitioner.assignPartitions(batch, partitions);
-    long sizes = buffer.computeRowSizes(batch);
     for (int offset = 0; offset < batch.rowCount(); ) {
-      int count = buffer.appendRows(batch, offset, partitions, sizes);
-      if (count == 0 && isEmpty()) {
-        throw new MinimumTooSmallException(Selection.get(sizes, offset));
+      offset += appendSlice(batch, offset, partitions + 4L * offset);
+      Runnable tableChange = strings.proposeTables(buffer);
+      if (tableChange != null) {
+        flushRows(false, true);
+        tableChange.run();
+      } else if (buffer.sizeBytes() > targetBufferBytes) {
+        targetBufferBytes = Math.min(2 * targetBufferBytes, maxBufferBytes);
+        flushRows(isRunComplete(), true);
       }
-      if (count == 0) {
-        flushRows(true, true);
-      }
-      offset += count;
     }
     scratch.release(mark);
     rowCount += batch.rowCount();
-    if (buffer.sizeBytes() > targetBufferBytes) {
-      flushRows(isRunComplete(), true);
+  }
+
+  /** Buffers some rows from {@code offset} on, and returns their number, which may be 0. */
+  private int appendSlice(Batch batch, int offset, long partitions) {
+    Scratch scratch = task.scratch();
+    long mark = scratch.mark();
+    // A flush in the middle of the slice needs scratch too.
+    long scratchBytes =
+        Math.max(
+            MIN_SLICE_SCRATCH_BYTES,
+            scratch.availableBytes() - BlockEncoder.getScratchBytes(layout, 0));
+    long entryBytes = (long) StringShortener.ENTRY_BYTES * layout.getStringColumns().length;
+    int count =
+        Math.min(
+            batch.rowCount() - offset,
+            Math.clamp(scratchBytes / 4 / (entryBytes + 16), 1, MAX_SLICE_ROWS));
+    Batch slice = batch.slice(offset, count);
+    long entries = scratch.allocate(entryBytes * count);
+    long rows = LongArrays.allocate(count, scratch);
+    long lengths = scratch.allocate(4L * count);
+    long sizes = scratch.allocate(4L * count);
+    Selection.fill(lengths, count, layout.getRowBytes());
+    Selection.fill(sizes, count, layout.getDecodedRowBytes());
+    if (!strings.tryPrepare(slice, entries, sizes, lengths, scratchBytes * 3 / 4)) {
+      scratch.release(mark);
+      flushRows(false, true);
+      strings.dropUnfitTables();
+      return 0;
     }
+    for (int start = 0; start < count; ) {
+      long skip = 4L * start;
+      int placedCount =
+          buffer.allocateRows(partitions + skip, lengths + skip, sizes + skip, count - start, rows);
+      if (placedCount > 0) {
+        appender.writeRows(
+            slice.slice(start, placedCount),
+            rows,
+            entries + entryBytes * start,
+            partitions + skip,
+            lengths + skip,
+            sizes + skip);
+      } else if (isEmpty()) {
+        throw new MinimumTooSmallException(Selection.get(sizes, start));
+      }
+      start += placedCount;
+      if (start < count) {
+        targetBufferBytes = Math.clamp(buffer.sizeBytes(), MIN_BUFFER_BYTES, maxBufferBytes);
+        flushRows(true, true);
+      }
+    }
+    scratch.release(mark);
+    return count;
   }
 
   /** Returns whether the segments are long enough, or the blocks have used up the fair share. */
@@ -130,14 +201,13 @@ public final class ShuffleWriter implements OutputWriter {
       return;
     }
     isFlushing = true;
-    buffer.sortByPartition();
     long mark = task.scratch().mark();
     Flush flush = new Flush();
     if (endsRun || !flush.tryBufferBlocks()) {
       flush.writeRun();
     }
     task.scratch().release(mark);
-    buffer.clear();
+    buffer.reset(targetBufferBytes);
     isFlushing = false;
     if (blocks.isEmpty()) {
       reservation.releaseUnused();
@@ -147,16 +217,13 @@ public final class ShuffleWriter implements OutputWriter {
     }
   }
 
-  /** One pass over the sorted rows. */
+  /** One pass over the buffered rows, in partition order. */
   private final class Flush {
     private final BlockEncoder encoder =
-        new BlockEncoder(layout, buffer, dictionary, compressor, task.scratch());
-
-    /** The number of rows that are encoded. */
-    private int position;
+        new BlockEncoder(layout, appender, strings, dictionary, compressor, task.scratch());
 
     boolean tryBufferBlocks() {
-      for (int partition = 0; partition < partitionCount; partition++) {
+      for (int partition; (partition = buffer.findNextPartition()) < partitionCount; ) {
         int target = partition;
         if (!tryEncodePartition(
             partition, (block, length) -> blocks.tryAppendBlock(target, block, length))) {
@@ -186,12 +253,10 @@ public final class ShuffleWriter implements OutputWriter {
     }
 
     private boolean tryEncodePartition(int partition, BlockEncoder.BlockSink sink) {
-      for (int end = buffer.getPartitionEnd(partition); position < end; ) {
-        int blockEnd = encoder.encodeBlock(position, end, sink);
-        if (blockEnd == position) {
+      while (buffer.findNextPartition() == partition) {
+        if (!encoder.tryEncodeBlock(buffer, sink)) {
           return false;
         }
-        position = blockEnd;
         decodedBytes += encoder.getDecodedBytes();
         task.safePoint();
       }
@@ -218,7 +283,7 @@ public final class ShuffleWriter implements OutputWriter {
 
   @Override
   public void close() {
-    buffer.clear();
+    buffer.reset(0);
     blocks.clear();
     reservation.close();
     runs.close();

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The repeated strings of one stage on one worker, which blocks refer to by 16-bit codes. A block
  * has too few rows for a dictionary of its own. Append-only and thread-safe.
  *
- * <p>Every partition's reader fetches the whole dictionary, so it grows only while that costs less
- * than sending the strings offered so far would. With a wide shuffle it therefore stays empty.
+ * <p>Readers fetch the whole dictionary, so it grows only while that costs less than sending the
+ * strings offered so far would. It also carries the stage's symbol tables.
  */
 final class StageDictionary {
   static final int PAGE_BYTES = ShuffleMinimums.DICTIONARY_BYTES;
@@ -32,14 +32,14 @@ final class StageDictionary {
 
   static final int MAX_ENTRY_BYTES = PAGE_BYTES - Short.BYTES * SLOT_COUNT;
 
+  private static final int MAX_STRING_ENTRY_BYTES =
+      MAX_ENTRY_BYTES - StageSymbolTables.MAX_TABLE_COUNT * SymbolTable.STORED_BYTES;
+
   /** A smaller dictionary is not worth a request by each reader. */
   private static final int MIN_ENTRY_BYTES = 4096;
 
-  /** Identifies a stage. */
-  record Key(long jobId, int stageId) {}
-
   private final DictionaryRegistry registry;
-  private final Key key;
+  private final StageKey key;
 
   /** Tells this dictionary from that of an earlier run of the stage. Never 0. */
   private final int id = ThreadLocalRandom.current().nextInt() | 1;
@@ -47,18 +47,20 @@ final class StageDictionary {
   private final AtomicLong budgetBytes = new AtomicLong();
   private volatile @Nullable Page page;
   private volatile int usedBytes = ALIGNMENT;
+  private final StageSymbolTables symbolTables = new StageSymbolTables(this);
   private int entryCount;
+  private int stringBytes;
   private boolean isDisabled;
 
   /** Guarded by the registry. */
   int referenceCount;
 
-  StageDictionary(DictionaryRegistry registry, Key key) {
+  StageDictionary(DictionaryRegistry registry, StageKey key) {
     this.registry = registry;
     this.key = key;
   }
 
-  Key getKey() {
+  StageKey getKey() {
     return key;
   }
 
@@ -85,21 +87,34 @@ final class StageDictionary {
     budgetBytes.addAndGet(bytes);
   }
 
+  boolean isWorthFetching() {
+    return budgetBytes.get() >= MIN_ENTRY_BYTES;
+  }
+
+  StageSymbolTables getSymbolTables() {
+    return symbolTables;
+  }
+
+  /**
+   * Returns the code of a new entry with the table's stored form. Needs {@link #tryAcquirePage}.
+   */
+  synchronized int addSymbolTable(SymbolTable table) {
+    int offset = usedBytes;
+    table.writeStoredForm(getAddress() + offset);
+    usedBytes = offset + SymbolTable.STORED_BYTES;
+    return offset / ALIGNMENT;
+  }
+
+  static long getEntryAddress(long entries, int code) {
+    return entries + (long) code * ALIGNMENT;
+  }
+
   static long getStringAddress(long entries, int code) {
-    return entries + (long) code * ALIGNMENT + 1;
+    return getEntryAddress(entries, code) + 1;
   }
 
   static int getStringLength(long stringAddress) {
     return NativeMemory.getByte(stringAddress - 1) & 0xFF;
-  }
-
-  /**
-   * Returns the code of the string at {@code stringAddress}, or {@link #NO_CODE} if it is
-   * elsewhere.
-   */
-  static int getCode(long entries, long stringAddress) {
-    long offset = stringAddress - entries;
-    return Long.compareUnsigned(offset, MAX_ENTRY_BYTES) < 0 ? (int) offset / ALIGNMENT : NO_CODE;
   }
 
   /**
@@ -124,7 +139,7 @@ final class StageDictionary {
 
   private synchronized int findOrAddUnderLock(long view) {
     int length = StringView.length(view);
-    if (length > MAX_STRING_BYTES || !tryEnsurePage()) {
+    if (length > MAX_STRING_BYTES || !tryAcquirePage()) {
       return NO_CODE;
     }
     long entries = getAddress();
@@ -132,13 +147,15 @@ final class StageDictionary {
     int code = readCode(slot);
     int end = usedBytes + (length + ALIGNMENT) / ALIGNMENT * ALIGNMENT;
     if (code == NO_CODE
-        && end <= Math.min(MAX_ENTRY_BYTES, budgetBytes.get())
+        && end <= MAX_STRING_ENTRY_BYTES
+        && stringBytes <= budgetBytes.get()
         && entryCount < SLOT_COUNT * 3 / 4) {
       code = usedBytes / ALIGNMENT;
       NativeMemory.putByte(entries + usedBytes, (byte) length);
       NativeMemory.copy(StringView.dataAddress(view), getStringAddress(entries, code), length);
       NativeMemory.putShort(slot, (short) code);
       entryCount++;
+      stringBytes += end - usedBytes;
       usedBytes = end;
     }
     return code;
@@ -165,8 +182,12 @@ final class StageDictionary {
     isDisabled = true;
   }
 
-  private boolean tryEnsurePage() {
-    if (page == null && !isDisabled && budgetBytes.get() >= MIN_ENTRY_BYTES) {
+  synchronized boolean isDisabled() {
+    return isDisabled;
+  }
+
+  synchronized boolean tryAcquirePage() {
+    if (page == null && !isDisabled) {
       Page acquired = registry.pollFreePage();
       if (acquired != null) {
         NativeMemory.fill(

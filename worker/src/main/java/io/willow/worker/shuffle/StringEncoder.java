@@ -1,7 +1,5 @@
 package io.willow.worker.shuffle;
 
-import static io.willow.worker.shuffle.BufferedRowLayout.STRING_LENGTH_OFFSET;
-
 import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
@@ -30,18 +28,25 @@ final class StringEncoder {
   /**
    * Encodes the strings at {@code offset} of {@code count} rows, and returns the end address.
    *
-   * @param dictionary the address of the stage dictionary's entries, or 0
+   * @param tableCode the symbol table with which the strings are encoded, or {@code NO_CODE}
    * @param flags the address of the column's flags
    */
   long encodeColumn(
-      int column, long rows, int count, int offset, long dictionary, long flags, long target) {
-    int literalCount = separateLiterals(rows, count, offset, dictionary);
+      int column, long rows, int count, int offset, int tableCode, long flags, long target) {
+    int literalCount = separateLiterals(rows, count, offset);
     if (literalCount < count) {
       NativeMemory.putByte(flags, (byte) (NativeMemory.getByte(flags) | BlockFormat.HAS_CODES));
       target = integers.encode(codes, count, target);
     }
     if (literalCount == 0) {
       return target;
+    }
+    if (tableCode != StageDictionary.NO_CODE) {
+      NativeMemory.putByte(flags, (byte) (NativeMemory.getByte(flags) | BlockFormat.HAS_SYMBOLS));
+      splitDescriptors(literalCount);
+      target = integers.encode(codes, literalCount, target);
+      NativeMemory.putShort(target, (short) tableCode);
+      return copySuffixes(literalCount, 0, target + Short.BYTES);
     }
     target = integers.encode(lengths, literalCount, target);
     int prefixLength = findCommonPrefix(literalCount);
@@ -57,28 +62,35 @@ final class StringEncoder {
   }
 
   /** Sets each row's code, lists the strings that have none, and returns their number. */
-  private int separateLiterals(long rows, int count, int offset, long dictionary) {
+  private int separateLiterals(long rows, int count, int offset) {
     int literalCount = 0;
     long bytes = 0;
     for (int i = 0; i < count; i++) {
-      long slot = LongArrays.get(rows, i) + offset;
-      long address = NativeMemory.getLong(slot);
-      int code = StageDictionary.getCode(dictionary, address);
-      LongArrays.set(codes, i, code);
-      LongArrays.set(addresses, literalCount, address);
-      int length = NativeMemory.getInt(slot + STRING_LENGTH_OFFSET);
-      LongArrays.set(lengths, literalCount, length);
-      bytes += length & ((code - 1) >> 31);
-      literalCount += (code - 1) >>> 31;
+      long row = LongArrays.get(rows, i);
+      int descriptor = NativeMemory.getInt(row + offset + BufferedRowLayout.DESCRIPTOR_OFFSET);
+      int codeMask = descriptor >> 31;
+      LongArrays.set(codes, i, -descriptor & codeMask);
+      LongArrays.set(addresses, literalCount, row + NativeMemory.getInt(row + offset));
+      LongArrays.set(lengths, literalCount, descriptor);
+      bytes += descriptor & ~codeMask;
+      literalCount += 1 + codeMask;
     }
     literalBytes = bytes;
     return literalCount;
   }
 
   /**
-   * Returns the length of the prefix to remove. This loop also prefetches the strings: its cache
-   * misses overlap, whereas in the copy loop each length is a mispredicted branch.
+   * Leaves the encoded lengths in {@link #lengths}, and puts the decoded ones in {@link #codes}.
    */
+  private void splitDescriptors(int count) {
+    for (int i = 0; i < count; i++) {
+      long descriptor = LongArrays.get(lengths, i);
+      LongArrays.set(codes, i, descriptor >>> 16);
+      LongArrays.set(lengths, i, descriptor & 0xFFFF);
+    }
+  }
+
+  /** Returns the length of the prefix to remove. */
   private int findCommonPrefix(int count) {
     long first = LongArrays.get(addresses, 0);
     long difference0 = 0;
@@ -86,7 +98,6 @@ final class StringEncoder {
     long difference2 = 0;
     long difference3 = 0;
     int limit = BlockFormat.MAX_PREFIX_BYTES;
-    int lastBytes = 0;
     for (int i = 0; i < count; i++) {
       long address = LongArrays.get(addresses, i);
       int length = (int) LongArrays.get(lengths, i);
@@ -95,9 +106,7 @@ final class StringEncoder {
       difference2 |= NativeMemory.getLong(address + 16) ^ NativeMemory.getLong(first + 16);
       difference3 |= NativeMemory.getLong(address + 24) ^ NativeMemory.getLong(first + 24);
       limit = Math.min(limit, length);
-      lastBytes += NativeMemory.getByte(address + length);
     }
-    LongArrays.set(codes, 0, lastBytes); // Keeps the loads alive; the codes are encoded already.
     limit = limitToEqualBytes(limitToEqualBytes(limit, difference0, 0), difference1, 8);
     limit = limitToEqualBytes(limitToEqualBytes(limit, difference2, 16), difference3, 24);
     return limit < MIN_PREFIX_BYTES || count == 1 ? 0 : limit;

@@ -2,6 +2,7 @@ package io.willow.worker.task;
 
 import io.willow.plan.InputRange;
 import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.worker.shuffle.InputLostException;
@@ -45,9 +46,9 @@ record JobSnapshot(List<StageSnapshot> stages, Map<TaskAttemptId, InputRange> un
 
   private static void sendSuccess(
       EventSink driver, TaskAttemptId id, HeldStage.Success success, ShuffleStore shuffle) {
-    long[] partitionBytes;
+    PartitionSizes partitionSizes;
     try {
-      partitionBytes = success.hasOutput() ? shuffle.readPartitionBytes(id) : new long[0];
+      partitionSizes = success.hasOutput() ? shuffle.readPartitionSizes(id) : PartitionSizes.NONE;
     } catch (InputLostException _) {
       return; // The driver reruns every attempt that is not reported.
     }
@@ -55,7 +56,7 @@ record JobSnapshot(List<StageSnapshot> stages, Map<TaskAttemptId, InputRange> un
         new WorkerEvent.TaskSucceeded(
             id,
             success.rowCount(),
-            partitionBytes,
+            partitionSizes,
             success.encodedBytes(),
             success.maxRowBytes(),
             success.blocks(),

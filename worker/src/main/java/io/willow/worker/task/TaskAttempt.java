@@ -8,6 +8,7 @@ import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskStatistics;
 import io.willow.plan.InputRange;
 import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskResources;
 import io.willow.rpc.control.WorkerEvent;
@@ -153,12 +154,12 @@ final class TaskAttempt {
   }
 
   /** Returns the size of each partition of {@code output}. */
-  private long[] storeOutput(@Nullable TaskOutput output) {
+  private PartitionSizes storeOutput(@Nullable TaskOutput output) {
     if (output == null) {
-      return new long[0];
+      return PartitionSizes.NONE;
     }
     environment.shuffle().addOutput(getId(), output);
-    return environment.shuffle().readPartitionBytes(getId());
+    return environment.shuffle().readPartitionSizes(getId());
   }
 
   InputRange getRange() {

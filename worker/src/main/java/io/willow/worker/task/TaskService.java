@@ -7,6 +7,7 @@ import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
+import io.willow.worker.shuffle.OutputForwarder;
 import io.willow.worker.shuffle.PushSender;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ public final class TaskService {
   private final RecordStore records;
   private final CrashRecorder crashes;
   private final PushSender pushSender;
+  private final OutputForwarder forwarder;
 
   // Guarded by this.
   private final Map<Long, HeldJob> jobs = new HashMap<>();
@@ -47,6 +49,7 @@ public final class TaskService {
     this.environment = environment;
     records = new RecordStore(environment.memory(), RECORD_HEAP_BYTES);
     pushSender = new PushSender(environment.shuffle(), environment.connections());
+    forwarder = new OutputForwarder(environment.shuffle(), environment.connections());
   }
 
   /**
@@ -67,8 +70,11 @@ public final class TaskService {
                   define.stageId(), _ -> new HeldStage(define, records, environment));
           blockingSteps.add(() -> stage.plan.storeContent(define.encodedStage()));
         }
-        case WorkerCommand.SetMapLocations set ->
-            job.mapLocations.put(set.stageId(), set.locations());
+        case WorkerCommand.SetMapLocations set -> {
+          job.mapLocations.put(set.stageId(), set.locations());
+          forwarder.stopSending(set.jobId(), set.stageId());
+        }
+        case WorkerCommand.ForwardOutputs forward -> forwarder.startStage(forward);
         case WorkerCommand.StartTasks start ->
             start.tasks().forEach(task -> startAttempt(job, task, blockingSteps));
         case WorkerCommand.StartMerge merge ->
@@ -158,11 +164,12 @@ public final class TaskService {
               event.rowCount(),
               event.encodedBytes(),
               event.maxRowBytes(),
-              event.partitionBytes().length > 0,
+              event.partitionSizes().partitionCount() > 0,
               event.blocks(),
               event.statistics(),
               event.coverage().withoutContinuation()));
       job.sendToDriver(event);
+      forwarder.forwardOutput(attempt.getId());
     }
   }
 
@@ -188,6 +195,7 @@ public final class TaskService {
       List.copyOf(stage.succeededAttempts.keySet())
           .forEach(id -> cancelAttempt(stage, id, blockingSteps));
       stage.dictionaryRelease.run();
+      blockingSteps.add(() -> forwarder.releaseStage(stage.definition.jobId(), stageId));
       blockingSteps.add(stage.plan::close);
       environment
           .shuffle()

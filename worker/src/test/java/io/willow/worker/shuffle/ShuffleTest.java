@@ -21,6 +21,7 @@ import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.transport.Connection;
 import io.willow.worker.DataNode;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -64,6 +66,7 @@ class ShuffleTest extends ShuffleTestBase {
     }
     assertThat(countRows(actual)).isEqualTo(countRows(expected));
 
+    nodes.getFirst().shuffle.getDictionaryCache().freeAllCopies();
     IntStream.range(0, 4).forEach(map -> nodes.getFirst().shuffle.removeOutput(getMapId(map)));
     assertThat(nodes.getFirst().memory.getStatistics().pages().liveCount())
         .isEqualTo(idlePageCount);
@@ -119,6 +122,35 @@ class ShuffleTest extends ShuffleTestBase {
         1, 1, (task, sink) -> sink.push(TestBatches.fromRows(types, expected, task.scratch())));
     assertThat(readPartitions(0, 1)).isEqualTo(expected);
     assertThat(nodes.get(1).shuffle.getOutput(getMapId(0)).getEncodedBytes()).isLessThan(13_000);
+  }
+
+  /** The second and third kinds of string make the first symbol table unfit. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void compressesShortStringsWhileTheirKindChanges(int nodeIndex) throws IOException {
+    startNodes(false);
+    types = List.of(DataType.VARCHAR);
+    Random random = new Random(1);
+    List<Supplier<String>> kinds =
+        List.of(
+            () -> "https://example.com/catalog/item-" + random.nextInt(1_000_000) + "?ref=search",
+            () -> "ERROR in module " + random.nextInt(1000) + ": Zeitüberschreitung\0",
+            () -> new BigInteger(200, random).toString(36),
+            () -> "long".repeat(random.nextInt(200) == 0 ? 2000 : 5));
+    List<List<Object>> expected = new ArrayList<>();
+    for (int kindCount : new int[] {1, kinds.size()}) {
+      List<List<Object>> rows =
+          kinds.stream()
+              .limit(kindCount)
+              .flatMap(kind -> Stream.generate(() -> List.<Object>of(kind.get())).limit(30_000))
+              .toList();
+      writeRows(nodeIndex, 5, rows, random);
+      expected.addAll(rows);
+      // The second read finds a cached dictionary that lacks the later tables.
+      assertThat(countRows(readPartitions(0, 5))).isEqualTo(countRows(expected));
+    }
+    assertThat(nodes.get(nodeIndex).shuffle.getOutput(getMapId(0)).getEncodedBytes())
+        .isLessThan(30_000 * 10);
   }
 
   @Test

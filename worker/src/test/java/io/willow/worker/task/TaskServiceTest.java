@@ -56,7 +56,7 @@ class TaskServiceTest {
           new TaskService(
               new TaskEnvironment(
                   stallAllocations(memory),
-                  new ShuffleStore("worker", memory, 1, 1024),
+                  new ShuffleStore("worker", memory, 1, 1024, false),
                   null,
                   null,
                   null,

@@ -4,6 +4,7 @@ import io.willow.api.JobState;
 import io.willow.api.Json;
 import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
+import io.willow.api.StageStatus;
 import io.willow.api.TableSource;
 import io.willow.client.ClusterAddress;
 import io.willow.client.WillowClient;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -47,10 +49,13 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
       GROUP BY url
       """;
 
-  /** What is measured: task starts with all slots full, or commits of small two-stage jobs. */
+  /**
+   * What is measured: task starts with all slots full, commits of small jobs, or one wide shuffle.
+   */
   private enum Scenario {
     TASKS,
-    COMMITS
+    COMMITS,
+    WIDE
   }
 
   @Parameters(description = "${COMPLETION-CANDIDATES}")
@@ -107,15 +112,44 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
     }
     // Each coordinator fills every slot, and a stub runs all the tasks that it is sent.
     int slotCount = Math.ceilDiv(runningTaskCount, workerCount * config.coordinators().size());
-    long taskMillis = scenario == Scenario.TASKS ? 1_000L * runningTaskCount / startsPerSecond : 0;
-    try (StubFleet fleet = new StubFleet(config, workerCount, slotCount, taskMillis)) {
-      if (scenario == Scenario.TASKS) {
-        measureTaskStarts(client, fleet);
-      } else {
-        measureCommits(client);
+    long taskMillis =
+        scenario == Scenario.COMMITS ? 0 : 1_000L * runningTaskCount / startsPerSecond;
+    StubFleet.WorkerSize size =
+        scenario == Scenario.WIDE
+            ? new StubFleet.WorkerSize(48, slotCount, 120L << 30)
+            : new StubFleet.WorkerSize(4, slotCount, 1L << 30);
+    try (StubFleet fleet = new StubFleet(config, workerCount, size, taskMillis)) {
+      switch (scenario) {
+        case TASKS -> measureTaskStarts(client, fleet);
+        case COMMITS -> measureCommits(client);
+        case WIDE -> measureWideShuffle(client);
       }
     }
     return 0;
+  }
+
+  /** With a task limit of 1 MB, each row group of the 128 scans is one map task. */
+  private static void measureWideShuffle(WillowClient client) {
+    String scans =
+        String.join(" UNION ALL ", Collections.nCopies(128, "SELECT user_id FROM events"));
+    String runId =
+        submitJobs(
+            client,
+            0,
+            1,
+            "CREATE TABLE w%d AS SELECT max(n) AS n FROM (SELECT count(*) OVER (PARTITION BY user_id) AS n FROM ("
+                + scans
+                + "))");
+    RunReport report;
+    do {
+      report = client.getRun(runId, 5_000);
+    } while (!report.finished());
+    printLine(
+        Map.of(
+            "state", Json.formatEnum(report.jobs().getFirst().state()),
+            "seconds", report.seconds(),
+            "task_counts",
+                client.getJob("job0").stages().stream().map(StageStatus::taskCount).toList()));
   }
 
   private void measureTaskStarts(WillowClient client, StubFleet fleet) throws InterruptedException {

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.rpc.CoordinatorAddress;
 import io.willow.rpc.NodeConfig;
+import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.transport.Transport;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -37,6 +39,12 @@ final class StubFleet implements AutoCloseable {
     }
   }
 
+  record WorkerSize(int coreCount, int slotCount, long poolBytes) {}
+
+  /** Tasks share this many samples of their partition sizes, which take a while to compute. */
+  private static final int SAMPLE_COUNT = 997;
+
+  private final Map<List<Integer>, PartitionSizes> sizeSamples = new ConcurrentHashMap<>();
   private final Transport transport;
   private final long meanTaskMillis;
   private final Map<String, StubWorker> workers = new HashMap<>();
@@ -45,12 +53,12 @@ final class StubFleet implements AutoCloseable {
   private LongStream.Builder refillNanos = LongStream.builder();
   private long startCount;
 
-  StubFleet(NodeConfig config, int workerCount, int slotCount, long meanTaskMillis)
+  StubFleet(NodeConfig config, int workerCount, WorkerSize size, long meanTaskMillis)
       throws IOException {
     this.meanTaskMillis = meanTaskMillis;
     transport = Transport.create(config);
     for (int index = 0; index < workerCount; index++) {
-      workers.put("stub-" + index, new StubWorker(this, "stub-" + index, slotCount));
+      workers.put("stub-" + index, new StubWorker(this, "stub-" + index, size));
     }
     for (StubWorker worker : workers.values()) {
       for (CoordinatorAddress coordinator : config.coordinators()) {
@@ -61,6 +69,16 @@ final class StubFleet implements AutoCloseable {
 
   StubWorker getWorker(String id) {
     return requireNonNull(workers.get(id));
+  }
+
+  PartitionSizes getUniformSizes(int partitionCount, long totalBytes, int taskIndex) {
+    return sizeSamples.computeIfAbsent(
+        List.of(partitionCount, taskIndex % SAMPLE_COUNT),
+        _ -> {
+          long[] partitionBytes = new long[partitionCount];
+          Arrays.fill(partitionBytes, totalBytes / partitionCount);
+          return PartitionSizes.summarize(partitionBytes, taskIndex);
+        });
   }
 
   long drawTaskMillis() {

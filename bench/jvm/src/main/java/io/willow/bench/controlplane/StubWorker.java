@@ -12,6 +12,7 @@ import io.willow.plan.InputCoverage;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
@@ -19,7 +20,6 @@ import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.rpc.transport.Connection;
 import io.willow.rpc.transport.MessageChannel;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,10 +31,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Speaks the control protocol over real sockets, but its tasks only wait and process no data. */
 final class StubWorker {
-  private static final long POOL_BYTES = 1L << 30;
   private static final long DISK_BYTES = 1L << 40;
   private static final long MAP_OUTPUT_BYTES = 1 << 20;
-  private static final int CORE_COUNT = 4;
   private static final TaskStatistics TASK_STATISTICS =
       new TaskStatistics(
           "", TaskState.FINISHED, 0, 0, 1 << 20, MemoryCurve.ZERO, 1_000_000, 0, 0, 0, 0, 0, 0, 0);
@@ -48,7 +46,7 @@ final class StubWorker {
   private final Map<TaskAttemptId, Merge> merges = new ConcurrentHashMap<>();
   private volatile int busyHeartbeatMillis = WorkerCommand.SetHeartbeatInterval.INITIAL_MILLIS;
 
-  StubWorker(StubFleet fleet, String id, int slotCount) {
+  StubWorker(StubFleet fleet, String id, StubFleet.WorkerSize size) {
     this.fleet = fleet;
     info =
         new WorkerInfo(
@@ -57,12 +55,12 @@ final class StubWorker {
             id,
             0,
             "",
-            CORE_COUNT,
-            slotCount,
-            POOL_BYTES,
-            POOL_BYTES,
+            size.coreCount(),
+            size.slotCount(),
+            size.poolBytes(),
+            size.poolBytes(),
             64 << 10,
-            POOL_BYTES / 2);
+            size.poolBytes() / 2);
   }
 
   void connect(Connection connection) {
@@ -77,7 +75,7 @@ final class StubWorker {
     LatencySummary latency = new LatencySummary(0, 0, 0, 0);
     MemoryStatistics memory =
         new MemoryStatistics(
-            new MemoryStatistics.Grants(POOL_BYTES, 0, 0, 0, 0, 0, 0),
+            new MemoryStatistics.Grants(info.poolBytes(), 0, 0, 0, 0, 0, 0),
             new MemoryStatistics.Tasks(0, taskCount.get(), 0, 0, 0, 0, 0, 0, 0),
             new MemoryStatistics.Pages(0, 0, 0, 0),
             new MemoryStatistics.Spill(0, 0, 0, 0, DISK_BYTES, 0),
@@ -137,20 +135,13 @@ final class StubWorker {
       fleet.schedule(
           fleet.drawTaskMillis(),
           () -> {
-            long[] partitionBytes = new long[partitionCount];
-            Arrays.fill(partitionBytes, MAP_OUTPUT_BYTES / partitionCount);
+            PartitionSizes sizes =
+                fleet.getUniformSizes(partitionCount, MAP_OUTPUT_BYTES, id.taskIndex());
             taskCount.decrementAndGet();
             freedSlotNanos.add(System.nanoTime());
             channel.send(
                 new WorkerEvent.TaskSucceeded(
-                    id,
-                    1,
-                    partitionBytes,
-                    0,
-                    0,
-                    writeBlocks(task),
-                    TASK_STATISTICS,
-                    InputCoverage.ALL));
+                    id, 1, sizes, 0, 0, writeBlocks(task), TASK_STATISTICS, InputCoverage.ALL));
           });
     }
   }

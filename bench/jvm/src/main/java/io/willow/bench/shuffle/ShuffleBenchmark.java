@@ -30,8 +30,11 @@ public class ShuffleBenchmark extends RowBenchmark {
   private static final TaskAttemptId STORED_ID = new TaskAttemptId(1, 0, 0, 0);
   private static final String HOST = "127.0.0.1";
 
-  @Param({"16", "256"})
+  @Param({"16", "256", "4096"})
   public int partitionCount;
+
+  @Param({"false", "true"})
+  public boolean compressesStrings;
 
   private ShuffleStore sourceStore;
   private ShuffleStore otherStore;
@@ -41,8 +44,8 @@ public class ShuffleBenchmark extends RowBenchmark {
 
   @Setup
   public void startServer() throws IOException {
-    sourceStore = new ShuffleStore("source", memory, 4, 1 << 24);
-    otherStore = new ShuffleStore("other", memory, 4, 0);
+    sourceStore = new ShuffleStore("source", memory, 4, 1 << 24, compressesStrings);
+    otherStore = new ShuffleStore("other", memory, 4, 0, compressesStrings);
     transport = new Transport("benchmark", null);
     connections = new ConnectionPool(transport, false);
     server =

@@ -1,0 +1,54 @@
+package io.willow.coordinator.driver;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The pending tasks of one stage, by the workers that hold their input. Once slots free up one at a
+ * time, the next task in order is rarely local to the worker that has the slot, so that worker
+ * picks from here instead. See journal/large-jobs.md.
+ */
+final class LocalTasks {
+  /** Finding a scan's replicas reads its splits, so the index grows in steps. */
+  private static final int MAX_INDEXED_PER_CALL = 64;
+
+  private final StageExecution stage;
+  private final Function<Task, List<String>> holderFinder;
+  private final Map<String, ArrayDeque<Task>> tasksByWorkerId = new HashMap<>();
+  private @Nullable Task lastIndexed;
+
+  LocalTasks(StageExecution stage, Function<Task, List<String>> holderFinder) {
+    this.stage = stage;
+    this.holderFinder = holderFinder;
+  }
+
+  /** Removes and returns the first pending task that is local to the worker, or null. */
+  @Nullable Task pollTask(String workerId) {
+    NavigableSet<Task> pendingTasks = stage.getPendingTasks();
+    ArrayDeque<Task> queue = getQueue(workerId);
+    for (int count = 0; count < MAX_INDEXED_PER_CALL; count++) {
+      Task task = lastIndexed == null ? pendingTasks.first() : pendingTasks.higher(lastIndexed);
+      if (task == null) {
+        break;
+      }
+      lastIndexed = task;
+      holderFinder.apply(task).forEach(holderId -> getQueue(holderId).add(task));
+    }
+    for (Task task; (task = queue.poll()) != null; ) {
+      // Comparing identities skips a task that was divided into parts.
+      if (task.startCount == 0 && task.equals(pendingTasks.ceiling(task))) {
+        return task;
+      }
+    }
+    return null;
+  }
+
+  private ArrayDeque<Task> getQueue(String workerId) {
+    return tasksByWorkerId.computeIfAbsent(workerId, _ -> new ArrayDeque<>());
+  }
+}

@@ -1,0 +1,57 @@
+package io.willow.coordinator.driver;
+
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.scheduler.ClusterCapacity;
+import io.willow.scheduler.WorkerSlots;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Pairs free workers with the pending tasks of a job's wide stages whose input they hold. */
+final class TaskLocality {
+  record Choice(Task task, WorkerSlots worker) {}
+
+  private final ControlContext context;
+  private final TaskInputs inputs;
+  private final Forwarding forwarding;
+  private final Map<StageExecution, LocalTasks> localTasks = new HashMap<>();
+
+  TaskLocality(ControlContext context, TaskInputs inputs, Forwarding forwarding) {
+    this.context = context;
+    this.inputs = inputs;
+    this.forwarding = forwarding;
+  }
+
+  /**
+   * Chooses the worker first, by its load alone, so that locality never unbalances a stage. Returns
+   * null if the next task in order should be placed instead.
+   */
+  @Nullable Choice chooseTask(StageExecution stage, Supplier<@Nullable WorkerSlots> workerChooser) {
+    ClusterCapacity capacity = context.workers().getCapacity();
+    // Two workers both hold every table file. A task that runs again holds up its readers.
+    if ((capacity.workerCount() <= 2 && !Forwarding.hasForwardedInput(stage))
+        || stage.getTasks().size() < capacity.coreCount()
+        || stage.getNextPendingTask().startCount > 0) {
+      return null;
+    }
+    LocalTasks tasks =
+        localTasks.computeIfAbsent(
+            stage, _ -> new LocalTasks(stage, task -> findHolders(stage, task)));
+    WorkerSlots worker = workerChooser.get();
+    Task task = worker == null ? null : tasks.pollTask(worker.getWorkerId());
+    return task == null || worker == null ? null : new Choice(task, worker);
+  }
+
+  private List<String> findHolders(StageExecution stage, Task task) {
+    String targetId = forwarding.findTargetId(stage, task.slice);
+    return targetId != null
+        ? List.of(targetId)
+        : inputs
+            .findPreferredWorkers(stage, task.slice, inputs.createInputs(stage, task.slice))
+            .stream()
+            .map(WorkerSlots::getWorkerId)
+            .toList();
+  }
+}

@@ -1,0 +1,72 @@
+package io.willow.worker.shuffle;
+
+import io.willow.memory.Page;
+import io.willow.memory.Reservation;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies of other workers' stage dictionaries, which this worker's readers share. They are
+ * discardable pages, so they never cause a spill. Thread-safe.
+ */
+final class DictionaryCache {
+  private static final int MAX_ENTRY_COUNT = 1024;
+  private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  record Key(String workerId, StageKey stage, int dictionaryId) {}
+
+  /** The first {@code usedBytes} of a dictionary, which only ever grows. */
+  record Copy(Page page, int usedBytes) {}
+
+  private record Entry(Copy copy, long lastUseNanos) {}
+
+  /** The least recently used comes first. */
+  private final SequencedMap<Key, Entry> entries = new LinkedHashMap<>();
+
+  /** Returns a copy of at least {@code minBytes} that {@code reservation} has pinned, or null. */
+  @Nullable Copy tryPinCopy(Key key, int minBytes, Reservation reservation) {
+    Copy copy = findCopy(key);
+    return copy != null && copy.usedBytes >= minBytes && reservation.pinIfResident(copy.page)
+        ? copy
+        : null;
+  }
+
+  private synchronized @Nullable Copy findCopy(Key key) {
+    Entry entry = entries.get(key);
+    if (entry == null) {
+      return null;
+    }
+    entries.putLast(key, new Entry(entry.copy, System.nanoTime()));
+    return entry.copy;
+  }
+
+  /** Takes ownership of the page, which its reader keeps pinned for as long as it needs it. */
+  synchronized void addCopy(Key key, Copy copy) {
+    Entry replaced = entries.putLast(key, new Entry(copy, System.nanoTime()));
+    if (replaced != null) {
+      replaced.copy.page.free();
+    }
+    if (entries.size() > MAX_ENTRY_COUNT) {
+      freeOldestCopy();
+    }
+  }
+
+  synchronized void freeIdleCopies() {
+    while (!entries.isEmpty()
+        && System.nanoTime() - entries.firstEntry().getValue().lastUseNanos > MAX_IDLE_NANOS) {
+      freeOldestCopy();
+    }
+  }
+
+  synchronized void freeAllCopies() {
+    while (!entries.isEmpty()) {
+      freeOldestCopy();
+    }
+  }
+
+  private void freeOldestCopy() {
+    entries.pollFirstEntry().getValue().copy.page.free();
+  }
+}

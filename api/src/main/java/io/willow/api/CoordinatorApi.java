@@ -9,10 +9,17 @@ import java.util.List;
  * safe to repeat after {@link ApiException.Kind#UNAVAILABLE}, on the same or another coordinator.
  */
 public interface CoordinatorApi {
+  int DEFAULT_TIMELINE_MINUTES = 10;
+
   ClusterStatus getClusterStatus();
 
   /** Returns the worker's recent memory samples, oldest first. */
-  List<MemorySample> getMemoryTimeline(String workerId);
+  default List<MemorySample> getMemoryTimeline(String workerId) {
+    return getMemoryTimeline(workerId, DEFAULT_TIMELINE_MINUTES);
+  }
+
+  /** Returns the samples of the last {@code minutes}. Longer periods have a coarser resolution. */
+  List<MemorySample> getMemoryTimeline(String workerId, int minutes);
 
   /**
    * Stops or resumes placing tasks and files on a worker. A draining worker's files are copied
@@ -38,6 +45,14 @@ public interface CoordinatorApi {
    * Cancels the unfinished jobs of a run, or of the script whose request had the id {@code runId}.
    */
   void cancelRun(String runId);
+
+  /**
+   * Returns at most {@code limit} runs submitted before {@code beforeMillis}, newest first. Queries
+   * are omitted.
+   */
+  List<RunSummary> listRuns(int limit, long beforeMillis);
+
+  RunAnalysis analyzeRun(String runId);
 
   /** Returns the queues that have unfinished jobs or a weight other than the default. */
   List<QueueStatus> listQueues();

@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  * @param queuedSeconds the time from submission to admission, or else to the job's end or to now
  * @param seconds the time from admission to the job's end, or to now
  * @param progress the estimated completed fraction, from 0 to 1
+ * @param cpuSeconds the CPU time of its finished tasks
+ * @param minimumSeconds the longest chain of its finished tasks, which more cores do not shorten
  * @param waitReason why a queued job has not been admitted
  */
 public record JobStatus(
@@ -22,4 +24,11 @@ public record JobStatus(
     long startedTaskCount,
     long spilledBytes,
     @Nullable String error,
-    @Nullable String waitReason) {}
+    @Nullable String waitReason,
+    double cpuSeconds,
+    double minimumSeconds) {
+  /** Returns the time from the run's submission to the job's end, or to now. */
+  public double getEndSeconds() {
+    return queuedSeconds + seconds;
+  }
+}

@@ -1,11 +1,13 @@
 package io.willow.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A run's progress or outcome. Counters cover the time from submission to the run's end.
+ * A run's progress or outcome. Its counters never include the work of other runs.
  *
  * @param seconds the time from submission to the run's end, or to now
+ * @param remainingSeconds as in {@link RunSummary}
  * @param shrinkCount how often a task gave memory back or was refused more
  * @param taskRetryCount attempts that replaced a failed attempt or lost output
  * @param speculativeTaskCount attempts that duplicated a slow one on an idle core
@@ -20,9 +22,10 @@ public record RunReport(
     long shrinkCount,
     long pauseCount,
     long taskRetryCount,
-    long speculativeTaskCount) {
+    long speculativeTaskCount,
+    @Nullable Double remainingSeconds) {
   /**
-   * One worker's part in the run.
+   * One worker between the run's submission and its end, with the work of other runs.
    *
    * @param meanActiveTasks the mean number of tasks that processed rows in each second
    * @param busyFractionWhileQueued the fraction of its cores that ran tasks while tasks were
@@ -33,5 +36,6 @@ public record RunReport(
       long poolBytes,
       long peakGrantedBytes,
       double meanActiveTasks,
-      double busyFractionWhileQueued) {}
+      double busyFractionWhileQueued,
+      long spilledBytes) {}
 }

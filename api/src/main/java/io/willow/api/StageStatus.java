@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param plan the stage's operator tree as text
  * @param usage null in a report of release 0.1.0
+ * @param activity null in a report of an earlier release
  * @param waitReasons the number of queued or paused tasks by reason
  */
 public record StageStatus(
@@ -31,8 +32,13 @@ public record StageStatus(
     long spilledBytes,
     long pauseCount,
     @Nullable StageUsage usage,
-    Map<String, Integer> waitReasons) {
-  public StageStatus withWaitReasons(Map<String, Integer> reasons) {
+    Map<String, Integer> waitReasons,
+    @Nullable StageActivity activity) {
+  /** Returns these statistics plus what only the clock and the workers of unfinished tasks know. */
+  public StageStatus withLiveState(
+      Map<String, Integer> reasons,
+      @Nullable StageActivity newActivity,
+      StageActivity.TaskUsage running) {
     return new StageStatus(
         id,
         plan,
@@ -42,17 +48,18 @@ public record StageStatus(
         finishedTaskCount,
         outputRows,
         outputBytes,
-        cpuSeconds,
+        cpuSeconds + running.cpuSeconds(),
         meanTaskSeconds,
         maxTaskSeconds,
         maxTaskCpuSeconds,
         peakTaskBytes,
         meanPeakTaskBytes,
         meanPredictionErrorBytes,
-        spilledBytes,
+        spilledBytes + running.spilledBytes(),
         pauseCount,
         usage,
-        reasons);
+        reasons,
+        newActivity);
   }
 
   /** Returns the statistics and the plan as {@code job show} and EXPLAIN ANALYZE print them. */
@@ -76,6 +83,21 @@ public record StageStatus(
                 peakTaskBytes,
                 spilledBytes,
                 pauseCount));
+    if (activity != null) {
+      text.append(String.format(Locale.ROOT, "  Elapsed %.2f s%n", activity.elapsedSeconds()));
+      StageActivity.RunningTask task = activity.slowestTask();
+      if (task != null) {
+        text.append(
+            String.format(
+                Locale.ROOT,
+                "  Slowest running task: %d on %s for %.1f s; input %,d bytes, mean %,d%n",
+                task.index(),
+                task.workerId(),
+                task.seconds(),
+                task.inputBytes(),
+                task.meanInputBytes()));
+      }
+    }
     waitReasons.forEach(
         (reason, count) -> text.append("  " + count + " tasks wait: " + reason + "\n"));
     return text.append(plan.indent(2).stripTrailing()).toString();

@@ -5,6 +5,7 @@ import java.util.List;
 /**
  * A worker's last heartbeat. Counters and percentiles run from the worker's start.
  *
+ * @param limitBytes the pool's current size, or the worker's memory budget if that is lower
  * @param livePageCount allocated pages, in memory or spilled
  * @param spillUsedBytes the disk space of the spilled pages
  * @param safePointP99Micros from a revocation request until its victim is at a safe point
@@ -14,6 +15,7 @@ import java.util.List;
 public record WorkerLoad(
     int cores,
     long poolBytes,
+    long limitBytes,
     long grantedBytes,
     int runningTaskCount,
     int queuedTaskCount,

@@ -55,11 +55,14 @@ final class RunProgress {
       if (pollCount % POLLS_PER_SUMMARY == 0) {
         System.err.printf(
             Locale.ROOT,
-            "%.0f s: %d running, %d queued, %s spilled%n",
+            "%.0f s: %d running, %d queued, %s spilled%s%n",
             report.seconds(),
             countJobs(report, JobState.RUNNING),
             countJobs(report, JobState.QUEUED),
-            ByteSizes.formatSize(report.spilledBytes()));
+            ByteSizes.formatSize(report.spilledBytes()),
+            report.remainingSeconds() == null
+                ? ""
+                : "; about " + Math.round(report.remainingSeconds()) + " s left");
       }
     }
   }

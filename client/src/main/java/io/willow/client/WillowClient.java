@@ -15,9 +15,11 @@ import io.willow.api.MemorySample;
 import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
 import io.willow.api.QueueStatus;
+import io.willow.api.RunAnalysis;
 import io.willow.api.RunIds;
 import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
+import io.willow.api.RunSummary;
 import io.willow.api.TableInfo;
 import io.willow.api.TableSource;
 import io.willow.client.FailoverTransport.Request;
@@ -58,9 +60,22 @@ public final class WillowClient implements CoordinatorApi {
   }
 
   @Override
-  public List<MemorySample> getMemoryTimeline(String workerId) {
+  public List<MemorySample> getMemoryTimeline(String workerId, int minutes) {
     return List.of(
-        getJson("workers/" + encodeSegment(workerId) + "/timeline", MemorySample[].class));
+        getJson(
+            "workers/" + encodeSegment(workerId) + "/timeline?minutes=" + minutes,
+            MemorySample[].class));
+  }
+
+  @Override
+  public List<RunSummary> listRuns(int limit, long beforeMillis) {
+    return List.of(
+        getJson("runs?limit=" + limit + "&before_millis=" + beforeMillis, RunSummary[].class));
+  }
+
+  @Override
+  public RunAnalysis analyzeRun(String runId) {
+    return getJson("run-analyses/" + encodeSegment(runId), RunAnalysis.class);
   }
 
   @Override

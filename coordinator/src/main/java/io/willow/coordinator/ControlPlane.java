@@ -2,6 +2,7 @@ package io.willow.coordinator;
 
 import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.JobPreparer;
+import io.willow.coordinator.driver.JobProgress;
 import io.willow.coordinator.leader.BlockInventory;
 import io.willow.coordinator.leader.BlockRepairer;
 import io.willow.coordinator.leader.CompactionPolicy;
@@ -67,6 +68,12 @@ public final class ControlPlane {
 
     default void onRunFinished(Run run) {}
 
+    /** A job that this coordinator drove has ended. */
+    default void onJobEnded(JobProgress progress) {}
+
+    /** The state was replaced, without the events of the runs that ended meanwhile. */
+    default void onSnapshotRestored() {}
+
     default void onTaskList(WorkerSession worker, WorkerEvent.TaskList tasks) {}
 
     default void onHeartbeat(WorkerSession worker, WorkerEvent.Heartbeat heartbeat) {}
@@ -116,7 +123,11 @@ public final class ControlPlane {
             predictor);
     reachability = new WorkerReachability(context);
     drivers =
-        new DriverManager(context, environment.preparer(), environment.observer()::onProgress);
+        new DriverManager(
+            context,
+            environment.preparer(),
+            environment.observer()::onProgress,
+            environment.observer()::onJobEnded);
   }
 
   public ControlContext getContext() {
@@ -211,6 +222,7 @@ public final class ControlPlane {
         .getWorkers()
         .forEach(worker -> context.workers().refreshWorker(worker.id()));
     drivers.reconcileAllJobs();
+    environment.observer().onSnapshotRestored();
     onStateAdvanced();
   }
 

@@ -1,6 +1,10 @@
 package io.willow.coordinator;
 
 import io.willow.api.CoordinatorApi;
+import io.willow.coordinator.driver.JobProgress;
+import io.willow.coordinator.history.HistoryStore;
+import io.willow.coordinator.history.HistoryWriter;
+import io.willow.coordinator.history.JobHistory;
 import io.willow.coordinator.http.HttpEndpoint;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.peer.PeerNetwork;
@@ -17,6 +21,7 @@ import io.willow.coordinator.service.ClusterReporter;
 import io.willow.coordinator.service.ControlAccess;
 import io.willow.coordinator.service.CoordinatorService;
 import io.willow.coordinator.service.SubquerySession;
+import io.willow.coordinator.service.HistoryRecorder;
 import io.willow.coordinator.service.TaskInspector;
 import io.willow.coordinator.service.WorkerTelemetry;
 import io.willow.coordinator.state.ClusterState;
@@ -47,9 +52,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Set;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -61,6 +68,8 @@ import org.jspecify.annotations.Nullable;
 public final class CoordinatorNode implements AutoCloseable {
   private static final long DEFAULT_SNAPSHOT_INTERVAL = 8_192;
   private static final long DEFAULT_UNSHARDED_JOBS = 64;
+  private static final long DEFAULT_HISTORY_DAYS = 30;
+  private static final long DEFAULT_HISTORY_BYTES = 2L << 30;
 
   /** A worker's reader blocks beyond this backlog, which pushes back through TCP. */
   private static final int MAX_QUEUED_EVENTS_PER_WORKER = 256;
@@ -73,6 +82,9 @@ public final class CoordinatorNode implements AutoCloseable {
   private final ControlPlane controlPlane;
   private final ControlAccess access;
   private final WorkerTelemetry telemetry;
+  private final HistoryStore history;
+  private final HistoryWriter historyWriter;
+  private final HistoryRecorder recorder;
   private final TaskInspector inspector;
   private final DataClient dataClient;
   private final ExternalStorage storage;
@@ -95,7 +107,20 @@ public final class CoordinatorNode implements AutoCloseable {
             config.coordinators().stream()
                 .filter(address -> !address.id().equals(config.nodeId()))
                 .toList());
-    telemetry = new WorkerTelemetry(loop);
+    history =
+        new HistoryStore(
+            config.dataDirectory().resolve("history.mv"),
+            new HistoryStore.Limits(
+                Duration.ofDays(config.getLong("history.max-days", DEFAULT_HISTORY_DAYS)),
+                config.getLong("history.max-bytes", DEFAULT_HISTORY_BYTES)),
+            loop::getWallClockMillis);
+    historyWriter =
+        new HistoryWriter(
+            history,
+            jobs ->
+                peers.broadcastRequest(
+                    new PeerRequest.StoreJobs(jobs), PeerReply.StoredJobs.class));
+    telemetry = new WorkerTelemetry(loop, historyWriter::addSamples);
     files = new FileCatalog(this::openFile);
     preparer =
         new SqlJobPreparer(
@@ -144,6 +169,13 @@ public final class CoordinatorNode implements AutoCloseable {
                 config.getLong("scheduler.prediction-percent", 100) / 100.0));
     access = new ControlAccess(loop, controlPlane);
     inspector = new TaskInspector(access);
+    recorder =
+        new HistoryRecorder(
+            controlPlane.getState().getJobs(),
+            controlPlane.getContext().workers(),
+            controlPlane.getContext().background(),
+            telemetry,
+            historyWriter);
   }
 
   private static RaftNode.StartMode getStartMode(NodeConfig config) {
@@ -178,6 +210,7 @@ public final class CoordinatorNode implements AutoCloseable {
             access,
             telemetry,
             inspector,
+            history,
             peers,
             dataClient,
             storage,
@@ -240,6 +273,14 @@ public final class CoordinatorNode implements AutoCloseable {
   private PeerReply handlePeerRequest(PeerRequest request) throws IOException {
     return switch (request) {
       case PeerRequest.Raft call -> new PeerReply.Raft(raft.handleRequest(call.request()));
+      case PeerRequest.FindStoredJob find ->
+          new PeerReply.StoredJobs(
+              new JobHistory(history)
+                  .findJob(find.jobId()).map(JobHistory.EncodedJob::of).stream().toList());
+      case PeerRequest.StoreJobs store -> {
+        historyWriter.addJobsOfPeer(store.jobs());
+        yield new PeerReply.StoredJobs(List.of());
+      }
       case PeerRequest.CheckReady _ -> getReadiness();
       case PeerRequest.ListProgress _ ->
           new PeerReply.Progress(access.call(control -> control.getDrivers().listProgress()));
@@ -257,6 +298,7 @@ public final class CoordinatorNode implements AutoCloseable {
       servers.pop().close();
     }
     raft.close();
+    historyWriter.close();
     transport.close();
     commandSender.close();
     preparer.close();
@@ -323,6 +365,18 @@ public final class CoordinatorNode implements AutoCloseable {
     @Override
     public void onRunFinished(Run run) {
       telemetry.onRunFinished(run);
+      recorder.onRunFinished(run);
+    }
+
+    @Override
+    public void onJobEnded(JobProgress progress) {
+      recorder.onJobEnded(progress);
+    }
+
+    @Override
+    public void onSnapshotRestored() {
+      telemetry.resetRuns(controlPlane.getState().getJobs().listUnfinishedRuns());
+      recorder.onSnapshotRestored();
     }
 
     @Override

@@ -40,7 +40,7 @@ public final class StubMessages {
       long spillBytes, long spillBudgetBytes, boolean isHostOverloaded) {
     MemoryStatistics memory =
         new MemoryStatistics(
-            new MemoryStatistics.Grants(POOL_BYTES, 0, 0, 0, 0, 0, 0),
+            new MemoryStatistics.Grants(POOL_BYTES, POOL_BYTES, 0, 0, 0, 0, 0, 0),
             new MemoryStatistics.Tasks(0, 0, 0, 0, 0, 0, 0, 0, 0),
             new MemoryStatistics.Pages(0, 0, 0, 0),
             new MemoryStatistics.Spill(0, 0, 0, spillBytes, spillBudgetBytes, 0),

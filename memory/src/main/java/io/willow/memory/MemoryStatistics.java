@@ -7,6 +7,7 @@ public record MemoryStatistics(
    * The arbiter's accounts.
    *
    * @param poolBytes the limit
+   * @param budgetBytes the part of {@code poolBytes} that may be granted now
    * @param grantedBytes all grants, including scratch regions and spill buffers
    * @param peakGrantedBytes the maximum of {@code grantedBytes}
    * @param minimumBytes the irrevocable part of {@code grantedBytes}
@@ -16,6 +17,7 @@ public record MemoryStatistics(
    */
   public record Grants(
       long poolBytes,
+      long budgetBytes,
       long grantedBytes,
       long peakGrantedBytes,
       long minimumBytes,

@@ -107,7 +107,7 @@ class WebUiTest {
                         "",
                         "",
                         new WorkerLoad(
-                            4, 1_000, index, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, false,
+                            4, 1_000, 1_000, index, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, false, false,
                             List.of()),
                         null))
             .toList();
@@ -127,7 +127,9 @@ class WebUiTest {
                         0,
                         0,
                         null,
-                        "waits for table_" + index))
+                        "waits for table_" + index,
+                        0,
+                        0))
             .toList();
     CoordinatorApi api =
         (CoordinatorApi)

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,11 +38,13 @@ public final class DriverManager implements WorkerRegistry.Listener {
   /** Planning pauses while this many jobs wait for slots, because plans and splits are large. */
   private static final int MIN_BACKLOG_LIMIT = 128;
 
-  private static final int MAX_ENDED_JOB_STATISTICS = 2_000;
+  /** Bridges the time until the history has a job's stages. */
+  private static final int MAX_ENDED_JOB_STATISTICS = 512;
 
   private final ControlContext context;
   private final JobPreparer preparer;
   private final Runnable queryListener;
+  private final Consumer<JobProgress> endListener;
   private final Map<Long, JobDriver> drivers = new LinkedHashMap<>();
   private final JobQueue<JobDriver> queue = new JobQueue<>();
   private final Collection<JobDriver> runnableDrivers = queue.getRunnableJobs();
@@ -57,7 +60,12 @@ public final class DriverManager implements WorkerRegistry.Listener {
   private final DiskPressurePolicy diskPressure;
 
   /** {@code queryListener} runs after each change of the driver of a query. */
-  public DriverManager(ControlContext context, JobPreparer preparer, Runnable queryListener) {
+  public DriverManager(
+      ControlContext context,
+      JobPreparer preparer,
+      Runnable queryListener,
+      Consumer<JobProgress> endListener) {
+    this.endListener = endListener;
     this.context = context;
     this.preparer = preparer;
     this.queryListener = queryListener;
@@ -112,7 +120,9 @@ public final class DriverManager implements WorkerRegistry.Listener {
     diskPressure.removeDriver(driver);
     driver.close(hasJobEnded);
     if (hasJobEnded) {
-      endedJobs.put(driver.getJobId(), driver.getProgress(true));
+      JobProgress progress = driver.getProgress(true);
+      endedJobs.put(driver.getJobId(), progress);
+      endListener.accept(progress);
       if (endedJobs.size() > MAX_ENDED_JOB_STATISTICS) {
         endedJobs.pollFirstEntry();
       }

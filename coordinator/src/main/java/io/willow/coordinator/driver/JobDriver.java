@@ -71,6 +71,7 @@ public final class JobDriver {
   private final Job job;
   private final Job.Execution assignment;
   private final Run run;
+  private final StageTiming timing = new StageTiming();
   private Phase phase = Phase.PREPARING;
   private @Nullable Prepared prepared;
   private List<StageExecution> runnableStages = List.of();
@@ -220,6 +221,8 @@ public final class JobDriver {
       event.run();
       if (prepared != null) {
         advance(prepared);
+        timing.recordTransitions(
+            prepared.getGraph().getStages(), context.loop().getElapsedMillis());
       }
     } catch (RuntimeException e) {
       failJob(e);
@@ -539,12 +542,17 @@ public final class JobDriver {
 
   JobProgress getProgress(boolean includeStages) {
     if (prepared == null) {
-      return new JobProgress(job.id(), 0, getCounters(), waitReason, List.of(), List.of());
+      return new JobProgress(job.id(), 0, 0, getCounters(), waitReason, List.of(), List.of());
     }
-    List<StageStatus> stages = includeStages ? prepared.getGraph().listStatuses() : List.of();
+    long nowMillis = context.loop().getElapsedMillis();
+    List<StageStatus> stages =
+        includeStages
+            ? prepared.getGraph().listStatuses(stage -> timing.getStatus(stage, nowMillis))
+            : List.of();
     return new JobProgress(
         job.id(),
-        prepared.getGraph().getProgress(),
+        timing.computeFraction(prepared.getGraph().getStages(), nowMillis),
+        timing.predictRemainingPathSeconds(prepared.getGraph().getStages(), nowMillis),
         getCounters(),
         findWaitReason(prepared.execution()),
         stages,

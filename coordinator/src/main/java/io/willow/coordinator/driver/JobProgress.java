@@ -8,11 +8,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * A driver's volatile knowledge of its job. Both lists are empty unless stages were requested.
  *
+ * @param fraction the completed fraction of the job's predicted CPU time
+ * @param remainingPathSeconds the predicted time to its end if it had all the cores that it can use
  * @param busyWorkerIds the workers that have unfinished attempts
  */
 public record JobProgress(
     long jobId,
     double fraction,
+    double remainingPathSeconds,
     JobOutcome.Counters counters,
     @Nullable String waitReason,
     List<StageStatus> stages,

@@ -3,6 +3,7 @@ package io.willow.coordinator.driver;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.willow.api.StageActivity;
 import io.willow.api.StageStatus;
 import io.willow.coordinator.planning.Fingerprints;
 import io.willow.coordinator.state.StageLayout;
@@ -100,6 +101,10 @@ final class StageExecution {
 
   void predictWork(DemandPredictor predictor, ProfileStore profiles) {
     work = predictor.predictWork(profiles.getProfile(profileKey), estimatedInputBytes);
+  }
+
+  WorkEstimate getPredictedWork() {
+    return work;
   }
 
   WorkEstimate getRemainingWork() {
@@ -260,7 +265,11 @@ final class StageExecution {
     return locations;
   }
 
-  StageStatus getStatus() {
+  int getPendingTaskCount() {
+    return pendingTasks.size();
+  }
+
+  StageStatus getStatus(StageActivity activity) {
     Map<String, Integer> waitReasons =
         pendingTasks.isEmpty() || !isNeeded
             ? Map.of()
@@ -286,6 +295,7 @@ final class StageExecution {
         statistics.spilledBytes,
         statistics.pauseCount,
         statistics.getUsage(plan.minimumBytes().applyAsLong(SMALL_PAGE_BYTES), plan.exchanges()),
-        waitReasons);
+        waitReasons,
+        activity);
   }
 }

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -89,10 +90,10 @@ final class StageGraph {
     return Stream.concat(replacedStages.stream(), stages.values().stream());
   }
 
-  List<StageStatus> listStatuses() {
+  List<StageStatus> listStatuses(Function<StageExecution, StageStatus> reporter) {
     return streamAllStages()
         .filter(stage -> stage.hasLayout() || stages.containsKey(stage.plan.id()))
-        .map(StageExecution::getStatus)
+        .map(reporter)
         .sorted(Comparator.comparingInt(StageStatus::id))
         .toList();
   }
@@ -267,15 +268,5 @@ final class StageGraph {
         .map(attempt -> attempt.worker().getId())
         .distinct()
         .toList();
-  }
-
-  double getProgress() {
-    return stages.values().stream()
-        .mapToDouble(
-            stage ->
-                (double) stage.statistics.profile.taskCount()
-                    / Math.max(1, stage.getTasks().size()))
-        .average()
-        .orElse(0);
   }
 }

@@ -1,13 +1,102 @@
 package io.willow.coordinator.driver;
 
+import io.willow.api.StageActivity;
+import io.willow.api.StageStatus;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
-/** Durations that follow from the dependencies between a job's stages. */
+/** When the stages of a job started and ended, and the progress that follows from that. */
 final class StageTiming {
-  private StageTiming() {}
+  /** A prediction alone never shows a stage as complete. */
+  private static final double MAX_PREDICTED_FRACTION = 0.95;
+
+  private final Map<StageExecution, Long> startMillis = new HashMap<>();
+  private final Map<StageExecution, Long> endMillis = new HashMap<>();
+
+  /** Call after each event that can start or complete a stage. */
+  void recordTransitions(Collection<StageExecution> stages, long nowMillis) {
+    for (StageExecution stage : stages) {
+      if (stage.hasLayout()) {
+        startMillis.putIfAbsent(stage, nowMillis);
+      }
+      if (stage.isComplete()) {
+        endMillis.putIfAbsent(stage, nowMillis);
+      }
+    }
+  }
+
+  /** Weights each stage by its predicted CPU time. */
+  double computeFraction(Collection<StageExecution> stages, long nowMillis) {
+    double doneNanos = 0;
+    double totalNanos = 0;
+    for (StageExecution stage : stages) {
+      double cpuNanos = Math.max(1, stage.getPredictedWork().cpuNanos());
+      totalNanos += cpuNanos;
+      if (endMillis.containsKey(stage)) {
+        doneNanos += cpuNanos;
+      } else if (stage.hasLayout()) {
+        double inputFraction =
+            stage.statistics.inputBytes
+                / Math.max(
+                    1.0,
+                    stage.getMeanInputBytes() * (double) stage.getLayout().shape().tasks().size());
+        // A stage of few long tasks advances although none of them has ended.
+        doneNanos +=
+            Math.min(
+                MAX_PREDICTED_FRACTION * cpuNanos,
+                Math.max(inputFraction * cpuNanos, getRunningNanos(stage, nowMillis)));
+      }
+    }
+    return doneNanos / Math.max(1, totalNanos);
+  }
+
+  double predictRemainingPathSeconds(Collection<StageExecution> stages, long nowMillis) {
+    return computeCriticalPathNanos(
+            stages,
+            stage ->
+                endMillis.containsKey(stage)
+                    ? 0
+                    : stage.getPredictedWork().criticalPathNanos()
+                        - getRunningNanos(stage, nowMillis))
+        / 1e9;
+  }
+
+  /** Returns for how much of its predicted time the stage's longest task may have run. */
+  private long getRunningNanos(StageExecution stage, long nowMillis) {
+    if (stage.getTasks().isEmpty() || stage.getPendingTaskCount() == stage.getTasks().size()) {
+      return 0;
+    }
+    return Math.min(
+        stage.getPredictedWork().criticalPathNanos(),
+        TimeUnit.MILLISECONDS.toNanos(getElapsedMillis(stage, nowMillis)));
+  }
+
+  private long getElapsedMillis(StageExecution stage, long nowMillis) {
+    return endMillis.getOrDefault(stage, nowMillis) - startMillis.getOrDefault(stage, nowMillis);
+  }
+
+  StageStatus getStatus(StageExecution stage, long nowMillis) {
+    StageActivity.RunningTask slowest = null;
+    for (Task task : stage.getTasks()) {
+      for (Task.Attempt attempt : task.attempts) {
+        double seconds = (nowMillis - attempt.startedAtMillis()) / 1e3;
+        if (slowest == null || seconds > slowest.seconds()) {
+          slowest =
+              new StageActivity.RunningTask(
+                  task.index,
+                  attempt.worker().getId(),
+                  seconds,
+                  task.slice.inputBytes(),
+                  stage.getMeanInputBytes(),
+                  null);
+        }
+      }
+    }
+    return stage.getStatus(new StageActivity(getElapsedMillis(stage, nowMillis) / 1e3, slowest));
+  }
 
   /** Returns the largest sum of {@code stageNanos} along a chain of producers and consumers. */
   static long computeCriticalPathNanos(

@@ -10,6 +10,7 @@ import io.willow.api.Json;
 import io.willow.api.QueryResult;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -44,12 +45,11 @@ record HttpCall(Request request, Response response) {
 
   long readLongParameter(String name, long defaultValue) {
     String value = readParameter(name, Long.toString(defaultValue));
-    if (!value.matches("\\d{1,15}")) {
-      throw new ApiException(
-          Kind.INVALID_REQUEST,
-          name + " must be a non-negative integer of at most 15 digits, got '" + value + "'");
+    if (value.matches("\\d{1,19}") && new BigInteger(value).bitLength() < Long.SIZE) {
+      return Long.parseLong(value);
     }
-    return Long.parseLong(value);
+    throw new ApiException(
+        Kind.INVALID_REQUEST, name + " must be a non-negative 64-bit integer, got '" + value + "'");
   }
 
   int readIntegerParameter(String name, int defaultValue) {

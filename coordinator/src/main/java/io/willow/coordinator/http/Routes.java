@@ -53,7 +53,11 @@ final class Routes {
 
   Routes(CoordinatorApi api) {
     addJson("GET /api/v1/cluster", (_, _) -> api.getClusterStatus());
-    addJson("GET /api/v1/workers/(.+)/timeline", (_, id) -> api.getMemoryTimeline(id));
+    addJson(
+        "GET /api/v1/workers/(.+)/timeline",
+        (call, id) ->
+            api.getMemoryTimeline(
+                id, call.readIntegerParameter("minutes", CoordinatorApi.DEFAULT_TIMELINE_MINUTES)));
     addAction("PUT /api/v1/workers/(.+)/drain", (_, id) -> api.setDraining(id, true));
     addAction("DELETE /api/v1/workers/(.+)/drain", (_, id) -> api.setDraining(id, false));
     addAction(
@@ -63,6 +67,13 @@ final class Routes {
     addJson(
         "GET /api/v1/runs/(.+)",
         (call, id) -> api.getRun(id, call.readIntegerParameter("wait_millis", 0)));
+    addJson(
+        "GET /api/v1/runs",
+        (call, _) ->
+            api.listRuns(
+                call.readIntegerParameter("limit", 50),
+                call.readLongParameter("before_millis", Long.MAX_VALUE)));
+    addJson("GET /api/v1/run-analyses/(.+)", (_, id) -> api.analyzeRun(id));
     addAction("DELETE /api/v1/runs/(.+)", (_, id) -> api.cancelRun(id));
     addJson("GET /api/v1/queues", (_, _) -> api.listQueues());
     addAction(

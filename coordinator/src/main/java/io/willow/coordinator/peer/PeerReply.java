@@ -1,6 +1,7 @@
 package io.willow.coordinator.peer;
 
 import io.willow.coordinator.driver.JobProgress;
+import io.willow.coordinator.history.JobHistory;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,8 @@ public sealed interface PeerReply {
   record Readiness(String coordinatorId, @Nullable String waitReason) implements PeerReply {}
 
   record Progress(List<JobProgress> jobs) implements PeerReply {}
+
+  record StoredJobs(List<JobHistory.EncodedJob> jobs) implements PeerReply {}
 
   record Failure(String message) implements PeerReply {}
 }

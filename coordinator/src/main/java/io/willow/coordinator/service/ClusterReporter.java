@@ -142,6 +142,7 @@ public final class ClusterReporter {
     return new WorkerLoad(
         info.cores(),
         info.poolBytes(),
+        memory.grants().budgetBytes(),
         memory.grants().grantedBytes(),
         tasks.admittedCount() - tasks.pausedCount(),
         tasks.queuedCount(),

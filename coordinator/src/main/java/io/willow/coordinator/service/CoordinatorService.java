@@ -14,12 +14,18 @@ import io.willow.api.MemorySample;
 import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
 import io.willow.api.QueueStatus;
+import io.willow.api.RunAnalysis;
 import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
+import io.willow.api.RunSummary;
 import io.willow.api.TableInfo;
 import io.willow.api.TableSource;
 import io.willow.columnar.WillowException;
 import io.willow.connector.hive.HiveConnector;
+import io.willow.coordinator.history.HistoryStore;
+import io.willow.coordinator.history.JobHistory;
+import io.willow.coordinator.history.RunHistory;
+import io.willow.coordinator.history.TimelineHistory;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.state.Command;
@@ -37,6 +43,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /** The {@link CoordinatorApi} of one coordinator. Followers serve it just as the leader does. */
@@ -49,6 +56,8 @@ public final class CoordinatorService implements CoordinatorApi {
   private final HiveConnector hive;
   private final JobSubmitter submitter;
   private final JobReporter jobReporter;
+  private final RunReporter runReporter;
+  private final TimelineHistory timelines;
   private final ClusterReporter clusterReporter;
   private final QueryRunner queryRunner;
   private final TableExporter exporter;
@@ -58,6 +67,7 @@ public final class CoordinatorService implements CoordinatorApi {
       ControlAccess access,
       WorkerTelemetry telemetry,
       TaskInspector inspector,
+      HistoryStore history,
       PeerNetwork peers,
       DataClient dataClient,
       ExternalStorage storage,
@@ -66,7 +76,10 @@ public final class CoordinatorService implements CoordinatorApi {
     this.access = access;
     this.telemetry = telemetry;
     submitter = new JobSubmitter(access);
-    jobReporter = new JobReporter(access, peers, telemetry, inspector);
+    ProgressCollector collector = new ProgressCollector(access, peers);
+    jobReporter = new JobReporter(access, peers, collector, inspector, new JobHistory(history));
+    runReporter = new RunReporter(access, collector, telemetry, new RunHistory(history));
+    timelines = new TimelineHistory(history);
     this.clusterReporter = clusterReporter;
     queryRunner = new QueryRunner(access, submitter, dataClient);
     exporter = new TableExporter(access, submitter, dataClient, storage);
@@ -78,9 +91,14 @@ public final class CoordinatorService implements CoordinatorApi {
   }
 
   @Override
-  public List<MemorySample> getMemoryTimeline(String workerId) {
+  public List<MemorySample> getMemoryTimeline(String workerId, int minutes) {
     checkWorkerExists(workerId);
-    return access.call(_ -> telemetry.getTimeline(workerId));
+    long nowMillis = System.currentTimeMillis();
+    return timelines.loadSamples(
+        workerId,
+        nowMillis - TimeUnit.MINUTES.toMillis(minutes),
+        nowMillis,
+        access.call(_ -> telemetry.getTimeline(workerId)));
   }
 
   @Override
@@ -118,7 +136,17 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public RunReport getRun(String runId, long waitMillis) {
-    return jobReporter.getRun(runId, waitMillis);
+    return runReporter.getRun(runId, waitMillis);
+  }
+
+  @Override
+  public List<RunSummary> listRuns(int limit, long beforeMillis) {
+    return runReporter.listRuns(limit, beforeMillis);
+  }
+
+  @Override
+  public RunAnalysis analyzeRun(String runId) {
+    return runReporter.analyzeRun(runId);
   }
 
   @Override
@@ -149,14 +177,7 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public JobStatus cancelJob(String idOrName) {
-    long jobId =
-        access
-            .readLatest(control -> JobReporter.findJob(control.getState().getJobs(), idOrName))
-            .id();
-    access.commit(new Command.CancelJob(jobId, "Cancelled by request"));
-    return access.call(
-        control ->
-            JobReporter.createStatus(control, control.getState().getJobs().getJob(jobId), null));
+    return jobReporter.cancelJob(idOrName);
   }
 
   @Override

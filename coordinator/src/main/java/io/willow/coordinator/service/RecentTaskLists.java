@@ -1,10 +1,13 @@
 package io.willow.coordinator.service;
 
+import io.willow.api.StageActivity;
+import io.willow.api.StageStatus;
 import io.willow.memory.TaskState;
 import io.willow.rpc.control.WorkerEvent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The latest task list of each worker that was asked recently. */
@@ -51,6 +54,39 @@ final class RecentTaskLists {
       }
     }
     return reasonsByStage;
+  }
+
+  /** Returns {@code stage} with the wait reasons and the usage of its unfinished tasks. */
+  StageStatus addWorkerState(StageStatus stage, List<String> workerIds, long jobId) {
+    StageActivity activity = stage.activity();
+    StageActivity.RunningTask slowest = activity == null ? null : activity.slowestTask();
+    if (activity == null || slowest == null) {
+      return stage;
+    }
+    StageActivity.TaskUsage total = StageActivity.TaskUsage.ZERO;
+    for (String workerId : workerIds) {
+      Reply reply = repliesByWorkerId.get(workerId);
+      if (reply == null) {
+        continue;
+      }
+      for (var task : reply.list.tasks().entrySet()) {
+        if (task.getKey().jobId() == jobId && task.getKey().stageId() == stage.id()) {
+          var usage =
+              new StageActivity.TaskUsage(
+                  task.getValue().cpuNanos() / 1e9,
+                  task.getValue().grantedBytes(),
+                  task.getValue().spilledBytes());
+          total = total.add(usage);
+          if (task.getKey().taskIndex() == slowest.index() && workerId.equals(slowest.workerId())) {
+            slowest = slowest.withUsage(usage);
+          }
+        }
+      }
+    }
+    Map<String, Integer> reasons = new TreeMap<>(stage.waitReasons());
+    reasons.putAll(countWaitReasons(workerIds, jobId).getOrDefault(stage.id(), Map.of()));
+    return stage.withLiveState(
+        reasons, new StageActivity(activity.elapsedSeconds(), slowest), total);
   }
 
   private static @Nullable String describeWait(TaskState state) {

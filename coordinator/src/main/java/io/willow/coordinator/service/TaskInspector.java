@@ -7,12 +7,10 @@ import io.willow.coordinator.runtime.ControlContext;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /**
- * Asks the workers, on demand, why the tasks of a job are not on a core. An overloaded worker
- * replies late, so its reply serves the next request instead of delaying this one.
+ * Asks the workers, on demand, what the unfinished tasks of a job use and wait for. An overloaded
+ * worker replies late, so its reply serves the next request instead of delaying this one.
  */
 public final class TaskInspector {
   private static final long TIMEOUT_MILLIS = 100;
@@ -27,23 +25,18 @@ public final class TaskInspector {
     this.access = access;
   }
 
-  List<StageStatus> addWaitReasons(JobProgress progress) {
+  List<StageStatus> addWorkerState(JobProgress progress) {
     List<String> workerIds = progress.busyWorkerIds();
     if (workerIds.isEmpty()) {
       return progress.stages();
     }
     long requestId = access.call(control -> requestTaskLists(control.getContext(), workerIds));
     access.waitUntil(_ -> taskLists.hasReplies(workerIds, requestId), TIMEOUT_MILLIS);
-    Map<Integer, Map<String, Integer>> reasonsByStage =
-        access.call(_ -> taskLists.countWaitReasons(workerIds, progress.jobId()));
-    return progress.stages().stream()
-        .map(
-            stage -> {
-              Map<String, Integer> reasons = new TreeMap<>(stage.waitReasons());
-              reasons.putAll(reasonsByStage.getOrDefault(stage.id(), Map.of()));
-              return stage.withWaitReasons(reasons);
-            })
-        .toList();
+    return access.call(
+        _ ->
+            progress.stages().stream()
+                .map(stage -> taskLists.addWorkerState(stage, workerIds, progress.jobId()))
+                .toList());
   }
 
   private long requestTaskLists(ControlContext context, List<String> workerIds) {

@@ -11,13 +11,16 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * Memory timelines and per-run usage, derived from the heartbeats that this coordinator receives.
@@ -27,14 +30,27 @@ public final class WorkerTelemetry {
   private static final long SAMPLE_INTERVAL_MILLIS = 500;
   private static final int MAX_SAMPLES = 600;
 
+  /** A restart of the coordinator loses at most this much of each timeline. */
+  private static final long SAVE_INTERVAL_MILLIS = 60_000;
+
+  /** Twice the longest heartbeat interval. */
+  private static final long GAP_MILLIS = 8_000;
+
+  /** Bridges the time until the history has a run's record. */
+  private static final int MAX_FINISHED_RUNS = 64;
+
   /** A lost worker never reports that its backlog has ended. */
   private static final long BACKLOG_EXPIRY_MILLIS = 5_000;
 
   /** Bounds the sum, over the tracked runs, of their worker counts. */
   private static final int MAX_USAGE_ENTRIES = 100_000;
 
-  /** The usage of all workers between a run's submission and its end. */
-  record RunUsage(List<RunReport.WorkerUsage> workers, Counters total) {}
+  /**
+   * The usage of the workers between a run's submission and its end.
+   *
+   * @param exclusive what they counted while no other run was unfinished
+   */
+  record RunUsage(List<RunReport.WorkerUsage> workers, Counters exclusive) {}
 
   /**
    * Cumulative counters of a worker.
@@ -85,6 +101,10 @@ public final class WorkerTelemetry {
     long incarnation;
     long poolBytes;
     long peakGrantedBytes;
+    long savedAtMillis;
+
+    /** The peak since the last sample. */
+    long sampleGrantedBytes;
 
     // As of the last heartbeat.
     long heartbeatMillis;
@@ -106,14 +126,26 @@ public final class WorkerTelemetry {
 
   private long backlogStartMillis;
 
-  public WorkerTelemetry(EventLoop loop) {
+  private final BiConsumer<String, List<MemorySample>> sampleSink;
+  private final Set<String> unfinishedRunIds = new HashSet<>();
+  private final Map<String, Counters> exclusiveCounters = new HashMap<>();
+
+  /** A heartbeat that covers an earlier time may count the work of a run that has ended. */
+  private long otherRunEndMillis = Long.MIN_VALUE;
+
+  /** {@code sampleSink} receives each worker's new samples once a minute. */
+  public WorkerTelemetry(EventLoop loop, BiConsumer<String, List<MemorySample>> sampleSink) {
+    this.sampleSink = sampleSink;
     this.loop = loop;
   }
 
   public void onHeartbeat(WorkerInfo worker, WorkerEvent.Heartbeat heartbeat) {
     WorkerHistory history = workers.computeIfAbsent(worker.id(), _ -> new WorkerHistory());
     MemoryStatistics.Tasks tasks = heartbeat.memory().tasks();
-    if (history.incarnation != worker.incarnation()) {
+    boolean isRestarted = history.incarnation != worker.incarnation();
+    long previousMillis = history.heartbeatMillis;
+    Counters previousTotal = history.total;
+    if (isRestarted) {
       history.incarnation = worker.incarnation();
       history.offset = history.total;
       history.heartbeatMillis = Long.MIN_VALUE;
@@ -123,21 +155,50 @@ public final class WorkerTelemetry {
     history.total = history.offset.add(Counters.of(heartbeat), 1);
     history.poolBytes = grants.poolBytes();
     history.peakGrantedBytes = Math.max(history.peakGrantedBytes, grants.peakGrantedBytes());
-    long nowMillis = loop.getWallClockMillis();
-    if (history.samples.isEmpty()
-        || nowMillis - history.samples.getLast().timeMillis() >= SAMPLE_INTERVAL_MILLIS) {
+    if (unfinishedRunIds.size() == 1 && !isRestarted && previousMillis >= otherRunEndMillis) {
+      exclusiveCounters.merge(
+          unfinishedRunIds.iterator().next(),
+          history.total.add(previousTotal, -1),
+          (sum, delta) -> sum.add(delta, 1));
+    }
+    recordSample(worker.id(), history, heartbeat, isRestarted);
+  }
 
-      history.samples.add(
-          new MemorySample(
-              nowMillis,
-              grants.grantedBytes(),
-              heartbeat.forecast().getMemoryBytesAfter(0),
-              grants.poolBytes(),
-              history.total.spilledBytes(),
-              history.total.pauseCount()));
-      if (history.samples.size() > MAX_SAMPLES) {
-        history.samples.remove();
-      }
+  private void recordSample(
+      String workerId,
+      WorkerHistory history,
+      WorkerEvent.Heartbeat heartbeat,
+      boolean isRestarted) {
+    var grants = heartbeat.memory().grants();
+    long nowMillis = loop.getWallClockMillis();
+    long silenceMillis =
+        history.samples.isEmpty()
+            ? Long.MAX_VALUE
+            : nowMillis - history.samples.getLast().timeMillis();
+    history.sampleGrantedBytes = Math.max(history.sampleGrantedBytes, grants.grantedBytes());
+    if (silenceMillis < SAMPLE_INTERVAL_MILLIS && !isRestarted) {
+      return;
+    }
+    history.samples.add(
+        new MemorySample(
+            nowMillis,
+            history.sampleGrantedBytes,
+            heartbeat.forecast().getMemoryBytesAfter(0),
+            grants.budgetBytes(),
+            history.total.spilledBytes(),
+            history.total.pauseCount(),
+            isRestarted || silenceMillis > GAP_MILLIS));
+    history.sampleGrantedBytes = 0;
+    if (history.samples.size() > MAX_SAMPLES) {
+      history.samples.remove();
+    }
+    if (nowMillis - history.savedAtMillis >= SAVE_INTERVAL_MILLIS) {
+      sampleSink.accept(
+          workerId,
+          history.samples.stream()
+              .filter(sample -> sample.timeMillis() > history.savedAtMillis)
+              .toList());
+      history.savedAtMillis = nowMillis;
     }
   }
 
@@ -166,30 +227,43 @@ public final class WorkerTelemetry {
   }
 
   public void onRunSubmitted(Run run) {
-    if (!run.spec().hasOwner()) {
+    String runId = run.spec().id();
+    unfinishedRunIds.add(runId);
+    finishedRuns.remove(runId);
+    if (!run.spec().isInteractive()) {
       Map<String, Counters> baseline = new HashMap<>();
       workers.forEach((id, history) -> baseline.put(id, history.total));
-      putBounded(baselines, run, baseline);
+      baselines.put(runId, baseline);
+      while (baselines.size() > MAX_USAGE_ENTRIES / Math.max(10, workers.size())) {
+        baselines.pollFirstEntry();
+      }
     }
   }
 
   public void onRunFinished(Run run) {
-    if (!run.spec().hasOwner()) {
-      putBounded(finishedRuns, run, getUsage(run.spec().id()));
-      baselines.remove(run.spec().id());
+    String runId = run.spec().id();
+    if (!run.spec().isInteractive()) {
+      finishedRuns.put(runId, getUsage(runId));
+      if (finishedRuns.size() > MAX_FINISHED_RUNS) {
+        finishedRuns.pollFirstEntry();
+      }
     }
+    baselines.remove(runId);
+    exclusiveCounters.remove(runId);
+    unfinishedRunIds.remove(runId);
+    otherRunEndMillis = loop.getElapsedMillis();
   }
 
-  private <T> void putBounded(SequencedMap<String, T> runs, Run run, T value) {
-    runs.put(run.spec().id(), value);
-    while (runs.size() > MAX_USAGE_ENTRIES / Math.max(10, workers.size())) {
-      runs.pollFirstEntry();
-    }
+  /** Call when a snapshot has replaced the state. */
+  public void resetRuns(List<Run> unfinishedRuns) {
+    unfinishedRunIds.clear();
+    unfinishedRuns.forEach(run -> unfinishedRunIds.add(run.spec().id()));
+    baselines.keySet().retainAll(unfinishedRunIds);
+    exclusiveCounters.keySet().retainAll(unfinishedRunIds);
+    otherRunEndMillis = loop.getElapsedMillis();
   }
 
-  /**
-   * Without a baseline, as after a restart of this coordinator, counts from each worker's start.
-   */
+  /** Without a baseline, as after a restart of this coordinator, a worker counts from its start. */
   RunUsage getUsage(String runId) {
     RunUsage finished = finishedRuns.get(runId);
     if (finished != null) {
@@ -197,20 +271,20 @@ public final class WorkerTelemetry {
     }
     Map<String, Counters> baseline = baselines.getOrDefault(runId, Map.of());
     List<RunReport.WorkerUsage> usage = new ArrayList<>();
-    Counters total = Counters.ZERO;
     for (Map.Entry<String, WorkerHistory> entry : workers.entrySet()) {
       WorkerHistory history = entry.getValue();
       Counters delta = history.total.add(baseline.getOrDefault(entry.getKey(), Counters.ZERO), -1);
-      total = total.add(delta, 1);
+
       usage.add(
           new RunReport.WorkerUsage(
               entry.getKey(),
               history.poolBytes,
               history.peakGrantedBytes,
               (double) delta.activeTaskSeconds() / Math.max(1, delta.activeSeconds()),
-              (double) delta.backlogBusyNanos() / Math.max(1, delta.backlogCoreNanos())));
+              (double) delta.backlogBusyNanos() / Math.max(1, delta.backlogCoreNanos()),
+              delta.spilledBytes()));
     }
-    return new RunUsage(usage, total);
+    return new RunUsage(usage, exclusiveCounters.getOrDefault(runId, Counters.ZERO));
   }
 
   List<MemorySample> getTimeline(String workerId) {

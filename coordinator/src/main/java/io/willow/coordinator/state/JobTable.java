@@ -3,7 +3,6 @@ package io.willow.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.JobState;
-import io.willow.api.RunIds;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -361,8 +360,7 @@ public final class JobTable {
   }
 
   private void retainRun(Run run) {
-    if (run.getTotalJobCount() == 1
-        && (run.spec().hasOwner() || RunIds.isGenerated(run.spec().id()))) {
+    if (run.getTotalJobCount() == 1 && run.spec().isInteractive()) {
       retention.addFinishedRun(run, RunRetention.Category.INTERACTIVE);
     } else if (run.getJobIds().allMatch(jobId -> getJob(jobId).getState() == JobState.COMMITTED)) {
       retention.addFinishedRun(run, RunRetention.Category.COMMITTED);

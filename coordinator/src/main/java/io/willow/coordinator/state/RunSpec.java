@@ -1,6 +1,7 @@
 package io.willow.coordinator.state;
 
 import io.willow.api.QueueStatus;
+import io.willow.api.RunIds;
 import java.util.Map;
 
 /**
@@ -35,6 +36,11 @@ public record RunSpec(
       Map<String, String> parameters,
       long ownerSessionId) {
     this(id, fingerprint, maxJobs, priority, parameters, ownerSessionId, Scheduling.DEFAULT);
+  }
+
+  /** Returns whether the run is a query, or a statement whose id its user never sees. */
+  public boolean isInteractive() {
+    return hasOwner() || RunIds.isGenerated(id);
   }
 
   public boolean hasOwner() {

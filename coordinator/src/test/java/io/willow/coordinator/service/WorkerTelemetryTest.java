@@ -2,18 +2,22 @@ package io.willow.coordinator.service;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.api.Json;
 import io.willow.api.RunReport;
 import io.willow.coordinator.StubMessages;
 import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.state.Run;
+import io.willow.coordinator.state.RunSpec;
 import io.willow.memory.Forecast;
 import io.willow.memory.MemoryStatistics;
 import io.willow.rpc.control.WorkerEvent;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class WorkerTelemetryTest {
   private final ManualClock clock = new ManualClock();
-  private final WorkerTelemetry telemetry = new WorkerTelemetry(clock);
+  private final WorkerTelemetry telemetry = new WorkerTelemetry(clock, (_, _) -> {});
 
   @Test
   void idleCoresCountWhileAnyWorkerHasQueuedTasks() {
@@ -38,6 +42,45 @@ class WorkerTelemetryTest {
     assertThat(telemetry.getUsage("run").workers().getLast().busyFractionWhileQueued()).isOne();
   }
 
+  @Test
+  void runIsNotChargedWithTheSpillOfAnother() {
+    sendSpill(0);
+    telemetry.onRunSubmitted(createRun("spilling"));
+    sendSpill(100);
+    telemetry.onRunSubmitted(createRun("small"));
+    sendSpill(300);
+    telemetry.onRunFinished(createRun("spilling"));
+    sendSpill(350);
+    sendSpill(351);
+
+    assertThat(telemetry.getUsage("spilling").exclusive().spilledBytes()).isEqualTo(100);
+    assertThat(telemetry.getUsage("small").exclusive().spilledBytes()).isOne();
+    assertThat(telemetry.getUsage("small").workers().getFirst().spilledBytes()).isEqualTo(251);
+  }
+
+  private static Run createRun(String id) {
+    return new Run(
+        new RunSpec(id, 0, 0, 0, Map.of(), RunSpec.NO_OWNER),
+        1,
+        1,
+        1,
+        0,
+        0,
+        1,
+        List.of(),
+        List.of());
+  }
+
+  private void sendSpill(long spilledBytes) {
+    clock.nowMillis += 100;
+    MemoryStatistics idle = StubMessages.createHeartbeat(0, 0, false).memory();
+    MemoryStatistics.Spill spill =
+        Json.GSON.fromJson("{spilled_bytes: " + spilledBytes + "}", MemoryStatistics.Spill.class);
+    sendStatistics(
+        "first",
+        new MemoryStatistics(idle.grants(), idle.tasks(), idle.pages(), spill, idle.latencies()));
+  }
+
   /** Advances by 100 ms. Only the first of the two workers, of 2 cores each, queues tasks. */
   private void sendHeartbeats(int queuedCount, long firstBusyMillis, long secondBusyMillis) {
     clock.nowMillis += 100;
@@ -51,6 +94,10 @@ class WorkerTelemetryTest {
         new MemoryStatistics.Tasks(queuedCount, 0, 0, 0, 0, busyMillis * 1_000_000, 0, 0, 0);
     var memory =
         new MemoryStatistics(idle.grants(), tasks, idle.pages(), idle.spill(), idle.latencies());
+    sendStatistics(workerId, memory);
+  }
+
+  private void sendStatistics(String workerId, MemoryStatistics memory) {
     telemetry.onHeartbeat(
         StubMessages.createWorkerInfo(workerId, "host", 1, 2, 8),
         new WorkerEvent.Heartbeat(memory, 0, List.of(), 0, Forecast.IDLE, false, 0));

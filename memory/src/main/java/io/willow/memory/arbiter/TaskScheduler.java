@@ -502,6 +502,7 @@ public final class TaskScheduler {
       long poolBytes, long fixedBytes, long revocationCount, long arbiterNanos) {
     return new MemoryStatistics.Grants(
         poolBytes,
+        Math.min(poolBytes, fixedBytes + arbiter.getBudgetBytes()),
         fixedBytes + arbiter.getGrantedBytes(),
         fixedBytes + arbiter.getPeakGrantedBytes(),
         fixedBytes + arbiter.getMinimumBytes(),

@@ -75,7 +75,7 @@ final class StubWorker {
     LatencySummary latency = new LatencySummary(0, 0, 0, 0);
     MemoryStatistics memory =
         new MemoryStatistics(
-            new MemoryStatistics.Grants(info.poolBytes(), 0, 0, 0, 0, 0, 0),
+            new MemoryStatistics.Grants(info.poolBytes(), info.poolBytes(), 0, 0, 0, 0, 0, 0),
             new MemoryStatistics.Tasks(0, taskCount.get(), 0, 0, 0, 0, 0, 0, 0),
             new MemoryStatistics.Pages(0, 0, 0, 0),
             new MemoryStatistics.Spill(0, 0, 0, 0, DISK_BYTES, 0),

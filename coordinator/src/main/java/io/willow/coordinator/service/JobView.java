@@ -1,0 +1,83 @@
+package io.willow.coordinator.service;
+
+import io.willow.api.JobState;
+import io.willow.api.JobStatus;
+import io.willow.coordinator.driver.JobProgress;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobOutcome;
+import io.willow.coordinator.state.JobTable;
+import io.willow.coordinator.state.Run;
+import io.willow.scheduler.AdmissionQueue;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job with what its status needs from the replicated state. It is immutable, so reports on many
+ * jobs are built off the event loop.
+ *
+ * @param blocker an earlier job for which the queued job waits
+ */
+record JobView(Job job, Run run, @Nullable Job blocker) {
+  static JobView of(JobTable jobs, Job job) {
+    return new JobView(
+        job, jobs.getRun(job), job.getState() == JobState.QUEUED ? jobs.findBlocker(job) : null);
+  }
+
+  static List<JobView> listRunJobs(JobTable jobs, Run run) {
+    return run.getJobIds().mapToObj(jobId -> of(jobs, jobs.getJob(jobId))).toList();
+  }
+
+  JobOutcome.Counters getCounters(@Nullable JobProgress progress) {
+    if (job.outcome() != null && (progress == null || job.getState() != JobState.CANCELLED)) {
+      return job.outcome().counters();
+    }
+    return progress == null ? JobOutcome.Counters.ZERO : progress.counters();
+  }
+
+  JobStatus createStatus(LiveStatus live) {
+    JobProgress progress = live.progressByJobId().get(job.id());
+    JobOutcome outcome = job.outcome();
+    long endMillis = outcome != null ? job.endedAtMillis() : live.nowMillis();
+    JobOutcome.Counters counters = getCounters(progress);
+    return new JobStatus(
+        Long.toString(job.id()),
+        job.runId(),
+        job.spec().name(),
+        job.getState(),
+        run.submittedAtMillis(),
+        toSeconds(
+            run.submittedAtMillis(),
+            job.startedAtMillis() == 0 ? endMillis : job.startedAtMillis()),
+        job.startedAtMillis() == 0 ? 0 : toSeconds(job.startedAtMillis(), endMillis),
+        outcome != null ? 1 : progress == null ? 0 : progress.fraction(),
+        counters.startedTaskCount(),
+        counters.spilledBytes(),
+        outcome == null ? null : outcome.error(),
+        outcome == null ? findWaitReason(live, progress) : null,
+        counters.cpuNanos() / 1e9,
+        counters.criticalPathNanos() / 1e9);
+  }
+
+  private @Nullable String findWaitReason(LiveStatus live, @Nullable JobProgress progress) {
+    if (blocker != null) {
+      return "Waiting for job " + blocker.id() + " (" + blocker.spec().name() + ")";
+    }
+    if (live.capacity().workerCount() == 0) {
+      return "No worker is up";
+    }
+    if (job.execution() != null) {
+      return progress == null ? null : progress.waitReason();
+    }
+    int maxJobs = run.spec().maxJobs();
+    return maxJobs > 0 && live.runningJobCountsByRunId().getOrDefault(job.runId(), 0L) >= maxJobs
+        ? "The run executes at most " + maxJobs + " jobs at once"
+        : "The cluster executes at most "
+            + AdmissionQueue.getJobLimit(live.capacity())
+            + " jobs at once";
+  }
+
+  /** The two times may come from the clocks of different coordinators. */
+  static double toSeconds(long startMillis, long endMillis) {
+    return Math.max(0, endMillis - startMillis) / 1e3;
+  }
+}

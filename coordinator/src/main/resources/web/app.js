@@ -1,60 +1,134 @@
-import { renderJob, renderJobList, renderRuns } from "./jobs.js";
-import { renderWorker, renderWorkerMap } from "./workers.js";
+import { createElement, patchChildren } from "./elements.js";
+import { formatDuration } from "./formats.js";
+import { renderJob, renderJobList } from "./jobs.js";
+import { createCoordinatorLink, listNodes, renderNodes } from "./nodes.js";
+import { RUNS_PER_PAGE, renderQueues, renderRun, renderRunList } from "./runs.js";
+import { DEFAULT_MINUTES, renderWorker } from "./timeline.js";
 
 const REFRESH_MILLIS = 2000;
-const MAX_FETCHED_JOBS = 20000;
-const filterInput = document.getElementById("filter");
-let jobs = [];
+const REQUEST_TIMEOUT_MILLIS = 8000;
+const MAX_FETCHED_JOBS = 25000;
 
-async function fetchJson(path) {
-  // location.origin omits credentials in the page's URL, which fetch rejects.
-  const response = await fetch(`${location.origin}/api/v1/${path}`);
+/** Data that is older than this is marked, even while its request has neither failed nor timed out. */
+const STALE_MILLIS = 5000;
+
+/** The last answer about the nodes. A coordinator gives it even without a quorum. */
+let cluster = { nodes: [] };
+
+/** The current page: its address, the user's settings, and the renderer of its last data. */
+let page;
+
+async function fetchJson(path, method = "GET") {
+  let response;
+  try {
+    // location.origin omits credentials in the page's URL, which fetch rejects.
+    response = await fetch(`${location.origin}/api/v1/${path}`, {
+      method,
+      headers: { "X-Willow-Request": "1" },
+      signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
+    });
+  } catch {
+    throw new Error(`The coordinator at ${location.host} does not answer`);
+  }
   const body = await response.json();
   if (!response.ok) throw new Error(body.error);
   return body;
 }
 
-async function loadView(hash) {
+/** Fetches the data of a page, and returns the function that renders it. */
+async function loadPage({ hash, state }) {
   const [kind, id] = hash.split("/");
-  if (kind === "#job") return renderJob(await fetchJson(`jobs/${id}`));
-  const cluster = await fetchJson("cluster");
+  if (kind === "#job") {
+    const job = await fetchJson(`jobs/${id}`);
+    return () => renderJob(job);
+  }
+  if (kind === "#run") {
+    const analysis = await fetchJson(`run-analyses/${id}`);
+    return () => renderRun(analysis, state);
+  }
   if (kind === "#worker") {
-    const samples = await fetchJson(`workers/${id}/timeline`);
-    return [
-      renderWorker(
-        cluster.nodes.find((node) => node.id === decodeURIComponent(id)),
-        samples,
-      ),
-    ];
+    const samples = await fetchJson(`workers/${id}/timeline?minutes=${state.minutes ?? DEFAULT_MINUTES}`);
+    const endMillis = Date.now();
+    const findWorker = () => cluster.nodes.find((node) => node.id === decodeURIComponent(id));
+    return () => (findWorker() ? [renderWorker(findWorker(), samples, endMillis, state)] : []);
   }
-  jobs = await fetchJson(`jobs?limit=${MAX_FETCHED_JOBS}`);
-  return [renderRuns(jobs), renderWorkerMap(cluster)];
+  const [runs, queues, jobs] = await Promise.all([
+    fetchJson(`runs?limit=${RUNS_PER_PAGE}${state.runsBeforeMillis ? `&before_millis=${state.runsBeforeMillis}` : ""}`),
+    fetchJson("queues"),
+    fetchJson(`jobs?limit=${MAX_FETCHED_JOBS}`),
+  ]);
+  return () => [
+    renderRunList(runs, state),
+    renderQueues(queues),
+    ...renderNodes(cluster, state),
+    renderJobList(jobs, state),
+  ];
 }
 
-function updateJobList() {
-  document.getElementById("job-search").hidden = location.hash !== "";
-  document.getElementById("jobs").replaceChildren(...renderJobList(jobs, filterInput.value));
+function renderBanner() {
+  const ageMillis = Date.now() - page.loadedAtMillis;
+  const isStale = page.error !== null || ageMillis > STALE_MILLIS;
+  const coordinators = listNodes(cluster, "coordinator");
+  const others = coordinators.filter((node) => new URL(node.url).host !== location.host);
+  const downIds = coordinators.filter((node) => node.state === "down").map((node) => node.id);
+  const hasNoLeader = coordinators.length > 0 && !coordinators.some((node) => node.leader);
+  const messages = [
+    hasNoLeader && ["The coordinators have no leader, so no job can start or commit."],
+    downIds.length > 0 && [`Down: ${downIds.join(", ")}.`],
+    isStale && [`${page.error ?? `The coordinator at ${location.host} has not answered yet`}.`],
+    isStale && page.render && [`This data is ${formatDuration(ageMillis / 1000)} old.`],
+    isStale && others.length > 0 && ["Other coordinators:", ...others.map(createCoordinatorLink)],
+  ];
+  const parts = messages.filter(Boolean).map((message) => createElement("span", {}, ...message));
+  patchChildren(document.getElementById("banner"), parts);
+  document.getElementById("view").classList.toggle("stale", isStale && page.render !== null);
 }
 
-async function refreshView() {
-  const hash = location.hash;
-  try {
-    const sections = await loadView(hash);
-    if (hash !== location.hash) return;
-    document.getElementById("view").replaceChildren(...sections);
-    document.getElementById("error").textContent = "";
-    updateJobList();
-  } catch (error) {
-    document.getElementById("error").textContent = error.message;
+function renderPage() {
+  patchChildren(
+    document.getElementById("view"),
+    page.render?.() ?? (page.error ? renderNodes(cluster, page.state) : []),
+  );
+  renderBanner();
+}
+
+async function refreshPage() {
+  const current = page;
+  const requestNumber = ++current.requestCount;
+  const [nodes, content] = await Promise.allSettled([fetchJson("cluster"), loadPage(current)]);
+  if (requestNumber < current.requestCount) return;
+  cluster = nodes.value ?? cluster;
+  current.error = (content.reason ?? nodes.reason)?.message ?? null;
+  if (content.value) Object.assign(current, { render: content.value, loadedAtMillis: Date.now() });
+  renderPage();
+}
+
+function openPage() {
+  page = { hash: location.hash, state: {}, render: null, error: null, loadedAtMillis: Date.now(), requestCount: 0 };
+  renderPage();
+  return refreshPage();
+}
+
+async function handleClick({ target: { dataset, textContent } }) {
+  if (dataset.state) {
+    page.state[dataset.state] = JSON.parse(dataset.value);
+    renderPage();
+    await refreshPage();
+  } else if (dataset.cancel && confirm(`${textContent}? Jobs that depend on it are skipped.`)) {
+    await fetchJson(dataset.cancel, "DELETE").catch((error) => alert(error.message));
+    await refreshPage();
   }
 }
 
-async function pollCluster() {
-  // Replacing the elements would clear the user's text selection.
-  if (!document.hidden && getSelection().isCollapsed) await refreshView();
-  setTimeout(pollCluster, REFRESH_MILLIS);
+addEventListener("click", handleClick);
+addEventListener("input", ({ target }) => {
+  page.state.filter = target.value;
+  renderPage();
+});
+addEventListener("hashchange", openPage);
+await openPage();
+setInterval(renderBanner, 1000);
+for (;;) {
+  await new Promise((resolve) => setTimeout(resolve, REFRESH_MILLIS));
+  if (!document.hidden) await refreshPage();
 }
-
-filterInput.addEventListener("input", updateJobList);
-addEventListener("hashchange", refreshView);
-pollCluster();

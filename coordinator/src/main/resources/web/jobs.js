@@ -1,99 +1,105 @@
-import { createElement, createNote, createSection, createTable, formatBytes, formatTime } from "./elements.js";
+import { createBar, createCancelButton, createElement, createLink, createNote, createSection } from "./elements.js";
+import { formatBytes, formatDuration } from "./formats.js";
+import { createPagedTable, createTable } from "./tables.js";
 
-const MAX_LISTED_JOBS = 200;
-const MAX_LISTED_RUNS = 5;
 const STATE_ORDER = ["running", "failed", "refused", "queued", "skipped", "cancelled", "committed"];
 
 const isActive = (job) => job.state === "running" || job.state === "queued";
 
-function createRunRow(jobs) {
-  const progress = jobs.reduce((sum, job) => sum + (isActive(job) ? job.progress : 1), 0) / jobs.length;
-  const startMillis = jobs[0].submitted_at_millis;
-  const estimate = progress > 0 ? formatTime(startMillis + (Date.now() - startMillis) / progress) : "unknown";
-  const counts = [...Map.groupBy(jobs, (job) => job.state)].map(([state, group]) => `${group.length} ${state}`);
-  return [
-    jobs[0].run_id,
-    formatTime(startMillis),
-    createElement("progress", { value: progress }),
-    counts.join(", "),
-    jobs.some(isActive) ? estimate : "finished",
-  ];
-}
+export const createJobLink = (job) => createLink("job", job.id, job.name);
 
-export function renderRuns(jobs) {
-  const runs = [...Map.groupBy(jobs, (job) => job.run_id).values()];
-  runs.sort((left, right) => right.some(isActive) - left.some(isActive));
+export const createState = (state, text = state) => createElement("span", { class: state }, text);
+
+const createNumberColumn = (title, field, format) => ({
+  title,
+  render: (job) => format(job[field]),
+  getSortKey: (job) => job[field],
+});
+
+const JOB_COLUMNS = [
+  { title: "Job", render: createJobLink, getSortKey: (job) => job.name },
+  { title: "State", render: (job) => createState(job.state), getSortKey: (job) => STATE_ORDER.indexOf(job.state) },
+  { title: "Progress", render: (job) => (isActive(job) ? createBar(job.progress, job.state) : "") },
+  createNumberColumn("Queued", "queued_seconds", formatDuration),
+  createNumberColumn("Duration", "seconds", formatDuration),
+  createNumberColumn("CPU", "cpu_seconds", formatDuration),
+  createNumberColumn("Tasks", "started_task_count", String),
+  createNumberColumn("Spilled", "spilled_bytes", formatBytes),
+  {
+    title: "Wait reason or error",
+    render: (job) => createElement("span", { class: "text" }, job.error ?? job.wait_reason),
+  },
+];
+
+export function renderJobList(jobs, state) {
+  const filter = (state.filter ?? "").toLowerCase();
+  const matches = jobs.filter((job) => `${job.name} ${job.run_id} ${job.state}`.toLowerCase().includes(filter));
+  const label = "Filter by name, run or state";
   return createSection(
-    "Runs",
-    createTable(
-      ["Run", "Submitted", "Progress", "Jobs", "Estimated finish"],
-      runs.slice(0, MAX_LISTED_RUNS).map(createRunRow),
-    ),
+    "jobs",
+    "Jobs",
+    createElement("input", { id: "filter", type: "search", placeholder: label, "aria-label": label }),
+    ...createPagedTable("jobs", JOB_COLUMNS, matches, state, { sortTitle: "State" }),
   );
 }
 
-function createJobTable(jobs) {
-  return createTable(
-    ["Job", "State", "Progress", "Seconds", "Tasks", "Spilled", "Wait reason or error"],
-    jobs.map((job) => [
-      createElement("a", { href: `#job/${encodeURIComponent(job.id)}` }, job.name),
-      createElement("span", { className: job.state }, job.state),
-      createElement("progress", { value: job.progress }),
-      job.seconds.toFixed(1),
-      job.started_task_count,
-      formatBytes(job.spilled_bytes),
-      job.error ?? job.wait_reason ?? "",
-    ]),
-  );
-}
+const STAGE_COLUMNS = [
+  { title: "Elapsed", render: (stage) => formatDuration(stage.activity.elapsed_seconds) },
+  { title: "Finished tasks", render: (stage) => `${stage.finished_task_count} / ${stage.task_count}` },
+  { title: "Running", render: (stage) => stage.running_task_count },
+  { title: "Output rows", render: (stage) => stage.output_rows.toLocaleString() },
+  { title: "Output", render: (stage) => formatBytes(stage.output_bytes) },
+  { title: "CPU", render: (stage) => formatDuration(stage.cpu_seconds) },
+  {
+    title: "Skew (max / mean time)",
+    render: (stage) =>
+      stage.mean_task_seconds > 0 ? `${(stage.max_task_seconds / stage.mean_task_seconds).toFixed(1)}x` : "",
+  },
+  { title: "Task peak", render: (stage) => formatBytes(stage.peak_task_bytes) },
+  { title: "Spilled", render: (stage) => formatBytes(stage.spilled_bytes) },
+  { title: "Pauses", render: (stage) => stage.pause_count },
+];
 
-export function renderJobList(jobs, filter) {
-  const matches = jobs.filter((job) =>
-    `${job.name} ${job.run_id} ${job.state}`.toLowerCase().includes(filter.toLowerCase()),
+function describeSlowestTask(task) {
+  const usage = task.usage
+    ? `; CPU ${formatDuration(task.usage.cpu_seconds)}, ${formatBytes(task.usage.granted_bytes)} granted, ${formatBytes(task.usage.spilled_bytes)} spilled`
+    : "";
+  return createNote(
+    `Slowest running task: ${task.index} on `,
+    createLink("worker", task.worker_id),
+    ` for ${formatDuration(task.seconds)}; input ${formatBytes(task.input_bytes)} (mean ${formatBytes(task.mean_input_bytes)})${usage}`,
   );
-  matches.sort((left, right) => STATE_ORDER.indexOf(left.state) - STATE_ORDER.indexOf(right.state));
-  const listed = matches.slice(0, MAX_LISTED_JOBS);
-  return [createJobTable(listed), createNote(`${listed.length} of ${matches.length} jobs`)];
 }
 
 function renderStage(stage) {
-  const skew = stage.mean_task_seconds > 0 ? `${(stage.max_task_seconds / stage.mean_task_seconds).toFixed(1)}x` : "";
+  const task = stage.activity.slowest_task;
   return createSection(
+    `stage-${stage.id}`,
     `Stage ${stage.id}`,
-    createTable(
-      [
-        "Finished tasks",
-        "Running",
-        "Output rows",
-        "Output",
-        "CPU seconds",
-        "Skew (max / mean time)",
-        "Task peak",
-        "Spilled",
-        "Pauses",
-      ],
-      [
-        [
-          `${stage.finished_task_count} / ${stage.task_count}`,
-          stage.running_task_count,
-          stage.output_rows.toLocaleString(),
-          formatBytes(stage.output_bytes),
-          stage.cpu_seconds.toFixed(1),
-          skew,
-          formatBytes(stage.peak_task_bytes),
-          formatBytes(stage.spilled_bytes),
-          stage.pause_count,
-        ],
-      ],
+    createTable(STAGE_COLUMNS, [stage]),
+    createElement(
+      "div",
+      {},
+      task && describeSlowestTask(task),
+      ...Object.entries(stage.wait_reasons).map(([reason, count]) => createNote(`${count} tasks wait: ${reason}`)),
     ),
-    ...Object.entries(stage.wait_reasons).map(([reason, count]) => createNote(`${count} tasks wait: ${reason}`)),
     createElement("pre", {}, stage.plan),
   );
 }
 
-export function renderJob(job) {
+export function renderJob({ status, sql, stages }) {
   return [
-    createSection(job.status.name, createJobTable([job.status]), createElement("pre", {}, job.sql)),
-    ...job.stages.map(renderStage),
+    createSection(
+      "job",
+      status.name,
+      createTable(JOB_COLUMNS, [status]),
+      createElement("pre", {}, sql.trim()),
+      createNote(
+        `Job ${status.id} of run `,
+        createLink("run", status.run_id),
+        isActive(status) && createCancelButton("Cancel job", `jobs/${status.id}`),
+      ),
+    ),
+    ...stages.map(renderStage),
   ];
 }

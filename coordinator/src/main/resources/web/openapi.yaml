@@ -19,6 +19,7 @@ paths:
   /api/v1/workers/{id}/timeline:
     parameters:
       - { name: id, in: path, required: true, schema: { type: string } }
+      - { name: minutes, in: query, schema: { type: integer, default: 10 } }
     get:
       summary: Get a worker's recent memory samples.
       responses:
@@ -52,19 +53,31 @@ paths:
         required: true
         content:
           application/json:
-            schema: { $ref: "#/components/schemas/MemoryBudget" }
+            schema: { $ref: "#/components/schemas/MemoryBudget", required: [bytes] }
       responses:
         "200":
           description: Success.
         default: { $ref: "#/components/responses/Error" }
   /api/v1/runs:
+    get:
+      summary: List runs, newest first. Queries are omitted.
+      parameters:
+        - { name: limit, in: query, schema: { type: integer, default: 50, maximum: 1000 } }
+        - { name: before_millis, in: query, schema: { type: integer, format: int64 } }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { type: array, items: { $ref: "#/components/schemas/RunSummary" } }
+        default: { $ref: "#/components/responses/Error" }
     post:
-      summary: Submit jobs. The id is an idempotency key.
+      summary: Submit jobs. The id is an idempotency key. With retry_failed, a finished run with that id runs the jobs again that it has not committed.
       requestBody:
         required: true
         content:
           application/json:
-            schema: { $ref: "#/components/schemas/RunRequest" }
+            schema: { $ref: "#/components/schemas/RunRequest", required: [id, jobs] }
       responses:
         "200":
           description: Success.
@@ -81,6 +94,48 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/RunReport" }
+        default: { $ref: "#/components/responses/Error" }
+    delete:
+      summary: Cancel the unfinished jobs of a run, or of the script whose request had this id.
+      responses:
+        "200":
+          description: Success.
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/run-analyses/{id}:
+    parameters:
+      - { name: id, in: path, required: true, schema: { type: string } }
+    get:
+      summary: Get a run's critical path and its changes since the previous similar run.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/RunAnalysis" }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/queues:
+    get:
+      summary: List the queues that have unfinished jobs or a weight other than 1.
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { type: array, items: { $ref: "#/components/schemas/QueueStatus" } }
+        default: { $ref: "#/components/responses/Error" }
+  /api/v1/queues/{name}:
+    parameters:
+      - { name: name, in: path, required: true, schema: { type: string } }
+    put:
+      summary: Set a queue's weight, from 1 to 1000.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/QueueStatus.Weight" }
+      responses:
+        "200":
+          description: Success.
         default: { $ref: "#/components/responses/Error" }
   /api/v1/jobs:
     parameters:
@@ -122,7 +177,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: { $ref: "#/components/schemas/QueryRequest" }
+            schema: { $ref: "#/components/schemas/QueryRequest", required: [id, sql] }
       responses:
         "200":
           description: JSON Lines. The first line is an array of ColumnInfo; each further line is a row as an array. A failure while streaming drops the connection before the last chunk.
@@ -156,7 +211,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: { $ref: "#/components/schemas/TableSource" }
+            schema: { $ref: "#/components/schemas/TableSource", required: [id, name, path] }
       responses:
         "200":
           description: Success.
@@ -171,7 +226,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: { $ref: "#/components/schemas/TableSource" }
+            schema: { $ref: "#/components/schemas/TableSource", required: [id, name, path] }
       responses:
         "200":
           description: Success.
@@ -186,7 +241,7 @@ paths:
         required: true
         content:
           application/json:
-            schema: { $ref: "#/components/schemas/ExportRequest" }
+            schema: { $ref: "#/components/schemas/ExportRequest", required: [name, directory] }
       responses:
         "200":
           description: Success.
@@ -220,190 +275,5 @@ components:
       description: A failure with its cause.
       content:
         application/json:
-          schema: { $ref: "#/components/schemas/Error" }
-  schemas:
-    Error:
-      type: object
-      properties:
-        kind: { enum: [invalid_request, unauthenticated, forbidden, not_found, conflict, too_large, queue_full, internal, unavailable] }
-        error: { type: string }
-    ClusterStatus:
-      type: object
-      properties:
-        nodes: { type: array, items: { $ref: "#/components/schemas/NodeStatus" } }
-        under_replicated_file_count: { type: integer, format: int64 }
-    ColumnInfo:
-      type: object
-      properties:
-        name: { type: string }
-        type: { type: string }
-    ExportRequest:
-      type: object
-      required: [name, directory]
-      properties:
-        name: { type: string }
-        directory: { type: string }
-    JobDetail:
-      type: object
-      properties:
-        status: { $ref: "#/components/schemas/JobStatus" }
-        sql: { type: string }
-        stages: { type: array, items: { $ref: "#/components/schemas/StageStatus" } }
-    JobStatus:
-      type: object
-      properties:
-        id: { type: string }
-        run_id: { type: string }
-        name: { type: string }
-        state: { enum: [queued, running, committed, refused, failed, skipped, cancelled] }
-        submitted_at_millis: { type: integer, format: int64 }
-        seconds: { type: number }
-        progress: { type: number }
-        started_task_count: { type: integer, format: int64 }
-        spilled_bytes: { type: integer, format: int64 }
-        error: { oneOf: [{ type: string }, { type: "null" }] }
-        wait_reason: { oneOf: [{ type: string }, { type: "null" }] }
-    MemoryBudget:
-      type: object
-      required: [bytes]
-      properties:
-        bytes: { type: integer, format: int64, minimum: 0 }
-    MemorySample:
-      type: object
-      properties:
-        time_millis: { type: integer, format: int64 }
-        granted_bytes: { type: integer, format: int64 }
-        predicted_bytes: { type: integer, format: int64 }
-        limit_bytes: { type: integer, format: int64 }
-        spilled_bytes: { type: integer, format: int64 }
-        pause_count: { type: integer, format: int64 }
-    NodeStatus:
-      type: object
-      properties:
-        id: { type: string }
-        role: { enum: [coordinator, worker] }
-        state: { enum: [up, down] }
-        leader: { type: boolean }
-        host: { type: string }
-        pid: { type: integer, format: int64 }
-        data_dir: { type: string }
-        url: { type: string }
-        load: { oneOf: [{ $ref: "#/components/schemas/WorkerLoad" }, { type: "null" }] }
-        wait_reason: { type: [string, "null"] }
-    QueryRequest:
-      type: object
-      required: [id, sql]
-      properties:
-        id: { type: string }
-        sql: { type: string }
-        parameters: { type: object, additionalProperties: { type: string } }
-    RunReport:
-      type: object
-      properties:
-        id: { type: string }
-        finished: { type: boolean }
-        seconds: { type: number }
-        jobs: { type: array, items: { $ref: "#/components/schemas/JobStatus" } }
-        workers: { type: array, items: { $ref: "#/components/schemas/WorkerUsage" } }
-        spilled_bytes: { type: integer, format: int64 }
-        shrink_count: { type: integer, format: int64 }
-        pause_count: { type: integer, format: int64 }
-        task_retry_count: { type: integer, format: int64 }
-        speculative_task_count: { type: integer, format: int64 }
-    WorkerUsage:
-      type: object
-      properties:
-        id: { type: string }
-        pool_bytes: { type: integer, format: int64 }
-        peak_granted_bytes: { type: integer, format: int64 }
-        mean_active_tasks: { type: number }
-        busy_fraction_while_queued: { type: number }
-    RunRequest:
-      type: object
-      required: [id, jobs]
-      properties:
-        id: { type: string }
-        jobs: { type: array, items: { $ref: "#/components/schemas/JobSource" } }
-        max_jobs: { type: integer }
-        priority: { type: integer }
-        parameters: { type: object, additionalProperties: { type: string } }
-    JobSource:
-      type: object
-      required: [name, sql]
-      properties:
-        name: { type: string }
-        sql: { type: string }
-    StageStatus:
-      type: object
-      properties:
-        id: { type: integer }
-        plan: { type: string }
-        task_count: { type: integer }
-        running_task_count: { type: integer }
-        finished_task_count: { type: integer }
-        output_rows: { type: integer, format: int64 }
-        output_bytes: { type: integer, format: int64 }
-        cpu_seconds: { type: number }
-        mean_task_seconds: { type: number }
-        max_task_seconds: { type: number }
-        input_stage_ids: { type: array, items: { type: integer } }
-        max_task_cpu_seconds: { type: number }
-        mean_peak_task_bytes: { type: integer, format: int64 }
-        mean_prediction_error_bytes: { type: integer, format: int64 }
-        peak_task_bytes: { type: integer, format: int64 }
-        spilled_bytes: { type: integer, format: int64 }
-        pause_count: { type: integer, format: int64 }
-        wait_reasons: { type: object, additionalProperties: { type: integer } }
-    TableInfo:
-      type: object
-      properties:
-        name: { type: string }
-        kind: { enum: [stored, attached, view] }
-        columns: { type: array, items: { $ref: "#/components/schemas/ColumnInfo" } }
-        partition_columns: { type: array, items: { type: string } }
-        row_count: { type: integer, format: int64 }
-        size_bytes: { type: integer, format: int64 }
-        file_count: { type: integer }
-        definition: { oneOf: [{ type: string }, { type: "null" }] }
-        warnings:
-          description: After an attach or import, the columns that may be meant as another type.
-          type: array
-          items: { type: string }
-    TableSource:
-      type: object
-      required: [id, name, path]
-      properties:
-        id: { type: string }
-        name: { type: string }
-        path: { type: string }
-        options: { type: object, additionalProperties: { type: string } }
-        replace: { type: boolean }
-    WorkerLoad:
-      type: object
-      properties:
-        cores: { type: integer }
-        pool_bytes: { type: integer, format: int64 }
-        granted_bytes: { type: integer, format: int64 }
-        running_task_count: { type: integer }
-        queued_task_count: { type: integer }
-        paused_task_count: { type: integer }
-        spilled_bytes: { type: integer, format: int64 }
-        pause_count: { type: integer, format: int64 }
-        watchdog_report_count: { type: integer, format: int64 }
-        live_page_count: { type: integer, format: int64 }
-        spill_used_bytes: { type: integer, format: int64 }
-        revocation_count: { type: integer, format: int64 }
-        safe_point_p99_micros: { type: integer, format: int64 }
-        first_freed_p99_micros: { type: integer, format: int64 }
-        disks:
-          type: array
-          items:
-            type: object
-            properties:
-              data_dir: { type: string }
-              usable: { type: boolean }
-              free_bytes: { type: integer }
-              fault_count: { type: integer }
-              last_fault: { type: string }
-        draining: { type: boolean }
-        drained: { type: boolean }
+          schema: { $ref: "#/components/schemas/ApiException.Body" }
+  # The server appends the schemas, which it derives from the records of io.willow.api.

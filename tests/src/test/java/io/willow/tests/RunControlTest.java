@@ -22,9 +22,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Idempotency keys, retries, cancellation and time limits. */
 class RunControlTest {
-  /** Runs for hours in little memory. */
-  static final String ENDLESS_QUERY =
-      "SELECT max(hash(a.id, b.id)) AS result FROM range(3000000) a CROSS JOIN range(3000000) b";
 
   private final TestCluster cluster = TestCluster.getShared();
 
@@ -89,7 +86,7 @@ class RunControlTest {
                 () ->
                     cluster
                         .getClient()
-                        .executeQuery(new QueryRequest(id, ENDLESS_QUERY, Map.of())));
+                        .executeQuery(new QueryRequest(id, TestCluster.ENDLESS_QUERY, Map.of())));
     Supplier<Stream<JobStatus>> jobs =
         () -> cluster.getClient().listJobs(100).stream().filter(job -> job.runId().startsWith(id));
     TestCluster.waitUntil(
@@ -117,7 +114,7 @@ class RunControlTest {
     String runId =
         cluster.submitJobs(
             List.of(
-                "CREATE TABLE cancel_first AS " + ENDLESS_QUERY,
+                "CREATE TABLE cancel_first AS " + TestCluster.ENDLESS_QUERY,
                 "CREATE TABLE cancel_second AS SELECT * FROM cancel_first"));
     cluster.runCommand("job", "cancel", "--run", runId);
     assertThat(cluster.getClient().getRun(runId, 0).jobs())
@@ -133,7 +130,8 @@ class RunControlTest {
       throws IOException {
     Path file =
         Files.writeString(
-            directory.resolve("endless.sql"), "CREATE TABLE limited AS " + ENDLESS_QUERY);
+            directory.resolve("endless.sql"),
+            "CREATE TABLE limited AS " + TestCluster.ENDLESS_QUERY);
     TestCluster.CommandResult result = cluster.tryCommand("run", file, option, "0.5s");
     assertThat(result.exitCode()).isOne();
     assertThat(result.errors()).contains("limited cancelled", expectedError);

@@ -32,7 +32,13 @@ import java.util.stream.Stream;
 /** A cluster of real processes, driven through bin/willow and the Java client. */
 public final class TestCluster implements AutoCloseable {
   public static final Path HOME = Path.of(System.getProperty("willow.home"));
-  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  /** Runs for hours in little memory. */
+  public static final String ENDLESS_QUERY =
+      "SELECT max(hash(a.id, b.id)) AS result FROM range(3000000) a CROSS JOIN range(3000000) b";
+
+  private static final Duration TIMEOUT =
+      Duration.ofSeconds(Long.getLong("willow.test.timeout-seconds", 600));
 
   private static TestCluster sharedCluster;
 
@@ -143,6 +149,12 @@ public final class TestCluster implements AutoCloseable {
         .filter(node -> node.id().startsWith(idPrefix))
         .map(node -> ProcessHandle.of(node.pid()).orElseThrow())
         .toList();
+  }
+
+  /** Sends a signal such as STOP or CONT to a process of this cluster. */
+  public void sendSignal(String name, long pid) {
+    assertThat(runProcess(new ProcessBuilder("kill", "-" + name, Long.toString(pid))).exitCode())
+        .isZero();
   }
 
   /** Runs bin/willow, requires success and returns its standard output. */

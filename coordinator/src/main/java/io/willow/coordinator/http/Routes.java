@@ -28,15 +28,7 @@ import java.util.regex.Pattern;
 /** Maps paths to {@link CoordinatorApi} calls. web/openapi.yaml documents them. */
 final class Routes {
   private static final Map<String, String> CONTENT_TYPES =
-      Map.of(
-          "html",
-          "text/html; charset=utf-8",
-          "css",
-          "text/css",
-          "js",
-          "text/javascript",
-          "yaml",
-          "application/yaml");
+      Map.of("html", "text/html; charset=utf-8", "css", "text/css", "js", "text/javascript");
 
   /** {@code name} is the part of the path that the route's group matched. */
   private interface Handler {
@@ -106,8 +98,11 @@ final class Routes {
                 instanceId));
     addJson("GET /health/ready", (_, _) -> checkReadiness(api.getClusterStatus()));
     addRoute("GET /metrics", (call, _) -> Metrics.sendMetrics(call, api));
+    addRoute(
+        "GET /openapi.yaml",
+        (call, _) -> call.sendBytes(200, "application/yaml", describeApi().getBytes(UTF_8)));
     addRoute("GET /", (call, _) -> sendAsset(call, "index.html"));
-    addRoute("GET /([a-z-]+\\.(?:css|js|yaml))", Routes::sendAsset);
+    addRoute("GET /([a-z-]+\\.(?:css|js))", Routes::sendAsset);
   }
 
   void dispatch(HttpCall call) throws IOException {
@@ -157,15 +152,28 @@ final class Routes {
     return Map.of("status", "ready");
   }
 
+  static String describeApi() throws IOException {
+    return OpenApiDocument.appendSchemas(new String(readAsset("openapi.yaml"), UTF_8));
+  }
+
+  /** Returns the pattern of each route's method and path. */
+  List<String> listRequestLines() {
+    return routes.stream().map(route -> route.requestLine().pattern()).toList();
+  }
+
   private static void sendAsset(HttpCall call, String name) throws IOException {
+    call.sendBytes(
+        200,
+        requireNonNull(CONTENT_TYPES.get(name.substring(name.indexOf('.') + 1))),
+        readAsset(name));
+  }
+
+  private static byte[] readAsset(String name) throws IOException {
     try (InputStream asset = Routes.class.getResourceAsStream("/web/" + name)) {
       if (asset == null) {
         throw new ApiException(Kind.NOT_FOUND, "no asset is named " + name);
       }
-      call.sendBytes(
-          200,
-          requireNonNull(CONTENT_TYPES.get(name.substring(name.indexOf('.') + 1))),
-          asset.readAllBytes());
+      return asset.readAllBytes();
     }
   }
 }

@@ -25,4 +25,49 @@
       <version>${jackson.version}</version>
     </dependency>
   </dependencies>
+  <build>
+    <plugins>
+      <!-- One jar whose libraries cannot conflict with those of the application. -->
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <version>3.6.1</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <outputFile>${maven.multiModuleProjectDirectory}/target/lib/willow-jdbc/willow-jdbc.jar</outputFile>
+              <relocations>
+                <relocation>
+                  <pattern>com</pattern>
+                  <shadedPattern>io.willow.shaded.com</shadedPattern>
+                  <includes>
+                    <include>com.google.**</include>
+                    <include>com.fasterxml.**</include>
+                  </includes>
+                </relocation>
+              </relocations>
+              <artifactSet>
+                <excludes>
+                  <exclude>org.jspecify:*</exclude>
+                  <exclude>com.google.errorprone:*</exclude>
+                </excludes>
+              </artifactSet>
+              <filters>
+                <filter>
+                  <artifact>com.*:*</artifact>
+                  <excludes>
+                    <exclude>META-INF/versions/**</exclude>
+                    <exclude>META-INF/services/**</exclude>
+                    <exclude>META-INF/MANIFEST.MF</exclude>
+                  </excludes>
+                </filter>
+              </filters>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

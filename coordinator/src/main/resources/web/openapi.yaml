@@ -182,6 +182,21 @@ paths:
         "200":
           description: JSON Lines. The first line is an array of ColumnInfo; each further line is a row as an array. A failure while streaming drops the connection before the last chunk.
         default: { $ref: "#/components/responses/Error" }
+  /api/v1/sessions:
+    post:
+      summary: Get the SET, USE and temporary view statements of a script, with which a later script continues its session.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/QueryRequest", required: [id, sql] }
+      responses:
+        "200":
+          description: Success.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/SessionState" }
+        default: { $ref: "#/components/responses/Error" }
   /api/v1/tables:
     get:
       summary: List tables and views.

@@ -74,6 +74,9 @@ public interface CoordinatorApi {
    */
   QueryResult executeQuery(QueryRequest request);
 
+  /** Parses a script, and runs nothing. */
+  SessionState resolveSession(QueryRequest request);
+
   List<TableInfo> listTables();
 
   TableInfo getTable(String name);

@@ -20,6 +20,7 @@ import io.willow.api.RunIds;
 import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
 import io.willow.api.RunSummary;
+import io.willow.api.SessionState;
 import io.willow.api.TableInfo;
 import io.willow.api.TableSource;
 import io.willow.client.FailoverTransport.Request;
@@ -155,6 +156,11 @@ public final class WillowClient implements CoordinatorApi {
   /** Runs a statement without parameters under a new idempotency key. */
   public QueryResult executeQuery(String sql) {
     return executeQuery(new QueryRequest(RunIds.generateId(), sql, Map.of()));
+  }
+
+  @Override
+  public SessionState resolveSession(QueryRequest request) {
+    return callJson("POST", "sessions", request, WRITE_TIMEOUT_MILLIS, SessionState.class);
   }
 
   @Override

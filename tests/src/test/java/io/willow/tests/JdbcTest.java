@@ -4,19 +4,35 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.willow.api.JobState;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.classfile.ClassFile;
 import java.math.BigDecimal;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.Driver;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.sql.Statement;
 import java.sql.Timestamp;
+import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.util.Calendar;
+import java.util.List;
+import java.util.Properties;
+import java.util.ServiceLoader;
+import java.util.TimeZone;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
 import sqlline.SqlLine;
 
@@ -42,13 +58,147 @@ class JdbcTest {
       assertThat(result.getMetaData().getPrecision(2)).isEqualTo(30);
       assertThat(result.getObject("day", LocalDate.class)).isEqualTo("2026-03-01");
       assertThat(result.getObject("moment"))
-          .isEqualTo(Timestamp.valueOf("2026-03-01 01:02:03.456789"));
+          .isEqualTo(Timestamp.from(Instant.parse("2026-03-01T01:02:03.456789Z")));
       assertThat(result.getInt("missing")).isZero();
       assertThat(result.wasNull()).isTrue();
       assertThat(result.getDouble("ratio")).isNaN();
       assertThat(result.getBytes("payload")).containsExactly(0, -1);
       assertThat(result.getBoolean("flag")).isTrue();
       assertThat(result.next()).isFalse();
+    }
+  }
+
+  @Test
+  void timestampsDoNotShiftInANewYorkJvm() throws SQLException {
+    TimeZone original = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
+    try (Connection connection = DriverManager.getConnection(url);
+        ResultSet result =
+            connection
+                .createStatement()
+                .executeQuery(
+                    "SELECT TIMESTAMP '2026-03-08 02:30:00', TIMESTAMP_NTZ '2026-03-08 02:30:00', DATE '0001-01-01', 'AP8='")) {
+      result.next();
+      Instant instant = Instant.parse("2026-03-08T02:30:00Z");
+      LocalDateTime local = LocalDateTime.parse("2026-03-08T02:30");
+      assertThat(result.getTimestamp(1).toInstant()).isEqualTo(instant);
+      assertThat(result.getObject(1, LocalDateTime.class)).isEqualTo(local);
+      assertThat(result.getObject(2)).isEqualTo(local);
+      assertThat(
+              result.getTimestamp(2, Calendar.getInstance(TimeZone.getTimeZone("UTC"))).toInstant())
+          .isEqualTo(instant);
+      assertThatThrownBy(() -> result.getTimestamp(2))
+          .hasMessageContaining("does not exist in the time zone America/New_York");
+      assertThat(result.getDate(2)).hasToString("2026-03-08");
+      assertThat(result.getDate(3)).hasToString("0001-01-01");
+      assertThat(result.getBytes(4)).asString(UTF_8).isEqualTo("AP8=");
+    } finally {
+      TimeZone.setDefault(original);
+    }
+  }
+
+  @Test
+  void parametersKeepTheirValuesAndTypes() throws SQLException {
+    List<Object> values =
+        List.of(
+            "it's \\' ${x} :y ? -- \n;",
+            "",
+            Integer.MIN_VALUE,
+            Long.MIN_VALUE,
+            0.1f,
+            Double.NaN,
+            true,
+            new BigDecimal("-12.50"),
+            new byte[] {0, -1},
+            java.sql.Date.valueOf("1500-03-01"),
+            Timestamp.from(Instant.parse("2026-11-01T06:30:00.000001Z")),
+            LocalDateTime.parse("2026-03-08T02:30"));
+    try (Connection connection = DriverManager.getConnection(url);
+        PreparedStatement statement =
+            connection.prepareStatement(
+                "SELECT ?, '\\'?' AS `?` /* ? /* ? */ ? */, 1-? -- ?\nLIMIT ?")) {
+      statement.setInt(2, -1);
+      statement.setInt(3, 1);
+      assertThatThrownBy(statement::executeQuery).hasMessage("parameter 1 has no value");
+      for (Object value : values) {
+        statement.setObject(1, value);
+        ResultSet result = statement.executeQuery();
+        result.next();
+        assertThat(result.getObject(1)).isEqualTo(value);
+        assertThat(result.getInt(3)).isEqualTo(2);
+      }
+    }
+  }
+
+  @Test
+  void sessionLastsUntilItsConnectionCloses() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url);
+        Connection other = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement()) {
+      statement.execute("USE jdbc_sales");
+      statement.execute("SET factor = 7");
+      statement.execute("CREATE TABLE orders (id INT, region STRING)");
+      PreparedStatement insert = connection.prepareStatement("INSERT INTO orders VALUES (?, ?)");
+      for (int id = 5; id <= 6; id++) {
+        insert.setInt(1, id);
+        insert.setString(2, "region " + id);
+        insert.addBatch();
+      }
+      assertThat(insert.executeBatch()).hasSize(2);
+      PreparedStatement view =
+          connection.prepareStatement(
+              "CREATE TEMPORARY VIEW recent AS SELECT id * ${factor} AS total FROM jdbc_sales.orders WHERE id > ?");
+      view.setInt(1, 5);
+      view.execute();
+      assertThatThrownBy(() -> statement.execute("SET spark.sql.caseSensitive = maybe"))
+          .hasMessageContaining("caseSensitive");
+
+      ResultSet result = statement.executeQuery("SELECT total FROM recent");
+      result.next();
+      assertThat(result.getInt(1)).isEqualTo(42);
+      assertThat(connection.getSchema()).isEqualTo("jdbc_sales");
+      assertThatThrownBy(() -> other.createStatement().execute("SELECT * FROM recent"))
+          .hasMessageContaining("recent");
+    }
+  }
+
+  @Test
+  void timeoutCancelsQueriesAndWrites() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement()) {
+      statement.setQueryTimeout(1);
+      for (String prefix : List.of("", "CREATE TABLE jdbc_endless AS ")) {
+        assertThatThrownBy(() -> statement.execute(prefix + TestCluster.ENDLESS_QUERY))
+            .isInstanceOf(SQLTimeoutException.class);
+      }
+      assertThat(cluster.getClient().getJob("jdbc_endless").status().state())
+          .isEqualTo(JobState.CANCELLED);
+      assertThat(connection.isValid(0)).isTrue();
+    }
+  }
+
+  @Test
+  void driverJarStandsAloneAndTargetsJava17() throws Exception {
+    Path jar = TestCluster.HOME.resolve("target/lib/willow-jdbc/willow-jdbc.jar");
+    try (JarFile file = new JarFile(jar.toFile())) {
+      for (JarEntry entry :
+          file.stream().filter(candidate -> candidate.getName().endsWith(".class")).toList()) {
+        assertThat(entry.getName()).startsWith("io/willow/");
+        assertThat(ClassFile.of().parse(file.getInputStream(entry).readAllBytes()).majorVersion())
+            .isLessThanOrEqualTo(ClassFile.JAVA_17_VERSION);
+      }
+    }
+    try (URLClassLoader loader =
+            new URLClassLoader(
+                new URL[] {jar.toUri().toURL()}, ClassLoader.getPlatformClassLoader());
+        Connection connection =
+            ServiceLoader.load(Driver.class, loader)
+                .findFirst()
+                .orElseThrow()
+                .connect(url, new Properties());
+        ResultSet result = connection.createStatement().executeQuery("SELECT array(42)")) {
+      result.next();
+      assertThat(result.getString(1)).isEqualTo("[42]");
     }
   }
 

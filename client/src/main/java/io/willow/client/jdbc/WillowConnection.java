@@ -1,6 +1,9 @@
 package io.willow.client.jdbc;
 
+import io.willow.api.ApiException;
+import io.willow.client.ClientThreads;
 import io.willow.client.WillowClient;
+import java.io.IOException;
 import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -10,9 +13,13 @@ import java.sql.Statement;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** A connection has no server-side state. Every statement commits by itself. */
+/**
+ * A connection keeps its session itself, so it survives any coordinator. Every statement commits by
+ * itself.
+ */
 public final class WillowConnection extends BaseConnection {
   final WillowClient client;
+  final JdbcSession session;
   final Set<Statement> openStatements = ConcurrentHashMap.newKeySet();
   private final String url;
   private volatile boolean closed;
@@ -20,24 +27,30 @@ public final class WillowConnection extends BaseConnection {
   WillowConnection(String url, WillowClient client) {
     this.url = url;
     this.client = client;
+    session = new JdbcSession(client);
   }
 
   @Override
   public Statement createStatement() throws SQLException {
-    return prepareStatement("");
+    return openStatement(new WillowStatement(this));
   }
 
   @Override
   public Statement createStatement(int type, int concurrency) throws SQLException {
-    return prepareStatement("", type, concurrency);
+    checkResultSetKind(type, concurrency);
+    return createStatement();
   }
 
   @Override
   public PreparedStatement prepareStatement(String sql) throws SQLException {
+    return openStatement(new WillowPreparedStatement(this, sql));
+  }
+
+  private WillowStatement openStatement(WillowStatement statement) throws SQLException {
     if (closed) {
       throw new SQLException("the connection is closed", "08003");
     }
-    WillowStatement statement = new WillowStatement(this, sql);
+
     openStatements.add(statement);
     return statement;
   }
@@ -45,10 +58,14 @@ public final class WillowConnection extends BaseConnection {
   @Override
   public PreparedStatement prepareStatement(String sql, int type, int concurrency)
       throws SQLException {
+    checkResultSetKind(type, concurrency);
+    return prepareStatement(sql);
+  }
+
+  private static void checkResultSetKind(int type, int concurrency) throws SQLException {
     if (type != ResultSet.TYPE_FORWARD_ONLY || concurrency != ResultSet.CONCUR_READ_ONLY) {
       throw new SQLFeatureNotSupportedException("result sets are forward-only and read-only");
     }
-    return prepareStatement(sql);
   }
 
   @Override
@@ -89,13 +106,27 @@ public final class WillowConnection extends BaseConnection {
   }
 
   @Override
-  public String getSchema() {
-    return "";
+  public String getSchema() throws SQLException {
+    return SqlExceptions.callClient(() -> session.queryValue("current_database()"));
   }
 
   @Override
-  public boolean isValid(int timeoutSeconds) {
-    return !closed;
+  public void setSchema(String schema) throws SQLException {
+    try (Statement statement = createStatement()) {
+      statement.execute("USE `" + schema.replace("`", "``") + "`");
+    }
+  }
+
+  @Override
+  public boolean isValid(int timeoutSeconds) throws SQLException {
+    WillowStatement.requireNonNegative(timeoutSeconds, "timeoutSeconds");
+    try {
+      // Unlike the cluster's status, this needs a quorum.
+      ClientThreads.callWithTimeout(client::listQueues, timeoutSeconds);
+      return !closed;
+    } catch (IOException | ApiException unavailable) {
+      return false;
+    }
   }
 
   @Override

@@ -224,6 +224,11 @@ public final class WillowDatabaseMetaData extends BaseDatabaseMetaData {
   }
 
   @Override
+  public boolean supportsBatchUpdates() {
+    return true;
+  }
+
+  @Override
   public boolean supportsGroupBy() {
     return true;
   }

@@ -1,5 +1,6 @@
 package io.willow.client.jdbc;
 
+import io.willow.client.ClientThreads;
 import io.willow.client.ClusterAddress;
 import io.willow.client.WillowClient;
 import java.sql.Connection;
@@ -40,7 +41,9 @@ public final class WillowDriver implements Driver {
                 new WillowClient(
                     ClusterAddress.resolve(
                         url.substring(URL_PREFIX.length()), password.isEmpty() ? null : password)));
-    SqlExceptions.callClient(client::getClusterStatus);
+    int timeoutSeconds = DriverManager.getLoginTimeout();
+    SqlExceptions.callClient(
+        () -> ClientThreads.callWithTimeout(client::getClusterStatus, timeoutSeconds));
     return new WillowConnection(url, client);
   }
 

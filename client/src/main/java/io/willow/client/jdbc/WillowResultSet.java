@@ -9,6 +9,9 @@ import io.willow.api.QueryResult;
 import io.willow.client.ResultRows;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.Reader;
+import java.io.StringReader;
 import java.math.BigDecimal;
 import java.sql.Date;
 import java.sql.ResultSet;
@@ -17,47 +20,38 @@ import java.sql.SQLDataException;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.sql.Statement;
+import java.sql.Time;
 import java.sql.Timestamp;
 import java.time.DateTimeException;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.Arrays;
+import java.util.Calendar;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A forward-only result set that holds one row at a time. */
 public final class WillowResultSet extends BaseResultSet {
-  private static final Map<Class<?>, Function<String, Object>> PARSERS =
-      Map.of(
-          String.class, text -> text,
-          Boolean.class,
-              text ->
-                  text.equals("true")
-                      || (!text.equals("false") && new BigDecimal(text).signum() != 0),
-          Byte.class, text -> new BigDecimal(text).toBigInteger().byteValueExact(),
-          Short.class, text -> new BigDecimal(text).toBigInteger().shortValueExact(),
-          Integer.class, text -> new BigDecimal(text).toBigInteger().intValueExact(),
-          Long.class, text -> new BigDecimal(text).toBigInteger().longValueExact(),
-          LocalDate.class, LocalDate::parse,
-          LocalDateTime.class, text -> LocalDateTime.parse(text.replace(' ', 'T')));
-
   private final QueryResult result;
+  private final ZoneId sessionZone;
   private final ResultRows rows;
   private final WillowResultSetMetaData metadata;
   private final @Nullable Statement statement;
-  private long remainingRowCount;
+  private final long maxRows;
+  private long rowNumber;
   private @Nullable String @Nullable [] row;
   private boolean wasNull;
   private boolean closed;
 
-  WillowResultSet(QueryResult result, long maxRows, @Nullable Statement statement) {
+  WillowResultSet(
+      QueryResult result, ZoneId sessionZone, long maxRows, @Nullable Statement statement) {
+    this.sessionZone = sessionZone;
+    this.maxRows = maxRows;
     this.result = result;
     this.rows = new ResultRows(result);
     this.metadata = new WillowResultSetMetaData(result.columns());
-    this.remainingRowCount = maxRows;
+
     this.statement = statement;
   }
 
@@ -75,6 +69,7 @@ public final class WillowResultSet extends BaseResultSet {
         rows.stream().map(values -> Json.GSON.toJson(values) + "\n").collect(Collectors.joining());
     return new WillowResultSet(
         new QueryResult(columns, new ByteArrayInputStream(lines.getBytes(UTF_8))),
+        ZoneOffset.UTC,
         Long.MAX_VALUE,
         null);
   }
@@ -88,52 +83,76 @@ public final class WillowResultSet extends BaseResultSet {
   }
 
   private boolean readRow() throws IOException {
-    row = remainingRowCount-- > 0 ? rows.readRow() : null;
+    row = rowNumber++ < maxRows ? rows.readRow() : null;
     return row != null;
   }
 
   @Override
+  public int getRow() {
+    return row == null ? 0 : Math.toIntExact(rowNumber);
+  }
+
+  @Override
   public @Nullable String getString(int column) throws SQLException {
-    metadata.getColumn(column);
-    if (row == null) {
-      throw new SQLException("the result set is not on a row", "24000");
-    }
-    String text = row[column - 1];
-    wasNull = text == null;
-    return text;
+    return getObject(column, String.class);
+  }
+
+  @Override
+  public @Nullable String getNString(int column) throws SQLException {
+    return getString(column);
   }
 
   @Override
   public @Nullable Object getObject(int column) throws SQLException {
-    return parseValue(column, metadata.getColumn(column).type().parser);
+    return getObject(column, Object.class);
   }
 
   @Override
   public <T> @Nullable T getObject(int column, Class<T> type) throws SQLException {
-    Function<String, Object> parser = PARSERS.get(type);
-    if (parser == null) {
-      parser =
-          Arrays.stream(JdbcType.values())
-              .filter(candidate -> candidate.javaClass == type)
-              .findFirst()
-              .orElseThrow(
-                  () -> new SQLFeatureNotSupportedException("no conversion to " + type.getName()))
-              .parser;
-    }
-    return type.cast(parseValue(column, parser));
+    return readValue(column, type, null);
   }
 
-  private @Nullable Object parseValue(int column, Function<String, Object> parser)
+  private <T> @Nullable T readValue(int column, Class<T> target, @Nullable Calendar calendar)
       throws SQLException {
-    String text = getString(column);
+    JdbcType type = metadata.getColumn(column).type();
+    if (row == null) {
+      throw new SQLException("the result set is not on a row", "24000");
+    }
+    if (!ResultValue.isSupported(target)) {
+      throw new SQLFeatureNotSupportedException("no conversion to " + target.getName());
+    }
+    String text = row[column - 1];
+    wasNull = text == null;
     try {
-      return text == null ? null : parser.apply(text);
+      return text == null
+          ? null
+          : new ResultValue(text, type, sessionZone, LegacyDates.getZone(calendar))
+              .convertTo(target);
     } catch (IllegalArgumentException | ArithmeticException | DateTimeException failure) {
       throw new SQLDataException(
-          "the value '" + text + "' of column " + column + " does not fit the requested type",
+          "the value '"
+              + text
+              + "' of column "
+              + column
+              + " cannot be read as "
+              + target.getSimpleName()
+              + ": "
+              + failure.getMessage(),
           "22018",
           failure);
     }
+  }
+
+  @Override
+  public @Nullable Reader getCharacterStream(int column) throws SQLException {
+    String text = getString(column);
+    return text == null ? null : new StringReader(text);
+  }
+
+  @Override
+  public @Nullable InputStream getBinaryStream(int column) throws SQLException {
+    byte[] bytes = getBytes(column);
+    return bytes == null ? null : new ByteArrayInputStream(bytes);
   }
 
   @Override
@@ -189,6 +208,32 @@ public final class WillowResultSet extends BaseResultSet {
   @Override
   public @Nullable Timestamp getTimestamp(int column) throws SQLException {
     return getObject(column, Timestamp.class);
+  }
+
+  @Override
+  public @Nullable Date getDate(int column, @Nullable Calendar calendar) throws SQLException {
+    return readValue(column, Date.class, calendar);
+  }
+
+  @Override
+  public @Nullable Time getTime(int column, @Nullable Calendar calendar) throws SQLException {
+    return readValue(column, Time.class, calendar);
+  }
+
+  @Override
+  public @Nullable Timestamp getTimestamp(int column, @Nullable Calendar calendar)
+      throws SQLException {
+    return readValue(column, Timestamp.class, calendar);
+  }
+
+  @Override
+  public @Nullable Time getTime(int column) throws SQLException {
+    return getObject(column, Time.class);
+  }
+
+  @Override
+  public int getFetchDirection() {
+    return FETCH_FORWARD;
   }
 
   @Override

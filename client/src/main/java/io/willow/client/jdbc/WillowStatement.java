@@ -1,89 +1,176 @@
 package io.willow.client.jdbc;
 
-import static java.util.Objects.requireNonNull;
-
-import io.willow.api.QueryRequest;
-import io.willow.api.QueryResult;
+import io.willow.api.ApiException;
 import io.willow.api.RunIds;
+import io.willow.client.ClientThreads;
+import io.willow.client.jdbc.ParameterizedSql.BoundSql;
+import java.sql.BatchUpdateException;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** A statement, or a prepared statement without parameters. */
-public final class WillowStatement extends BasePreparedStatement {
-  private final WillowConnection connection;
-  private final String preparedSql;
-  private volatile @Nullable String runningQueryId;
+/** Runs scripts in its connection's session. Only {@link #cancel} may be called concurrently. */
+public class WillowStatement extends BasePreparedStatement {
+  private static final int CANCEL_RETRY_MILLIS = 100;
+
+  /**
+   * One execution. {@code completion} ends with the request, and is timed out by the query timeout.
+   */
+  private record Execution(String requestId, CompletableFuture<Boolean> completion) {}
+
+  final WillowConnection connection;
+  final List<BoundSql> batch = new ArrayList<>();
+  private volatile @Nullable Execution execution;
   private @Nullable ResultSet resultSet;
   private int updateCount = -1;
   private int maxRows;
+  private int timeoutSeconds;
 
-  WillowStatement(WillowConnection connection, String preparedSql) {
+  WillowStatement(WillowConnection connection) {
     this.connection = connection;
-    this.preparedSql = preparedSql;
   }
 
-  @Override
-  public boolean execute(String sql) throws SQLException {
+  boolean executeScript(BoundSql script) throws SQLException {
     if (isClosed()) {
       throw new SQLException("the statement is closed");
     }
     discardResult();
-    QueryRequest request = new QueryRequest(RunIds.generateId(), sql, Map.of());
-    runningQueryId = request.id();
+    Execution current = new Execution(RunIds.generateId(), new CompletableFuture<>());
+    execution = current;
+    if (timeoutSeconds > 0) {
+      var unused =
+          current
+              .completion
+              .orTimeout(timeoutSeconds, TimeUnit.SECONDS)
+              .exceptionallyAsync(timeout -> cancelExecution(current), ClientThreads.EXECUTOR);
+    }
     try {
-      QueryResult result = SqlExceptions.callClient(() -> connection.client.executeQuery(request));
-      resultSet = new WillowResultSet(result, maxRows == 0 ? Long.MAX_VALUE : maxRows, this);
-      if (result.columns().isEmpty()) {
+      JdbcSession.Result result =
+          SqlExceptions.callClient(
+              () ->
+                  connection.session.executeScript(
+                      current.requestId, script.sql(), script.parameters()));
+      resultSet =
+          new WillowResultSet(
+              result.rows(), result.zone(), maxRows == 0 ? Long.MAX_VALUE : maxRows, this);
+      if (result.rows().columns().isEmpty()) {
         discardResult();
         updateCount = 0;
       }
       return resultSet != null;
+    } catch (SQLException failure) {
+      // Only a cancelled job is known not to have committed.
+      if (current.completion.isCompletedExceptionally()
+          && failure.getCause() instanceof ApiException error
+          && error.getKind() == ApiException.Kind.CONFLICT) {
+        throw new SQLTimeoutException(
+            "the statement exceeded its timeout of " + timeoutSeconds + " s: " + error.getMessage(),
+            "HYT00",
+            failure);
+      }
+      throw failure;
     } finally {
-      runningQueryId = null;
+      execution = null;
+      current.completion.complete(true);
     }
   }
 
-  @Override
-  public boolean execute() throws SQLException {
-    return execute(preparedSql);
+  /**
+   * Repeats the cancellation until the request ends, because a script submits its jobs one by one.
+   */
+  private boolean cancelExecution(Execution target) {
+    while (target.equals(execution)) {
+      try {
+        connection.client.cancelRun(target.requestId);
+      } catch (ApiException notSubmittedOrUnavailable) {
+        // The request itself reports a lasting failure.
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(CANCEL_RETRY_MILLIS));
+    }
+    return true;
   }
 
   @Override
-  public ResultSet executeQuery(String sql) throws SQLException {
-    if (!execute(sql)) {
+  public void cancel() {
+    Execution current = execution;
+    if (current != null) {
+      ClientThreads.EXECUTOR.execute(() -> cancelExecution(current));
+    }
+  }
+
+  ResultSet requireResultSet() throws SQLException {
+    if (resultSet == null) {
       throw new SQLException("the statement ran but has no result set; use executeUpdate");
     }
-    return requireNonNull(resultSet);
+    return resultSet;
   }
 
-  @Override
-  public ResultSet executeQuery() throws SQLException {
-    return executeQuery(preparedSql);
-  }
-
-  @Override
-  public int executeUpdate(String sql) throws SQLException {
-    if (execute(sql)) {
+  int requireUpdateCount() throws SQLException {
+    if (resultSet != null) {
+      discardResult();
       throw new SQLException("the statement has a result set; use executeQuery");
     }
     return updateCount;
   }
 
   @Override
-  public int executeUpdate() throws SQLException {
-    return executeUpdate(preparedSql);
+  public boolean execute(String sql) throws SQLException {
+    return executeScript(new BoundSql(sql, Map.of()));
   }
 
   @Override
-  public void cancel() throws SQLException {
-    String queryId = runningQueryId;
-    if (queryId != null) {
-      SqlExceptions.callClient(
-          () ->
-              connection.client.cancelJob(connection.client.getRun(queryId, 0).jobs().get(0).id()));
+  public ResultSet executeQuery(String sql) throws SQLException {
+    execute(sql);
+    return requireResultSet();
+  }
+
+  @Override
+  public int executeUpdate(String sql) throws SQLException {
+    execute(sql);
+    return requireUpdateCount();
+  }
+
+  @Override
+  public long executeLargeUpdate(String sql) throws SQLException {
+    return executeUpdate(sql);
+  }
+
+  @Override
+  public void addBatch(String sql) {
+    batch.add(new BoundSql(sql, Map.of()));
+  }
+
+  @Override
+  public void clearBatch() {
+    batch.clear();
+  }
+
+  /** Each statement commits by itself, and the first failure ends the batch. */
+  @Override
+  public int[] executeBatch() throws SQLException {
+    int[] counts = new int[batch.size()];
+    int index = 0;
+    try {
+      for (; index < counts.length; index++) {
+        executeScript(batch.get(index));
+        requireUpdateCount();
+        counts[index] = SUCCESS_NO_INFO;
+      }
+      return counts;
+    } catch (SQLException failure) {
+      throw new BatchUpdateException(
+          failure.getMessage(), failure.getSQLState(), Arrays.copyOf(counts, index), failure);
+    } finally {
+      batch.clear();
     }
   }
 
@@ -114,20 +201,35 @@ public final class WillowStatement extends BasePreparedStatement {
   }
 
   @Override
-  public void setMaxRows(int maxRows) {
-    this.maxRows = maxRows;
+  public void setMaxRows(int maxRows) throws SQLException {
+    this.maxRows = requireNonNegative(maxRows, "maxRows");
   }
 
   @Override
   public int getQueryTimeout() {
-    return 0;
+    return timeoutSeconds;
   }
 
   @Override
   public void setQueryTimeout(int seconds) throws SQLException {
-    if (seconds != 0) {
-      super.setQueryTimeout(seconds);
+    timeoutSeconds = requireNonNegative(seconds, "seconds");
+  }
+
+  static int requireNonNegative(int value, String name) throws SQLException {
+    if (value < 0) {
+      throw new SQLException(name + " must not be negative, got " + value, "HY024");
     }
+    return value;
+  }
+
+  @Override
+  public int getResultSetType() {
+    return ResultSet.TYPE_FORWARD_ONLY;
+  }
+
+  @Override
+  public int getResultSetConcurrency() {
+    return ResultSet.CONCUR_READ_ONLY;
   }
 
   @Override
@@ -143,6 +245,7 @@ public final class WillowStatement extends BasePreparedStatement {
   @Override
   public void close() throws SQLException {
     connection.openStatements.remove(this);
+    cancel();
     discardResult();
   }
 

@@ -47,7 +47,7 @@ final class StageTiming {
         doneNanos +=
             Math.min(
                 MAX_PREDICTED_FRACTION * cpuNanos,
-                Math.max(inputFraction * cpuNanos, getRunningNanos(stage, nowMillis)));
+                Math.max(inputFraction * cpuNanos, (double) getRunningNanos(stage, nowMillis)));
       }
     }
     return doneNanos / Math.max(1, totalNanos);

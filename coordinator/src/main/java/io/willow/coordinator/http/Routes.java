@@ -81,6 +81,9 @@ final class Routes {
           QueryRequest query = call.readJson(QueryRequest.class);
           call.sendResult(call.callWhileConnected(() -> api.executeQuery(query)));
         });
+    addJson(
+        "POST /api/v1/sessions",
+        (call, _) -> api.resolveSession(call.readJson(QueryRequest.class)));
     addJson("GET /api/v1/tables", (_, _) -> api.listTables());
     addJson("GET /api/v1/tables/(.+)", (_, name) -> api.getTable(name));
     addJson(

@@ -18,6 +18,7 @@ import io.willow.api.RunAnalysis;
 import io.willow.api.RunReport;
 import io.willow.api.RunRequest;
 import io.willow.api.RunSummary;
+import io.willow.api.SessionState;
 import io.willow.api.TableInfo;
 import io.willow.api.TableSource;
 import io.willow.columnar.WillowException;
@@ -183,6 +184,11 @@ public final class CoordinatorService implements CoordinatorApi {
   @Override
   public QueryResult executeQuery(QueryRequest request) {
     return queryRunner.executeQuery(request);
+  }
+
+  @Override
+  public SessionState resolveSession(QueryRequest request) {
+    return QueryRunner.resolveSession(request);
   }
 
   @Override

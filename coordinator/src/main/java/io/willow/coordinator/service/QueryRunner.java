@@ -6,6 +6,7 @@ import io.willow.api.Json;
 import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
 import io.willow.api.RunIds;
+import io.willow.api.SessionState;
 import io.willow.api.StageStatus;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Schema;
@@ -65,6 +66,17 @@ final class QueryRunner {
         discardResult(request, job, writeId);
       }
     }
+  }
+
+  /** A job's text starts with the session, so that of an appended query is the final session. */
+  static SessionState resolveSession(QueryRequest request) {
+    String query = "SELECT 'end of script'";
+    List<Script.Job> jobs = Script.splitJobs(request.sql() + "\n;" + query, request.parameters());
+    Script.Job last = jobs.getLast();
+    return last.statement().equals(query)
+        ? new SessionState(
+            last.sql().substring(0, last.sql().length() - query.length()).strip(), jobs.size() > 1)
+        : new SessionState(null, true);
   }
 
   private void discardResult(QueryRequest request, JobSpec job, String nextWriteId) {

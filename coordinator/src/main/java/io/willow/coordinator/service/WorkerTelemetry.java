@@ -155,7 +155,7 @@ public final class WorkerTelemetry {
     history.total = history.offset.add(Counters.of(heartbeat), 1);
     history.poolBytes = grants.poolBytes();
     history.peakGrantedBytes = Math.max(history.peakGrantedBytes, grants.peakGrantedBytes());
-    if (unfinishedRunIds.size() == 1 && !isRestarted && previousMillis >= otherRunEndMillis) {
+    if (unfinishedRunIds.size() == 1 && !isRestarted && previousMillis > otherRunEndMillis) {
       exclusiveCounters.merge(
           unfinishedRunIds.iterator().next(),
           history.total.add(previousTotal, -1),

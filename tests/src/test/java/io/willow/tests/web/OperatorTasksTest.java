@@ -97,20 +97,20 @@ class OperatorTasksTest {
   @Test
   @Order(2)
   void findsAStragglerAndCancelsJobsOfAFullCluster() throws IOException {
+    submitRun("slow", 0, List.of("CREATE TABLE straggler AS " + TestCluster.ENDLESS_QUERY));
+    openPage(findCoordinator(false), "#job/straggler");
+    browser.waitForScript(
+        "/Slowest running task: \\d+ on worker-\\d.*CPU (?!0.0 s)/.test(document.body.innerText)");
+    browser.saveScreenshot("straggler");
+    cluster.getClient().cancelRun("slow");
+
     submitRun(
         "full",
         1_000,
         IntStream.range(0, 130)
             .mapToObj(index -> "CREATE TABLE endless_" + index + " AS " + TestCluster.ENDLESS_QUERY)
             .toList());
-    TestCluster.waitUntil(
-        "a task runs",
-        () -> cluster.getClient().getRun("full", 0).jobs().getFirst().startedTaskCount() > 0);
     List<JobStatus> jobs = cluster.getClient().getRun("full", 0).jobs();
-    openPage(findCoordinator(false), "#job/" + jobs.getFirst().id());
-    browser.waitForScript(
-        "/Slowest running task: \\d+ on worker-\\d.*CPU (?!0.0 s)/.test(document.body.innerText)");
-    browser.saveScreenshot("straggler");
 
     openPage(findCoordinator(false), "#job/" + jobs.getLast().id());
     browser.waitForText(getSection("job"), "queued");

@@ -11,6 +11,7 @@ import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.peer.PeerReply;
 import io.willow.coordinator.peer.PeerRequest;
 import io.willow.coordinator.planning.Connectors;
+import io.willow.coordinator.planning.PlannerSettings;
 import io.willow.coordinator.planning.SqlJobPreparer;
 import io.willow.coordinator.raft.LogConsumer;
 import io.willow.coordinator.raft.RaftNode;
@@ -124,9 +125,7 @@ public final class CoordinatorNode implements AutoCloseable {
     files = new FileCatalog(this::openFile);
     preparer =
         new SqlJobPreparer(
-            new Connectors(storage, files),
-            this::runSubquery,
-            config.getLong("planner.size-factor", 1));
+            new Connectors(storage, files), this::runSubquery, PlannerSettings.readConfig(config));
     RaftBridge bridge = new RaftBridge();
     raft =
         new RaftNode(

@@ -12,8 +12,12 @@ public sealed interface TableChange {
   /** {@code name} is the new, fully qualified name. */
   record Rename(String name) implements TableChange {}
 
-  /** Applies {@code changes} in order and atomically. */
-  record AlterColumns(List<ColumnChange> changes) implements TableChange {}
+  /** Applies {@code changes} in order, and {@code properties}, atomically. */
+  record AlterColumns(List<ColumnChange> changes, AlterProperties properties)
+      implements TableChange {}
+
+  /** {@code locations} is keyed by the values of a partition, as in {@link WriteMode.Overwrite}. */
+  record AddPartitions(Map<Map<String, String>, String> locations) implements TableChange {}
 
   /** Sets {@code updates} and removes {@code removals}. */
   record AlterProperties(Map<String, String> updates, Set<String> removals)

@@ -2,8 +2,10 @@ package io.willow.sql;
 
 import io.willow.columnar.Schema;
 import io.willow.plan.JobPlan;
-import java.util.List;
+import io.willow.spi.TableChange;
+import io.willow.spi.TableSpec;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A validated statement. {@link StatementSummary#target} names what it changes. */
@@ -20,9 +22,14 @@ public sealed interface PlannedStatement {
   /** With {@code analyze}, {@code plan} is that of a query, which runs for its statistics. */
   record Explain(JobPlan plan, boolean analyze) implements PlannedStatement {}
 
-  /** The partition columns are the last columns of the plan's schema. */
-  record CreateTable(JobPlan plan, List<String> partitionColumns, IfExists ifExists)
+  /**
+   * {@code plan} writes the rows of a query. The schema is empty if existing files determine it.
+   */
+  record CreateTable(@Nullable JobPlan plan, TableSpec spec, IfExists ifExists)
       implements PlannedStatement {}
+
+  /** Replaces the contents of the directory {@code spec.location()}. */
+  record WriteDirectory(JobPlan plan, TableSpec spec) implements PlannedStatement {}
 
   /**
    * Adds rows in the target's schema.
@@ -35,8 +42,23 @@ public sealed interface PlannedStatement {
       JobPlan plan, boolean overwrite, @Nullable Map<String, @Nullable String> staticPartition)
       implements PlannedStatement {}
 
-  /** {@code schema} is empty if the files determine it. */
-  record AttachTable(String path, Schema schema, IfExists ifExists) implements PlannedStatement {}
+  /** Deletes the partitions that have all of {@code values}, which are given as text. */
+  record DeletePartitions(Map<String, @Nullable String> values) implements PlannedStatement {}
+
+  /** {@code locations} is keyed by all values of a partition, as text. */
+  record AddPartitions(Map<Map<String, @Nullable String>, String> locations)
+      implements PlannedStatement {}
+
+  /**
+   * Replaces the files that {@code fileQuery} returns. {@code writePlanner} takes the name of a
+   * table with only those files, and plans the write of their replacement.
+   */
+  record RewriteFiles(JobPlan fileQuery, Function<String, JobPlan> writePlanner)
+      implements PlannedStatement {}
+
+  record ChangeTable(TableChange change) implements PlannedStatement {}
+
+  record CompactTable() implements PlannedStatement {}
 
   record CreateView(String query, Schema schema, IfExists ifExists) implements PlannedStatement {}
 

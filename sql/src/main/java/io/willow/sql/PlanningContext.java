@@ -3,8 +3,12 @@ package io.willow.sql;
 import io.willow.columnar.Field;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.PlanNode;
+import io.willow.spi.SnapshotSelector;
+import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
 import io.willow.sql.optimizer.BroadcastPolicy;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -13,6 +17,24 @@ public interface PlanningContext {
   /** Looks up a lower-case name in the job's snapshot of the catalog. */
   Optional<CatalogEntry> findEntry(String name);
 
+  /** Throws {@link io.willow.columnar.WillowException} unless {@code table} is a table. */
+  TableSnapshot.Metadata getMetadata(String table);
+
+  /** Returns a name under which this context has an earlier snapshot of {@code table}. */
+  String findVersion(String table, SnapshotSelector selector);
+
+  /** Returns a name under which this context has the files at the location of {@code files}. */
+  String findFiles(TableSpec files);
+
+  List<TableSnapshot.SnapshotInfo> listSnapshots(String table);
+
+  /**
+   * Returns the names in the catalog, with true for views. Only a statement with the input {@link
+   * StatementSummary#CATALOG_LISTING} sees all.
+   */
+  Map<String, Boolean> listEntries();
+
+  /** Returns the run's parameters, over the cluster's default settings. */
   Map<String, String> getParameters();
 
   /** Returns the value of {@code now()}, which also seeds random functions. */

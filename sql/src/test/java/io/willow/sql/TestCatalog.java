@@ -1,15 +1,21 @@
 package io.willow.sql;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.JobPlan;
 import io.willow.plan.PlanNode;
+import io.willow.spi.SnapshotSelector;
+import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A star schema with fixed statistics. Column names determine types and distinct counts. */
@@ -64,6 +70,35 @@ public class TestCatalog implements PlanningContext {
   @Override
   public Optional<CatalogEntry> findEntry(String name) {
     return Optional.ofNullable(TABLES.get(name));
+  }
+
+  @Override
+  public TableSnapshot.Metadata getMetadata(String name) {
+    if (!(findEntry(name).orElse(null) instanceof CatalogEntry.Table table)) {
+      throw new WillowException(ErrorCode.TABLE_NOT_FOUND, "Table " + name + " does not exist");
+    }
+    return new TableSnapshot.Metadata(
+        table.schema(), List.of(), table.rowCount(), table.sizeBytes(), true, Map.of());
+  }
+
+  @Override
+  public String findVersion(String table, SnapshotSelector selector) {
+    return table;
+  }
+
+  @Override
+  public String findFiles(TableSpec files) {
+    return "events";
+  }
+
+  @Override
+  public List<TableSnapshot.SnapshotInfo> listSnapshots(String table) {
+    return List.of();
+  }
+
+  @Override
+  public Map<String, Boolean> listEntries() {
+    return TABLES.keySet().stream().collect(Collectors.toMap(name -> name, _ -> false));
   }
 
   @Override

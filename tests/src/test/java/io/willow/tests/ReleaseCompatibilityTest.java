@@ -40,7 +40,8 @@ class ReleaseCompatibilityTest {
             .containsExactlyInAnyOrderElementsOf(Files.readAllLines(expected));
       }
 
-      cluster.queryRows("INSERT OVERWRITE snapshot_events VALUES (7, 'new', 0), (8, 'new', NULL)");
+      cluster.queryRows(
+          "SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE snapshot_events VALUES (7, 'new', 0), (8, 'new', NULL)");
       assertThat(cluster.queryRows("SELECT id FROM snapshot_events ORDER BY id"))
           .map(List::getFirst)
           .containsExactly("-4", "-3", "-1", "7", "8");

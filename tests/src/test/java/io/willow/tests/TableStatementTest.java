@@ -35,7 +35,7 @@ class TableStatementTest {
     for (int run = 0; run < 2; run++) {
       executeAll(
           "INSERT OVERWRITE daily PARTITION (day = '2026-03-01') VALUES (10)",
-          "INSERT OVERWRITE daily PARTITION (day) VALUES (20, DATE '2026-03-02'), (50, DATE"
+          "SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE daily PARTITION (day) VALUES (20, DATE '2026-03-02'), (50, DATE"
               + " '2026-03-05')",
           "INSERT OVERWRITE daily PARTITION (day = '2026-3-3') SELECT n FROM daily WHERE FALSE");
       assertThat(queryText("SELECT * FROM daily ORDER BY day"))

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.runtime.ControlContext;
 import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.rpc.control.WorkerInfo;
+import io.willow.sql.StatementSummary;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.Collections;
@@ -46,10 +48,22 @@ final class JobPreparation {
         .forEach(
             (name, versionId) ->
                 tables.put(name, context.state().getCatalog().getVersion(versionId)));
+    if (job.spec().inputs().contains(StatementSummary.CATALOG_LISTING)) {
+      context
+          .state()
+          .getCatalog()
+          .listTables()
+          .forEach(table -> tables.putIfAbsent(table.name(), table));
+    }
     Run run = context.state().getJobs().getRun(job);
+    Members members = context.state().getMembers();
+    long minPoolBytes =
+        members.getWorkers().stream().mapToLong(worker -> worker.poolBytes()).min().orElse(0);
     var _ =
         preparer
-            .prepareJob(new JobPreparer.Request(job, run.spec(), tables))
+            .prepareJob(
+                new JobPreparer.Request(
+                    job, run.spec(), tables, members.getActiveWorkerCount(), minPoolBytes))
             .whenComplete(
                 (result, failure) -> {
                   if (failure == null) {

@@ -10,8 +10,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans jobs off the event loop. The result depends only on the request and on attached files. */
 public interface JobPreparer {
-  /** {@code tables} is the job's snapshot, by lower-case name. */
-  record Request(Job job, RunSpec run, Map<String, TableVersion> tables) {}
+  /**
+   * @param tables the job's snapshot, by lower-case name
+   * @param workerCount counts the registered workers, whether they are up or not
+   */
+  record Request(
+      Job job, RunSpec run, Map<String, TableVersion> tables, int workerCount, long minPoolBytes) {}
 
   /** No worker with a copy of an input file is reachable now. The driver tries again later. */
   final class InputUnavailableException extends RuntimeException {

@@ -4,6 +4,7 @@ import io.willow.api.RunRequest;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.spi.RowScope;
 import io.willow.sql.SqlPlanner;
 import io.willow.sql.StatementSummary;
 import io.willow.sql.parser.Script;
@@ -26,6 +27,7 @@ import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,12 +141,13 @@ public final class JobOrdering {
           new JobSpec.Sql(job.sql()),
           summary.target() != null
               ? summary
-              : new StatementSummary(defaultTarget, summary.inputs(), false, false));
+              : new StatementSummary(defaultTarget, summary.inputs(), false, false, null));
     } catch (WillowException e) {
       return new Node(
           sourceName,
           new JobSpec.Invalid(job.sql(), String.valueOf(e.getMessage())),
-          new StatementSummary(inferTarget(sourceName, job.statement()), List.of(), false, false));
+          new StatementSummary(
+              inferTarget(sourceName, job.statement()), List.of(), false, false, null));
     }
   }
 
@@ -163,15 +166,19 @@ public final class JobOrdering {
     Map<String, List<String>> viewInputs = new HashMap<>(storedViewInputs);
     Map<String, NavigableMap<Integer, Node>> writersByTable = new HashMap<>();
     for (Node node : nodes) {
-      if (node.summary.target() != null) {
+      for (String target :
+          Stream.of(node.summary.target(), node.summary.newName())
+              .filter(Objects::nonNull)
+              .distinct()
+              .toList()) {
         NavigableMap<Integer, Node> writers =
-            writersByTable.computeIfAbsent(node.summary.target(), _ -> new TreeMap<>());
+            writersByTable.computeIfAbsent(target, _ -> new TreeMap<>());
         if (!writers.isEmpty()) {
           writers.lastEntry().getValue().addSuccessor(node);
         }
         writers.put(node.index, node);
         if (node.summary.createsView()) {
-          viewInputs.put(node.summary.target(), node.summary.inputs());
+          viewInputs.put(target, node.summary.inputs());
         }
       }
     }
@@ -252,6 +259,10 @@ public final class JobOrdering {
     return cycle;
   }
 
+  public static JobSpec.Locks createLocks(StatementSummary summary) {
+    return new JobSpec.Locks(Map.of(), RowScope.ALL, summary.newName());
+  }
+
   /** Returns the ordered jobs. A table that the run creates is assumed as large as its inputs. */
   public List<JobSpec> createSpecs(ToLongFunction<String> storedTableBytes) {
     Map<String, Long> createdTableBytes = new HashMap<>();
@@ -280,7 +291,12 @@ public final class JobOrdering {
       List<String> inputs = List.copyOf(Catalog.expandViews(node.listLockedInputs(), viewInputs));
       specs.add(
           new JobSpec(
-              node.getName(), node.statement, node.summary.target(), inputs, node.downstreamBytes));
+              node.getName(),
+              node.statement,
+              node.summary.target(),
+              inputs,
+              node.downstreamBytes,
+              createLocks(node.summary)));
       if (node.summary.createsView()) {
         viewInputs.put(node.getName(), node.summary.inputs());
       }

@@ -16,11 +16,13 @@ import io.willow.coordinator.state.TableVersion;
 import io.willow.format.HivePartitions;
 import io.willow.plan.JobPlan;
 import io.willow.plan.PlanPrinter;
-import io.willow.spi.PartitionField;
+import io.willow.spi.TableChange;
+import io.willow.spi.TableRecord;
 import io.willow.spi.TableSpec;
 import io.willow.spi.WriteMode;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.SqlPlanner;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -75,12 +77,16 @@ final class JobPreparation {
                   new PreparedJob.PlanText(PlanPrinter.formatPlan(explain.plan())));
       case PlannedStatement.CreateTable create ->
           shouldCreate(create.ifExists(), /* isView= */ false)
-              ? prepareCreate(create.plan(), create.partitionColumns())
+              ? prepareCreate(create)
               : TableStatements.NO_EFFECT;
-      case PlannedStatement.AttachTable attach ->
-          shouldCreate(attach.ifExists(), /* isView= */ false)
-              ? prepareAttach(attach.schema(), attach.path(), Map.of())
-              : TableStatements.NO_EFFECT;
+      case PlannedStatement.WriteDirectory write ->
+          statements.writeDirectory(write.plan(), write.spec());
+      case PlannedStatement.DeletePartitions delete -> prepareDeletion(delete);
+      case PlannedStatement.AddPartitions add -> prepareAddPartitions(add);
+      case PlannedStatement.RewriteFiles rewrite ->
+          statements.rewriteFiles(rewrite.fileQuery(), rewrite.writePlanner());
+      case PlannedStatement.ChangeTable change -> statements.changeTable(change.change());
+      case PlannedStatement.CompactTable _ -> statements.compactTable();
       case PlannedStatement.CreateView view ->
           shouldCreate(view.ifExists(), /* isView= */ true)
               ? prepareView(view)
@@ -121,23 +127,41 @@ final class JobPreparation {
   }
 
   private PreparedJob prepareInsert(PlannedStatement.Insert insert) {
+    Map<String, @Nullable String> partition = insert.staticPartition();
     return statements.writeRows(
         insert.plan(),
-        getWriteMode(insert, context.getTable(getTargetName()).getMetadata().schema()));
+        !insert.overwrite()
+            ? new WriteMode.Append()
+            : partition == null
+                ? new WriteMode.OverwriteWrittenPartitions()
+                : new WriteMode.Overwrite(normalizeValues(partition)));
+  }
+
+  private PreparedJob prepareDeletion(PlannedStatement.DeletePartitions delete) {
+    if (target != null
+        && target.definition().findRecord() instanceof TableRecord record
+        && record.connector().equals(HiveConnector.NAME)) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "TRUNCATE and DROP PARTITION are not supported for a table with a LOCATION, whose files Spark would keep. INSERT OVERWRITE replaces them");
+    }
+    return statements.writeRows(
+        TableStatements.NO_STAGES, new WriteMode.Overwrite(normalizeValues(delete.values())));
+  }
+
+  private PreparedJob prepareAddPartitions(PlannedStatement.AddPartitions add) {
+    Map<Map<String, String>, String> locations = new LinkedHashMap<>();
+    add.locations().forEach((values, location) -> locations.put(normalizeValues(values), location));
+    return statements.changeTable(new TableChange.AddPartitions(locations));
   }
 
   private String getTargetName() {
     return requireNonNull(spec.target());
   }
 
-  private static WriteMode getWriteMode(PlannedStatement.Insert insert, Schema schema) {
-    if (!insert.overwrite()) {
-      return new WriteMode.Append();
-    }
-    Map<String, @Nullable String> staticPartition = insert.staticPartition();
-    if (staticPartition == null) {
-      return new WriteMode.OverwriteWrittenPartitions();
-    }
+  /** Returns partition values in the form in which the target's files have them. */
+  private Map<String, String> normalizeValues(Map<String, @Nullable String> staticPartition) {
+    Schema schema = context.getMetadata(getTargetName()).schema();
     Map<String, String> values = new TreeMap<>();
     for (String column : staticPartition.keySet()) {
       String text = staticPartition.get(column);
@@ -147,7 +171,7 @@ final class JobPreparation {
               : HivePartitions.parseValue(schema.field(schema.indexOf(column)), text);
       values.put(HivePartitions.toKey(column), HivePartitions.formatValue(value));
     }
-    return new WriteMode.Overwrite(values);
+    return values;
   }
 
   private PreparedJob prepareDrop(PlannedStatement.Drop drop) {
@@ -188,12 +212,7 @@ final class JobPreparation {
       return statements.createTable(TableStatements.NO_STAGES, files);
     }
     context.attachFiles(IMPORT_SOURCE, files);
-    return prepareCreate(planCopy(IMPORT_SOURCE), List.of());
-  }
-
-  private PreparedJob prepareAttach(Schema schema, String path, Map<String, String> options) {
-    return statements.createTable(
-        TableStatements.NO_STAGES, new TableSpec(schema, List.of(), "", path, options, false));
+    return prepareCreate(planCopy(IMPORT_SOURCE));
   }
 
   /** An attached table or a view is first written to blocks that no commit ever references. */
@@ -207,25 +226,18 @@ final class JobPreparation {
       return PreparedJob.ofResult(
           new PreparedJob.ExportFiles(stored.schema(), table.streamBlocks().toList()));
     }
-    JobPlan plan = planCopy(name);
+    JobPlan plan = requireNonNull(planCopy(name).plan());
     return statements.prepareQuery(plan, new PreparedJob.ExportFiles(plan.schema(), List.of()));
   }
 
-  private JobPlan planCopy(String table) {
+  private PlannedStatement.CreateTable planCopy(String table) {
     String sql = "CREATE TABLE copied AS SELECT * FROM " + TableStatements.quoteName(table);
-    return ((PlannedStatement.CreateTable) SqlPlanner.planStatement(sql, context)).plan();
+    return (PlannedStatement.CreateTable) SqlPlanner.planStatement(sql, context);
   }
 
-  private PreparedJob prepareCreate(JobPlan plan, List<String> partitionColumns) {
+  private PreparedJob prepareCreate(PlannedStatement.CreateTable create) {
     return statements.createTable(
-        plan,
-        new TableSpec(
-            plan.schema(),
-            partitionColumns.stream().map(PartitionField::ofColumn).toList(),
-            "",
-            null,
-            Map.of(),
-            true));
+        create.plan() == null ? TableStatements.NO_STAGES : create.plan(), create.spec());
   }
 
   private static WillowException createNotFoundError(String name) {

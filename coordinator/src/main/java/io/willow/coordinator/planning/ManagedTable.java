@@ -252,25 +252,33 @@ final class ManagedTable implements TableSnapshot {
     return ordinals.toLongArray();
   }
 
+  private static CatalogChange alterProperties(
+      TableDefinition.Managed table, TableChange.AlterProperties alter) {
+    Map<String, String> properties = new TreeMap<>(table.properties());
+    properties.keySet().removeAll(alter.removals());
+    properties.putAll(alter.updates());
+    return new CatalogChange.Alter(
+        new TableDefinition.Managed(
+            table.schema(),
+            table.partitionColumns(),
+            table.fields(),
+            validateProperties(properties)));
+  }
+
   @Override
   public Transaction beginChange(TableChange change) {
     return new ManagedTransaction(
         switch (change) {
           case TableChange.Rename rename -> new CatalogChange.Rename(rename.name());
           case TableChange.AlterColumns alter ->
-              new CatalogChange.Alter(
-                  new ColumnEvolution(definition, version.id()).applyChanges(alter.changes()));
-          case TableChange.AlterProperties alter -> {
-            Map<String, String> properties = new TreeMap<>(definition.properties());
-            properties.keySet().removeAll(alter.removals());
-            properties.putAll(alter.updates());
-            yield new CatalogChange.Alter(
-                new TableDefinition.Managed(
-                    definition.schema(),
-                    definition.partitionColumns(),
-                    definition.fields(),
-                    validateProperties(properties)));
-          }
+              alterProperties(
+                  new ColumnEvolution(definition, version.id()).applyChanges(alter.changes()),
+                  alter.properties());
+          case TableChange.AlterProperties alter -> alterProperties(definition, alter);
+          case TableChange.AddPartitions _ ->
+              throw new WillowException(
+                  ErrorCode.UNSUPPORTED,
+                  "Only a table with a LOCATION can have partitions with one");
           case TableChange.AlterPartitioning _ -> throw createPartitioningError();
           case TableChange.Restore restore ->
               new CatalogChange.Restore(getVersion(restore.snapshot()).id());

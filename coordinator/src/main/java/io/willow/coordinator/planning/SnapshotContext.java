@@ -1,5 +1,7 @@
 package io.willow.coordinator.planning;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
@@ -20,7 +22,7 @@ import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
-import io.willow.sql.parser.TableScope;
+import io.willow.sql.optimizer.BroadcastPolicy;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -41,23 +43,25 @@ final class SnapshotContext implements PlanningContext {
   private final JobPreparer.Request request;
   private final Connectors connectors;
   private final JobContext job;
-  private final long sizeFactor;
+  private final PlannerSettings settings;
   private final Map<String, TableSnapshot> tables = new HashMap<>();
   private final Map<ScanKey, SplitList> splitsByScan = new HashMap<>();
 
   private final Map<String, Set<String>> selectedFiles = new HashMap<>();
 
+  private final Map<TableSpec, String> fileTableNames = new HashMap<>();
+
   private record ScanKey(String table, List<Field> columns, List<Expression> filters) {}
 
-  SnapshotContext(JobPreparer.Request request, Connectors connectors, long sizeFactor) {
+  SnapshotContext(JobPreparer.Request request, Connectors connectors, PlannerSettings settings) {
     this.request = request;
     this.connectors = connectors;
-    this.sizeFactor = sizeFactor;
+    this.settings = settings;
     job = Connectors.createContext(request.job());
   }
 
   long getSizeFactor() {
-    return sizeFactor;
+    return settings.sizeFactor();
   }
 
   Connectors getConnectors() {
@@ -86,22 +90,17 @@ final class SnapshotContext implements PlanningContext {
 
   /** Returns null for a view and for a name that does not exist. */
   @Nullable TableSnapshot findTable(String name) {
-    TableVersion version = request.tables().get(name);
-    if (version == null && !tables.containsKey(name)) {
-      TableScope.findPath(name)
-          .ifPresent(
-              path ->
-                  attachFiles(
-                      name,
-                      new TableSpec(Schema.of(), List.of(), "parquet", path, Map.of(), false)));
-    }
     return tables.computeIfAbsent(name, _ -> connectors.loadTable(name, request.tables(), job));
   }
 
   TableSnapshot getTable(String name) {
     TableSnapshot table = findTable(name);
     if (table == null) {
-      throw new WillowException(ErrorCode.TABLE_NOT_FOUND, "Table " + name + " does not exist");
+      throw new WillowException(
+          ErrorCode.TABLE_NOT_FOUND,
+          request.tables().containsKey(name)
+              ? name + " is a view, not a table"
+              : "Table " + name + " does not exist");
     }
     return table;
   }
@@ -109,10 +108,46 @@ final class SnapshotContext implements PlanningContext {
   /**
    * Makes an earlier snapshot of the table {@code name} available as a table, and returns its name.
    */
-  String findVersion(String name, SnapshotSelector selector) {
+  @Override
+  public String findVersion(String name, SnapshotSelector selector) {
     String version = name + "$" + selector.toString().toLowerCase(Locale.ROOT);
     tables.put(version, getTable(name).getSnapshot(selector));
     return version;
+  }
+
+  @Override
+  public String findFiles(TableSpec files) {
+    String location = requireNonNull(files.location());
+    return fileTableNames.computeIfAbsent(
+        files,
+        _ -> {
+          // One path may be read with several formats or options.
+          String name =
+              tables.containsKey(location) ? location + "$" + fileTableNames.size() : location;
+          attachFiles(name, files);
+          return name;
+        });
+  }
+
+  @Override
+  public TableSnapshot.Metadata getMetadata(String table) {
+    return getTable(table).getMetadata();
+  }
+
+  @Override
+  public List<TableSnapshot.SnapshotInfo> listSnapshots(String table) {
+    return getTable(table).listSnapshots();
+  }
+
+  @Override
+  public Map<String, Boolean> listEntries() {
+    Map<String, Boolean> entries = new HashMap<>();
+    request
+        .tables()
+        .values()
+        .forEach(
+            table -> entries.put(table.name(), table.definition() instanceof TableDefinition.View));
+    return entries;
   }
 
   @Override
@@ -128,14 +163,21 @@ final class SnapshotContext implements PlanningContext {
                 new CatalogEntry.Table(
                     metadata.schema(),
                     PartitionField.listIdentityColumns(metadata.partitionFields()),
-                    metadata.rowCount() * sizeFactor,
-                    metadata.sizeBytes() * sizeFactor,
+                    metadata.rowCount() * settings.sizeFactor(),
+                    metadata.sizeBytes() * settings.sizeFactor(),
                     metadata.isColumnar()));
   }
 
   @Override
   public Map<String, String> getParameters() {
-    return request.run().parameters();
+    Map<String, String> parameters = new HashMap<>(settings.sparkDefaults());
+    parameters.putAll(request.run().parameters());
+    return parameters;
+  }
+
+  @Override
+  public BroadcastPolicy getBroadcastPolicy() {
+    return BroadcastPolicy.forWorkers(request.workerCount(), request.minPoolBytes());
   }
 
   @Override

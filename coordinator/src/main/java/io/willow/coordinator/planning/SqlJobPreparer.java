@@ -74,13 +74,13 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   /** The plans of the subqueries for which a planner thread waits. */
   private final Map<JobSpec.Subquery, PreparedJob> subqueries = new ConcurrentHashMap<>();
 
-  private final long sizeFactor;
+  private final PlannerSettings settings;
 
-  /** Jobs are planned as if each table were {@code sizeFactor} times its size. */
-  public SqlJobPreparer(Connectors connectors, SubqueryRunner subqueryRunner, long sizeFactor) {
+  public SqlJobPreparer(
+      Connectors connectors, SubqueryRunner subqueryRunner, PlannerSettings settings) {
     this.subqueryRunner = subqueryRunner;
     this.connectors = connectors;
-    this.sizeFactor = sizeFactor;
+    this.settings = settings;
   }
 
   @Override
@@ -100,7 +100,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
                 () ->
                     new JobPreparation(
                             request,
-                            new SnapshotContext(request, connectors, sizeFactor),
+                            new SnapshotContext(request, connectors, settings),
                             query -> runSubquery(request.job(), query))
                         .prepareJob()),
         action -> executor.execute(new QueuedPreparation(request, action)));
@@ -151,7 +151,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
                             null,
                             0,
                             0))
-                .map(job -> prepareJob(new Request(job, run, Map.of())))
+                .map(job -> prepareJob(new Request(job, run, Map.of(), 0, 0)))
                 .toArray(CompletableFuture<?>[]::new))
         .exceptionally(
             failure -> {

@@ -75,6 +75,11 @@ final class TableStatements {
     return prepareWrite(plan, context.getTable(getTargetName()).beginWrite(mode));
   }
 
+  PreparedJob writeDirectory(JobPlan plan, TableSpec spec) {
+    return prepareWrite(
+        plan, context.getConnectors().getHive().beginDirectoryWrite(spec, context.getJob()));
+  }
+
   PreparedJob changeTable(TableChange change) {
     if (change instanceof TableChange.Rename rename) {
       if (!rename.name().equals(request.job().spec().locks().secondTarget())) {

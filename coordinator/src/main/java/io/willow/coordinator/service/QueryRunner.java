@@ -12,6 +12,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.PreparedJob;
+import io.willow.coordinator.planning.JobOrdering;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.rpc.data.DataClient;
 import io.willow.sql.SqlPlanner;
@@ -101,7 +102,8 @@ final class QueryRunner {
           new JobSpec.Sql(sql),
           summary.target(),
           summary.inputs(),
-          0);
+          0,
+          JobOrdering.createLocks(summary));
     } catch (WillowException e) {
       throw JobSubmitter.toException(e);
     }

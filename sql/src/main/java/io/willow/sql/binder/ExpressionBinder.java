@@ -19,8 +19,10 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.parser.IntervalLiteral;
+import io.willow.sql.syntax.ColumnRules;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
+import io.willow.sql.syntax.ExpressionNode.Assignment;
 import io.willow.sql.syntax.ExpressionNode.Case;
 import io.willow.sql.syntax.ExpressionNode.Cast;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
@@ -30,6 +32,7 @@ import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.GroupingSets;
 import io.willow.sql.syntax.ExpressionNode.IntervalConstant;
 import io.willow.sql.syntax.ExpressionNode.Lambda;
+import io.willow.sql.syntax.ExpressionNode.MetadataColumn;
 import io.willow.sql.syntax.ExpressionNode.Operation;
 import io.willow.sql.syntax.ExpressionNode.Over;
 import io.willow.sql.syntax.ExpressionNode.Row;
@@ -137,6 +140,10 @@ final class ExpressionBinder {
   /** Returns a new column with the values of {@code column}. */
   ColumnReference copyColumn(ColumnReference column) {
     ColumnReference copy = environment.allocator().createColumn(column.type());
+    if (environment.allocator().findStringLength(column)
+        instanceof ColumnRules.StringLength length) {
+      environment.allocator().setStringLength(copy, length);
+    }
     pendingAssignments.put(copy, pendingAssignments.getOrDefault(column, column));
     return copy;
   }
@@ -213,6 +220,11 @@ final class ExpressionBinder {
       case Operation operation -> new Operators(this).bindOperation(operation);
       case Case branches -> new Operators(this).bindCase(branches);
       case Cast cast -> FunctionCalls.bindCast(cast, bindOperand(cast.value()));
+      case Assignment assignment ->
+          ColumnValues.assignValue(
+              bindOperand(assignment.value()), assignment.column(), /* byName= */ true);
+      case MetadataColumn column ->
+          rememberValue(node, ScanMetadata.bindColumn(column.field(), this));
       case FieldAccess access ->
           NestedValues.createFieldAccess(bindOperand(access.value()), access.field());
       case Row row -> NestedValues.bindNamedFields(row.fields(), /* zips= */ false, this);

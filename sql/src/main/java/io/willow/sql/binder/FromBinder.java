@@ -3,29 +3,25 @@ package io.willow.sql.binder;
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.requireValue;
 
-import io.willow.columnar.ErrorCode;
-import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinType;
 import io.willow.plan.ScalarFunction;
-import io.willow.sql.CatalogEntry;
 import io.willow.sql.logical.Decorrelator;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Project;
-import io.willow.sql.parser.ParsedQuery;
-import io.willow.sql.parser.StatementParser;
-import io.willow.sql.parser.TableScope;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.RelationNode;
 import io.willow.sql.syntax.RelationNode.AliasedRelation;
+import io.willow.sql.syntax.RelationNode.FileTable;
 import io.willow.sql.syntax.RelationNode.JoinKind;
 import io.willow.sql.syntax.RelationNode.JoinedRelation;
 import io.willow.sql.syntax.RelationNode.Pivot;
 import io.willow.sql.syntax.RelationNode.Sample;
 import io.willow.sql.syntax.RelationNode.TableFunction;
 import io.willow.sql.syntax.RelationNode.TableName;
+import io.willow.sql.syntax.RelationNode.TableVersion;
 import io.willow.sql.syntax.RelationNode.Unpivot;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -47,7 +43,9 @@ final class FromBinder {
         node,
         () ->
             switch (node) {
-              case TableName table -> bindTable(table.parts(), environment);
+              case TableName table -> new TableBinder(environment).bindTable(table);
+              case TableVersion version -> new TableBinder(environment).bindVersion(version);
+              case FileTable table -> new TableBinder(environment).bindFiles(table.files());
               case Pivot pivot -> new Pivots(pivot.input(), environment).bindPivot(pivot);
               case Unpivot unpivot -> new Pivots(unpivot.input(), environment).bindUnpivot(unpivot);
               case JoinedRelation join -> bindJoin(join, environment);
@@ -68,67 +66,6 @@ final class FromBinder {
     return node instanceof AliasedRelation alias
         ? query.applyAlias(alias.name(), alias.columns())
         : query;
-  }
-
-  private static BoundQuery bindTable(List<String> parts, Environment environment) {
-    String writtenName = TableScope.joinName(parts);
-    Environment.VisibleTable commonTable = environment.commonTables().get(writtenName);
-    if (commonTable != null) {
-      return environment
-          .allocator()
-          .expandDefinition(
-              List.of(environment.source(), commonTable.item().query().span()),
-              () -> QueryBinder.bindQuery(commonTable.item().query(), commonTable.environment()))
-          .applyAlias(writtenName, commonTable.item().columns());
-    }
-    TableScope scope = environment.source().getScope();
-    String name = scope.resolveName(parts);
-    if (scope.temporaryViews().get(name) instanceof ParsedQuery view) {
-      return bindView(name, view, environment);
-    }
-    return switch (environment
-        .context()
-        .findEntry(name)
-        .orElseThrow(
-            () ->
-                new WillowException(
-                    ErrorCode.TABLE_NOT_FOUND, "Table " + name + " does not exist"))) {
-      case CatalogEntry.Table table -> {
-        List<NamedColumn> columns =
-            Lists.map(
-                table.schema().fields(),
-                field ->
-                    new NamedColumn(
-                        name, field.name(), environment.allocator().createColumn(field.type())));
-        yield new BoundQuery(
-            new Relation.Scan(
-                name, table, Lists.map(columns, column -> (ColumnReference) column.value())),
-            columns);
-      }
-      case CatalogEntry.View view ->
-          bindView(name, StatementParser.parseView(view.query()), environment);
-    };
-  }
-
-  private static BoundQuery bindView(String name, ParsedQuery query, Environment environment) {
-    List<String> views = Lists.concat(environment.enclosingViews(), List.of(name));
-    if (environment.enclosingViews().contains(name)) {
-      throw new WillowException(
-          ErrorCode.DEPENDENCY_CYCLE, "The views form a cycle: " + String.join(" -> ", views));
-    }
-    Environment viewEnvironment =
-        new Environment(
-            environment.context(), environment.allocator(), query, Map.of(), null, views, false);
-    return environment
-        .allocator()
-        .expandDefinition(
-            name,
-            () ->
-                query
-                    .getSettings()
-                    .createDialect(environment.context().getStartTime())
-                    .runInScope(() -> QueryBinder.bindQuery(query.getRoot(), viewEnvironment)))
-        .applyAlias(name, List.of());
   }
 
   private static BoundQuery bindJoin(JoinedRelation join, Environment environment) {

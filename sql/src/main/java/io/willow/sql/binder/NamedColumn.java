@@ -10,7 +10,7 @@ public record NamedColumn(
     this(qualifier, name, value, false);
   }
 
-  boolean matchesQualifier(String prefix) {
+  public boolean matchesQualifier(String prefix) {
     return prefix.isEmpty()
         ? !requiresQualifier
         : ("." + qualifier)

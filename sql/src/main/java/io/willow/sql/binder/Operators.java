@@ -45,11 +45,11 @@ record Operators(ExpressionBinder binder) {
         List<Expression> values = bindOperands(operands);
         yield createCall(
             ScalarFunction.AND,
-            Comparisons.createComparison(
-                ScalarFunction.GREATER_THAN_OR_EQUAL, values.get(0), values.get(1)),
-            Comparisons.createComparison(
-                ScalarFunction.LESS_THAN_OR_EQUAL, values.get(0), values.get(2)));
+            createComparison(ScalarFunction.GREATER_THAN_OR_EQUAL, values.subList(0, 2)),
+            createComparison(
+                ScalarFunction.LESS_THAN_OR_EQUAL, List.of(values.get(0), values.get(2))));
       }
+      case IN -> createCall(ScalarFunction.IN, padComparands(bindOperands(operands)));
       case RLIKE -> createCall(ScalarFunction.REGEXP_LIKE, bindOperands(operands));
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
           bindArithmetic(getFunction(operation.operator()), operands);
@@ -73,8 +73,13 @@ record Operators(ExpressionBinder binder) {
     return ScalarFunction.valueOf(operator.name());
   }
 
-  private static Expression createComparison(ScalarFunction function, List<Expression> operands) {
+  private Expression createComparison(ScalarFunction function, List<Expression> values) {
+    List<Expression> operands = padComparands(values);
     return Comparisons.createComparison(function, operands.getFirst(), operands.getLast());
+  }
+
+  private List<Expression> padComparands(List<Expression> operands) {
+    return ColumnValues.padComparands(operands, binder.environment.allocator());
   }
 
   private static Expression createSubscript(List<Expression> operands) {

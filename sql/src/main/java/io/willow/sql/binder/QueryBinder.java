@@ -1,5 +1,10 @@
 package io.willow.sql.binder;
 
+import static io.willow.sql.logical.Expressions.findColumns;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Literal;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Relation;
@@ -13,6 +18,9 @@ import io.willow.sql.syntax.QueryNode.Select;
 import io.willow.sql.syntax.QueryNode.SetOperation;
 import io.willow.sql.syntax.QueryNode.With;
 import io.willow.sql.syntax.SortItem;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +31,45 @@ public final class QueryBinder {
 
   public static BoundQuery bindQuery(
       ParsedQuery query, PlanningContext context, ColumnAllocator allocator) {
-    return bindQuery(
-        query.getRoot(),
-        new Environment(context, allocator, query, Map.of(), null, List.of(), false));
+    return bindQuery(query.getRoot(), createEnvironment(query, context, allocator));
+  }
+
+  private static Environment createEnvironment(
+      ParsedQuery source, PlanningContext context, ColumnAllocator allocator) {
+    return new Environment(context, allocator, source, Map.of(), null, List.of(), false);
+  }
+
+  /** Binds an expression that reads no column. */
+  public static Expression bindConstant(
+      ExpressionNode node, ParsedQuery source, PlanningContext context) {
+    return bindConstant(node, createEnvironment(source, context, new ColumnAllocator()));
+  }
+
+  static Expression bindConstant(ExpressionNode node, Environment environment) {
+    Expression value =
+        new ExpressionBinder(FromBinder.bindFrom(null, environment), environment)
+            .bindExpression(node);
+    if (!findColumns(value).isEmpty()) {
+      throw Errors.createInvalid("Expected a constant, not a subquery or a random value");
+    }
+    return value;
+  }
+
+  public static long bindLong(ExpressionNode node, ParsedQuery source, PlanningContext context) {
+    return FunctionCalls.requireConstantLong(bindConstant(node, source, context));
+  }
+
+  public static Instant bindInstant(
+      ExpressionNode node, ParsedQuery source, PlanningContext context) {
+    return bindInstant(node, createEnvironment(source, context, new ColumnAllocator()));
+  }
+
+  static Instant bindInstant(ExpressionNode node, Environment environment) {
+    if (!(FunctionCalls.createCheckedCast(bindConstant(node, environment), DataType.TIMESTAMP)
+        instanceof Literal(LocalDateTime time, _))) {
+      throw Errors.createInvalid("Expected a constant timestamp such as '2026-03-01 10:00:00'");
+    }
+    return time.toInstant(ZoneOffset.UTC);
   }
 
   static BoundQuery bindQuery(QueryNode node, Environment environment) {
@@ -86,9 +130,7 @@ public final class QueryBinder {
     if (node == null) {
       return defaultCount;
     }
-    ExpressionBinder binder =
-        new ExpressionBinder(FromBinder.bindFrom(null, environment), environment);
-    long count = FunctionCalls.requireConstantLong(binder.bindExpression(node));
+    long count = FunctionCalls.requireConstantLong(bindConstant(node, environment));
     if (count < 0) {
       throw Errors.createInvalid("LIMIT and OFFSET must not be negative, got " + count);
     }

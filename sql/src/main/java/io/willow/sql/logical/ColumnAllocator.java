@@ -5,10 +5,12 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.sql.syntax.ColumnRules;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Assigns the column ids of one statement. */
 public final class ColumnAllocator {
@@ -18,6 +20,7 @@ public final class ColumnAllocator {
   private final Map<Object, Integer> firstIdsByDefinition = new HashMap<>();
   private final Map<Integer, Integer> originalIds = new HashMap<>();
   private final Map<ColumnReference, String> outputNames = new HashMap<>();
+  private final Map<ColumnReference, ColumnRules.StringLength> stringLengths = new HashMap<>();
   private int columnCount;
 
   public ColumnReference createColumn(DataType type) {
@@ -38,6 +41,15 @@ public final class ColumnAllocator {
     ColumnReference column = createColumn(expression.type());
     assignments.put(column, expression);
     return column;
+  }
+
+  /** Records that {@code column} is a CHAR or VARCHAR column of a table. */
+  public void setStringLength(ColumnReference column, ColumnRules.StringLength length) {
+    stringLengths.put(column, length);
+  }
+
+  public ColumnRules.@Nullable StringLength findStringLength(Expression value) {
+    return value instanceof ColumnReference column ? stringLengths.get(column) : null;
   }
 
   /** Binds a reference to a CTE or view. Each creates corresponding columns in the same order. */

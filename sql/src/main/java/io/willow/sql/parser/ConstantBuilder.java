@@ -5,6 +5,7 @@ import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
+import io.willow.plan.Expression;
 import io.willow.plan.Expression.Literal;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.syntax.ExpressionNode;
@@ -14,13 +15,17 @@ import io.willow.sql.syntax.ExpressionNode.IntervalConstant;
 import io.willow.sql.syntax.Span;
 import java.math.BigDecimal;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.jspecify.annotations.Nullable;
 
 /** Builds literals and named parameters with Spark SQL's types. */
 record ConstantBuilder(ParseContext context) {
@@ -58,6 +63,31 @@ record ConstantBuilder(ParseContext context) {
       case IntervalLiteralContext interval -> buildInterval(interval.interval());
       case TypeConstructorContext typed -> buildTypedLiteral(typed);
       default -> new Constant(span, Expressions.createString(readParameter(tree)));
+    };
+  }
+
+  /** Returns the constants of a PARTITION clause, by column. */
+  Map<String, Expression> readPartition(
+      @Nullable PartitionSpecContext tree, boolean allowsDynamicColumns) {
+    Map<String, Expression> constants = new LinkedHashMap<>();
+    for (PartitionValContext item :
+        tree == null ? List.<PartitionValContext>of() : tree.partitionVal()) {
+      String column = context.readName(item.identifier());
+      if (item.constant() != null) {
+        constants.put(column, readPartitionValue(item.constant()));
+      } else if (!allowsDynamicColumns || item.DEFAULT() != null) {
+        throw context.createInvalid(item, "The partition column " + column + " needs a constant");
+      }
+    }
+    return constants;
+  }
+
+  /** As in Spark, a typed literal counts as its text. */
+  private Expression readPartitionValue(ConstantContext tree) {
+    return switch (buildConstant(tree)) {
+      case Constant constant -> constant.literal();
+      case Cast(_, Constant text, _, _) -> text.literal();
+      default -> throw context.createUnsupported(tree, "An interval as a partition value");
     };
   }
 

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.antlr.v4.runtime.CommonToken;
 import org.antlr.v4.runtime.Token;
 import org.jspecify.annotations.Nullable;
@@ -14,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes the syntax that Willow accepts beyond Spark out of a statement's tokens, and keeps each
  * piece under the token that precedes it: QUALIFY, ANY or ALL before a subquery, ORDER BY among a
- * function's arguments, a window that extends another, and the ANALYZE of EXPLAIN. It is applied
- * only to a statement that Spark's grammar rejects, so it cannot change the meaning of Spark SQL.
+ * function's arguments, a window that extends another, Iceberg's PARTITION FIELD, and the ANALYZE
+ * of EXPLAIN. It is applied only to a statement that Spark's grammar rejects, so it cannot change
+ * the meaning of Spark SQL.
  */
 final class GrammarExtensions {
   private static final Set<Integer> QUALIFY_TERMINATORS =
@@ -39,7 +41,9 @@ final class GrammarExtensions {
     QUALIFY,
     QUANTIFIER,
     ARGUMENT_ORDER,
-    BASE_WINDOW
+    BASE_WINDOW,
+    ADDED_PARTITION_FIELD,
+    DROPPED_PARTITION_FIELD
   }
 
   private record Anchor(Kind kind, Token precedingToken) {}
@@ -55,9 +59,14 @@ final class GrammarExtensions {
       if (index == 0) {
         remaining.add(token);
       } else if (token.getType() == ANALYZE && getType(tokens, index - 1) == EXPLAIN) {
-        CommonToken option = new CommonToken(token);
-        option.setType(EXTENDED);
-        remaining.add(option);
+        remaining.add(changeType(token, EXTENDED));
+      } else if (isPartitionField(tokens, index)) {
+        end = tokens.size();
+        addPiece(
+            token.getType() == ADD ? Kind.ADDED_PARTITION_FIELD : Kind.DROPPED_PARTITION_FIELD,
+            remaining.getLast(),
+            tokens.subList(index + 3, end));
+        Stream.of(CLUSTER, BY, NONE).forEach(type -> remaining.add(changeType(token, type)));
       } else if (isQualify(tokens, index)) {
         end = findEnd(tokens, index + 1, QUALIFY_TERMINATORS);
         addPiece(Kind.QUALIFY, remaining.getLast(), tokens.subList(index + 1, end));
@@ -87,6 +96,20 @@ final class GrammarExtensions {
 
   private void addPiece(Kind kind, Token precedingToken, List<Token> tokens) {
     pieces.put(new Anchor(kind, precedingToken), extractPieces(tokens));
+  }
+
+  private static Token changeType(Token token, int type) {
+    CommonToken copy = new CommonToken(token);
+    copy.setType(type);
+    return copy;
+  }
+
+  private static boolean isPartitionField(List<Token> tokens, int index) {
+    return getType(tokens, 0) == ALTER
+        && Set.of(ADD, DROP).contains(getType(tokens, index))
+        && getType(tokens, index + 1) == PARTITION
+        && getType(tokens, index + 2) == IDENTIFIER
+        && tokens.get(index + 2).getText().equalsIgnoreCase("field");
   }
 
   private static boolean isQualify(List<Token> tokens, int index) {

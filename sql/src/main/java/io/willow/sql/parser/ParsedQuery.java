@@ -1,5 +1,7 @@
 package io.willow.sql.parser;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
@@ -7,16 +9,15 @@ import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.Star;
 import io.willow.sql.syntax.Node;
 import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.RelationNode.FileTable;
 import io.willow.sql.syntax.RelationNode.Sample;
 import io.willow.sql.syntax.RelationNode.TableName;
-import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The syntax tree of a query, with the text and the session that it was parsed in. */
 public final class ParsedQuery {
@@ -25,11 +26,16 @@ public final class ParsedQuery {
   private final SessionSettings settings;
   private final TableScope scope;
 
-  ParsedQuery(QueryNode root, ParseContext context, TableScope scope) {
+  ParsedQuery(QueryNode root, SourceText source, SessionSettings settings, TableScope scope) {
     this.root = root;
-    this.source = context.source;
-    this.settings = context.settings;
+    this.source = source;
+    this.settings = settings;
     this.scope = scope;
+  }
+
+  /** Returns another query in the same text and session. */
+  public ParsedQuery withRoot(QueryNode newRoot) {
+    return new ParsedQuery(newRoot, source, settings, scope);
   }
 
   public QueryNode getRoot() {
@@ -57,29 +63,13 @@ public final class ParsedQuery {
 
   /** Returns the tables and stored views that the query reads, also through temporary views. */
   public List<String> listTableNames() {
-    Set<String> names = listTransitiveInputs();
-    names.removeAll(scope.temporaryViews().keySet());
-    return List.copyOf(names);
-  }
-
-  private Set<String> listTransitiveInputs() {
-    Set<String> names = new LinkedHashSet<>();
-    Deque<String> pending = new ArrayDeque<>(listDirectInputs());
-    while (!pending.isEmpty()) {
-      String name = pending.removeFirst();
-      if (names.add(name) && scope.temporaryViews().get(name) instanceof ParsedQuery view) {
-        pending.addAll(view.listDirectInputs());
-      }
-    }
-    return names;
+    return List.copyOf(collectInputs().tables);
   }
 
   /** Returns whether the query, or a temporary view that it reads, has unseeded random values. */
   boolean isNondeterministic() {
-    return containsNode(root, ParsedQuery::isUnseeded)
-        || listTransitiveInputs().stream()
-            .map(scope.temporaryViews()::get)
-            .anyMatch(view -> view != null && containsNode(view.root, ParsedQuery::isUnseeded));
+    return Stream.concat(Stream.of(this), collectInputs().temporaryViews.stream())
+        .anyMatch(query -> containsNode(query.root, ParsedQuery::isUnseeded));
   }
 
   private static boolean isUnseeded(Node node) {
@@ -109,33 +99,42 @@ public final class ParsedQuery {
   }
 
   boolean readsTemporaryView() {
-    return !Collections.disjoint(listDirectInputs(), scope.temporaryViews().keySet());
+    return !collectInputs().temporaryViews.isEmpty();
   }
 
-  private Set<String> listDirectInputs() {
-    Set<String> names = new LinkedHashSet<>();
-    collectTableNames(root, Set.of(), names);
-    return names;
+  private record Inputs(Set<String> tables, Set<ParsedQuery> temporaryViews) {}
+
+  private Inputs collectInputs() {
+    Inputs inputs = new Inputs(new LinkedHashSet<>(), new HashSet<>());
+    collectInputs(root, Set.of(), inputs);
+    return inputs;
   }
 
-  private void collectTableNames(Node node, Set<String> localNames, Set<String> names) {
+  private void collectInputs(Node node, Set<String> localNames, Inputs inputs) {
     switch (node) {
+      case TableName table when localNames.contains(TableScope.joinName(table.parts())) -> {}
       case TableName table -> {
-        if (!localNames.contains(TableScope.joinName(table.parts()))) {
-          names.add(scope.resolveName(table.parts()));
+        if (!(scope.temporaryViews().get(TableScope.joinName(table.parts()))
+            instanceof ParsedQuery view)) {
+          inputs.tables.add(scope.resolveName(table.parts()));
+          Stream.ofNullable(scope.findSnapshotsOwner(table.parts())).forEach(inputs.tables::add);
+        } else if (inputs.temporaryViews.add(view)) {
+          view.collectInputs(view.root, Set.of(), inputs);
         }
       }
+      case FileTable table ->
+          inputs.tables.add(TableScope.formatPathName(requireNonNull(table.files().location())));
       case QueryNode.With with -> {
         Set<String> visibleNames = new HashSet<>(localNames);
         for (QueryNode.CommonTable table : with.tables()) {
-          collectTableNames(table.query(), visibleNames, names);
+          collectInputs(table.query(), visibleNames, inputs);
           visibleNames.add(table.name());
         }
-        collectTableNames(with.body(), visibleNames, names);
+        collectInputs(with.body(), visibleNames, inputs);
       }
       default -> {
         for (Node child : node.listChildren()) {
-          collectTableNames(child, localNames, names);
+          collectInputs(child, localNames, inputs);
         }
       }
     }

@@ -1,5 +1,6 @@
 package io.willow.sql.parser;
 
+import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.parser.ParseContext.getSpan;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
@@ -7,6 +8,7 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.Constant;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.Row;
 import io.willow.sql.syntax.QueryNode.InlineTable;
@@ -18,6 +20,7 @@ import io.willow.sql.syntax.RelationNode.Pivot;
 import io.willow.sql.syntax.RelationNode.Sample;
 import io.willow.sql.syntax.RelationNode.TableFunction;
 import io.willow.sql.syntax.RelationNode.TableName;
+import io.willow.sql.syntax.RelationNode.TableVersion;
 import io.willow.sql.syntax.RelationNode.Unpivot;
 import io.willow.sql.syntax.Span;
 import java.util.List;
@@ -125,9 +128,22 @@ record RelationBuilder(ParseContext context, ExpressionBuilder expressions) {
   }
 
   private RelationNode buildTableName(TableNameContext tree) {
-    context.refuseIfPresent(tree.temporalClause(), "AS OF");
     context.refuseIfPresent(tree.optionsClause(), "WITH options after a table name");
-    return new TableName(getSpan(tree), context.readParts(tree.identifierReference()));
+    Span span = getSpan(tree);
+    TableName table = new TableName(span, context.readParts(tree.identifierReference()));
+    TemporalClauseContext clause = tree.temporalClause();
+    if (clause == null) {
+      return table;
+    }
+    if (clause.timestamp != null) {
+      return new TableVersion(
+          span, table, /* isTimestamp= */ true, expressions.buildExpression(clause.timestamp));
+    }
+    StringLitContext name = clause.version().stringLit();
+    String version =
+        name == null ? clause.version().getText() : new ConstantBuilder(context).readString(name);
+    return new TableVersion(
+        span, table, /* isTimestamp= */ false, new Constant(span, createString(version)));
   }
 
   private RelationNode buildTableFunction(FunctionTableContext tree) {

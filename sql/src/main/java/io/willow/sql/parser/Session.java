@@ -2,10 +2,13 @@ package io.willow.sql.parser;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.sql.syntax.QueryNode;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser.IdentifierReferenceContext;
 
 /** The variables, settings, current database and temporary views that apply to a statement. */
 final class Session {
@@ -26,6 +29,20 @@ final class Session {
    */
   TableScope getTableScope() {
     return new TableScope(database, temporaryViews);
+  }
+
+  ParsedQuery wrapQuery(QueryNode query, ParseContext context) {
+    return new ParsedQuery(query, context.source, context.settings, getTableScope());
+  }
+
+  /** Reads the name of a table to change, which a temporary view must not hide. */
+  String readTarget(IdentifierReferenceContext tree, ParseContext context) {
+    List<String> parts = context.readParts(tree);
+    if (getTableScope().isTemporaryView(parts) || TableScope.findFiles(parts) != null) {
+      throw context.createInvalid(
+          tree, context.getText(tree) + " is a temporary view or a path, not a table");
+    }
+    return getTableScope().resolveName(parts);
   }
 
   /** {@code name} is empty for the default database. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * The Spark settings that apply to a statement: those of SET, over the run's parameters. A setting
@@ -28,9 +29,10 @@ public record SessionSettings(Map<String, String> values) {
   private static final String TIME_PARSER_POLICY = "spark.sql.legacy.timeParserPolicy";
   private static final String DATETIME_REBASE_MODE = "spark.sql.parquet.datetimeRebaseModeInRead";
   private static final String INT96_REBASE_MODE = "spark.sql.parquet.int96RebaseModeInRead";
-  private static final String OVERWRITE_MODE = "spark.sql.sources.partitionOverwriteMode";
+  public static final String OVERWRITE_MODE = "spark.sql.sources.partitionOverwriteMode";
   private static final String QUOTED_IDENTIFIERS = "spark.sql.ansi.doubleQuotedIdentifiers";
   private static final String RAW_STRINGS = "spark.sql.parser.escapedStringLiterals";
+  private static final String CHAR_AS_STRING = "spark.sql.legacy.charVarcharAsString";
   private static final String MAP_KEY_POLICY = "spark.sql.mapKeyDedupPolicy";
   private static final String IGNORE_NULL_FIELDS = "spark.sql.jsonGenerator.ignoreNullFields";
 
@@ -48,6 +50,11 @@ public record SessionSettings(Map<String, String> values) {
       List.of(
           IGNORE_NULL_FIELDS, MAP_KEY_POLICY, TIME_ZONE, ANSI, TIMESTAMP_TYPE, TIME_PARSER_POLICY);
 
+  private static final List<String> FILE_SETTINGS =
+      List.of(
+          "spark.sql.sources.partitionColumnTypeInference.enabled",
+          "spark.sql.parquet.mergeSchema");
+
   public SessionSettings {
     values = Map.copyOf(values);
   }
@@ -64,6 +71,15 @@ public record SessionSettings(Map<String, String> values) {
     }
   }
 
+  /** Statements are first parsed without the cluster's defaults, so those cannot change syntax. */
+  public static void checkClusterDefault(String name, String value) {
+    checkSetting(name, value);
+    if (name.equals(QUOTED_IDENTIFIERS)) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED, name + " can be set only for a run or a script");
+    }
+  }
+
   private static String getSupportedValues(String name) {
     return switch (name) {
       case TIMESTAMP_TYPE -> "timestamp_[ln]tz";
@@ -75,6 +91,12 @@ public record SessionSettings(Map<String, String> values) {
           "spark.sql.decimalOperations.allowPrecisionLoss",
           "spark.sql.chunkBase64String.enabled",
           "spark.sql.groupByOrdinal",
+          "spark.sql.groupByAliases",
+          "spark.sql.readSideCharPadding",
+          "spark.sql.defaultColumn.enabled",
+          "spark.sql.defaultColumn.useNullsForMissingDefaultValues",
+          "spark.sql.json.enableExactStringParsing",
+          "spark.sql.lateralColumnAlias.enableImplicitResolution",
           "spark.sql.json.enablePartialResults",
           "spark.sql.orderByOrdinal",
           "spark.sql.variable.substitute" ->
@@ -82,12 +104,26 @@ public record SessionSettings(Map<String, String> values) {
       case "spark.sql.ansi.relationPrecedence",
           "spark.sql.parquet.int96TimestampConversion",
           "spark.sql.caseSensitive",
+          "spark.sql.charAsVarchar",
+          "spark.sql.preserveCharVarcharTypeInfo",
+          "spark.sql.function.eltOutputAsString",
+          "spark.sql.files.ignoreCorruptFiles",
+          "spark.sql.files.ignoreMissingFiles",
+          "spark.sql.files.ignoreInvalidPartitionPaths",
+          "spark.sql.parquet.fieldId.read.enabled",
+          "spark.sql.parquet.ignoreVariantAnnotation",
           "spark.sql.function.concatBinaryAsString",
           "spark.sql.parquet.binaryAsString",
           "spark.sql.parser.quotedRegexColumnNames",
           RAW_STRINGS ->
           "false";
-      case QUOTED_IDENTIFIERS, IGNORE_NULL_FIELDS, ANSI -> "true|false";
+      case QUOTED_IDENTIFIERS, IGNORE_NULL_FIELDS, ANSI, CHAR_AS_STRING -> "true|false";
+      case "spark.sql.parquet.datetimeRebaseModeInWrite",
+          "spark.sql.parquet.int96RebaseModeInWrite" ->
+          "corrected|exception";
+      case "spark.sql.binaryOutputStyle" -> "";
+      case "spark.sql.defaultCatalog" -> "spark_catalog";
+      case "spark.sql.sources.default" -> "parquet";
       case MAP_KEY_POLICY -> "exception|last_win";
       case "spark.sql.columnNameOfCorruptRecord" -> "_corrupt_record";
       case OVERWRITE_MODE -> "static|dynamic";
@@ -134,8 +170,15 @@ public record SessionSettings(Map<String, String> values) {
     return !hasValue(IGNORE_NULL_FIELDS, "false");
   }
 
-  boolean overwritesStatically() {
-    return hasValue(OVERWRITE_MODE, "static");
+  boolean ignoresStringLengths() {
+    return hasValue(CHAR_AS_STRING, "true");
+  }
+
+  /** Returns the settings that apply to reading files without a table, under lower-case names. */
+  public Map<String, String> listFileOptions() {
+    return FILE_SETTINGS.stream()
+        .filter(values::containsKey)
+        .collect(Collectors.toMap(name -> name.toLowerCase(Locale.ROOT), values::get));
   }
 
   boolean doubleQuotesAreNames() {

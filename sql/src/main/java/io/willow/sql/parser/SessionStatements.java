@@ -27,9 +27,7 @@ record SessionStatements(ParseContext context, Session session) {
           ClearCacheContext _,
           CommentTableContext _,
           CommentNamespaceContext _,
-          CreateNamespaceContext _,
-          SetTablePropertiesContext _,
-          UnsetTablePropertiesContext _ ->
+          CreateNamespaceContext _ ->
           true;
       case AddTablePartitionContext add ->
           add.partitionSpecLocation().stream().allMatch(item -> item.locationSpec() == null);
@@ -141,7 +139,7 @@ record SessionStatements(ParseContext context, Session session) {
   }
 
   private void defineView(String name, QueryNode query) {
-    getViews().put(name, new ParsedQuery(query, context, session.getTableScope()));
+    getViews().put(name, session.wrapQuery(query, context));
   }
 
   private boolean dropView(IdentifierReferenceContext name) {

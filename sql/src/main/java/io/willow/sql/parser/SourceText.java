@@ -66,11 +66,13 @@ record SourceText(String text) {
   }
 
   WillowException createError(ErrorCode code, int offset, String message) {
-    String prefix = text.substring(0, offset);
+    // The offsets in a column's default value refer to another text.
+    String prefix = text.substring(0, Math.min(offset, text.length()));
     return new WillowException(
         code,
         "At line %d, column %d: %s"
-            .formatted(countLineBreaks(prefix) + 1, offset - prefix.lastIndexOf('\n'), message));
+            .formatted(
+                countLineBreaks(prefix) + 1, prefix.length() - prefix.lastIndexOf('\n'), message));
   }
 
   static int countLineBreaks(String text) {

@@ -1,19 +1,27 @@
 package io.willow.sql.parser;
 
-import io.willow.columnar.Field;
 import io.willow.plan.Expression;
+import io.willow.spi.TableChange;
+import io.willow.spi.TableSpec;
 import io.willow.sql.PlannedStatement.IfExists;
+import io.willow.sql.StatementSummary;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.QueryNode.CommonTable;
+import io.willow.sql.syntax.RelationNode;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A parsed statement. Table names are lower-case. */
+/** A parsed statement. Table names are lower-case and resolved. */
 public sealed interface Statement {
+  /** Returns the name that the statement writes. */
   default @Nullable String target() {
     return null;
   }
 
+  /** Returns the query whose rows the statement returns or writes. */
   default @Nullable ParsedQuery query() {
     return null;
   }
@@ -27,53 +35,29 @@ public sealed interface Statement {
   record Select(ParsedQuery query) implements Statement {}
 
   record Explain(Statement explained, boolean analyze) implements Statement {
-    /** The target of an INSERT is read, for its columns. */
     @Override
     public List<String> listInputs() {
-      return explained instanceof Insert insert
-          ? Lists.union(insert.listInputs(), List.of(insert.target))
-          : explained.listInputs();
+      return Lists.union(explained.listInputs(), Stream.ofNullable(explained.target()).toList());
     }
   }
 
-  /** Has either a query or column definitions. */
-  record CreateTable(
-      String target,
-      IfExists ifExists,
-      List<Field> columns,
-      List<String> partitionColumns,
-      @Nullable ParsedQuery query)
+  /** With a query, or a location whose files determine it, the schema of {@code spec} is empty. */
+  record CreateTable(String target, IfExists ifExists, TableSpec spec, @Nullable ParsedQuery query)
       implements Statement {}
 
-  record CreateTableLike(String target, IfExists ifExists, String source) implements Statement {
+  /** {@code spec} has the statement's own format, location and properties. */
+  record CreateTableLike(String target, IfExists ifExists, String source, TableSpec spec)
+      implements Statement {
     @Override
     public List<String> listInputs() {
       return List.of(source);
     }
   }
 
-  /** {@code columns} is empty if the files at {@code path} determine them. */
-  record AttachTable(String target, IfExists ifExists, List<Field> columns, String path)
-      implements Statement {}
-
-  /**
-   * Deletes the partitions that have all of {@code partitionConstants}, or every row if it is
-   * empty.
-   */
-  record DeletePartitions(String target, Map<String, Expression> partitionConstants)
-      implements Statement {}
-
-  enum InsertMode {
-    APPEND,
-    /** Replaces the partitions that receive rows, or the one that the constants name completely. */
-    DYNAMIC_OVERWRITE,
-    /** Replaces every partition that has the statement's partition constants. */
-    STATIC_OVERWRITE
-  }
-
   /**
    * @param prefix the SET and USE statements that {@code queryText} needs in later jobs
    * @param columns empty if the view has the query's column names
+   * @param mustExist true for ALTER VIEW
    */
   record CreateView(
       String target,
@@ -81,18 +65,127 @@ public sealed interface Statement {
       String prefix,
       String queryText,
       List<String> columns,
+      boolean mustExist,
       ParsedQuery query)
       implements Statement {}
 
   /** {@code columns} is empty if the query supplies every column that has no partition constant. */
   record Insert(
       String target,
-      InsertMode mode,
+      boolean overwrite,
       Map<String, Expression> partitionConstants,
       List<String> columns,
       boolean byName,
       ParsedQuery query)
       implements Statement {}
 
+  /** INSERT OVERWRITE DIRECTORY. {@code target} is the name under which queries read the files. */
+  record WriteDirectory(String target, TableSpec spec, ParsedQuery query) implements Statement {}
+
+  /** Deletes the partitions that have all constants of any map; an empty map matches every row. */
+  record DeletePartitions(String target, List<Map<String, Expression>> partitions)
+      implements Statement {}
+
+  /** Gives partitions, which the maps name completely, a location of their own. */
+  record AddPartitions(String target, Map<Map<String, Expression>, String> locations)
+      implements Statement {}
+
+  /**
+   * MERGE, or a DELETE or UPDATE, which has no source and one clause in {@code matched}.
+   *
+   * @param qualifier the name by which expressions refer to the target
+   * @param operands a query with all parts of the statement, only for finding its inputs
+   */
+  record ChangeRows(
+      String target,
+      String qualifier,
+      List<CommonTable> commonTables,
+      @Nullable MergeSource source,
+      List<RowClause> matched,
+      List<RowClause> notMatched,
+      List<RowClause> notMatchedBySource,
+      ParsedQuery operands)
+      implements Statement {
+    @Override
+    public List<String> listInputs() {
+      return Lists.union(operands.listTableNames(), List.of(target));
+    }
+  }
+
+  record MergeSource(RelationNode relation, String qualifier, ExpressionNode condition) {}
+
+  /** One WHEN clause. Only {@code ASSIGN} has assignments. */
+  record RowClause(@Nullable ExpressionNode condition, Action action, List<SetItem> assignments) {
+    public enum Action {
+      DELETE,
+      ASSIGN,
+      /** UPDATE SET * or INSERT *. */
+      COPY_SOURCE
+    }
+  }
+
+  /** {@code path} is an optional qualifier, a column and struct fields. */
+  record SetItem(List<String> path, ExpressionNode value) {}
+
+  record ChangeTable(String target, TableChange change) implements Statement {}
+
+  /** DROP COLUMN, which the planner turns into a {@link TableChange} once it knows the columns. */
+  record DropColumns(String target, List<List<String>> paths, boolean ifExists)
+      implements Statement {}
+
+  /** CALL, with its arguments other than the table by lower-case name. */
+  record CallProcedure(String target, Procedure procedure, Map<String, ExpressionNode> arguments)
+      implements Statement {}
+
+  /** Iceberg's maintenance procedures, with their parameters after {@code table}. */
+  enum Procedure {
+    ROLLBACK_TO_SNAPSHOT("snapshot_id"),
+    SET_CURRENT_SNAPSHOT("snapshot_id"),
+    ROLLBACK_TO_TIMESTAMP("timestamp"),
+    REWRITE_DATA_FILES(),
+    EXPIRE_SNAPSHOTS("older_than", "retain_last");
+
+    final List<String> parameters;
+
+    Procedure(String... parameters) {
+      this.parameters = List.of(parameters);
+    }
+  }
+
   record Drop(String target, boolean view, boolean ifExists) implements Statement {}
+
+  /** A statement about the names in the catalog. {@code pattern} is that of LIKE. */
+  record InspectCatalog(InspectCatalog.Kind kind, String database, String pattern)
+      implements Statement {
+    public enum Kind {
+      SHOW_DATABASES,
+      SHOW_TABLES,
+      SHOW_VIEWS,
+      /** A database is the common prefix of names, so an empty one has nothing to remove. */
+      DROP_DATABASE
+    }
+
+    @Override
+    public List<String> listInputs() {
+      return List.of(StatementSummary.CATALOG_LISTING);
+    }
+  }
+
+  /**
+   * DESCRIBE or SHOW of one table.
+   *
+   * @param table null for DESCRIBE of a query or a temporary view
+   * @param query has the columns of what is described
+   */
+  record InspectTable(InspectTable.Kind kind, @Nullable String table, ParsedQuery query)
+      implements Statement {
+    public enum Kind {
+      DESCRIBE,
+      DESCRIBE_EXTENDED,
+      SHOW_COLUMNS,
+      SHOW_PARTITIONS,
+      SHOW_PROPERTIES,
+      SHOW_CREATE_TABLE
+    }
+  }
 }

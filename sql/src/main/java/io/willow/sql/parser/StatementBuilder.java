@@ -4,10 +4,20 @@ import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
 import io.willow.plan.Expression;
 import io.willow.sql.logical.Expressions;
-import io.willow.sql.parser.Statement.InsertMode;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.Statement.InspectCatalog;
+import io.willow.sql.parser.Statement.InspectTable;
 import io.willow.sql.syntax.ExpressionNode;
-import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.Constant;
+import io.willow.sql.syntax.ExpressionNode.Operation;
+import io.willow.sql.syntax.Operator;
+import io.willow.sql.syntax.QueryNode.Select;
+import io.willow.sql.syntax.RelationNode.TableName;
+import io.willow.sql.syntax.Span;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
@@ -17,122 +27,139 @@ record StatementBuilder(ParseContext context, Session session) {
   Statement buildStatement(ParserRuleContext tree) {
     CreateBuilder creations = new CreateBuilder(context, session);
     return switch (tree) {
-      case StatementDefaultContext select ->
-          new Statement.Select(wrapQuery(new QueryBuilder(context).buildQuery(select.query())));
+      case StatementDefaultContext select -> new Statement.Select(buildQuery(select.query()));
       case ExplainContext explain -> buildExplain(explain);
-      case DmlStatementContext change -> buildChange(change);
+      case DmlStatementContext change ->
+          new ChangeBuilder(context, session, change).buildStatement();
       case CreateTableContext _, ReplaceTableContext _ -> creations.buildTable(tree);
       case CreateTableLikeContext like -> creations.buildTableLike(like);
-      case CreateViewContext view -> creations.buildView(view);
-      case DropTableContext drop ->
+      case CreateViewContext _, AlterViewQueryContext _ -> creations.buildView(tree);
+      case DropTableContext _, DropViewContext _ ->
           new Statement.Drop(
-              readTarget(drop.identifierReference()), /* view= */ false, drop.EXISTS() != null);
-      case DropViewContext drop ->
-          new Statement.Drop(
-              readTarget(drop.identifierReference()), /* view= */ true, drop.EXISTS() != null);
+              readTarget(tree), tree instanceof DropViewContext, tree.getToken(EXISTS, 0) != null);
       case TruncateTableContext truncate ->
           new Statement.DeletePartitions(
-              readTarget(truncate.identifierReference()),
-              readPartitionConstants(truncate.partitionSpec(), /* allowsDynamicColumns= */ false));
-      case DropTablePartitionsContext drop -> {
-        context.refuseIfPresent(drop.partitionSpec(1), "Dropping several partitions at once");
-        yield new Statement.DeletePartitions(
-            readTarget(drop.identifierReference()),
-            readPartitionConstants(drop.partitionSpec(0), /* allowsDynamicColumns= */ false));
-      }
+              readTarget(tree), List.of(readPartition(truncate.partitionSpec())));
+      case DropTablePartitionsContext drop ->
+          new Statement.DeletePartitions(
+              readTarget(tree), Lists.map(drop.partitionSpec(), this::readPartition));
+      case AddTablePartitionContext add -> buildAddPartitions(tree, add.partitionSpecLocation());
+      case SetTableLocationContext set when set.partitionSpec() != null ->
+          buildAddPartitions(tree, List.of(set));
       case FailNativeCommandContext command ->
           throw context.createUnsupported(
               tree, context.getText(command.unsupportedHiveNativeCommands()));
       case CreateVariableContext _ -> throw context.createUnsupported(tree, "DECLARE");
       case VisitExecuteImmediateContext _ ->
           throw context.createUnsupported(tree, "EXECUTE IMMEDIATE");
-      default -> throw context.createUnsupported(tree);
+      default ->
+          new AlterBuilder(context, session).findStatement(tree) instanceof Statement change
+              ? change
+              : buildInspection(tree);
     };
   }
 
   private Statement buildExplain(ExplainContext tree) {
     Statement explained = buildStatement(tree.getRuleContext(ParserRuleContext.class, 0));
-    if (explained.query() == null || explained instanceof Statement.Explain) {
+    if (explained.query() == null && !(explained instanceof Statement.ChangeRows)) {
       throw context.createUnsupported(tree, "EXPLAIN of a statement without a query");
     }
     return new Statement.Explain(explained, tree.getChild(1).getText().equalsIgnoreCase("analyze"));
   }
 
-  private Statement buildChange(DmlStatementContext tree) {
-    QueryBuilder queries = new QueryBuilder(context);
-    return switch (tree.dmlStatementNoWith()) {
-      case SingleInsertQueryContext insert ->
-          buildInsert(
-              insert.insertInto(),
-              queries.addCommonTables(tree.ctes(), queries.buildQuery(insert.query())));
-      case MultiInsertQueryContext insert -> {
-        context.refuseIfPresent(insert.multiInsertQueryBody(1), "FROM with several INSERT clauses");
-        MultiInsertQueryBodyContext body = insert.multiInsertQueryBody(0);
-        QueryNode query = queries.buildFromBody(body.fromStatementBody(), insert.fromClause());
-        yield buildInsert(body.insertInto(), queries.addCommonTables(tree.ctes(), query));
+  /** A partition without a location is found by listing the table's directory. */
+  private Statement buildAddPartitions(
+      ParserRuleContext tree, List<? extends ParserRuleContext> items) {
+    Map<Map<String, Expression>, String> locations = new LinkedHashMap<>();
+    for (ParserRuleContext item : items) {
+      if (item.getRuleContext(LocationSpecContext.class, 0)
+          instanceof LocationSpecContext location) {
+        locations.put(
+            readPartition(item.getRuleContext(PartitionSpecContext.class, 0)),
+            new ConstantBuilder(context).readString(location.stringLit()));
       }
-      default -> throw context.createUnsupported(tree.dmlStatementNoWith());
+    }
+    return new Statement.AddPartitions(readTarget(tree), locations);
+  }
+
+  private Statement buildInspection(ParserRuleContext tree) {
+    return switch (tree) {
+      case ShowNamespacesContext show when show.multipartIdentifier() == null ->
+          buildListing(InspectCatalog.Kind.SHOW_DATABASES, tree);
+      case ShowTablesContext _ -> buildListing(InspectCatalog.Kind.SHOW_TABLES, tree);
+      case ShowViewsContext _ -> buildListing(InspectCatalog.Kind.SHOW_VIEWS, tree);
+      case DropNamespaceContext _ -> buildListing(InspectCatalog.Kind.DROP_DATABASE, tree);
+      case DescribeQueryContext describe ->
+          new InspectTable(InspectTable.Kind.DESCRIBE, null, buildQuery(describe.query()));
+      case DescribeRelationContext describe when describe.JSON() == null -> {
+        context.refuseIfPresent(describe.describeColName(), "DESCRIBE of one column");
+        yield buildDescription(
+            describe.option == null
+                ? InspectTable.Kind.DESCRIBE
+                : InspectTable.Kind.DESCRIBE_EXTENDED,
+            tree);
+      }
+      case ShowColumnsContext show when show.ns == null ->
+          buildDescription(InspectTable.Kind.SHOW_COLUMNS, tree);
+      case ShowPartitionsContext _ -> buildDescription(InspectTable.Kind.SHOW_PARTITIONS, tree);
+      case ShowTblPropertiesContext show when show.key == null ->
+          buildDescription(InspectTable.Kind.SHOW_PROPERTIES, tree);
+      case ShowCreateTableContext show when show.SERDE() == null ->
+          buildDescription(InspectTable.Kind.SHOW_CREATE_TABLE, tree);
+      default -> throw context.createUnsupported(tree);
     };
   }
 
-  private Statement buildInsert(InsertIntoContext tree, QueryNode query) {
-    if (!(tree instanceof InsertIntoTableContext || tree instanceof InsertOverwriteTableContext)) {
-      throw context.createUnsupported(tree);
-    }
-    context.refuseIfPresent(
-        tree.getRuleContext(OptionsClauseContext.class, 0), "WITH options after a table name");
-    context.refuseIfPresent(
-        tree.getRuleContext(ErrorCapturingNotContext.class, 0), "INSERT with IF NOT EXISTS");
-    return new Statement.Insert(
-        readTarget(tree.getRuleContext(IdentifierReferenceContext.class, 0)),
-        tree instanceof InsertIntoTableContext
-            ? InsertMode.APPEND
-            : context.settings.overwritesStatically()
-                ? InsertMode.STATIC_OVERWRITE
-                : InsertMode.DYNAMIC_OVERWRITE,
-        readPartitionConstants(
-            tree.getRuleContext(PartitionSpecContext.class, 0), /* allowsDynamicColumns= */ true),
-        context.readNames(tree.getRuleContext(IdentifierListContext.class, 0)),
-        /* byName= */ tree.getToken(NAME, 0) != null,
-        wrapQuery(query));
+  private Statement buildListing(InspectCatalog.Kind kind, ParserRuleContext tree) {
+    IdentifierReferenceContext database = tree.getRuleContext(IdentifierReferenceContext.class, 0);
+    StringLitContext pattern = tree.getRuleContext(StringLitContext.class, 0);
+    return new InspectCatalog(
+        kind,
+        database == null
+            ? session.getTableScope().database()
+            : TableScope.resolveDatabase(context.readParts(database)),
+        pattern == null ? "*" : new ConstantBuilder(context).readString(pattern));
   }
 
-  private Map<String, Expression> readPartitionConstants(
-      @Nullable PartitionSpecContext tree, boolean allowsDynamicColumns) {
-    Map<String, Expression> constants = new LinkedHashMap<>();
-    if (tree != null) {
-      for (PartitionValContext item : tree.partitionVal()) {
-        String column = context.readName(item.identifier());
-        if (item.constant() != null) {
-          constants.put(column, readPartitionValue(item.constant()));
-        } else if (!allowsDynamicColumns || item.DEFAULT() != null) {
-          throw context.createInvalid(item, "The partition column " + column + " needs a constant");
-        }
+  private Statement buildDescription(InspectTable.Kind kind, ParserRuleContext tree) {
+    List<String> parts =
+        context.readParts(tree.getRuleContext(IdentifierReferenceContext.class, 0));
+    Span span = ParseContext.getSpan(tree);
+    List<ExpressionNode> conditions =
+        new ArrayList<>(List.of(new Constant(span, Expressions.TRUE)));
+    if (tree.getRuleContext(PartitionSpecContext.class, 0)
+        instanceof PartitionSpecContext partition) {
+      for (PartitionValContext item :
+          Lists.filter(partition.partitionVal(), value -> value.constant() != null)) {
+        conditions.add(
+            new Operation(
+                span,
+                Operator.IS_NOT_DISTINCT_FROM,
+                List.of(
+                    new ColumnName(span, List.of(context.readName(item.identifier()))),
+                    new ConstantBuilder(context).buildConstant(item.constant()))));
       }
     }
-    return constants;
-  }
-
-  private Expression readPartitionValue(ConstantContext tree) {
-    return switch (new ConstantBuilder(context).buildConstant(tree)) {
-      case ExpressionNode.Constant constant -> constant.literal();
-      case ExpressionNode.Cast(_, ExpressionNode.Constant text, var type, _) ->
-          Expressions.createCast(text.literal(), type);
-      default -> throw context.createUnsupported(tree, "An interval as a partition value");
-    };
-  }
-
-  /** Reads the name of a table to change, which a temporary view must not hide. */
-  private String readTarget(IdentifierReferenceContext tree) {
     TableScope scope = session.getTableScope();
-    String name = scope.resolveName(context.readParts(tree));
-    if (scope.temporaryViews().containsKey(name)) {
-      throw context.createInvalid(tree, name + " is a temporary view");
-    }
-    return name;
+    return new InspectTable(
+        kind,
+        scope.isTemporaryView(parts) ? null : scope.resolveName(parts),
+        session.wrapQuery(
+            Select.createAll(new TableName(span, parts))
+                .withWhere(new Operation(span, Operator.AND, conditions)),
+            context));
   }
 
-  private ParsedQuery wrapQuery(QueryNode query) {
-    return new ParsedQuery(query, context, session.getTableScope());
+  private Map<String, Expression> readPartition(@Nullable PartitionSpecContext tree) {
+    return new ConstantBuilder(context).readPartition(tree, /* allowsDynamicColumns= */ false);
+  }
+
+  private String readTarget(ParserRuleContext statement) {
+    return session.readTarget(
+        statement.getRuleContext(IdentifierReferenceContext.class, 0), context);
+  }
+
+  private ParsedQuery buildQuery(QueryContext tree) {
+    return session.wrapQuery(new QueryBuilder(context).buildQuery(tree), context);
   }
 }

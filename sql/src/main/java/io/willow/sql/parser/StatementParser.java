@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.QueryNode.InlineTable;
 import java.util.List;
 import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -15,7 +17,7 @@ public final class StatementParser {
   private StatementParser() {}
 
   /** Parses the text of a {@link Script.Job}. */
-  public static Statement parseStatement(String sql, Map<String, String> parameters) {
+  public static ParsedStatement parseStatement(String sql, Map<String, String> parameters) {
     parameters.forEach(SessionSettings::checkSetting);
     return parseScript(sql, new Session(parameters));
   }
@@ -23,7 +25,7 @@ public final class StatementParser {
   /** Parses the text of a stored view. */
   public static ParsedQuery parseView(String sql) {
     return requireNonNull(
-        parseScript(sql, new Session(SessionSettings.STORED_VIEW_DEFAULTS)).query());
+        parseScript(sql, new Session(SessionSettings.STORED_VIEW_DEFAULTS)).statement().query());
   }
 
   /** Parses an expression without parameters, under the default settings. */
@@ -36,7 +38,7 @@ public final class StatementParser {
     return expression;
   }
 
-  private static Statement parseScript(String sql, Session session) {
+  private static ParsedStatement parseScript(String sql, Session session) {
     List<Script.Part> parts = Script.splitStatements(sql);
     boolean hasMaintenance = false;
     for (Script.Part part : parts) {
@@ -50,7 +52,8 @@ public final class StatementParser {
         }
         Statement statement = new StatementBuilder(context, session).buildStatement(tree);
         context.checkExtensionsAreUsed();
-        return statement;
+        QueryNode noRows = new InlineTable(ParseContext.getSpan(tree), List.of());
+        return new ParsedStatement(statement, session.wrapQuery(noRows, context));
       }
       hasMaintenance |= SessionStatements.isMaintenance(tree);
     }

@@ -2,36 +2,88 @@ package io.willow.sql.parser;
 
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.spi.PartitionField;
+import io.willow.spi.TableSpec;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.syntax.ColumnRules;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.jspecify.annotations.Nullable;
 
-/** The clauses that say where and how a table's files are stored, in any order. */
+/** Reads the clauses that say what a table's columns are and how its files are stored. */
 final class TableClauses {
-  /** Lower-case. */
-  String format = "parquet";
+  /** Without a location, all but the last are stored as Willow's own Parquet files. */
+  private static final Set<String> FORMATS =
+      Set.of(
+          "",
+          "parquet",
+          "orc",
+          "avro",
+          "csv",
+          "json",
+          "text",
+          "textfile",
+          "sequencefile",
+          "iceberg");
 
-  @Nullable String location;
+  /** The formats of Hive's serializer and input format classes, by a part of their names. */
+  private static final Map<String, String> HIVE_CLASS_FORMATS =
+      Map.of(
+          ".parquet.", "parquet",
+          ".orc.", "orc",
+          ".avro.", "avro",
+          ".JsonSerDe", "json",
+          ".LazySimpleSerDe", "textfile",
+          ".TextInputFormat", "textfile",
+          ".SequenceFileInputFormat", "sequencefile");
 
-  /** Those of OPTIONS and TBLPROPERTIES, with lower-case keys. */
-  final Map<String, String> options = new TreeMap<>();
-
-  final List<PartitionFieldContext> partitionFields = new ArrayList<>();
   private final ParseContext context;
   private final ConstantBuilder constants;
+  private final ColumnDefinitions definitions;
+  private final List<Field> columns = new ArrayList<>();
+  private final List<PartitionField> partitionFields = new ArrayList<>();
+  private final Map<String, String> properties = new TreeMap<>();
+  private String format = "";
+  private @Nullable String location;
 
-  /** Reads the clauses among the children of {@code statement}. */
-  TableClauses(ParseContext context, ParserRuleContext statement) {
+  private TableClauses(ParseContext context) {
     this.context = context;
     this.constants = new ConstantBuilder(context);
-    readChildren(statement);
-    if (options.remove("path") instanceof String path) {
-      location = path;
+    this.definitions = new ColumnDefinitions(context, properties);
+  }
+
+  /** Reads the clauses among the children of {@code statement}, in any order. */
+  static TableSpec readSpec(ParseContext context, ParserRuleContext statement, boolean hasQuery) {
+    TableClauses clauses = new TableClauses(context);
+    clauses.readChildren(statement);
+    for (String key : List.copyOf(clauses.properties.keySet())) {
+      if (key.equalsIgnoreCase("path")) {
+        clauses.location = clauses.properties.remove(key);
+      }
     }
+    if (!FORMATS.contains(clauses.format)) {
+      throw context.createUnsupported(statement, "The table format " + clauses.format);
+    }
+    return new TableSpec(
+        new Schema(clauses.columns),
+        clauses.partitionFields,
+        clauses.format,
+        clauses.location,
+        clauses.properties,
+        hasQuery);
+  }
+
+  static Map<String, String> readProperties(ParseContext context, PropertyListContext list) {
+    TableClauses clauses = new TableClauses(context);
+    clauses.readChildren(list);
+    return clauses.properties;
   }
 
   private void readChildren(ParserRuleContext tree) {
@@ -43,28 +95,122 @@ final class TableClauses {
       case CreateTableClausesContext _,
           CreateFileFormatContext _,
           PropertyListContext _,
-          ExpressionPropertyListContext _ ->
+          ExpressionPropertyListContext _,
+          TableElementListContext _,
+          TableElementContext _,
+          ColTypeListContext _,
+          PartitionFieldListContext _ ->
           readChildren(tree);
-      case TableProviderContext provider ->
-          format = TableScope.joinName(context.readParts(provider.multipartIdentifier()));
-      case GenericFileFormatContext _ -> format = context.readName(tree).toLowerCase(Locale.ROOT);
+      case ColDefinitionContext _, ColTypeContext _ -> columns.add(definitions.readColumn(tree));
+      case TableConstraintDefinitionContext constraint ->
+          definitions.checkConstraint(constraint, constraint.tableConstraint().checkConstraint());
+      case PartitionColumnContext column -> {
+        columns.add(definitions.readColumn(column.colType()));
+        partitionFields.add(PartitionField.ofColumn(columns.getLast().name()));
+      }
+      case PartitionTransformContext field ->
+          partitionFields.add(readTransform(context, field.transform()));
+      case TableProviderContext provider -> {
+        String name = TableScope.joinName(context.readParts(provider.multipartIdentifier()));
+        format = name.equals("hive") ? format : name;
+      }
+      case GenericFileFormatContext _ -> setStoredFormat(context.readName(tree));
+      case TableFileFormatContext classes -> setStoredFormat(findHiveFormat(classes.inFmt));
+      case RowFormatSerdeContext serializer -> {
+        format = findHiveFormat(serializer.name);
+        readChildren(tree);
+      }
+      case RowFormatDelimitedContext delimiters -> readDelimiters(delimiters);
       case LocationSpecContext clause -> location = constants.readString(clause.stringLit());
-      case PartitionFieldListContext list -> partitionFields.addAll(list.fields);
+      case CommentSpecContext comment ->
+          properties.put("comment", constants.readString(comment.stringLit()));
       case PropertyContext _, ExpressionPropertyContext _ -> readProperty(tree);
-      case RowFormatDelimitedContext _ -> format = "textfile";
-      case RowFormatSerdeContext _, TableFileFormatContext _, StorageHandlerContext _ ->
-          throw context.createUnsupported(tree);
+      case StorageHandlerContext _ -> throw context.createUnsupported(tree, "STORED BY");
       case CollationSpecContext _ -> throw context.createUnsupported(tree, "A collation");
-      // Willow chooses the layout of its own files, so buckets and clustering have no effect.
+      // Willow chooses the layout of the files, so buckets, skew and clustering have no effect.
       default -> {}
     }
   }
 
+  /** A serializer such as JsonSerDe says more about a text file than STORED AS does. */
+  private void setStoredFormat(String name) {
+    String stored =
+        name.toLowerCase(Locale.ROOT).replaceFirst("^(parquet|orc|avro|json)file$", "$1");
+    format = stored.equals("textfile") && !format.isEmpty() ? format : stored;
+  }
+
+  private String findHiveFormat(StringLitContext className) {
+    String name = constants.readString(className);
+    return HIVE_CLASS_FORMATS.entrySet().stream()
+        .filter(entry -> name.contains(entry.getKey()))
+        .map(Map.Entry::getValue)
+        .sorted()
+        .findFirst()
+        .orElseThrow(() -> context.createUnsupported(className, "The Hive class " + name));
+  }
+
+  private void readDelimiters(RowFormatDelimitedContext tree) {
+    format = "textfile";
+    putString("field.delim", tree.fieldsTerminatedBy);
+    putString("escape.delim", tree.escapedBy);
+    putString("collection.delim", tree.collectionItemsTerminatedBy);
+    putString("mapkey.delim", tree.keysTerminatedBy);
+    putString("line.delim", tree.linesSeparatedBy);
+    putString("serialization.null.format", tree.nullDefinedAs);
+  }
+
+  private void putString(String key, @Nullable StringLitContext value) {
+    if (value != null) {
+      properties.put(key, constants.readString(value));
+    }
+  }
+
+  static PartitionField readTransform(ParseContext context, TransformContext tree) {
+    if (tree instanceof IdentityTransformContext identity) {
+      return PartitionField.ofColumn(readPath(context, identity.qualifiedName()));
+    }
+    ApplyTransformContext call = (ApplyTransformContext) tree;
+    String name = context.readName(call.transformName).toLowerCase(Locale.ROOT);
+    PartitionField.Transform transform =
+        switch (name) {
+          case "identity" -> PartitionField.Transform.IDENTITY;
+          case "year", "years" -> PartitionField.Transform.YEAR;
+          case "month", "months" -> PartitionField.Transform.MONTH;
+          case "day", "days", "date" -> PartitionField.Transform.DAY;
+          case "hour", "hours", "date_hour" -> PartitionField.Transform.HOUR;
+          case "bucket" -> PartitionField.Transform.BUCKET;
+          case "truncate" -> PartitionField.Transform.TRUNCATE;
+          default -> throw context.createUnsupported(tree, "The partition transform " + name);
+        };
+    List<TransformArgumentContext> paths =
+        Lists.filter(call.argument, argument -> argument.qualifiedName() != null);
+    List<TransformArgumentContext> widths =
+        Lists.filter(call.argument, argument -> argument.getText().matches("[1-9]\\d{0,8}"));
+    int widthCount = name.equals("bucket") || name.equals("truncate") ? 1 : 0;
+    if (paths.size() != 1
+        || widths.size() != widthCount
+        || call.argument.size() != widthCount + 1) {
+      throw context.createInvalid(
+          tree,
+          name + " needs " + (widthCount == 1 ? "a positive integer and " : "") + "one column");
+    }
+    return new PartitionField(
+        readPath(context, paths.getFirst().qualifiedName()),
+        transform,
+        widths.isEmpty() ? 0 : Integer.parseInt(widths.getFirst().getText()));
+  }
+
+  private static String readPath(ParseContext context, QualifiedNameContext path) {
+    return String.join(".", context.readNames(path.identifier()));
+  }
+
   private void readProperty(ParserRuleContext tree) {
+    String key = readText(tree.getRuleContext(ParserRuleContext.class, 0));
+    if (key.toLowerCase(Locale.ROOT).startsWith(ColumnRules.PROPERTY_PREFIX)) {
+      throw context.createInvalid(tree, "The property " + key + " is reserved");
+    }
     ParserRuleContext value = tree.getRuleContext(ParserRuleContext.class, 1);
-    options.put(
-        readText(tree.getRuleContext(ParserRuleContext.class, 0)).toLowerCase(Locale.ROOT),
-        value == null ? "" : readText(value));
+    properties.put(key, value == null ? "" : readText(value));
   }
 
   private String readText(ParserRuleContext tree) {

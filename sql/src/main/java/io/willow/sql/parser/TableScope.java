@@ -1,9 +1,11 @@
 package io.willow.sql.parser;
 
+import io.willow.columnar.Schema;
+import io.willow.spi.TableSpec;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves table names. The catalog is flat: {@code logs.events} is one name with a dot. The
@@ -12,30 +14,79 @@ import java.util.Optional;
  * @param database the qualifier of names that have none, or empty
  */
 public record TableScope(String database, Map<String, ParsedQuery> temporaryViews) {
-  private static final String PATH_PREFIX = "parquet.";
+  private static final String DEFAULT_CATALOG = "spark_catalog";
+  private static final String DEFAULT_DATABASE = "default";
 
-  /** Returns the lower-case name of a temporary view or catalog entry, or that of a path. */
+  /** Returns the lower-case name of a catalog entry, or the name of a path. */
   public String resolveName(List<String> parts) {
-    String pathName = PATH_PREFIX + parts.getLast();
-    if (String.join(".", parts).equalsIgnoreCase(pathName) && findPath(pathName).isPresent()) {
-      return pathName;
+    if (findFiles(parts) != null) {
+      return formatPathName(parts.getLast());
     }
-    if (parts.size() > 1) {
-      return qualifyName(resolveDatabase(parts.subList(0, parts.size() - 1)), parts.getLast());
-    }
-    String name = joinName(parts);
-    return name.contains(".") || temporaryViews.containsKey(name)
-        ? name
-        : qualifyName(database, name);
+    List<String> qualifier = parts.subList(0, parts.size() - 1);
+    String prefix =
+        !qualifier.isEmpty()
+            ? resolveDatabase(qualifier)
+            : parts.getLast().contains(".") ? "" : database;
+    return joinName(prefix.isEmpty() ? List.of(parts.getLast()) : List.of(prefix, parts.getLast()));
   }
 
-  private static String qualifyName(String database, String name) {
-    return joinName(database.isEmpty() ? List.of(name) : List.of(database, name));
+  /** Returns parts that resolve to {@code name} in any scope. */
+  public static List<String> createAbsoluteParts(String name) {
+    return List.of(DEFAULT_CATALOG, DEFAULT_DATABASE, name);
+  }
+
+  public boolean isTemporaryView(List<String> parts) {
+    return temporaryViews.containsKey(joinName(parts));
+  }
+
+  /** Returns the table in {@code table.snapshots}, or null for any other name. */
+  public @Nullable String findSnapshotsOwner(List<String> parts) {
+    return parts.size() > 1 && parts.getLast().equalsIgnoreCase("snapshots")
+        ? resolveName(parts.subList(0, parts.size() - 1))
+        : null;
+  }
+
+  /** Returns the files that {@code format.`location`} names, or null for any other name. */
+  public static @Nullable TableSpec findFiles(List<String> parts) {
+    return parts.size() == 2
+            && parts.getFirst().matches("(?i)parquet|csv|json|text")
+            && parts.getLast().contains("/")
+        ? new TableSpec(
+            Schema.of(), List.of(), joinName(parts.subList(0, 1)), parts.getLast(), Map.of(), false)
+        : null;
+  }
+
+  /** Returns the name by which the jobs that write and read a directory are ordered. */
+  static String formatPathName(String location) {
+    return location.replaceFirst("^file:(//)?", "").replaceFirst("(?<=.)/$", "");
   }
 
   /** Returns the qualifier of the names in a database, which is empty for the default one. */
   static String resolveDatabase(List<String> parts) {
-    return joinName(parts).replaceFirst("^spark_catalog(\\.|$)", "").replaceFirst("^default$", "");
+    String name = joinName(parts).replaceFirst("^" + DEFAULT_CATALOG + "(\\.|$)", "");
+    return name.equals(DEFAULT_DATABASE) ? "" : name;
+  }
+
+  /** Returns the qualifier of a resolved name. */
+  public static String getDatabase(String name) {
+    return name.substring(0, Math.max(0, name.lastIndexOf('.')));
+  }
+
+  /** Returns {@code database}, or the name of the default one if it is empty. */
+  public static String formatDatabase(String database) {
+    return database.isEmpty() ? DEFAULT_DATABASE : database;
+  }
+
+  /** Returns whether a resolved name has a catalog of its own. */
+  public static boolean hasCatalog(String name) {
+    return getDatabase(name).contains(".");
+  }
+
+  /** Adds the default catalog and database to a resolved name that lacks them. */
+  public static String formatFullName(String name) {
+    return hasCatalog(name)
+        ? name
+        : DEFAULT_CATALOG + "." + (name.contains(".") ? "" : DEFAULT_DATABASE + ".") + name;
   }
 
   public static String quoteName(String name) {
@@ -44,12 +95,5 @@ public record TableScope(String database, Map<String, ParsedQuery> temporaryView
 
   public static String joinName(List<String> parts) {
     return String.join(".", parts).toLowerCase(Locale.ROOT);
-  }
-
-  /** Returns the location in a name that a query wrote as {@code parquet.`location`}. */
-  public static Optional<String> findPath(String name) {
-    return name.startsWith(PATH_PREFIX) && name.contains("/")
-        ? Optional.of(name.substring(PATH_PREFIX.length()))
-        : Optional.empty();
   }
 }

@@ -1,6 +1,7 @@
 package io.willow.sql.syntax;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
 import io.willow.plan.Expression.Literal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,17 @@ public sealed interface ExpressionNode extends Node {
       return List.of(value);
     }
   }
+
+  /** The value of {@code column = value} in UPDATE or MERGE. */
+  record Assignment(Span span, ExpressionNode value, Field column) implements ExpressionNode {
+    @Override
+    public List<Node> listChildren() {
+      return List.of(value);
+    }
+  }
+
+  /** One of {@link io.willow.plan.MetadataColumns}. */
+  record MetadataColumn(Span span, Field field) implements ExpressionNode {}
 
   /** With an {@code operand}, the conditions are values to compare it with. */
   record Case(

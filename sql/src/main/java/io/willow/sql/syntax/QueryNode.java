@@ -45,6 +45,14 @@ public sealed interface QueryNode extends RelationNode {
       return create(span, List.of(new ExpressionNode.Star(span, List.of(), List.of())), from);
     }
 
+    public Select withItems(List<ExpressionNode> newItems) {
+      return new Select(span, distinct, newItems, from, where, groupBy, having, windows, qualify);
+    }
+
+    public Select withWhere(ExpressionNode condition) {
+      return new Select(span, distinct, items, from, condition, groupBy, having, windows, qualify);
+    }
+
     /** Returns the expressions that are evaluated after the aggregation. */
     public List<Node> listOutputExpressions() {
       return Nodes.flattenParts(items, having, qualify, windows.values());

@@ -1,5 +1,6 @@
 package io.willow.sql.syntax;
 
+import io.willow.spi.TableSpec;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface RelationNode extends Node
     permits QueryNode,
         RelationNode.TableName,
+        RelationNode.TableVersion,
+        RelationNode.FileTable,
         RelationNode.AliasedRelation,
         RelationNode.TableFunction,
         RelationNode.JoinedRelation,
@@ -16,6 +19,18 @@ public sealed interface RelationNode extends Node
         RelationNode.Unpivot {
 
   record TableName(Span span, List<String> parts) implements RelationNode {}
+
+  /** {@code table VERSION AS OF value}, where the value is a string, or TIMESTAMP AS OF. */
+  record TableVersion(Span span, TableName table, boolean isTimestamp, ExpressionNode value)
+      implements RelationNode {
+    @Override
+    public List<Node> listChildren() {
+      return List.of(table, value);
+    }
+  }
+
+  /** The files of a temporary view with USING. */
+  record FileTable(Span span, TableSpec files) implements RelationNode {}
 
   /** {@code columns} is empty if the input's column names stay. */
   record AliasedRelation(Span span, RelationNode input, String name, List<String> columns)

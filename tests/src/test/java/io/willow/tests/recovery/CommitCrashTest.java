@@ -31,7 +31,8 @@ class CommitCrashTest {
           "worker.store.BlockDirectory#deleteBlock");
 
   /** Committing this twice, or for some partitions only, shows in the versions. */
-  private static final String INCREMENT = "INSERT OVERWRITE t SELECT id, version + 1, part FROM t";
+  private static final String INCREMENT =
+      "SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE t SELECT id, version + 1, part FROM t";
 
   @AutoClose static TestCluster cluster;
 

@@ -22,7 +22,8 @@ final class DefinitionChanges {
       FileStore store, HiveDefinition table, TableChange change, ZoneId zone) {
     return switch (change) {
       case TableChange.AlterProperties alter -> changeProperties(table, alter);
-      case TableChange.AlterColumns alter -> addColumns(table, alter.changes());
+      case TableChange.AlterColumns alter ->
+          changeProperties(addColumns(table, alter.changes()), alter.properties());
       default -> throw newUnsupportedError();
     };
   }

@@ -1,4 +1,4 @@
-package io.willow.sql;
+package io.willow.sql.statement;
 
 import static io.willow.sql.logical.Expressions.createCast;
 
@@ -10,15 +10,24 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
-import io.willow.plan.TypeCoercion;
-import io.willow.sql.binder.NestedReordering;
+import io.willow.spi.PartitionField;
+import io.willow.spi.TableSnapshot;
+import io.willow.sql.binder.ColumnValues;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.syntax.ColumnRules;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.Constant;
+import io.willow.sql.syntax.ExpressionNode.Operation;
+import io.willow.sql.syntax.Operator;
+import io.willow.sql.syntax.Span;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,24 +35,33 @@ import org.jspecify.annotations.Nullable;
 final class InsertMapping {
   private final String tableName;
   private final Schema schema;
+  private final Map<String, String> properties;
   private final List<Integer> partitionIndexes;
   private final Map<Integer, Expression> constants = new HashMap<>();
 
   InsertMapping(
-      String tableName, CatalogEntry.Table table, Map<String, Expression> partitionConstants) {
+      String tableName, TableSnapshot.Metadata table, Map<String, Expression> partitionConstants) {
     this.tableName = tableName;
     this.schema = table.schema();
-    this.partitionIndexes = Lists.map(table.partitionColumns(), schema::indexOf);
+    this.properties = table.properties();
+    this.partitionIndexes =
+        Lists.map(PartitionField.listIdentityColumns(table.partitionFields()), schema::indexOf);
     partitionConstants.forEach(this::addConstant);
   }
 
   private void addConstant(String column, Expression value) {
-    int index = SqlPlanner.getColumnIndex(schema, column);
+    int index = JobPlanner.getColumnIndex(schema, column);
     if (!partitionIndexes.contains(index)) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY, column + " is not a partition column of " + tableName);
     }
-    constants.put(index, convertPartitionValue(value, schema.field(index)));
+    Expression constant = convertPartitionValue(value, schema.field(index));
+    ColumnRules.StringLength length = ColumnRules.readProperties(properties, column).length();
+    constants.put(
+        index,
+        length != null && length.isPadded()
+            ? ColumnValues.padValue(constant, length.characterCount())
+            : constant);
   }
 
   /** Returns {@link PlannedStatement.Insert#staticPartition}. */
@@ -54,46 +72,55 @@ final class InsertMapping {
     return texts;
   }
 
-  /** Returns a value for each column of the table, and NULL where the statement gives none. */
-  List<Expression> createRow(List<String> columns, List<Expression> queryValues) {
-    List<Integer> indexes = IntStream.range(0, schema.size()).boxed().toList();
-    List<Integer> targets =
-        columns.isEmpty()
-            ? Lists.filter(indexes, index -> !constants.containsKey(index))
-            : Lists.map(columns, name -> SqlPlanner.getColumnIndex(schema, name));
+  /** Returns the condition that a row has the partition constants. */
+  ExpressionNode createCondition(Span span) {
+    return new Operation(
+        span,
+        Operator.AND,
+        Lists.map(
+            constants.entrySet(),
+            entry ->
+                new Operation(
+                    span,
+                    Operator.IS_NOT_DISTINCT_FROM,
+                    List.of(
+                        new ColumnName(span, List.of(schema.field(entry.getKey()).name())),
+                        new Constant(span, (Literal) entry.getValue())))));
+  }
+
+  /** Returns the columns that receive the query's values. */
+  List<Field> listTargets(List<String> columns) {
+    return columns.isEmpty()
+        ? Lists.filter(
+            schema.fields(), field -> !constants.containsKey(schema.indexOf(field.name())))
+        : Lists.map(columns, name -> schema.field(JobPlanner.getColumnIndex(schema, name)));
+  }
+
+  /** Returns a value for each column of the table. */
+  List<Expression> createRow(
+      List<String> columns, List<Expression> queryValues, Function<Field, Expression> defaults) {
+    List<Field> targets = listTargets(columns);
     if (targets.size() != queryValues.size()) {
       throw new WillowException(
           ErrorCode.INVALID_QUERY,
           "The query has %d columns, but the INSERT needs %s"
-              .formatted(queryValues.size(), Lists.map(targets, schema.names()::get)));
+              .formatted(queryValues.size(), Lists.map(targets, Field::name)));
     }
     Map<Integer, Expression> values = new HashMap<>(constants);
     for (int index = 0; index < targets.size(); index++) {
-      Field column = schema.field(targets.get(index));
+      Field column = targets.get(index);
       // As in Spark, naming the columns also matches the fields of structs by name.
       Expression value =
-          columns.isEmpty()
-              ? queryValues.get(index)
-              : NestedReordering.reorderFields(queryValues.get(index), column.type());
-      requireAssignable(value, column);
-      if (values.put(targets.get(index), value) != null) {
+          ColumnValues.assignValue(
+              queryValues.get(index), column, /* byName= */ !columns.isEmpty());
+      if (values.put(schema.indexOf(column.name()), value) != null) {
         throw new WillowException(
             ErrorCode.INVALID_QUERY, "The column " + column.name() + " is assigned twice");
       }
     }
-    return Lists.map(indexes, index -> values.getOrDefault(index, Expressions.UNTYPED_NULL));
-  }
-
-  private static void requireAssignable(Expression value, Field column) {
-    boolean isAssignable =
-        value.type().equals(DataType.VARCHAR)
-            ? column.type().equals(DataType.VARCHAR)
-            : TypeCoercion.findCommonType(value.type(), column.type()).isPresent();
-    if (!isAssignable && !value.equals(Expressions.UNTYPED_NULL)) {
-      throw new WillowException(
-          ErrorCode.INVALID_QUERY,
-          "Cannot insert " + value.type() + " into the column " + column + " without a CAST");
-    }
+    return IntStream.range(0, schema.size())
+        .mapToObj(index -> values.computeIfAbsent(index, _ -> defaults.apply(schema.field(index))))
+        .toList();
   }
 
   /** The rows and the partition that they replace must get exactly the same value. */

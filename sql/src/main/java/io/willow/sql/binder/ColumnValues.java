@@ -1,0 +1,156 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createInteger;
+import static io.willow.sql.logical.Expressions.createString;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.ScalarFunction;
+import io.willow.plan.TypeCoercion;
+import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.syntax.ColumnRules;
+import io.willow.sql.syntax.ColumnRules.StringLength;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Applies the declaration of a table's column to the values that are written to it or read. */
+public final class ColumnValues {
+  private ColumnValues() {}
+
+  /**
+   * Casts {@code value} by Spark's ANSI store assignment policy. {@code byName} matches the fields
+   * of structs by name.
+   */
+  public static Expression assignValue(Expression value, Field column, boolean byName) {
+    Expression source = byName ? NestedReordering.reorderFields(value, column.type()) : value;
+    boolean isAssignable =
+        source.type().equals(DataType.VARCHAR)
+            ? column.type().equals(DataType.VARCHAR)
+            : TypeCoercion.findCommonType(source.type(), column.type()).isPresent();
+    if (!isAssignable && !source.equals(Expressions.UNTYPED_NULL)) {
+      throw Errors.createInvalid(
+          "Cannot insert " + source.type() + " into the column " + column + " without a CAST");
+    }
+    return Expressions.createStrictCast(source, column.type());
+  }
+
+  /** Makes a write fail for a value that {@code rules} forbid, and pads a CHAR. */
+  public static Expression enforceRules(Expression value, String column, ColumnRules rules) {
+    Expression result = value;
+    if (rules.length() instanceof StringLength length) {
+      Expression limit = createInteger(length.characterCount());
+      // Spaces beyond the limit are cut off.
+      result =
+          failIf(
+              createCall(
+                  ScalarFunction.GREATER_THAN,
+                  createCall(ScalarFunction.LENGTH, createCall(ScalarFunction.RTRIM, value)),
+                  limit),
+              "A value exceeds the length of the column " + column + " " + length,
+              createCall(
+                  ScalarFunction.RPAD,
+                  value,
+                  length.isPadded()
+                      ? limit
+                      : createCall(
+                          ScalarFunction.LEAST, createCall(ScalarFunction.LENGTH, value), limit)));
+    }
+    return rules.isRequired()
+            && !(result instanceof Literal(Object constant, _) && constant != null)
+        ? failIf(
+            createCall(ScalarFunction.IS_NULL, value),
+            "Cannot write NULL to the NOT NULL column " + column,
+            result)
+        : result;
+  }
+
+  private static Expression failIf(Expression condition, String message, Expression value) {
+    Expression failure =
+        createCall(
+            ScalarFunction.IS_NULL,
+            new Call(
+                ScalarFunction.CASE,
+                List.of(condition, createCall(ScalarFunction.RAISE_ERROR, createString(message))),
+                DataType.VARCHAR));
+    return new Call(ScalarFunction.CASE, List.of(failure, value), value.type());
+  }
+
+  /** Pads the CHAR columns of a table, whose files may have been written by another program. */
+  static BoundQuery padColumns(
+      BoundQuery table, Map<String, String> properties, ColumnAllocator allocator) {
+    Map<ColumnReference, Expression> paddings = new LinkedHashMap<>();
+    List<NamedColumn> columns = new ArrayList<>();
+    for (NamedColumn column : table.columns()) {
+      if (!(ColumnRules.readProperties(properties, column.name()).length()
+          instanceof StringLength length)) {
+        columns.add(column);
+        continue;
+      }
+      ColumnReference value =
+          allocator.assignColumn(
+              length.isPadded()
+                  ? padValue(column.value(), length.characterCount())
+                  : column.value(),
+              paddings);
+      allocator.setStringLength(value, length);
+      columns.add(new NamedColumn(column.qualifier(), column.name(), value));
+    }
+    return new BoundQuery(Relation.Project.appendColumns(table.relation(), paddings), columns);
+  }
+
+  /**
+   * As in Spark, a CHAR column that is compared with constants or with another CHAR column ignores
+   * trailing spaces.
+   */
+  static List<Expression> padComparands(List<Expression> operands, ColumnAllocator allocator) {
+    int width = 0;
+    boolean hasCharColumn = false;
+    for (Expression operand : operands) {
+      if (allocator.findStringLength(operand) instanceof StringLength length && length.isPadded()) {
+        hasCharColumn = true;
+        width = Math.max(width, length.characterCount());
+      } else if (operand instanceof Literal(String text, _)) {
+        width = Math.max(width, text.codePointCount(0, text.length()));
+      } else if (!(operand instanceof Literal literal && literal.value() == null)) {
+        return operands;
+      }
+    }
+    int paddedWidth = width;
+    return hasCharColumn
+        ? Lists.map(
+            operands,
+            operand ->
+                allocator.findStringLength(operand) instanceof StringLength length
+                        && length.characterCount() == paddedWidth
+                    ? operand
+                    : padValue(operand, paddedWidth))
+        : operands;
+  }
+
+  /** Appends spaces up to {@code width}, and leaves a longer value as it is. */
+  public static Expression padValue(Expression value, int width) {
+    if (value instanceof Literal literal) {
+      return literal.value() instanceof String text
+          ? createString(
+              text + " ".repeat(Math.max(0, width - text.codePointCount(0, text.length()))))
+          : value;
+    }
+    return createCall(
+        ScalarFunction.RPAD,
+        value,
+        createCall(
+            ScalarFunction.GREATEST,
+            createCall(ScalarFunction.LENGTH, value),
+            createInteger(width)));
+  }
+}

@@ -1,0 +1,156 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createLong;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.WillowException;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
+import io.willow.spi.SnapshotSelector;
+import io.willow.spi.TableSpec;
+import io.willow.sql.CatalogEntry;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.parser.StatementParser;
+import io.willow.sql.parser.TableScope;
+import io.willow.sql.syntax.QueryNode.CommonTable;
+import io.willow.sql.syntax.RelationNode.TableName;
+import io.willow.sql.syntax.RelationNode.TableVersion;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Binds the names of tables, views and files in a FROM clause. */
+record TableBinder(Environment environment) {
+  BoundQuery bindTable(TableName table) {
+    String writtenName = TableScope.joinName(table.parts());
+    if (environment.commonTables().get(writtenName) instanceof Environment.VisibleTable visible) {
+      CommonTable item = visible.item();
+      return environment
+          .allocator()
+          .expandDefinition(
+              List.of(visible.environment().source(), item.name(), item.query().span()),
+              () -> QueryBinder.bindQuery(item.query(), visible.environment()))
+          .applyAlias(writtenName, item.columns());
+    }
+    TableScope scope = environment.source().getScope();
+    if (scope.temporaryViews().get(writtenName) instanceof ParsedQuery view) {
+      return bindView("temporary." + writtenName, view).applyAlias(writtenName, List.of());
+    }
+    String name = scope.resolveName(table.parts());
+    if (TableScope.findFiles(table.parts()) instanceof TableSpec files) {
+      return bindFiles(files);
+    }
+    return switch (environment.context().findEntry(name).orElse(null)) {
+      case CatalogEntry.Table _ -> bindScan(name, TableScope.formatFullName(name));
+      case CatalogEntry.View view ->
+          bindView(name, StatementParser.parseView(view.query()))
+              .applyAlias(TableScope.formatFullName(name), List.of());
+      case null -> {
+        if (!(scope.findSnapshotsOwner(table.parts()) instanceof String owner)) {
+          throw new WillowException(ErrorCode.TABLE_NOT_FOUND, "Table " + name + " does not exist");
+        }
+        yield bindSnapshots(owner, name);
+      }
+    };
+  }
+
+  BoundQuery bindFiles(TableSpec files) {
+    Map<String, String> options = new TreeMap<>(environment.getSettings().listFileOptions());
+    options.putAll(files.properties());
+    String name =
+        environment
+            .context()
+            .findFiles(
+                new TableSpec(
+                    files.schema(), List.of(), files.format(), files.location(), options, false));
+    return bindScan(name, String.valueOf(files.location()));
+  }
+
+  BoundQuery bindVersion(TableVersion version) {
+    String name = environment.source().getScope().resolveName(version.table().parts());
+    String writtenName = TableScope.joinName(version.table().parts());
+    if (environment.commonTables().containsKey(writtenName)
+        || environment.source().getScope().temporaryViews().containsKey(writtenName)) {
+      throw Errors.createInvalid("AS OF needs a table, but " + writtenName + " is a query");
+    }
+    SnapshotSelector selector =
+        version.isTimestamp()
+            ? new SnapshotSelector.Timestamp(QueryBinder.bindInstant(version.value(), environment))
+            : new SnapshotSelector.Version(
+                FunctionCalls.requireConstantString(
+                    QueryBinder.bindConstant(version.value(), environment)));
+    return bindScan(
+        environment.context().findVersion(name, selector), TableScope.formatFullName(name));
+  }
+
+  private BoundQuery bindScan(String name, String qualifier) {
+    CatalogEntry.Table table =
+        (CatalogEntry.Table) environment.context().findEntry(name).orElseThrow();
+    List<NamedColumn> columns = createColumns(table.schema().fields(), qualifier);
+    return ColumnValues.padColumns(
+        new BoundQuery(new Relation.Scan(name, table, listReferences(columns)), columns),
+        environment.context().getMetadata(name).properties(),
+        environment.allocator());
+  }
+
+  private List<NamedColumn> createColumns(List<Field> fields, String qualifier) {
+    return Lists.map(
+        fields,
+        field ->
+            new NamedColumn(
+                qualifier, field.name(), environment.allocator().createColumn(field.type())));
+  }
+
+  private static List<ColumnReference> listReferences(List<NamedColumn> columns) {
+    return Lists.map(columns, column -> (ColumnReference) column.value());
+  }
+
+  private BoundQuery bindSnapshots(String table, String qualifier) {
+    List<NamedColumn> columns =
+        createColumns(
+            List.of(
+                new Field("committed_at", DataType.TIMESTAMP),
+                new Field("snapshot_id", DataType.BIGINT),
+                new Field("total_records", DataType.BIGINT),
+                new Field("total_data_files", DataType.BIGINT)),
+            qualifier);
+    List<List<Literal>> rows =
+        Lists.map(
+            environment.context().listSnapshots(table),
+            snapshot ->
+                List.of(
+                    new Literal(
+                        LocalDateTime.ofInstant(snapshot.committedAt(), ZoneOffset.UTC),
+                        DataType.TIMESTAMP),
+                    createLong(snapshot.id()),
+                    createLong(snapshot.rowCount()),
+                    createLong(snapshot.fileCount())));
+    return new BoundQuery(new Relation.Values(listReferences(columns), rows), columns);
+  }
+
+  private BoundQuery bindView(String name, ParsedQuery query) {
+    List<String> views = Lists.concat(environment.enclosingViews(), List.of(name));
+    if (environment.enclosingViews().contains(name)) {
+      throw new WillowException(
+          ErrorCode.DEPENDENCY_CYCLE, "The views form a cycle: " + String.join(" -> ", views));
+    }
+    Environment viewEnvironment =
+        new Environment(
+            environment.context(), environment.allocator(), query, Map.of(), null, views, false);
+    return environment
+        .allocator()
+        .expandDefinition(
+            name,
+            () ->
+                query
+                    .getSettings()
+                    .createDialect(environment.context().getStartTime())
+                    .runInScope(() -> QueryBinder.bindQuery(query.getRoot(), viewEnvironment)));
+  }
+}

@@ -1,0 +1,169 @@
+package io.willow.sql.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.spi.PartitionField;
+import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
+import io.willow.sql.PlannedStatement;
+import io.willow.sql.PlannedStatement.IfExists;
+import io.willow.sql.PlanningContext;
+import io.willow.sql.binder.BoundQuery;
+import io.willow.sql.binder.NamedColumn;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.parser.Statement;
+import io.willow.sql.parser.TableScope;
+import io.willow.sql.syntax.ColumnRules;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Plans the statements that define a table, a view or the files of a directory. */
+record CreatePlanner(PlanningContext context, ParsedQuery session) {
+  PlannedStatement planTable(Statement.CreateTable create) {
+    JobPlanner planner = new JobPlanner(context);
+    TableSpec declared = create.spec();
+    BoundQuery query =
+        create.query() != null
+            ? planner.bindQuery(create.query())
+            : JobPlanner.createEmptyQuery(declared.schema());
+    Schema schema = requireDistinctNames(JobPlanner.getSchema(query));
+    Map<String, String> properties = new TreeMap<>(declared.properties());
+    for (NamedColumn column : query.columns()) {
+      new ColumnRules(planner.findStringLength(column), false, null, null)
+          .writeProperties(properties, column.name());
+    }
+    InsertPlanner.checkProperties(schema, properties, context, session);
+    boolean isIceberg =
+        declared.format().equals("iceberg") || TableScope.hasCatalog(create.target());
+    List<PartitionField> partitionFields =
+        schema.size() == 0
+            ? declared.partitionFields()
+            : declared.partitionFields().stream()
+                .map(field -> resolveField(field, schema, isIceberg))
+                .distinct()
+                .toList();
+    // Outside Iceberg, the partition columns become the last columns.
+    List<String> lastColumns =
+        isIceberg || schema.size() == 0
+            ? List.of()
+            : PartitionField.listIdentityColumns(partitionFields);
+    List<Integer> indexes =
+        Lists.map(
+            Lists.concat(
+                Lists.filter(schema.names(), name -> !lastColumns.contains(name)), lastColumns),
+            schema::indexOf);
+    TableSpec spec =
+        new TableSpec(
+            new Schema(Lists.map(indexes, schema::field)),
+            partitionFields,
+            declared.format(),
+            declared.location(),
+            properties,
+            declared.hasQuery());
+    return new PlannedStatement.CreateTable(
+        spec.hasQuery()
+            ? planner.planWrite(
+                query,
+                Lists.map(indexes, JobPlanner.listValues(query)::get),
+                spec.schema(),
+                partitionFields,
+                properties)
+            : null,
+        spec,
+        create.ifExists());
+  }
+
+  /** Gives the field its column's spelling. Iceberg validates its own fields further. */
+  private static PartitionField resolveField(
+      PartitionField field, Schema schema, boolean isIceberg) {
+    if (isIceberg && field.column().contains(".") && schema.indexOf(field.column()) < 0) {
+      return field;
+    }
+    Field column = schema.field(JobPlanner.getColumnIndex(schema, field.column()));
+    DataType type = column.type();
+    if (type.isNested()
+        || type.isInterval()
+        || (field.transform() == PartitionField.Transform.IDENTITY
+            && (type.isFloatingPoint() || type.equals(DataType.BINARY)))) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED, "Cannot partition by " + column.name() + " of type " + type);
+    }
+    return new PartitionField(column.name(), field.transform(), field.width());
+  }
+
+  PlannedStatement planTableLike(Statement.CreateTableLike like) {
+    TableSnapshot.Metadata source = context.getMetadata(like.source());
+    TableSpec clauses = like.spec();
+    Map<String, String> properties = new TreeMap<>(source.properties());
+    properties.keySet().removeIf(key -> !key.startsWith(ColumnRules.PROPERTY_PREFIX));
+    properties.putAll(clauses.properties());
+    TableSpec spec =
+        new TableSpec(
+            source.schema(),
+            source.partitionFields(),
+            clauses.format(),
+            clauses.location(),
+            properties,
+            false);
+    return planTable(new Statement.CreateTable(like.target(), like.ifExists(), spec, null));
+  }
+
+  PlannedStatement planDirectory(Statement.WriteDirectory write) {
+    PlannedStatement.CreateTable files =
+        (PlannedStatement.CreateTable)
+            planTable(new Statement.CreateTable("", IfExists.REPLACE, write.spec(), write.query()));
+    return new PlannedStatement.WriteDirectory(requireNonNull(files.plan()), files.spec());
+  }
+
+  /** As in Spark, a view keeps the columns that its stars have when it is created. */
+  PlannedStatement planView(Statement.CreateView view) {
+    if (view.mustExist() && context.findEntry(view.target()).isEmpty()) {
+      throw new WillowException(
+          ErrorCode.TABLE_NOT_FOUND, "View " + view.target() + " does not exist");
+    }
+    BoundQuery query = new JobPlanner(context).bindQuery(view.query());
+    List<String> queryNames = Lists.map(query.columns(), NamedColumn::name);
+    Schema schema =
+        requireDistinctNames(JobPlanner.getSchema(query.applyAlias("", view.columns())));
+    List<String> names = Lists.map(schema.names(), TableScope::quoteName);
+    // The line break ends a trailing comment.
+    String subquery = " FROM (" + view.queryText() + "\n)";
+    String text = view.queryText();
+    if (view.query().hasStar() && findDuplicate(queryNames).isEmpty()) {
+      text =
+          IntStream.range(0, names.size())
+              .mapToObj(
+                  index -> TableScope.quoteName(queryNames.get(index)) + " AS " + names.get(index))
+              .collect(Collectors.joining(", ", "SELECT ", subquery));
+    } else if (!view.columns().isEmpty()) {
+      text = "SELECT *" + subquery + " AS v(" + String.join(", ", names) + ")";
+    }
+    return new PlannedStatement.CreateView(view.prefix() + text, schema, view.ifExists());
+  }
+
+  private static Optional<String> findDuplicate(List<String> names) {
+    Set<String> seen = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    return names.stream().filter(name -> !seen.add(name)).findFirst();
+  }
+
+  private static Schema requireDistinctNames(Schema schema) {
+    if (findDuplicate(schema.names()).orElse(null) instanceof String name) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "The column name " + name + " occurs twice; give one of them an alias");
+    }
+    return schema;
+  }
+}

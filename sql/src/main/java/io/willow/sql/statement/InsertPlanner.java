@@ -1,0 +1,194 @@
+package io.willow.sql.statement;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Literal;
+import io.willow.spi.TableSnapshot;
+import io.willow.sql.PlannedStatement;
+import io.willow.sql.PlanningContext;
+import io.willow.sql.binder.BoundQuery;
+import io.willow.sql.binder.NamedColumn;
+import io.willow.sql.binder.QueryBinder;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.parser.SessionSettings;
+import io.willow.sql.parser.Statement;
+import io.willow.sql.parser.StatementParser;
+import io.willow.sql.syntax.ColumnRules;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.Cast;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.Constant;
+import io.willow.sql.syntax.ExpressionNode.Operation;
+import io.willow.sql.syntax.ExpressionNode.Row;
+import io.willow.sql.syntax.Operator;
+import io.willow.sql.syntax.QueryNode.InlineTable;
+import io.willow.sql.syntax.QueryNode.Select;
+import io.willow.sql.syntax.Span;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Plans the statements that add rows or replace whole partitions. */
+record InsertPlanner(PlanningContext context, ParsedQuery session) {
+  private static final String OVERWRITE_MODE_PROPERTY = "partitionOverwriteMode";
+
+  PlannedStatement planInsert(Statement.Insert insert) {
+    TableSnapshot.Metadata table = context.getMetadata(insert.target());
+    JobPlanner planner = new JobPlanner(context);
+    BoundQuery query = planner.bindQuery(resolveDefaults(insert));
+    InsertMapping mapping = new InsertMapping(insert.target(), table, insert.partitionConstants());
+    List<Expression> row =
+        mapping.createRow(
+            insert.byName() ? Lists.map(query.columns(), NamedColumn::name) : insert.columns(),
+            JobPlanner.listValues(query),
+            column -> bindDefault(column, table.properties(), context, session));
+    Map<String, @Nullable String> constants = mapping.formatConstants();
+    boolean isStatic =
+        constants.size() == table.partitionFields().size()
+            || (insert.overwrite() && overwritesStatically(insert.target(), table));
+    return new PlannedStatement.Insert(
+        planner.planWrite(query, row, table), insert.overwrite(), isStatic ? constants : null);
+  }
+
+  /** Either default would silently delete or keep rows that some users expect the reverse of. */
+  private boolean overwritesStatically(String name, TableSnapshot.Metadata table) {
+    Optional<String> mode =
+        findOverwriteMode(table.properties())
+            .or(() -> session.getSettings().findValue(SessionSettings.OVERWRITE_MODE));
+    if (mode.isEmpty() && (table.rowCount() > 0 || table.sizeBytes() > 0)) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          """
+          INSERT OVERWRITE of %s does not give every partition column a constant. Set %2$s=dynamic \
+          to replace only the partitions that receive rows, or %2$s=static to delete the others too, \
+          as Spark does by default. Set it with SET, --param or 'cluster up --set', or as the table \
+          property %3$s\
+          """
+              .formatted(name, SessionSettings.OVERWRITE_MODE, OVERWRITE_MODE_PROPERTY));
+    }
+    return mode.filter("static"::equalsIgnoreCase).isPresent();
+  }
+
+  private static Optional<String> findOverwriteMode(Map<String, String> properties) {
+    return properties.keySet().stream()
+        .filter(OVERWRITE_MODE_PROPERTY::equalsIgnoreCase)
+        .findAny()
+        .map(properties::get);
+  }
+
+  /** Refuses properties that would make a later INSERT fail or misbehave. */
+  static void checkProperties(
+      Schema schema, Map<String, String> properties, PlanningContext context, ParsedQuery session) {
+    schema.fields().forEach(column -> bindDefault(column, properties, context, session));
+    if (findOverwriteMode(properties).orElse(null) instanceof String mode
+        && !mode.matches("(?i)static|dynamic")) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          OVERWRITE_MODE_PROPERTY + " must be static or dynamic, got " + mode);
+    }
+  }
+
+  private static Expression bindDefault(
+      Field column, Map<String, String> properties, PlanningContext context, ParsedQuery session) {
+    return QueryBinder.bindConstant(createDefault(column, properties), session, context);
+  }
+
+  /** Returns the value of a column that a statement omits or sets to DEFAULT. */
+  static ExpressionNode createDefault(Field column, Map<String, String> properties) {
+    String text = ColumnRules.readProperties(properties, column.name()).defaultValue();
+    Span span = new Span(0, 0);
+    return text == null
+        ? new Constant(span, new Literal(null, column.type()))
+        : new Cast(span, StatementParser.parseExpression(text), column.type(), /* isTry= */ false);
+  }
+
+  static boolean isDefaultKeyword(ExpressionNode node) {
+    return node instanceof ColumnName name
+        && name.isSimple()
+        && name.parts().getFirst().equalsIgnoreCase("default");
+  }
+
+  /** Replaces DEFAULT in VALUES, or in a select list without FROM, by its column's default. */
+  ParsedQuery resolveDefaults(Statement.Insert insert) {
+    TableSnapshot.Metadata table = context.getMetadata(insert.target());
+    List<Field> targets =
+        new InsertMapping(insert.target(), table, insert.partitionConstants())
+            .listTargets(insert.columns());
+    UnaryOperator<List<ExpressionNode>> resolveRow =
+        values ->
+            IntStream.range(0, values.size())
+                .mapToObj(
+                    index ->
+                        index < targets.size() && isDefaultKeyword(values.get(index))
+                            ? createDefault(targets.get(index), table.properties())
+                            : values.get(index))
+                .toList();
+    return switch (insert.query().getRoot()) {
+      case InlineTable values ->
+          insert
+              .query()
+              .withRoot(
+                  new InlineTable(
+                      values.span(),
+                      Lists.map(
+                          values.rows(),
+                          row -> new Row(row.span(), resolveRow.apply(row.listRowFields())))));
+      case Select select when select.from() == null && !insert.byName() ->
+          insert.query().withRoot(select.withItems(resolveRow.apply(select.items())));
+      default -> insert.query();
+    };
+  }
+
+  PlannedStatement planDeletion(Statement.DeletePartitions delete) {
+    TableSnapshot.Metadata table = context.getMetadata(delete.target());
+    List<InsertMapping> partitions =
+        Lists.map(
+            delete.partitions(), constants -> new InsertMapping(delete.target(), table, constants));
+    if (partitions.size() == 1) {
+      return new PlannedStatement.DeletePartitions(partitions.getFirst().formatConstants());
+    }
+    Span span = session.getRoot().span();
+    ExpressionNode condition =
+        new Operation(
+            span, Operator.OR, Lists.map(partitions, partition -> partition.createCondition(span)));
+    Statement.RowClause clause =
+        new Statement.RowClause(condition, Statement.RowClause.Action.DELETE, List.of());
+    return new RowChangePlanner(
+            context,
+            new Statement.ChangeRows(
+                delete.target(),
+                delete.target(),
+                List.of(),
+                null,
+                List.of(clause),
+                List.of(),
+                List.of(),
+                session))
+        .planChange();
+  }
+
+  PlannedStatement planAddPartitions(Statement.AddPartitions add) {
+    TableSnapshot.Metadata table = context.getMetadata(add.target());
+    Map<Map<String, @Nullable String>, String> locations = new LinkedHashMap<>();
+    add.locations()
+        .forEach(
+            (constants, location) -> {
+              if (constants.size() != table.partitionFields().size()) {
+                throw new WillowException(
+                    ErrorCode.INVALID_QUERY,
+                    "A partition needs a value for each of " + table.partitionFields());
+              }
+              locations.put(
+                  new InsertMapping(add.target(), table, constants).formatConstants(), location);
+            });
+    return new PlannedStatement.AddPartitions(locations);
+  }
+}

@@ -1,0 +1,366 @@
+package io.willow.sql.statement;
+
+import static io.willow.sql.logical.Expressions.createLong;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.plan.Expression.Literal;
+import io.willow.spi.PartitionField;
+import io.willow.spi.TableSnapshot;
+import io.willow.sql.CatalogEntry;
+import io.willow.sql.PlanningContext;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.parser.Statement.InspectCatalog;
+import io.willow.sql.parser.Statement.InspectTable;
+import io.willow.sql.parser.StatementParser;
+import io.willow.sql.parser.TableScope;
+import io.willow.sql.parser.TypeParser;
+import io.willow.sql.syntax.ColumnRules;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.Alias;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.Constant;
+import io.willow.sql.syntax.ExpressionNode.Row;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.QueryNode.GroupBy;
+import io.willow.sql.syntax.QueryNode.InlineTable;
+import io.willow.sql.syntax.QueryNode.OrderedQuery;
+import io.willow.sql.syntax.QueryNode.Select;
+import io.willow.sql.syntax.RelationNode;
+import io.willow.sql.syntax.RelationNode.AliasedRelation;
+import io.willow.sql.syntax.SortItem;
+import io.willow.sql.syntax.Span;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Expresses SHOW and DESCRIBE as queries with Spark's columns. */
+record InspectionPlanner(PlanningContext context, ParsedQuery session) {
+  private static final Span NO_SPAN = new Span(0, 0);
+  private static final List<String> DESCRIBE_COLUMNS = List.of("col_name", "data_type", "comment");
+
+  /**
+   * The characters that the name of a partition's directory escapes, with the percent sign first.
+   */
+  private static final String ESCAPED_CHARACTERS = "%\"#'*/:=?\\{[]^";
+
+  ParsedQuery createQuery(InspectCatalog listing) {
+    List<String> names =
+        context.listEntries().entrySet().stream()
+            .filter(entry -> listing.kind() != InspectCatalog.Kind.SHOW_VIEWS || entry.getValue())
+            .map(Map.Entry::getKey)
+            .filter(name -> TableScope.getDatabase(name).equals(listing.database()))
+            .sorted()
+            .toList();
+    return switch (listing.kind()) {
+      case SHOW_DATABASES ->
+          createRows(
+              List.of("namespace"),
+              Stream.concat(Stream.of(""), context.listEntries().keySet().stream())
+                  .map(name -> TableScope.formatDatabase(TableScope.getDatabase(name)))
+                  .filter(name -> matchesPattern(name, listing.pattern()))
+                  .distinct()
+                  .sorted()
+                  .map(List::of)
+                  .toList());
+      case SHOW_TABLES -> listNames("tableName", names, listing);
+      case SHOW_VIEWS -> listNames("viewName", names, listing);
+      case DROP_DATABASE -> {
+        if (!names.isEmpty()) {
+          throw new WillowException(
+              ErrorCode.UNSUPPORTED,
+              "The database is not empty, and CASCADE is not supported. First drop "
+                  + names.stream().limit(20).toList());
+        }
+        yield createRows(List.of("result"), List.of());
+      }
+    };
+  }
+
+  private ParsedQuery listNames(String nameColumn, List<String> names, InspectCatalog listing) {
+    List<List<?>> rows = new ArrayList<>();
+    for (String name : names) {
+      rows.add(
+          List.of(
+              TableScope.formatDatabase(listing.database()),
+              name.substring(name.lastIndexOf('.') + 1),
+              false));
+    }
+    session.getScope().temporaryViews().keySet().stream()
+        .filter(name -> !name.contains("."))
+        .sorted()
+        .forEach(name -> rows.add(List.of("", name, true)));
+    return createRows(
+        List.of("namespace", nameColumn, "isTemporary"),
+        Lists.filter(rows, row -> matchesPattern(row.get(1).toString(), listing.pattern())));
+  }
+
+  /** {@code *} matches any text, and {@code |} separates alternatives. */
+  private static boolean matchesPattern(String name, String pattern) {
+    for (String alternative : pattern.toLowerCase(Locale.ROOT).split("\\|")) {
+      String[] pieces = alternative.strip().split("\\*", -1);
+      int offset = name.startsWith(pieces[0]) ? pieces[0].length() : -1;
+      for (int index = 1; offset >= 0 && index < pieces.length - 1; index++) {
+        int start = name.indexOf(pieces[index], offset);
+        offset = start < 0 ? -1 : start + pieces[index].length();
+      }
+      if (offset >= 0
+          && (pieces.length == 1
+              ? offset == name.length()
+              : name.substring(offset).endsWith(pieces[pieces.length - 1]))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  ParsedQuery createQuery(InspectTable inspection) {
+    TableSnapshot.Metadata table = describeInput(inspection);
+    return switch (inspection.kind()) {
+      case DESCRIBE -> createRows(DESCRIBE_COLUMNS, describeColumns(table));
+      case DESCRIBE_EXTENDED ->
+          createRows(
+              DESCRIBE_COLUMNS,
+              Lists.concat(describeColumns(table), describeDetails(table, inspection.table())));
+      case SHOW_COLUMNS ->
+          createRows(List.of("col_name"), Lists.map(table.schema().names(), List::of));
+      case SHOW_PROPERTIES ->
+          createRows(
+              List.of("key", "value"),
+              Lists.map(
+                  listUserProperties(table).entrySet(),
+                  entry -> List.of(entry.getKey(), entry.getValue())));
+      case SHOW_CREATE_TABLE ->
+          createRows(
+              List.of("createtab_stmt"),
+              List.of(List.of(formatDefinition(table, inspection.table()))));
+      case SHOW_PARTITIONS -> listPartitions(table, inspection.query());
+    };
+  }
+
+  /** A view or a query is described like a table that has only columns. */
+  private TableSnapshot.Metadata describeInput(InspectTable inspection) {
+    if (inspection.table() instanceof String name
+        && context.findEntry(name).orElse(null) instanceof CatalogEntry.Table) {
+      return context.getMetadata(name);
+    }
+    Schema schema = JobPlanner.getSchema(new JobPlanner(context).bindQuery(inspection.query()));
+    return new TableSnapshot.Metadata(schema, List.of(), 0, 0, false, Map.of());
+  }
+
+  private static List<List<?>> describeColumns(TableSnapshot.Metadata table) {
+    List<List<?>> rows = new ArrayList<>();
+    table.schema().fields().forEach(column -> rows.add(describeColumn(table, column)));
+    List<PartitionField> fields = table.partitionFields();
+    List<String> identities = PartitionField.listIdentityColumns(fields);
+    if (identities.size() < fields.size() || !table.schema().names().containsAll(identities)) {
+      rows.addAll(List.of(List.of("", "", ""), List.of("# Partitioning", "", "")));
+      fields.forEach(
+          field -> rows.add(List.of("Part " + fields.indexOf(field), field.toString(), "")));
+    } else if (!fields.isEmpty()) {
+      rows.addAll(
+          List.of(
+              List.of("# Partition Information", "", ""),
+              List.of("# col_name", "data_type", "comment")));
+      identities.forEach(
+          name ->
+              rows.add(describeColumn(table, table.schema().field(table.schema().indexOf(name)))));
+    }
+    List<List<?>> defaults = new ArrayList<>();
+    for (Field column : table.schema().fields()) {
+      if (getRules(table, column).defaultValue() instanceof String value) {
+        defaults.add(List.of(column.name(), formatType(table, column), value));
+      }
+    }
+    if (!defaults.isEmpty()) {
+      rows.addAll(List.of(List.of("", "", ""), List.of("# Column Default Values", "", "")));
+    }
+    return Lists.concat(rows, defaults);
+  }
+
+  private static List<?> describeColumn(TableSnapshot.Metadata table, Field column) {
+    return Arrays.asList(
+        column.name(), formatType(table, column), getRules(table, column).comment());
+  }
+
+  private static List<List<?>> describeDetails(
+      TableSnapshot.Metadata table, @Nullable String name) {
+    if (name == null) {
+      return List.of();
+    }
+    List<List<?>> rows = new ArrayList<>();
+    rows.add(List.of("", "", ""));
+    rows.add(List.of("# Detailed Table Information", "", ""));
+    rows.add(List.of("Name", TableScope.formatFullName(name), ""));
+    rows.add(
+        List.of("Statistics", table.sizeBytes() + " bytes, " + table.rowCount() + " rows", ""));
+    for (String key : List.of("Comment", "Location", "Provider")) {
+      if (table.properties().get(key.toLowerCase(Locale.ROOT)) instanceof String value) {
+        rows.add(List.of(key, value, ""));
+      }
+    }
+    rows.add(List.of("Table Properties", listUserProperties(table).entrySet().toString(), ""));
+    return rows;
+  }
+
+  private String formatDefinition(TableSnapshot.Metadata table, @Nullable String name) {
+    if (name == null || !(context.findEntry(name).orElse(null) instanceof CatalogEntry.Table)) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED, "SHOW CREATE TABLE of a view is not supported");
+    }
+    Map<String, String> properties = table.properties();
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "CREATE TABLE "
+            + Arrays.stream(name.split("\\."))
+                .map(TableScope::quoteName)
+                .collect(Collectors.joining("."))
+            + formatList(
+                Lists.map(table.schema().fields(), column -> formatColumn(table, column))));
+    lines.add("USING " + properties.getOrDefault("provider", "parquet"));
+    if (!table.partitionFields().isEmpty()) {
+      lines.add(
+          "PARTITIONED BY"
+              + formatList(Lists.map(table.partitionFields(), PartitionField::toString)));
+    }
+    for (String key : List.of("comment", "location")) {
+      if (properties.get(key) instanceof String value) {
+        lines.add(key.toUpperCase(Locale.ROOT) + " " + quoteString(value));
+      }
+    }
+    List<String> entries =
+        Lists.map(
+            listUserProperties(table).entrySet(),
+            entry -> quoteString(entry.getKey()) + " = " + quoteString(entry.getValue()));
+    if (!entries.isEmpty()) {
+      lines.add("TBLPROPERTIES" + formatList(entries));
+    }
+    return String.join("\n", lines);
+  }
+
+  private static String formatColumn(TableSnapshot.Metadata table, Field column) {
+    ColumnRules rules = getRules(table, column);
+    return TableScope.quoteName(column.name())
+        + " "
+        + formatType(table, column)
+        + (rules.isRequired() ? " NOT NULL" : "")
+        + (rules.defaultValue() == null ? "" : " DEFAULT " + rules.defaultValue())
+        + (rules.comment() == null ? "" : " COMMENT " + quoteString(rules.comment()));
+  }
+
+  private static String formatList(List<String> items) {
+    return " (\n  " + String.join(",\n  ", items) + ")";
+  }
+
+  private static String quoteString(String text) {
+    return "'" + text.replace("\\", "\\\\").replace("'", "\\'") + "'";
+  }
+
+  private static String formatType(TableSnapshot.Metadata table, Field column) {
+    return Objects.toString(getRules(table, column).length(), TypeParser.formatType(column.type()));
+  }
+
+  private static ColumnRules getRules(TableSnapshot.Metadata table, Field column) {
+    return ColumnRules.readProperties(table.properties(), column.name());
+  }
+
+  private static Map<String, String> listUserProperties(TableSnapshot.Metadata table) {
+    Map<String, String> properties = new TreeMap<>(table.properties());
+    properties
+        .keySet()
+        .removeIf(
+            key ->
+                key.startsWith(ColumnRules.PROPERTY_PREFIX)
+                    || key.matches("comment|location|provider"));
+    return properties;
+  }
+
+  private static ParsedQuery listPartitions(TableSnapshot.Metadata table, ParsedQuery rows) {
+    List<String> columns = PartitionField.listIdentityColumns(table.partitionFields());
+    if (columns.isEmpty() || columns.size() < table.partitionFields().size()) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY, "SHOW PARTITIONS needs a table that is partitioned by columns");
+    }
+    List<ExpressionNode> keys = Lists.map(columns, name -> new ColumnName(NO_SPAN, List.of(name)));
+    String path =
+        String.join(" || '/' || ", Lists.map(columns, InspectionPlanner::formatDirectoryName));
+    ExpressionNode name =
+        new Alias(NO_SPAN, StatementParser.parseExpression(path), List.of("partition"));
+    Select partitions =
+        new Select(
+            NO_SPAN,
+            false,
+            List.of(name),
+            rows.getRoot(),
+            null,
+            new GroupBy(keys, List.of()),
+            null,
+            Map.of(),
+            null);
+    return rows.withRoot(sortByColumn(partitions, "partition"));
+  }
+
+  /** Returns the SQL expression for {@code column=value}. */
+  private static String formatDirectoryName(String column) {
+    String value = "CAST(" + TableScope.quoteName(column) + " AS STRING)";
+    for (String character : ESCAPED_CHARACTERS.split("")) {
+      value =
+          "replace(%s, %s, '%%%02X')"
+              .formatted(value, quoteString(character), character.codePointAt(0));
+    }
+    return quoteString(column + "=") + " || coalesce(" + value + ", '__HIVE_DEFAULT_PARTITION__')";
+  }
+
+  /**
+   * Returns a query of {@code rows}, in their order. Their values are strings, booleans or null.
+   */
+  private ParsedQuery createRows(List<String> columns, List<? extends List<?>> rows) {
+    List<ExpressionNode> values = new ArrayList<>();
+    // VALUES needs a row, so an empty result is one that WHERE removes.
+    for (List<?> row : rows.isEmpty() ? List.of(columns) : rows) {
+      List<ExpressionNode> fields = new ArrayList<>();
+      for (Object value : row) {
+        fields.add(
+            new Constant(
+                NO_SPAN,
+                new Literal(
+                    value, value instanceof Boolean ? DataType.BOOLEAN : DataType.VARCHAR)));
+      }
+      fields.add(new Constant(NO_SPAN, createLong(values.size())));
+      values.add(new Row(NO_SPAN, fields));
+    }
+    RelationNode table =
+        new AliasedRelation(
+            NO_SPAN,
+            new InlineTable(NO_SPAN, values),
+            "",
+            Lists.concat(columns, List.of("position")));
+    Select select =
+        Select.create(
+                NO_SPAN, Lists.map(columns, name -> new ColumnName(NO_SPAN, List.of(name))), table)
+            .withWhere(
+                new Constant(NO_SPAN, rows.isEmpty() ? Expressions.FALSE : Expressions.TRUE));
+    return session.withRoot(sortByColumn(select, "position"));
+  }
+
+  private static QueryNode sortByColumn(QueryNode query, String column) {
+    return new OrderedQuery(
+        NO_SPAN,
+        query,
+        List.of(SortItem.createAscending(new ColumnName(NO_SPAN, List.of(column)))),
+        null,
+        null);
+  }
+}

@@ -1,0 +1,150 @@
+package io.willow.sql.statement;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.findColumns;
+import static io.willow.sql.logical.Expressions.requireValue;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.WillowException;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.JobPlan;
+import io.willow.plan.ScalarFunction;
+import io.willow.plan.StageOutput;
+import io.willow.spi.PartitionField;
+import io.willow.spi.TableSnapshot;
+import io.willow.sql.PlanningContext;
+import io.willow.sql.binder.BoundQuery;
+import io.willow.sql.binder.ColumnValues;
+import io.willow.sql.binder.NamedColumn;
+import io.willow.sql.binder.QueryBinder;
+import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.Dialect;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.SortKey;
+import io.willow.sql.optimizer.Estimator;
+import io.willow.sql.optimizer.Optimizer;
+import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.physical.PhysicalPlanner;
+import io.willow.sql.syntax.ColumnRules;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Turns one query into the stages of a job that returns or writes its rows. */
+final class JobPlanner {
+  private final PlanningContext context;
+  private final ColumnAllocator allocator = new ColumnAllocator();
+
+  JobPlanner(PlanningContext context) {
+    this.context = context;
+  }
+
+  BoundQuery bindQuery(ParsedQuery query) {
+    return QueryBinder.bindQuery(query, context, allocator);
+  }
+
+  /** Returns the declared length of a column that a query takes from a table unchanged. */
+  ColumnRules.@Nullable StringLength findStringLength(NamedColumn column) {
+    return allocator.findStringLength(column.value());
+  }
+
+  static BoundQuery createEmptyQuery(Schema schema) {
+    return new BoundQuery(
+        new Relation.Values(List.of(), List.of()),
+        Lists.map(
+            schema.fields(),
+            field -> new NamedColumn("", field.name(), new Literal(null, field.type()), false)),
+        List.of());
+  }
+
+  JobPlan planResult(BoundQuery query) {
+    Expression row = createCall(ScalarFunction.JSON_ROW, listValues(query));
+    return planJob(
+        query.relation(), List.of(row), query.order(), new StageOutput.Result(), getSchema(query));
+  }
+
+  /** Writes {@code values}, which are expressions over {@code query}, to the columns of a table. */
+  JobPlan planWrite(
+      BoundQuery query,
+      List<Expression> values,
+      Schema schema,
+      List<PartitionField> partitionFields,
+      Map<String, String> properties) {
+    Map<ColumnReference, Expression> casts = new LinkedHashMap<>();
+    List<ColumnReference> columns = new ArrayList<>();
+    boolean hasRows = !(query.relation() instanceof Relation.Values rows && rows.rows().isEmpty());
+    for (Field field : schema.fields()) {
+      Expression value = Expressions.createStrictCast(values.get(columns.size()), field.type());
+      ColumnRules rules = ColumnRules.readProperties(properties, field.name());
+      columns.add(
+          allocator.assignColumn(
+              hasRows ? ColumnValues.enforceRules(value, field.name(), rules) : value, casts));
+    }
+    List<Integer> partitionIndexes =
+        Lists.map(PartitionField.listIdentityColumns(partitionFields), schema::indexOf);
+    List<SortKey> order = query.order();
+    if (partitionIndexes.stream().anyMatch(index -> !findColumns(values.get(index)).isEmpty())) {
+      // A range sort gives each task few partitions, and the further key splits a large partition.
+      order =
+          Lists.concat(
+              Lists.map(partitionIndexes, index -> SortKey.createAscending(columns.get(index))),
+              order.isEmpty() ? List.of(SortKey.createAscending(columns.getFirst())) : order);
+    }
+    return planJob(
+        Relation.Project.appendColumns(query.relation(), casts),
+        List.copyOf(columns),
+        order,
+        new StageOutput.Table(schema, partitionIndexes),
+        schema);
+  }
+
+  JobPlan planWrite(BoundQuery query, List<Expression> values, TableSnapshot.Metadata table) {
+    return planWrite(query, values, table.schema(), table.partitionFields(), table.properties());
+  }
+
+  private JobPlan planJob(
+      Relation relation,
+      List<Expression> values,
+      List<SortKey> order,
+      StageOutput output,
+      Schema schema) {
+    Estimator estimator = new Estimator(context);
+    return Dialect.getCurrent()
+        .retainReadSettings()
+        .runInScope(
+            () ->
+                new PhysicalPlanner(allocator, estimator, values, order, output)
+                    .planJob(
+                        new Optimizer(allocator, estimator)
+                            .optimize(relation, findColumns(values.stream())),
+                        schema));
+  }
+
+  static List<Expression> listValues(BoundQuery query) {
+    return Lists.map(query.columns(), NamedColumn::value);
+  }
+
+  static Schema getSchema(BoundQuery query) {
+    return new Schema(
+        Lists.map(
+            query.columns(),
+            column -> new Field(column.name(), requireValue(column.value()).type())));
+  }
+
+  static int getColumnIndex(Schema schema, String name) {
+    int index = schema.indexOf(name);
+    if (index < 0) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY, "Column " + name + " is not among " + schema.names());
+    }
+    return index;
+  }
+}

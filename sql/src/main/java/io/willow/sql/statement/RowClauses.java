@@ -1,0 +1,190 @@
+package io.willow.sql.statement;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.columnar.TypeKind;
+import io.willow.columnar.WillowException;
+import io.willow.spi.TableSnapshot;
+import io.willow.sql.binder.NamedColumn;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.Statement;
+import io.willow.sql.parser.Statement.RowClause;
+import io.willow.sql.parser.Statement.RowClause.Action;
+import io.willow.sql.parser.Statement.SetItem;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.Alias;
+import io.willow.sql.syntax.ExpressionNode.Assignment;
+import io.willow.sql.syntax.ExpressionNode.Case;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.Constant;
+import io.willow.sql.syntax.ExpressionNode.FieldAccess;
+import io.willow.sql.syntax.ExpressionNode.Operation;
+import io.willow.sql.syntax.ExpressionNode.Row;
+import io.willow.sql.syntax.Operator;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.QueryNode.Select;
+import io.willow.sql.syntax.RelationNode;
+import io.willow.sql.syntax.Span;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Expresses WHEN clauses as a SELECT of the target's columns. The first clause that holds applies.
+ */
+record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Span span) {
+  ExpressionNode createAnyCondition(List<RowClause> clauses) {
+    return new Operation(
+        span, Operator.OR, Lists.map(clauses, clause -> createCondition(clause, null)));
+  }
+
+  /** Updates or deletes the rows of {@code input} for which {@code guard}, if any, is true. */
+  QueryNode changeRows(
+      RelationNode input, List<RowClause> clauses, @Nullable ExpressionNode guard) {
+    Function<Field, ExpressionNode> oldValue =
+        column -> new ColumnName(span, List.of(change.qualifier(), column.name()));
+    List<RowClause> updates = Lists.filter(clauses, clause -> clause.action() != Action.DELETE);
+    Select select = selectColumns(input, updates, guard, oldValue);
+    return updates.size() == clauses.size()
+        ? select
+        : select.withWhere(
+            createCase(
+                clauses,
+                guard,
+                Lists.map(clauses, clause -> createBoolean(clause.action() != Action.DELETE)),
+                createBoolean(true)));
+  }
+
+  QueryNode insertRows(RelationNode input, List<RowClause> clauses) {
+    return selectColumns(
+            input, clauses, null, column -> InsertPlanner.createDefault(column, table.properties()))
+        .withWhere(createAnyCondition(clauses));
+  }
+
+  /** {@code unassigned} gives the value of a column that the applying clause does not assign. */
+  private Select selectColumns(
+      RelationNode input,
+      List<RowClause> clauses,
+      @Nullable ExpressionNode guard,
+      Function<Field, ExpressionNode> unassigned) {
+    List<List<SetItem>> assignments = Lists.map(clauses, this::resolveAssignments);
+    List<ExpressionNode> items = new ArrayList<>();
+    for (Field column : table.schema().fields()) {
+      ExpressionNode original = unassigned.apply(column);
+      List<ExpressionNode> values =
+          Lists.map(assignments, list -> applyAssignments(column, original, list));
+      ExpressionNode value =
+          values.stream().allMatch(original::equals)
+              ? original
+              : createCase(clauses, guard, values, original);
+      // The column's own name, as an alias, would hide a missing column of the source.
+      items.add(new Alias(span, value, List.of("$column" + items.size())));
+    }
+    return Select.create(span, items, input);
+  }
+
+  /** Returns the assignments of {@code clause}, whose paths start with a column of the table. */
+  private List<SetItem> resolveAssignments(RowClause clause) {
+    if (clause.action() == Action.COPY_SOURCE) {
+      String source = requireNonNull(change.source()).qualifier();
+      return Lists.map(
+          table.schema().names(),
+          name -> new SetItem(List.of(name), new ColumnName(span, List.of(source, name))));
+    }
+    return Lists.map(
+        clause.assignments(),
+        item -> {
+          List<String> path = stripQualifier(item.path());
+          Field column =
+              table.schema().field(JobPlanner.getColumnIndex(table.schema(), path.getFirst()));
+          boolean isDefault =
+              path.size() == 1
+                  && InsertPlanner.isDefaultKeyword(item.value())
+                  && table.schema().indexOf("default") < 0;
+          return new SetItem(
+              path,
+              isDefault ? InsertPlanner.createDefault(column, table.properties()) : item.value());
+        });
+  }
+
+  private List<String> stripQualifier(List<String> path) {
+    NamedColumn target = new NamedColumn(change.qualifier(), "", Expressions.UNTYPED_NULL, false);
+    for (int length = path.size() - 1; length > 0; length--) {
+      if (target.matchesQualifier(String.join(".", path.subList(0, length)))
+          && table.schema().indexOf(path.get(length)) >= 0) {
+        return path.subList(length, path.size());
+      }
+    }
+    return path;
+  }
+
+  /** Applies those of {@code items} whose path starts with the name of {@code field}. */
+  private ExpressionNode applyAssignments(
+      Field field, ExpressionNode original, List<SetItem> items) {
+    List<SetItem> remainders =
+        items.stream()
+            .filter(item -> item.path().getFirst().equalsIgnoreCase(field.name()))
+            .map(item -> new SetItem(item.path().subList(1, item.path().size()), item.value()))
+            .toList();
+    if (remainders.isEmpty()) {
+      return original;
+    }
+    if (remainders.stream().anyMatch(item -> item.path().isEmpty())) {
+      if (remainders.size() > 1) {
+        throw new WillowException(
+            ErrorCode.INVALID_QUERY, "The column " + field.name() + " is assigned twice");
+      }
+      ExpressionNode value = remainders.getFirst().value();
+      return new Assignment(value.span(), value, field);
+    }
+    if (field.type().kind() != TypeKind.STRUCT) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "Only the fields of a struct can be assigned, not those of " + field);
+    }
+    Schema fields = new Schema(field.type().children());
+    remainders.forEach(item -> JobPlanner.getColumnIndex(fields, item.path().getFirst()));
+    return new Row(
+        span,
+        Lists.map(
+            fields.fields(),
+            child ->
+                new Alias(
+                    span,
+                    applyAssignments(
+                        child, new FieldAccess(span, original, child.name()), remainders),
+                    List.of(child.name()))));
+  }
+
+  private ExpressionNode createCase(
+      List<RowClause> clauses,
+      @Nullable ExpressionNode guard,
+      List<ExpressionNode> results,
+      ExpressionNode otherwise) {
+    return new Case(
+        span,
+        null,
+        Lists.map(clauses, clause -> createCondition(clause, guard)),
+        results,
+        otherwise);
+  }
+
+  /** CASE, unlike AND, guarantees that the condition is not evaluated for a row without a match. */
+  private ExpressionNode createCondition(RowClause clause, @Nullable ExpressionNode guard) {
+    if (clause.condition() == null) {
+      return guard == null ? createBoolean(true) : guard;
+    }
+    return guard == null
+        ? clause.condition()
+        : new Case(span, null, List.of(guard), List.of(clause.condition()), createBoolean(false));
+  }
+
+  private ExpressionNode createBoolean(boolean value) {
+    return new Constant(span, value ? Expressions.TRUE : Expressions.FALSE);
+  }
+}

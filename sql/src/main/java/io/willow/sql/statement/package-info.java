@@ -1,0 +1,2 @@
+/** Plans each kind of statement, with the binder, the optimizer and the physical planner. */
+package io.willow.sql.statement;

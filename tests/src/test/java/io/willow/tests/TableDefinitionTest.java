@@ -1,0 +1,169 @@
+package io.willow.tests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.api.JobState;
+import org.junit.jupiter.api.Test;
+
+/** Column declarations, ALTER TABLE, history, SHOW and DESCRIBE on a cluster. */
+class TableDefinitionTest {
+  private final TestCluster cluster = TestCluster.getShared();
+
+  @Test
+  void lengthsDefaultsAndNotNullApply() {
+    queryText(
+        """
+        CREATE TABLE declared (id INT NOT NULL, code CHAR(3), tag VARCHAR(2), price DECIMAL(5, 2) DEFAULT 1.5);
+        INSERT INTO declared (id, code, tag) VALUES (1, 'a', 'b   ');
+        INSERT INTO declared VALUES (2, NULL, 'c', DEFAULT);
+        CREATE TABLE declared_copy AS SELECT code AS label FROM declared
+        """);
+
+    assertThat(queryText("SELECT code || '|', tag || '|', price FROM declared ORDER BY id"))
+        .isEqualTo("[[a  |, b |, 1.50], [null, c|, 1.50]]");
+    assertThat(
+            queryText(
+                "SELECT label = 'a', label IN ('z', 'a    '), label BETWEEN 'a' AND 'a', label LIKE 'a' FROM declared_copy WHERE label IS NOT NULL"))
+        .isEqualTo("[[true, true, true, false]]");
+    assertRefused("INSERT INTO declared (id, tag) VALUES (3, 'abc')", "tag varchar(2)");
+    assertRefused("INSERT INTO declared (code) VALUES ('a')", "NOT NULL column id");
+    assertRefused("UPDATE declared SET id = NULL", "NOT NULL column id");
+    assertRefused("CREATE TABLE undeclared (a INT DEFAULT b)", "Column b does not exist");
+    assertRefused("CREATE TABLE undeclared (a INT) USING delta", "delta is not supported");
+  }
+
+  @Test
+  void overwriteOfDynamicPartitionsNeedsAMode() {
+    String overwrite = "INSERT OVERWRITE modes VALUES (9, 'a'); SELECT * FROM modes ORDER BY n";
+    queryText(
+        "CREATE TABLE modes (n INT, day STRING) PARTITIONED BY (day); INSERT OVERWRITE modes VALUES (1, 'a'), (2, 'b')");
+
+    assertRefused(overwrite, "partitionOverwriteMode=dynamic", "partitionOverwriteMode=static");
+    assertThat(queryText("SET spark.sql.sources.partitionOverwriteMode=dynamic;" + overwrite))
+        .isEqualTo("[[2, b], [9, a]]");
+    queryText("ALTER TABLE modes SET TBLPROPERTIES (partitionOverwriteMode 'static')");
+    assertThat(queryText("SET spark.sql.sources.partitionOverwriteMode=dynamic;" + overwrite))
+        .isEqualTo("[[9, a]]");
+  }
+
+  @Test
+  void alteredColumnsKeepTheirRulesAndAViewKeepsItsColumns() {
+    queryText(
+        """
+        CREATE TABLE altered (id INT, code CHAR(2), note STRING);
+        INSERT INTO altered VALUES (1, 'a', 'old');
+        CREATE VIEW altered_view AS SELECT * FROM altered;
+        ALTER TABLE altered ADD COLUMNS (tag VARCHAR(1) COMMENT 'one letter')
+        """);
+    assertThat(queryText("TABLE altered_view")).isEqualTo("[[1, a , old]]");
+
+    assertThat(
+            queryText(
+                """
+                ALTER TABLE altered RENAME COLUMN code TO label;
+                ALTER TABLE altered DROP COLUMNS IF EXISTS (note, missing);
+                ALTER TABLE altered ADD COLUMN note STRING;
+                ALTER TABLE altered ALTER COLUMN id TYPE BIGINT;
+                ALTER TABLE altered ALTER COLUMN note SET DEFAULT 'new';
+                INSERT INTO altered (id, label) VALUES (2, 'b');
+                SELECT * FROM altered WHERE label IN ('a', 'b') ORDER BY id
+                """))
+        .isEqualTo("[[1, a , null, null], [2, b , null, new]]");
+    assertThat(queryText("DESCRIBE altered"))
+        .startsWith("[[id, bigint, null], [label, char(2), null], [tag, varchar(1), one letter]");
+  }
+
+  @Test
+  void renamedTableIsOrderedBeforeTheReadersOfItsNewName() {
+    assertThat(
+            cluster
+                .runJobs(
+                    "CREATE TABLE renaming.reader AS SELECT * FROM renaming.published",
+                    "CREATE TABLE renaming.staged AS SELECT 1 AS n; ALTER TABLE renaming.staged RENAME TO published")
+                .jobs())
+        .allMatch(job -> job.state() == JobState.COMMITTED);
+
+    assertThat(queryText("SELECT renaming.reader.n FROM spark_catalog.renaming.reader"))
+        .isEqualTo("[[1]]");
+    assertThat(queryText("USE renaming; CREATE TEMP VIEW v AS SELECT 1; SHOW TABLES"))
+        .isEqualTo("[[renaming, published, false], [renaming, reader, false], [, v, true]]");
+    assertThat(queryText("SHOW TABLES IN renaming LIKE 'x|*e*d'"))
+        .isEqualTo("[[renaming, published, false]]");
+    assertThat(queryText("SHOW DATABASES LIKE 'renam*'")).isEqualTo("[[renaming]]");
+    assertThat(queryText("SHOW VIEWS IN renaming")).isEqualTo("[]");
+    assertRefused("DROP DATABASE renaming CASCADE", "renaming.reader");
+  }
+
+  @Test
+  void partitionsAreListedAndDropped() {
+    queryText(
+        """
+        CREATE TABLE listed (n INT COMMENT "it's") PARTITIONED BY (a STRING, b INT) TBLPROPERTIES ('k' = 'v');
+        INSERT INTO listed VALUES (1, 'x:y', 1), (2, NULL, 1), (3, 'z', 2), (4, 'z', 3)
+        """);
+    assertThat(queryText("SHOW PARTITIONS listed PARTITION (b = 1)"))
+        .isEqualTo("[[a=__HIVE_DEFAULT_PARTITION__/b=1], [a=x%3Ay/b=1]]");
+    assertThat(queryText("SHOW TBLPROPERTIES listed")).isEqualTo("[[k, v]]");
+
+    String definition = cluster.queryRows("SHOW CREATE TABLE listed").getFirst().getFirst();
+    queryText(definition.replace("`listed`", "listed_again"));
+    assertThat(queryText("DESCRIBE listed_again"))
+        .contains("it's")
+        .isEqualTo(queryText("DESCRIBE listed"));
+
+    queryText("ALTER TABLE listed DROP PARTITION (b = 1), PARTITION (a = 'z', b = 3)");
+    assertThat(queryText("TABLE listed")).isEqualTo("[[3, z, 2]]");
+  }
+
+  @Test
+  void earlierSnapshotsAreReadRestoredAndExpired() {
+    queryText(
+        """
+        CREATE TABLE versioned TBLPROPERTIES ('willow.history.versions' = 5) AS SELECT 1 AS n;
+        INSERT INTO versioned VALUES (2);
+        INSERT INTO versioned VALUES (3);
+        CALL system.rewrite_data_files('versioned')
+        """);
+    String firstVersion =
+        cluster
+            .queryRows("SELECT snapshot_id FROM versioned.snapshots WHERE total_records = 1")
+            .getFirst()
+            .getFirst();
+
+    assertThat(queryText("SELECT count(DISTINCT input_file_name()) FROM versioned"))
+        .isEqualTo("[[1]]");
+    assertThat(queryText("SELECT v.n FROM versioned VERSION AS OF " + firstVersion + " v"))
+        .isEqualTo("[[1]]");
+    assertThat(queryText("SELECT sum(n) FROM versioned TIMESTAMP AS OF '2999-01-01 00:00:00'"))
+        .isEqualTo("[[6]]");
+    queryText(
+        "CALL system.rollback_to_snapshot(table => 'versioned', snapshot_id => "
+            + firstVersion
+            + ")");
+    assertThat(queryText("TABLE versioned")).isEqualTo("[[1]]");
+    queryText("CALL system.expire_snapshots('versioned', now() + INTERVAL 1 DAY, 2)");
+    assertRefused("SELECT * FROM versioned VERSION AS OF " + firstVersion, "no snapshot");
+  }
+
+  @Test
+  void temporaryViewDoesNotHideAQualifiedName() {
+    assertThat(
+            queryText(
+                """
+                CREATE TABLE default.shadowed AS SELECT 1 AS n;
+                CREATE TEMP VIEW shadowed AS SELECT n + 1 AS n FROM default.shadowed;
+                INSERT INTO default.shadowed TABLE shadowed;
+                SELECT sum(n) FROM shadowed
+                """))
+        .isEqualTo("[[5]]");
+  }
+
+  private void assertRefused(String sql, String... expectedTexts) {
+    assertThatThrownBy(() -> queryText(sql)).hasMessageContainingAll(expectedTexts);
+  }
+
+  private String queryText(String sql) {
+    return cluster.queryRows(sql).toString();
+  }
+}

@@ -78,8 +78,10 @@ SELECT (duration, account_id % 3) NOT IN (SELECT zone_id, region FROM zones) AS 
 SELECT count(DISTINCT account_id) AS a, count(DISTINCT CASE WHEN duration < 9 THEN account_id END) AS b,
   sum(DISTINCT IF(price > 99, account_id, NULL)) AS c, count(*) AS d FROM clicks GROUP BY click_id % 3;
 -- plan: ^(?!.*Window)
-SELECT click_id, sum(price) OVER () AS a, max(duration + 1) OVER (PARTITION BY duration > 500) AS b,
-  count(*) FILTER (WHERE price > 5) OVER () AS c FROM clicks;
+SELECT click_id, sum(price) OVER () AS a, max(duration + 1) OVER (PARTITION BY duration > 500) AS b FROM clicks;
+-- The smaller table, because DuckDB takes quadratic time for a FILTER over a whole partition.
+-- plan: ^(?!.*Window)
+SELECT email, count(*) FILTER (WHERE zone_id > 5) OVER () AS c FROM accounts;
 -- plan: Window.*SUM
 SELECT duration > 300 AS k, median(price) AS a, quantile_disc(price, 0.75) FILTER (WHERE duration > 100) AS b,
   quantile_cont(price, 0) AS c, avg(click_id) AS d, avg(duration) AS e

@@ -139,3 +139,10 @@ SELECT count(*) AS n, max(id) AS m FROM (SELECT 1 AS tag, click_id AS id FROM cl
 -- plan: BloomFilter \[\d, \d\]
 SELECT click_id, email FROM (SELECT * FROM accounts WHERE zone_id < 20) a
   LEFT JOIN clicks c ON c.account_id = a.account_id AND c.click_id = a.account_id * 5 + a.tier;
+-- Keys that depend on another key are computed per group.
+-- plan: Aggregate PARTIAL keys=\[0\] 
+SELECT duration AS d, duration - 1 AS e, 'x' AS f, count(*) AS n, max(duration - 1) AS m FROM clicks GROUP BY 1, 2, 3;
+SELECT 'x' AS f, count(*) AS n FROM clicks WHERE click_id < 0 GROUP BY 1;
+-- A cutoff drops rows by their first key, except where NULL comes first.
+SELECT click_id, duration FROM clicks ORDER BY duration DESC NULLS LAST, click_id LIMIT 700;
+SELECT click_id, duration FROM clicks ORDER BY duration NULLS FIRST, click_id DESC LIMIT 10;

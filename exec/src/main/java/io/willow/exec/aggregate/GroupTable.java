@@ -36,6 +36,8 @@ final class GroupTable implements AutoCloseable {
   /** Up to this size the slots are at most a quarter full, as collisions cost more than cache. */
   private static final int SPARSE_SLOT_BYTES = 128 << 10;
 
+  private static final int MAX_QUADRUPLED_SLOT_BYTES = 8 << 20;
+
   /** The size above which rows are assumed to miss the L2 cache. */
   private static final int CACHED_ROW_BYTES = 512 << 10;
 
@@ -53,6 +55,7 @@ final class GroupTable implements AutoCloseable {
   private int groupCount;
   private int groupLimit;
   private long previousSlotBytes;
+  private long lookupCount;
 
   /** Consumes the loads of {@link #prefetchRows}, so that the compiler keeps them. */
   @SuppressWarnings("unused")
@@ -82,6 +85,7 @@ final class GroupTable implements AutoCloseable {
    */
   boolean findGroups(Batch keys, long groups, boolean mayInsert) {
     isGrowthRevoked = false;
+    lookupCount += keys.rowCount();
     if (slotPage == null) {
       Page page = reservation.allocate(initialSlotBytes);
       replaceSlots(page);
@@ -119,6 +123,7 @@ final class GroupTable implements AutoCloseable {
     freeSlots();
     arena.close();
     groupCount = 0;
+    lookupCount = 0;
     hasInexactHashes = false;
   }
 
@@ -132,12 +137,19 @@ final class GroupTable implements AutoCloseable {
   private boolean tryGrowSlots() {
     long bytes = (long) Long.BYTES * slots.getCount();
     // A refilled table will probably grow as large again, so it skips the sizes in between.
-    Page larger = previousSlotBytes > 2 * bytes ? reservation.tryAllocate(previousSlotBytes) : null;
+    long preferredBytes = Math.max(previousSlotBytes, mayQuadruple(bytes) ? 4 * bytes : 0);
+    Page larger = preferredBytes > 2 * bytes ? reservation.tryAllocate(preferredBytes) : null;
     if (larger == null) {
       previousSlotBytes = 0;
       larger = reservation.tryAllocate(2 * bytes);
     }
     return larger != null && tryMoveSlots(larger);
+  }
+
+  /** While most rows create a group, larger steps save two thirds of the rehashing. */
+  private boolean mayQuadruple(long slotBytes) {
+    return groupCount > lookupCount / 2
+        && 4 * slotBytes <= Math.min(MAX_QUADRUPLED_SLOT_BYTES, task.getFairShareBytes() / 16);
   }
 
   private boolean tryMoveSlots(Page page) {

@@ -3,14 +3,18 @@ package io.willow.exec.sort;
 import io.willow.columnar.Batch;
 import io.willow.columnar.Hashing;
 import io.willow.columnar.Selection;
+import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowGather;
 import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.sort.RowOrder;
 import io.willow.columnar.sort.SortColumn;
+import io.willow.exec.function.SelectKernels;
 import io.willow.memory.Scratch;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cutoff rows of a bounded number of partitions. Input rows that sort after their partition's
@@ -22,14 +26,17 @@ final class CutoffTable {
 
   private final RowOrder order;
   private final int keyCount;
+  private final @Nullable SortColumn firstKey;
   private final int[] partitionColumns;
   private final Scratch scratch;
   private final long[] slotRows = new long[SLOT_COUNT];
   private final int[] slotHashes = new int[SLOT_COUNT];
   private int cutoffCount;
+  private long lastCutoff;
 
   CutoffTable(RowLayout layout, List<SortColumn> keys, int partitionKeyCount, Scratch scratch) {
     this.order = RowOrder.createKeyOrder(layout, keys);
+    this.firstKey = keys.isEmpty() ? null : keys.getFirst();
     this.keyCount = keys.size();
     this.partitionColumns =
         keys.stream().limit(partitionKeyCount).mapToInt(SortColumn::column).toArray();
@@ -51,17 +58,20 @@ final class CutoffTable {
       int hash = (int) LongArrays.get(hashes, index);
       int slot = findSlot(hash);
       slotHashes[slot] = hash;
-      slotRows[slot] = LongArrays.get(rows, index);
+      lastCutoff = LongArrays.get(rows, index);
+      slotRows[slot] = lastCutoff;
     }
     cutoffCount += count;
     return true;
   }
 
-  /** Returns the rows of {@code batch} that may be within the limit; there may be none. */
-  Batch filter(Batch batch) {
+  /** Returns the rows of {@code input} that may be within the limit; there may be none. */
+  Batch filter(Batch input) {
     if (cutoffCount == 0) {
-      return batch;
+      return input;
     }
+    Batch batch =
+        partitionColumns.length == 0 && firstKey != null ? filterByKey(input, firstKey) : input;
     long hashes = hashPartitions(batch);
     long selection = scratch.allocate(4L * batch.rowCount());
     int selectedCount = 0;
@@ -74,6 +84,35 @@ final class CutoffTable {
         Selection.set(selection, selectedCount++, row);
       }
     }
+    return batch.withSelection(selection, selectedCount);
+  }
+
+  /**
+   * Drops most rows in one loop, unless the first key is wide or a NULL could be within the limit.
+   */
+  private Batch filterByKey(Batch batch, SortColumn firstKey) {
+    RowLayout layout = order.getLayout();
+    Vector key = batch.column(firstKey.column());
+    if (key.physicalType().byteWidth() > Long.BYTES
+        || (key.mayHaveNulls() && firstKey.nullsFirst())
+        || layout.isNull(lastCutoff, firstKey.column())) {
+      return batch;
+    }
+    long bound =
+        SelectKernels.readKey(
+            key.physicalType(), lastCutoff + layout.getValueOffset(firstKey.column()));
+    long selection = scratch.allocate(4L * batch.rowCount());
+    int selectedCount =
+        SelectKernels.selectRange(
+            key.physicalType(),
+            firstKey.descending() ? bound : Long.MIN_VALUE,
+            firstKey.descending() ? Long.MAX_VALUE : bound,
+            true,
+            key.values(),
+            Vectors.valueIndexes(key, batch, scratch),
+            Selection.toArray(batch.selection()),
+            batch.rowCount(),
+            selection);
     return batch.withSelection(selection, selectedCount);
   }
 

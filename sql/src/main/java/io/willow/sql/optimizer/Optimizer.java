@@ -50,7 +50,9 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
     Relation keyed =
         new JoinKeyDeriver(allocator, estimator)
             .deriveKeys(new WindowToJoinRewriter(allocator, estimator).rewriteWindows(ordered));
-    Relation aggregated = new AggregatePusher(allocator, estimator).pushAggregates(keyed);
+    Relation aggregated =
+        new AggregatePusher(allocator, estimator)
+            .pushAggregates(DependentKeyRemover.removeKeys(keyed));
     Relation narrowed = new ProjectionPusher(allocator, estimator).pushProjections(aggregated);
     return new SemiJoinReducer(estimator).reduceJoins(narrowed, outputs);
   }

@@ -2,6 +2,7 @@ package io.willow.plan;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.PhysicalType;
+import io.willow.columnar.row.PagedLongs;
 import io.willow.columnar.row.RowLayout;
 import io.willow.memory.Page;
 import java.util.List;
@@ -30,26 +31,45 @@ public record WindowMinimums(int pageBytes, long maxRowBytes, long maxValueBytes
       // The rows, the partition ends and the peer group ends.
       bytes += getPageBytes(types) + 2L * pageBytes;
     }
-    return bytes + node.calls().stream().mapToLong(this::getCallBytes).sum() + getSorterBytes(node);
+    return bytes
+        + node.calls().stream().mapToLong(this::getCallBytes).sum()
+        + getSeparateBytes(node);
+  }
+
+  /** Returns whether {@code call} is a percentile whose values sort as 64-bit integers. */
+  public static boolean isRankedPercentile(AggregateCall call) {
+    return switch (call.function()) {
+      case MEDIAN, PERCENTILE, PERCENTILE_APPROX ->
+          call.type().physicalType().byteWidth() <= Long.BYTES;
+      default -> false;
+    };
   }
 
   /**
-   * Returns the part of the minimum that covers two sorts, which the calls use one after another.
+   * Returns the part of the minimum that has its own reservations: three paged arrays for each
+   * percentile, and two sorts, which the calls use one after another.
    */
-  public long getSorterBytes(PlanNode.Window node) {
-    long narrowBytes =
+  public long getSeparateBytes(PlanNode.Window node) {
+    long narrowSortBytes =
         new SortMinimums(pageBytes, MemoryMinimums.DEFAULT_MAX_ROW_BYTES).getSortBytes();
-    return node.calls().stream()
-        .flatMap(call -> Stream.ofNullable(call.aggregate()))
-        .filter(call -> call.function() == AggregateFunction.COUNT_DISTINCT)
-        .mapToLong(
-            call ->
-                narrowBytes
-                    + (call.getArgumentTypes().getFirst().physicalType() == PhysicalType.VIEW
+    long sortBytes = 0;
+    long arrayBytes = 0;
+    for (AggregateCall call :
+        node.calls().stream().flatMap(call -> Stream.ofNullable(call.aggregate())).toList()) {
+      if (isRankedPercentile(call) || call.function() == AggregateFunction.COUNT_DISTINCT) {
+        boolean sortsStrings =
+            call.getArgumentTypes().getFirst().physicalType() == PhysicalType.VIEW;
+        sortBytes =
+            Math.max(
+                sortBytes,
+                narrowSortBytes
+                    + (sortsStrings
                         ? new SortMinimums(pageBytes, maxRowBytes).getSortBytes()
-                        : narrowBytes))
-        .max()
-        .orElse(0);
+                        : narrowSortBytes));
+        arrayBytes += isRankedPercentile(call) ? 3L * PagedLongs.MIN_PAGE_COUNT * pageBytes : 0;
+      }
+    }
+    return sortBytes + arrayBytes;
   }
 
   /** Covers a cursor over the table's keys and one over its rows. */
@@ -91,6 +111,10 @@ public record WindowMinimums(int pageBytes, long maxRowBytes, long maxValueBytes
   /** Covers the arguments, the running state and a cursor over spooled states. */
   private long getAggregateBytes(AggregateCall aggregate) {
     long argumentBytes = getPageBytes(aggregate.getArgumentTypes());
+    if (isRankedPercentile(aggregate)) {
+      // Three cursors over the keys, and the keys of a small frame.
+      return 3L * pageBytes + MAX_STATE_BYTES;
+    }
     if (aggregate.function() == AggregateFunction.COUNT_DISTINCT) {
       // The values, the previous value, and a cursor at each end of the frame.
       return 2 * getPageBytes(List.of(aggregate.getArgumentTypes().getFirst(), DataType.BIGINT))

@@ -27,6 +27,11 @@ public interface Accumulator {
   /** Like {@link #update}, for rows that {@link #emitIntermediate} produced. */
   void merge(Batch intermediates, States states);
 
+  /**
+   * Adds the state at {@code source} to that at {@code target}, which may then refer to its memory.
+   */
+  void combine(long target, long source);
+
   /** Returns states 0 to {@code count - 1}, unrounded, as the function's intermediate columns. */
   Vector[] emitIntermediate(States states, int count);
 
@@ -44,5 +49,16 @@ public interface Accumulator {
   /** Returns whether a state never refers to a {@link StateHeap}, to scratch or to its input. */
   default boolean isSelfContained() {
     return true;
+  }
+
+  /**
+   * Makes an empty state that is not self-contained copy its values to {@code buffer}, so that it
+   * outlives its input. The buffer has {@link #getBufferBytes}.
+   */
+  default void attachBuffer(long state, long buffer, int bufferBytes) {}
+
+  /** Returns the size of a buffer that holds the state of rows of up to {@code rowBytes}. */
+  default int getBufferBytes(int rowBytes) {
+    return 0;
   }
 }

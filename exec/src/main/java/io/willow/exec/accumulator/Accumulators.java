@@ -31,7 +31,11 @@ public final class Accumulators {
       case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP, COVAR_POP, COVAR_SAMP, CORR ->
           new MomentsAccumulator(function, types.size(), scratch);
       case MIN_BY, MAX_BY ->
-          new ExtremumByAccumulator(types, function == AggregateFunction.MAX_BY, heap, scratch);
+          WordExtremumByAccumulator.supports(types)
+              ? new WordExtremumByAccumulator(
+                  types.getFirst(), function == AggregateFunction.MAX_BY, scratch)
+              : new ExtremumByAccumulator(
+                  types, function == AggregateFunction.MAX_BY, heap, scratch);
       case APPROX_COUNT_DISTINCT -> new HyperLogLogAccumulator(scratch);
       case COLLECT_LIST,
           COLLECT_SET,

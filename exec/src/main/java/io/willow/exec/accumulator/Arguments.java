@@ -1,6 +1,7 @@
 package io.willow.exec.accumulator;
 
 import static io.willow.memory.NativeMemory.getByte;
+import static io.willow.memory.NativeMemory.getDouble;
 import static io.willow.memory.NativeMemory.getFloat;
 import static io.willow.memory.NativeMemory.getInt;
 import static io.willow.memory.NativeMemory.getLong;
@@ -15,6 +16,7 @@ import io.willow.columnar.PhysicalType;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
+import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 
 /**
@@ -52,6 +54,43 @@ public final class Arguments {
       widenInts(values, batch.rowCount(), longs);
     }
     return longs;
+  }
+
+  /**
+   * Returns the selected rows of a column of at most 64 bits as integers of the same order. NaN is
+   * greatest, and -0.0 is below 0.0 unless {@code mergesZeros}.
+   */
+  public static long toOrderedLongs(Batch batch, int column, boolean mergesZeros, Scratch scratch) {
+    if (!batch.column(column).type().isFloatingPoint()) {
+      return toLongs(batch, column, scratch);
+    }
+    long doubles = toDoubles(batch, column, scratch);
+    int count = batch.rowCount();
+    long keys = scratch.allocate(8L * count);
+    double zero = mergesZeros ? 0.0 : -0.0;
+    for (int i = 0; i < count; i++) {
+      putLong(
+          keys + 8L * i, flipNegative(Double.doubleToLongBits(getDouble(doubles + 8L * i) + zero)));
+    }
+    return keys;
+  }
+
+  /** The inverse of {@link #toOrderedLongs} for one row of the flat vector {@code target}. */
+  public static void storeOrderedLong(Vector target, int row, long key) {
+    switch (target.physicalType()) {
+      case DOUBLE -> putLong(target.valueAddress(row), flipNegative(key));
+      case FLOAT -> NativeMemory.putFloat(target.valueAddress(row), (float) toDouble(key));
+      default -> storeLong(target, row, key);
+    }
+  }
+
+  /** Returns the floating-point value of a result of {@link #toOrderedLongs}. */
+  public static double toDouble(long key) {
+    return Double.longBitsToDouble(flipNegative(key));
+  }
+
+  private static long flipNegative(long bits) {
+    return bits ^ ((bits >> 63) >>> 1);
   }
 
   /** Returns the selected rows of a FLOAT or DOUBLE column as doubles. */

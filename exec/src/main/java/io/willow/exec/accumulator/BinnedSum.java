@@ -35,6 +35,8 @@ final class BinnedSum {
   /** The exponent of the lowest bit of bin 0, which is that of {@link Double#MIN_VALUE}. */
   private static final int MIN_EXPONENT = -1074;
 
+  private static final int MIN_ESTIMATED_BIN = 6;
+
   /** By header, the factor that scales a value to units of the top bin; NaN if there is none. */
   private static final double[] SCALES = new double[1 << HEADER_BITS];
 
@@ -111,6 +113,17 @@ final class BinnedSum {
 
   /** Adds the state at {@code other}. */
   static void merge(long state, int binCount, long other) {
+    int header = getHeader(state);
+    if (header == getHeader(other) && header <= BIN_NUMBER_MASK) {
+      for (long offset = 0; offset < (long) BIN_BYTES * binCount; offset += BIN_BYTES) {
+        addToBin(state + offset, getHighWord(other + offset), getLong(other + offset));
+      }
+    } else if (!isEmpty(other)) {
+      mergeUnaligned(state, binCount, other);
+    }
+  }
+
+  private static void mergeUnaligned(long state, int binCount, long other) {
     if (!isFinite(state) || !isFinite(other)) {
       setHeader(state, getHeader(state) | (getHeader(other) & NAN));
       return;
@@ -162,6 +175,26 @@ final class BinnedSum {
     long top = (high << shift) | (middle >>> 1 >>> (63 - shift));
     long stickyBit = ((top & 1) | (middle << shift) | low) == 0 ? 0 : 1;
     return Math.scalb((double) ((top >>> 1) | stickyBit), exponent - shift + 1);
+  }
+
+  /** Sets {@code sum} to the value of a finite state, and returns it. */
+  static DoubleDouble toDoubleDouble(long state, int binCount, DoubleDouble sum) {
+    sum.clear();
+    // Far below 1, the units would lose bits to underflow. NaN makes the caller compute exactly.
+    double unit = getHeader(state) < MIN_ESTIMATED_BIN ? Double.NaN : 1 / SCALES[getHeader(state)];
+    for (int index = 0; index < binCount; index++, unit /= BIN_RANGE) {
+      long bin = state + (long) BIN_BYTES * index;
+      long low = getLong(bin);
+      long high = getHighWord(bin) - (low >> 63);
+      if (high != 0) {
+        sum.add((double) high * 0x1p64 * unit);
+      }
+      if (low != 0) {
+        sum.add((double) ((low >> 32) + ((low >>> 31) & 1)) * 0x1p32 * unit);
+        sum.add((int) low * unit);
+      }
+    }
+    return sum;
   }
 
   /** Returns the exact value of a finite state. */

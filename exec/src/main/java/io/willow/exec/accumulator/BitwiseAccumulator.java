@@ -36,4 +36,9 @@ final class BitwiseAccumulator extends SelfMergingAccumulator {
   void writeValue(long state, Vector result, int row) {
     Arguments.storeLong(result, row, getLong(state) ^ complementMask);
   }
+
+  @Override
+  void combineValues(long target, long source) {
+    putLong(target, isXor ? getLong(target) ^ getLong(source) : getLong(target) | getLong(source));
+  }
 }

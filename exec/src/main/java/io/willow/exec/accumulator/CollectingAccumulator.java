@@ -219,4 +219,11 @@ final class CollectingAccumulator implements Accumulator {
   public boolean isSelfContained() {
     return false;
   }
+
+  @Override
+  public void combine(long target, long source) {
+    for (long chunk = getLong(source); chunk != 0; chunk = getLong(chunk)) {
+      append(target, chunk + CHUNK_HEADER_BYTES, getInt(chunk + USED_OFFSET));
+    }
+  }
 }

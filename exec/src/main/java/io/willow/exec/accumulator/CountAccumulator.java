@@ -87,4 +87,9 @@ class CountAccumulator implements Accumulator {
     }
     return new Vector[] {Values.constant(DataType.BIGINT, 1L, scratch)};
   }
+
+  @Override
+  public void combine(long target, long source) {
+    putLong(target, getLong(target) + getLong(source));
+  }
 }

@@ -112,4 +112,10 @@ abstract class CountedAccumulator implements Accumulator {
   public boolean isSelfContained() {
     return inner.isSelfContained();
   }
+
+  @Override
+  public void combine(long target, long source) {
+    counter.combine(target, source);
+    inner.combine(target + Long.BYTES, source + Long.BYTES);
+  }
 }

@@ -27,15 +27,20 @@ final class DecimalExtremumAccumulator extends SelfMergingAccumulator {
       int row = values.rowAt(i);
       long state = states.getAddress(row);
       long value = values.column(0).valueAddress(row);
-      if (getByte(state + flagOffset) == 0 || sign * Int128.compare(value, state) > 0) {
-        NativeMemory.copy(value, state, VALUE_BYTES);
-        putByte(state + flagOffset, (byte) 1);
-      }
+      combineValues(state, value);
+      putByte(state + flagOffset, (byte) 1);
     }
   }
 
   @Override
   void writeValue(long state, Vector result, int row) {
     NativeMemory.copy(state, result.valueAddress(row), VALUE_BYTES);
+  }
+
+  @Override
+  void combineValues(long target, long source) {
+    if (getByte(target + flagOffset) == 0 || sign * Int128.compare(source, target) > 0) {
+      NativeMemory.copy(source, target, VALUE_BYTES);
+    }
   }
 }

@@ -110,4 +110,13 @@ final class DecimalSumAccumulator implements SumAccumulator {
   public Vector[] convertToIntermediate(Batch arguments) {
     return new Vector[] {arguments.column(0), Values.constant(DataType.BIGINT, 0L, scratch)};
   }
+
+  @Override
+  public void combine(long target, long source) {
+    long tag = getLong(source + TAG_OFFSET);
+    if (tag != 0) {
+      add(target, source);
+      putLong(target + TAG_OFFSET, getLong(target + TAG_OFFSET) + tag - 1);
+    }
+  }
 }

@@ -77,4 +77,20 @@ final class ExtremumByAccumulator implements Accumulator {
   public boolean isSelfContained() {
     return false;
   }
+
+  @Override
+  public void combine(long target, long source) {
+    pairs.combine(target, source);
+  }
+
+  @Override
+  public void attachBuffer(long state, long buffer, int bufferBytes) {
+    pairs.attachBuffer(state, buffer, bufferBytes);
+  }
+
+  /** Encoding at most doubles a row. */
+  @Override
+  public int getBufferBytes(int rowBytes) {
+    return 2 * rowBytes;
+  }
 }

@@ -92,4 +92,9 @@ final class FloatSumAccumulator implements SumAccumulator {
   public Vector[] convertToIntermediate(Batch arguments) {
     return new Vector[] {Arguments.packDoubles(arguments, scratch)};
   }
+
+  @Override
+  public void combine(long target, long source) {
+    BinnedSum.merge(target, BIN_COUNT, source);
+  }
 }

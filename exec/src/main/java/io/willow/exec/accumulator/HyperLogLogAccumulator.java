@@ -14,6 +14,7 @@ import io.willow.columnar.Hashing;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Vector;
 import io.willow.memory.Scratch;
+import java.util.stream.IntStream;
 
 /**
  * APPROX_COUNT_DISTINCT by HyperLogLog with 1,024 one-byte registers: a standard error of 3.3%.
@@ -25,6 +26,12 @@ import io.willow.memory.Scratch;
 final class HyperLogLogAccumulator implements Accumulator {
   private static final int INDEX_BITS = 10;
   private static final int REGISTER_COUNT = 1 << INDEX_BITS;
+
+  /** By rank, 2^-rank; 0 for an empty register. */
+  private static final double[] RANK_WEIGHTS =
+      IntStream.range(0, Long.SIZE)
+          .mapToDouble(rank -> rank == 0 ? 0 : Math.scalb(1.0, -rank))
+          .toArray();
 
   private final Scratch scratch;
 
@@ -61,13 +68,26 @@ final class HyperLogLogAccumulator implements Accumulator {
     }
   }
 
+  @Override
+  public void combine(long target, long source) {
+    raiseAllRegisters(target, source);
+  }
+
+  /** Takes the maximum of 8 registers at a time. Their top bits are 0. */
+  private static void raiseAllRegisters(long state, long other) {
+    for (int offset = 0; offset < REGISTER_COUNT; offset += Long.BYTES) {
+      long own = getLong(state + offset);
+      long added = getLong(other + offset);
+      long keepsOwn = ((((own | 0x8080808080808080L) - added) >>> 7) & 0x0101010101010101L) * 0xFF;
+      putLong(state + offset, (own & keepsOwn) | (added & ~keepsOwn));
+    }
+  }
+
   private static void mergeSketch(long state, long view) {
     long sketch = StringView.dataAddress(view);
     int length = StringView.length(view);
     if (length == REGISTER_COUNT) {
-      for (int index = 0; index < REGISTER_COUNT; index++) {
-        raiseRegister(state + index, getByte(sketch + index));
-      }
+      raiseAllRegisters(state, sketch);
     } else {
       for (int offset = 0; offset < length; offset += Short.BYTES) {
         int entry = getShort(sketch + offset) & 0xFFFF;
@@ -117,11 +137,8 @@ final class HyperLogLogAccumulator implements Accumulator {
     double sum = 0;
     for (int index = 0; index < REGISTER_COUNT; index++) {
       int rank = getByte(state + index);
-      if (rank == 0) {
-        zeroCount++;
-      } else {
-        sum += 1.0 / (double) (1L << rank);
-      }
+      zeroCount += (rank - 1) >>> 31;
+      sum += RANK_WEIGHTS[rank];
     }
     if (zeroCount == REGISTER_COUNT) {
       return 0;

@@ -58,16 +58,27 @@ final class IntegerSumAccumulator implements SumAccumulator {
 
   private static void addValues(long values, long rows, int count, long bases, int offset) {
     for (int i = 0; i < count; i++) {
-      long state = getLong(bases + 8L * Selection.get(rows, i)) + offset;
-      long value = getLong(values + 8L * i);
-      long low = getLong(state);
-      long newLow = low + value;
-      long tag = getLong(state + 8) | 1;
-      if (((low ^ newLow) & (value ^ newLow)) < 0) {
-        tag += value < 0 ? -2 : 2;
-      }
-      putLong(state, newLow);
-      putLong(state + 8, tag);
+      add(getLong(bases + 8L * Selection.get(rows, i)) + offset, getLong(values + 8L * i));
+    }
+  }
+
+  private static void add(long state, long value) {
+    long low = getLong(state);
+    long newLow = low + value;
+    long tag = getLong(state + 8) | 1;
+    if (((low ^ newLow) & (value ^ newLow)) < 0) {
+      tag += value < 0 ? -2 : 2;
+    }
+    putLong(state, newLow);
+    putLong(state + 8, tag);
+  }
+
+  @Override
+  public void combine(long target, long source) {
+    long tag = getLong(source + 8);
+    if (tag != 0) {
+      add(target, getLong(source));
+      putLong(target + 8, getLong(target + 8) + tag - 1);
     }
   }
 

@@ -35,6 +35,9 @@ final class MomentsAccumulator implements Accumulator {
 
   private final AggregateFunction function;
   private final boolean isBivariate;
+  private final DoubleDouble leftEstimate = new DoubleDouble();
+  private final DoubleDouble rightEstimate = new DoubleDouble();
+  private final DoubleDouble productEstimate = new DoubleDouble();
   private final Scratch scratch;
 
   MomentsAccumulator(AggregateFunction function, int argumentCount, Scratch scratch) {
@@ -61,11 +64,11 @@ final class MomentsAccumulator implements Accumulator {
   private void addRow(long state, long xAddress, long yAddress) {
     double x = getDouble(xAddress);
     putLong(state, getLong(state) + 1);
-    addProduct(state + X, x, 1);
+    BinnedSum.add(state + X, BIN_COUNT, x);
     addProduct(state + XX, x, x);
     if (isBivariate) {
       double y = getDouble(yAddress);
-      addProduct(state + Y, y, 1);
+      BinnedSum.add(state + Y, BIN_COUNT, y);
       addProduct(state + YY, y, y);
       addProduct(state + XY, x, y);
     }
@@ -88,14 +91,15 @@ final class MomentsAccumulator implements Accumulator {
       long view = intermediates.column(0).valueAddress(row);
       long bytes = StringView.dataAddress(view);
       if (StringView.length(view) == getStateBytes()) {
-        mergeState(state, bytes);
+        combine(state, bytes);
       } else if (StringView.length(view) > 0) {
         addRow(state, bytes, bytes + Double.BYTES);
       }
     }
   }
 
-  private void mergeState(long state, long other) {
+  @Override
+  public void combine(long state, long other) {
     putLong(state, getLong(state) + getLong(other));
     for (int offset = X; offset < getStateBytes(); offset += SUM_BYTES) {
       BinnedSum.merge(state + offset, BIN_COUNT, other + offset);
@@ -152,7 +156,7 @@ final class MomentsAccumulator implements Accumulator {
     };
   }
 
-  private static @Nullable Double computeCorrelation(long state, double divisor) {
+  private @Nullable Double computeCorrelation(long state, double divisor) {
     double deviations =
         Math.sqrt(computeVariance(state, X, XX, divisor))
             * Math.sqrt(computeVariance(state, Y, YY, divisor));
@@ -162,13 +166,31 @@ final class MomentsAccumulator implements Accumulator {
     return Math.clamp(computeCovariance(state, X, Y, XY, divisor) / deviations, -1.0, 1.0);
   }
 
-  private static double computeVariance(long state, int values, int squares, double divisor) {
+  private double computeVariance(long state, int values, int squares, double divisor) {
     // Squares below 1e-308 lose digits, which can make the difference negative.
     return Math.max(0, computeCovariance(state, values, values, squares, divisor));
   }
 
   /** Returns {@code (n * sum(products) - sum(left) * sum(right)) / divisor}. */
-  private static double computeCovariance(
+  private double computeCovariance(long state, int left, int right, int products, double divisor) {
+    double estimate = estimateNumerator(state, left, right, products);
+    return Double.isNaN(estimate)
+        ? computeExactCovariance(state, left, right, products, divisor)
+        : estimate / divisor;
+  }
+
+  /** Computes with 106 bits, and returns NaN unless at least 60 of them survive the subtraction. */
+  private double estimateNumerator(long state, int left, int right, int products) {
+    BinnedSum.toDoubleDouble(state + left, BIN_COUNT, leftEstimate);
+    DoubleDouble rightSum =
+        left == right
+            ? leftEstimate
+            : BinnedSum.toDoubleDouble(state + right, BIN_COUNT, rightEstimate);
+    BinnedSum.toDoubleDouble(state + products, BIN_COUNT, productEstimate);
+    return productEstimate.scaleAndSubtractProduct((double) getLong(state), leftEstimate, rightSum);
+  }
+
+  private static double computeExactCovariance(
       long state, int left, int right, int products, double divisor) {
     BinaryFraction leftSum = BinnedSum.toFraction(state + left, BIN_COUNT);
     return BinnedSum.toFraction(state + products, BIN_COUNT)

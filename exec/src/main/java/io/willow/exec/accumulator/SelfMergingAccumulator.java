@@ -1,6 +1,7 @@
 package io.willow.exec.accumulator;
 
 import static io.willow.memory.NativeMemory.getByte;
+import static io.willow.memory.NativeMemory.putByte;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
@@ -67,5 +68,16 @@ abstract class SelfMergingAccumulator implements Accumulator {
   @Override
   public final Vector[] convertToIntermediate(Batch arguments) {
     return arguments.columns();
+  }
+
+  /** Adds the value of a non-empty {@code source}, before the flag of {@code target} is set. */
+  abstract void combineValues(long target, long source);
+
+  @Override
+  public final void combine(long target, long source) {
+    if (getByte(source + flagOffset) != 0) {
+      combineValues(target, source);
+      putByte(target + flagOffset, (byte) 1);
+    }
   }
 }

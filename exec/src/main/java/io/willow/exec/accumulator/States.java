@@ -26,6 +26,13 @@ public record States(long bases, int offset) {
     return new States(bases, 0);
   }
 
+  /** Locates the one state at {@code address}. */
+  public static States of(long address, Scratch scratch) {
+    long bases = scratch.allocate(Long.BYTES);
+    putLong(bases, address);
+    return new States(bases, 0);
+  }
+
   public long getAddress(int row) {
     return getLong(bases + 8L * row) + offset;
   }

@@ -107,4 +107,22 @@ final class ViewExtremumAccumulator extends SelfMergingAccumulator {
   public boolean isSelfContained() {
     return false;
   }
+
+  @Override
+  void combineValues(long target, long source) {
+    if (getByte(target + flagOffset) == 0 || sign * StringView.compare(source, target) > 0) {
+      StringView.copy(source, target);
+    }
+  }
+
+  @Override
+  public void attachBuffer(long state, long buffer, int bufferBytes) {
+    putLong(state + BUFFER_OFFSET, buffer);
+    putInt(state + CAPACITY_OFFSET, bufferBytes);
+  }
+
+  @Override
+  public int getBufferBytes(int rowBytes) {
+    return rowBytes;
+  }
 }

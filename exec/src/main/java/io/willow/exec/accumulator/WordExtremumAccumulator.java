@@ -1,9 +1,7 @@
 package io.willow.exec.accumulator;
 
-import static io.willow.memory.NativeMemory.getDouble;
 import static io.willow.memory.NativeMemory.getLong;
 import static io.willow.memory.NativeMemory.putByte;
-import static io.willow.memory.NativeMemory.putFloat;
 import static io.willow.memory.NativeMemory.putLong;
 
 import io.willow.columnar.Batch;
@@ -29,8 +27,7 @@ final class WordExtremumAccumulator extends SelfMergingAccumulator {
 
   @Override
   void addValues(Batch values, States states) {
-    long keys =
-        type.isFloatingPoint() ? encodeDoubles(values) : Arguments.toLongs(values, 0, scratch);
+    long keys = Arguments.toOrderedLongs(values, 0, false, scratch);
     long rows = Selection.toArray(values.selection());
     addKeys(keys, complementMask, rows, values.rowCount(), states.bases(), states.offset());
   }
@@ -44,28 +41,16 @@ final class WordExtremumAccumulator extends SelfMergingAccumulator {
     }
   }
 
-  private long encodeDoubles(Batch values) {
-    long doubles = Arguments.toDoubles(values, 0, scratch);
-    int count = values.rowCount();
-    long keys = scratch.allocate(8L * count);
-    for (int i = 0; i < count; i++) {
-      putLong(keys + 8L * i, flipNegative(Double.doubleToLongBits(getDouble(doubles + 8L * i))));
-    }
-    return keys;
-  }
-
-  private static long flipNegative(long bits) {
-    return bits ^ ((bits >> 63) >>> 1);
+  @Override
+  void writeValue(long state, Vector result, int row) {
+    Arguments.storeOrderedLong(result, row, getLong(state) ^ Long.MIN_VALUE ^ complementMask);
   }
 
   @Override
-  void writeValue(long state, Vector result, int row) {
-    long key = getLong(state) ^ Long.MIN_VALUE ^ complementMask;
-    switch (result.physicalType()) {
-      case DOUBLE -> putLong(result.valueAddress(row), flipNegative(key));
-      case FLOAT ->
-          putFloat(result.valueAddress(row), (float) Double.longBitsToDouble(flipNegative(key)));
-      default -> Arguments.storeLong(result, row, key);
-    }
+  void combineValues(long target, long source) {
+    putLong(
+        target,
+        Math.max(getLong(target) ^ Long.MIN_VALUE, getLong(source) ^ Long.MIN_VALUE)
+            ^ Long.MIN_VALUE);
   }
 }

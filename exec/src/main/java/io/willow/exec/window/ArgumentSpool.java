@@ -70,10 +70,6 @@ final class ArgumentSpool {
     return spool.getMaxRowBytes();
   }
 
-  boolean isFixedWidth() {
-    return layout.isFixedWidth();
-  }
-
   /** Returns the first rows of {@code [start, end)}, valid until the next read. */
   Batch readFirstRows(long start, long end) {
     int maxRows = (int) Math.min(end - start, MAX_BLOCK_ROWS);
@@ -82,10 +78,15 @@ final class ArgumentSpool {
     return RowGather.gatherBatch(layout, rows, reader.read(rows, maxRows), scratch);
   }
 
-  /** Returns the last rows of {@code [start, end)}, valid until the next read. */
-  Batch readLastRows(long start, long end) {
+  /**
+   * Returns at most {@code maxRows} last rows of {@code [start, end)}, valid until the next read.
+   */
+  Batch readLastRows(long start, long end, int maxRows) {
     return readFirstRows(
-        Math.max(Math.max(start, end - MAX_BLOCK_ROWS), reader.findPageStart(end - 1)), end);
+        Math.max(
+            Math.max(start, end - Math.min(maxRows, MAX_BLOCK_ROWS)),
+            reader.findPageStart(end - 1)),
+        end);
   }
 
   /** Copies the rows at the int64 {@code rowIndexes} to scratch. A negative index gives NULLs. */

@@ -23,7 +23,7 @@ import java.util.List;
  * <p>Each row is linked to the previous and the next row that have its value. A row that enters or
  * leaves the frame at one end changes the count if its link toward the other end leaves the frame.
  */
-final class DistinctCountEvaluator implements WindowEvaluator {
+final class DistinctCountEvaluator extends MovingFrame implements WindowEvaluator {
   private static final long NO_PREVIOUS = -1;
   private static final long NO_NEXT = Long.MAX_VALUE;
 
@@ -44,8 +44,7 @@ final class DistinctCountEvaluator implements WindowEvaluator {
   private final RowSpoolReader startReader;
   private final RowSpoolReader endReader;
   private long rowCount;
-  private long start;
-  private long end;
+
   private long distinctCount;
 
   /** While linking: the last row in value order, whose next row is not yet known, and its link. */
@@ -54,6 +53,7 @@ final class DistinctCountEvaluator implements WindowEvaluator {
   private long pendingPrevious;
 
   DistinctCountEvaluator(WindowStorage storage, AggregateCall call, FrameLocator frames) {
+    super(storage);
     List<DataType> types = List.of(call.getArgumentTypes().getFirst(), DataType.BIGINT);
     this.storage = storage;
     this.scratch = storage.getScratch();
@@ -95,7 +95,6 @@ final class DistinctCountEvaluator implements WindowEvaluator {
     rowCount = 0;
     start = 0;
     end = 0;
-    distinctCount = 0;
   }
 
   private void addLinks(Batch sorted, ExternalSorter byRow) {
@@ -155,40 +154,31 @@ final class DistinctCountEvaluator implements WindowEvaluator {
     long ends = frames.computeEnds(batch, starts);
     long results = LongArrays.allocate(batch.getRowCount(), scratch);
     for (int row = 0; row < batch.getRowCount(); row++) {
-      moveFrame(LongArrays.get(starts, row), LongArrays.get(ends, row));
+      moveTo(LongArrays.get(starts, row), LongArrays.get(ends, row));
       LongArrays.set(results, row, distinctCount);
     }
     return Vector.flat(DataType.BIGINT, results, 0);
   }
 
-  private void moveFrame(long newStart, long newEnd) {
-    if (newStart >= end || newEnd <= start) {
-      start = newStart;
-      end = newStart;
-      distinctCount = 0;
-    }
-    while (end < newEnd) {
-      distinctCount += countIfFirst(end++);
-      storage.passSafePointAt(end);
-    }
-    while (start > newStart) {
-      distinctCount += countIfLast(--start);
-    }
-    while (start < newStart) {
-      distinctCount -= countIfLast(start++);
-      storage.passSafePointAt(start);
-    }
-    while (end > newEnd) {
-      distinctCount -= countIfFirst(--end);
-    }
+  @Override
+  void addRow(long row, boolean isAtEnd) {
+    distinctCount += isUnique(row, isAtEnd) ? 1 : 0;
   }
 
-  private int countIfFirst(long row) {
-    return getLong(endReader.getRow(row)) < start ? 1 : 0;
+  @Override
+  void removeRow(long row, boolean isAtEnd) {
+    distinctCount -= isUnique(row, isAtEnd) ? 1 : 0;
   }
 
-  private int countIfLast(long row) {
-    return getLong(startReader.getRow(row) + Long.BYTES) >= end ? 1 : 0;
+  @Override
+  void clear() {
+    distinctCount = 0;
+  }
+
+  private boolean isUnique(long row, boolean isAtEnd) {
+    return isAtEnd
+        ? getLong(endReader.getRow(row)) < start
+        : getLong(startReader.getRow(row) + Long.BYTES) >= end;
   }
 
   @Override

@@ -70,7 +70,7 @@ record EvaluatorFactory(WindowStorage storage, PlanNode.Window node) {
     if (aggregate.function() == AggregateFunction.COUNT_DISTINCT) {
       return new DistinctCountEvaluator(storage, aggregate, frames);
     }
-    if (PercentileEvaluator.supports(aggregate)) {
+    if (WindowMinimums.isRankedPercentile(aggregate)) {
       return new PercentileEvaluator(storage, aggregate, frames);
     }
     return CollectingEvaluator.supports(aggregate.function())

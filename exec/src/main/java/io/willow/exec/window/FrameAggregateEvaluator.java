@@ -1,16 +1,19 @@
 package io.willow.exec.window;
 
+import static io.willow.memory.NativeMemory.getByte;
+import static io.willow.memory.NativeMemory.putByte;
+
 import io.willow.columnar.Batch;
+import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
+import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
-import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.row.RowSpool;
 import io.willow.columnar.row.RowSpoolReader;
 import io.willow.exec.accumulator.Accumulator;
 import io.willow.exec.accumulator.Accumulators;
 import io.willow.exec.accumulator.StateHeap;
 import io.willow.exec.accumulator.States;
-import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
 import io.willow.plan.AggregateCall;
@@ -19,13 +22,21 @@ import io.willow.plan.AggregateCall;
  * An aggregate with a bounded state over any frame, in amortized constant time per row and with a
  * constant number of pinned pages.
  *
- * <p>Both frame bounds move forward, so the frame is a queue, kept as two stacks. The back is one
- * running state over rows {@code [middle, end)}. The front is a spool with the state of every
- * suffix of the rows before {@code middle}. When the frame's start passes {@code middle}, the whole
- * frame becomes the new front, so each row is added at most twice. No value is ever subtracted,
- * which suits MIN and MAX, and keeps floating-point sums independent of the rows before the frame.
+ * <p>Both frame bounds move forward, so the frame is a queue, kept as two stacks. A <em>run</em> of
+ * frames shares a row {@code middle}: each frame is its <em>front</em>, the rows before the middle,
+ * and its <em>back</em>. When a frame starts after the middle, it becomes the front of a new run,
+ * so each row is added at most twice. No value is ever subtracted, which suits MIN and MAX, and
+ * keeps floating-point sums independent of the rows before the frame.
+ *
+ * <p>Within a batch, each row updates only the shortest back and the shortest front that contain
+ * it, and the longer ones then absorb their neighbors. A long front outlasts the batch, so the
+ * state of each of its suffixes is spooled.
  */
 final class FrameAggregateEvaluator implements WindowEvaluator {
+  /** A shorter front is computed again by each batch that needs it. */
+  private static final int MIN_SPOOLED_FRONT_ROWS = 256;
+
+  private static final long NO_RUN = -1;
 
   private final TaskContext task;
   private final Scratch scratch;
@@ -33,11 +44,15 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
   private final Accumulator accumulator;
   private final FrameLocator frames;
   private final ArgumentSpool arguments;
-  private final DoublingFrameAggregator narrowFrames;
-  private final FrameState back;
-  private final RowSpool front;
-  private final RowSpoolReader frontReader;
 
+  /** Between batches, the back of the last frame. */
+  private final FrameState lastBack;
+
+  /** Element {@code n} is the state of the {@code n + 1} rows before the middle. */
+  private final RowSpool suffixes;
+
+  private final RowSpoolReader suffixReader;
+  private boolean isFrontSpooled;
   private long start;
   private long middle;
   private long end;
@@ -49,14 +64,10 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
     this.accumulator = Accumulators.create(call, StateHeap.NONE, scratch);
     this.frames = frames;
     this.arguments = new ArgumentSpool(storage, input.getTypes());
-    this.narrowFrames = new DoublingFrameAggregator(accumulator, input, arguments, scratch);
-    this.back =
-        accumulator.isSelfContained()
-            ? new FrameState.Direct(storage, accumulator)
-            : new FrameState.Serialized(storage, accumulator);
-    this.front = storage.createSpool(back.getLayout());
-    this.frontReader = storage.openReader(front);
-    frontReader.setPrefetchBytes(0);
+    this.lastBack = FrameState.create(storage, accumulator);
+    this.suffixes = storage.createSpool(lastBack.getLayout());
+    this.suffixReader = storage.openReader(suffixes);
+    suffixReader.setPrefetchBytes(0);
   }
 
   @Override
@@ -66,119 +77,249 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
   }
 
   @Override
+  public void finishCollecting() {
+    middle = NO_RUN;
+  }
+
+  @Override
   public Vector evaluate(WindowBatch batch) {
-    if (batch.firstRowIndex() == 0) {
-      middle = -1;
-    }
-    int count = batch.getRowCount();
+    int rowCount = batch.getRowCount();
     long starts = frames.computeStarts(batch);
     long ends = frames.computeEnds(batch, starts);
-    long maxFrameRows = 0;
-    for (int row = 0; row < count; row++) {
-      maxFrameRows =
-          Math.max(maxFrameRows, LongArrays.get(ends, row) - LongArrays.get(starts, row));
-    }
-    // Doubling reads a frame's rows again for each batch, so small batches limit the frame size.
-    boolean isNarrow = maxFrameRows <= Math.min(narrowFrames.getMaxFrameRows(), 4L * count);
-    States states =
-        isNarrow && arguments.isFixedWidth() && accumulator.isSelfContained()
-            ? narrowFrames.aggregateFrames(starts, ends, count)
-            : aggregateWithStacks(batch, starts, ends);
-    return accumulator.emitResult(states, count);
+    long frameIndexes = scratch.allocate(4L * rowCount);
+    int frameCount = FrameLocator.removeRepeatedFrames(starts, ends, rowCount, frameIndexes);
+    Vector results =
+        accumulator.emitResult(
+            new BatchFrames(starts, ends, frameCount).aggregateFrames(), frameCount);
+    return frameCount == rowCount
+        ? results
+        : Vectors.gather(results, frameIndexes, rowCount, scratch);
   }
 
   @Override
   public long getScratchBytesPerRow(long maxPartitionRows) {
-    return 4L * (Scratch.ALIGNMENT + accumulator.getStateBytes()) + 2L * arguments.getMaxRowBytes();
+    long stateBytes =
+        accumulator.getStateBytes() + accumulator.getBufferBytes(arguments.getMaxRowBytes());
+    return 2L * Scratch.ALIGNMENT + (frames.hasMovingStart() ? 2 : 1) * stateBytes;
   }
 
-  private States aggregateWithStacks(WindowBatch batch, long starts, long ends) {
-    int count = batch.getRowCount();
-    Batch batchArguments = input.project(batch.rows());
-    RowLayout layout = back.getLayout();
-    boolean sliding = frames.hasMovingStart();
-    long backRows = LongArrays.allocate(count, scratch);
-    long frontRows = LongArrays.allocate(count, scratch);
-    long snapshot = 0;
-    for (int row = 0; row < count; row++) {
-      long frameStart = LongArrays.get(starts, row);
-      long frameEnd = LongArrays.get(ends, row);
-      boolean mustRestart = frameStart > middle || frameStart < start || frameEnd < end;
-      // Merging modifies a sliding frame's snapshot, so only other frames can share one.
-      if (sliding || snapshot == 0 || mustRestart || frameEnd > end) {
-        if (mustRestart) {
-          restartAt(frameStart, sliding ? frameEnd : frameStart);
-        }
-        extendBack(frameEnd, batchArguments, batch.firstRowIndex());
-        snapshot = layout.copyToScratch(back.getRow(), scratch);
-      }
-      LongArrays.set(backRows, row, snapshot);
-      if (sliding) {
-        LongArrays.set(
-            frontRows, row, layout.copyToScratch(frontReader.getRow(middle - frameStart), scratch));
-      }
-    }
-    States states = back.loadStates(backRows, count);
-    if (sliding) {
-      accumulator.merge(
-          new Batch(accumulator.emitIntermediate(back.loadStates(frontRows, count), count), count),
-          states);
+  /** Returns empty states that keep their values when the arguments' page is unpinned. */
+  private States allocateStates(int count) {
+    States states = States.allocate(count, accumulator.getStateBytes(), scratch);
+    int bufferBytes = accumulator.getBufferBytes(arguments.getMaxRowBytes());
+    long buffers = scratch.allocate((long) bufferBytes * count);
+    for (int index = 0; bufferBytes > 0 && index < count; index++) {
+      accumulator.attachBuffer(
+          states.getAddress(index), buffers + (long) bufferBytes * index, bufferBytes);
     }
     return states;
   }
 
-  private void restartAt(long frameStart, long newMiddle) {
+  /**
+   * Adds rows {@code [starts[i], ends[i])} to state {@code i}. Ascending ranges share their reads.
+   */
+  private void addRanges(long starts, long ends, int count, States states) {
+    long readLimit = 0;
+    for (int index = 0; index < count; index++) {
+      readLimit = Math.max(readLimit, LongArrays.get(ends, index));
+    }
     long mark = scratch.mark();
-    if (frames.hasMovingStart()) {
-      rebuildFront(frameStart, newMiddle);
-    }
-    back.clear();
-    start = frameStart;
-    middle = newMiddle;
-    end = newMiddle;
-    scratch.release(mark);
-  }
-
-  /** Makes element {@code n} of the front the state of the last {@code n} rows of the range. */
-  private void rebuildFront(long rangeStart, long rangeEnd) {
-    frontReader.close();
-    front.close();
-    back.clear();
-    pushFront();
-    long blockEnd = rangeEnd;
-    while (blockEnd > rangeStart) {
-      long blockMark = scratch.mark();
-      Batch block = arguments.readLastRows(rangeStart, blockEnd);
-      for (int row = block.rowCount() - 1; row >= 0; row--) {
-        long rowMark = scratch.mark();
-        back.add(input.applyFilter(block.slice(row, 1)));
-        pushFront();
-        scratch.release(rowMark);
+    for (int index = skipEmptyRanges(starts, ends, 0, count); index < count; task.safePoint()) {
+      long blockStart = LongArrays.get(starts, index);
+      Batch block = arguments.readFirstRows(blockStart, readLimit);
+      long blockEnd = blockStart + block.rowCount();
+      long targets = LongArrays.allocate(block.rowCount(), scratch);
+      long selection = scratch.allocate(4L * block.rowCount());
+      int selectedCount = 0;
+      for (long position = blockStart;
+          index < count
+              && LongArrays.get(starts, index) >= position
+              && LongArrays.get(starts, index) < blockEnd; ) {
+        long state = states.getAddress(index);
+        long rangeEnd = Math.min(blockEnd, LongArrays.get(ends, index));
+        for (position = LongArrays.get(starts, index); position < rangeEnd; position++) {
+          LongArrays.set(targets, (int) (position - blockStart), state);
+          Selection.set(selection, selectedCount++, (int) (position - blockStart));
+        }
+        LongArrays.set(starts, index, rangeEnd);
+        index = skipEmptyRanges(starts, ends, index, count);
       }
-      scratch.release(blockMark);
-      blockEnd -= block.rowCount();
-      task.safePoint();
-    }
-    front.unpinAll();
-  }
-
-  private void pushFront() {
-    int rowBytes = back.getLayout().getRowBytes(back.getRow());
-    NativeMemory.copy(back.getRow(), front.allocateRow(rowBytes), rowBytes);
-  }
-
-  private void extendBack(long newEnd, Batch batchArguments, long batchStart) {
-    while (end < newEnd) {
-      long mark = scratch.mark();
-      Batch block =
-          end >= batchStart && newEnd <= batchStart + batchArguments.rowCount()
-              ? batchArguments.slice((int) (end - batchStart), (int) (newEnd - end))
-              : arguments.readFirstRows(end, newEnd);
-      back.add(input.applyFilter(block));
+      updateStates(
+          selectedCount == block.rowCount() ? block : block.withSelection(selection, selectedCount),
+          targets);
       scratch.release(mark);
-      end += block.rowCount();
-      if (end < newEnd) {
-        task.safePoint();
+    }
+  }
+
+  private static int skipEmptyRanges(long starts, long ends, int firstIndex, int count) {
+    int index = firstIndex;
+    while (index < count && LongArrays.get(starts, index) >= LongArrays.get(ends, index)) {
+      index++;
+    }
+    return index;
+  }
+
+  private void updateStates(Batch block, long targets) {
+    Batch filtered = input.applyFilter(block);
+    if (filtered.rowCount() > 0) {
+      accumulator.update(filtered, new States(targets, 0));
+    }
+  }
+
+  /** Spools the suffixes of {@code [frontStart, middle)}. Overwrites {@link #lastBack}. */
+  private void spoolFront(long frontStart) {
+    suffixReader.close();
+    suffixes.close();
+    long mark = scratch.mark();
+    lastBack.clear();
+    int maxRows =
+        Math.clamp(
+            scratch.availableBytes() / 4 / (accumulator.getStateBytes() + Scratch.ALIGNMENT),
+            1,
+            Batch.MAX_ROWS);
+    for (long blockEnd = middle; blockEnd > frontStart; task.safePoint()) {
+      Batch block = arguments.readLastRows(frontStart, blockEnd, maxRows);
+      int count = block.rowCount();
+      States states = States.allocate(count, accumulator.getStateBytes(), scratch);
+      long targets = LongArrays.allocate(count, scratch);
+      for (int row = 0; row < count; row++) {
+        LongArrays.set(targets, row, states.getAddress(count - 1 - row));
+      }
+      updateStates(block, targets);
+      long shorter = lastBack.loadCopy(scratch);
+      for (int index = 0; index < count; index++) {
+        accumulator.combine(states.getAddress(index), shorter);
+        shorter = states.getAddress(index);
+      }
+      lastBack.appendStates(states, count, suffixes);
+      lastBack.store(shorter);
+      blockEnd -= count;
+      scratch.release(mark);
+    }
+    suffixes.unpinAll();
+  }
+
+  /** The distinct frames of one batch. */
+  private final class BatchFrames {
+    private final long starts;
+    private final long ends;
+    private final int count;
+
+    /**
+     * By frame, the rows that its back has and the previous frame's back lacks. They end with it.
+     */
+    private final long backStarts;
+
+    /** By frame, the rows that its front has and the next frame's lacks. They start with it. */
+    private final long frontEnds;
+
+    /** By frame, 1 if it is in the run of the previous frame. */
+    private final long continuesRun;
+
+    /** The frames that have a spooled front, and a copy of the row of each. */
+    private final long spooledFrames;
+
+    private final long spooledRows;
+    private int spooledCount;
+
+    BatchFrames(long starts, long ends, int count) {
+      this.starts = starts;
+      this.ends = ends;
+      this.count = count;
+      this.backStarts = LongArrays.allocate(count, scratch);
+      this.frontEnds = LongArrays.allocate(count, scratch);
+      this.continuesRun = scratch.allocateZeroed(count + 1L);
+      this.spooledFrames = scratch.allocate(4L * count);
+      this.spooledRows = LongArrays.allocate(count, scratch);
+    }
+
+    States aggregateFrames() {
+      boolean isSliding = frames.hasMovingStart();
+      if (isSliding && !isFrontSpooled) {
+        middle = NO_RUN;
+      }
+      long previousBack = middle == NO_RUN ? 0 : lastBack.loadCopy(scratch);
+      boolean hasOwnFronts = assignRuns(isSliding);
+      States backs = allocateStates(count);
+      addRanges(backStarts, ends, count, backs);
+      for (int frame = 0; frame < count; frame++) {
+        if (getByte(continuesRun + frame) != 0) {
+          accumulator.combine(backs.getAddress(frame), previousBack);
+        }
+        previousBack = backs.getAddress(frame);
+      }
+      lastBack.store(previousBack);
+      if (hasOwnFronts) {
+        addOwnFronts(backs);
+      }
+      if (spooledCount > 0) {
+        addSpooledFronts(backs);
+      }
+      return backs;
+    }
+
+    /** Returns whether any frame has a front that is not spooled. */
+    private boolean assignRuns(boolean isSliding) {
+      boolean hasOwnFronts = false;
+      int runStart = 0;
+      for (int frame = 0; frame < count; frame++) {
+        long frameStart = LongArrays.get(starts, frame);
+        long frameEnd = LongArrays.get(ends, frame);
+        if (frameStart > middle || frameStart < start || frameEnd < end) {
+          copySpooledFronts(runStart, frame);
+          runStart = frame;
+          middle = isSliding ? frameEnd : frameStart;
+          end = middle;
+          isFrontSpooled = middle - frameStart > Math.min(MIN_SPOOLED_FRONT_ROWS, count);
+          if (isFrontSpooled) {
+            spoolFront(frameStart);
+          }
+        } else {
+          putByte(continuesRun + frame, (byte) 1);
+          if (frame > 0 && !isFrontSpooled) {
+            LongArrays.set(frontEnds, frame - 1, frameStart);
+          }
+        }
+        LongArrays.set(backStarts, frame, end);
+        LongArrays.set(frontEnds, frame, isFrontSpooled ? frameStart : middle);
+        hasOwnFronts |= !isFrontSpooled && frameStart < middle;
+        start = frameStart;
+        end = frameEnd;
+      }
+      copySpooledFronts(runStart, count);
+      return hasOwnFronts;
+    }
+
+    /** Takes the frames backward, because a spool of variable-width rows is fast only forward. */
+    private void copySpooledFronts(int firstFrame, int endFrame) {
+      for (int frame = endFrame - 1; isFrontSpooled && frame >= firstFrame; frame--) {
+        long frontRows = middle - LongArrays.get(starts, frame);
+        if (frontRows > 0) {
+          Selection.set(spooledFrames, spooledCount, frame);
+          LongArrays.set(
+              spooledRows,
+              spooledCount++,
+              lastBack.getLayout().copyToScratch(suffixReader.getRow(frontRows - 1), scratch));
+        }
+      }
+    }
+
+    private void addOwnFronts(States backs) {
+      States fronts = allocateStates(count);
+      addRanges(starts, frontEnds, count, fronts);
+      for (int frame = count - 1; frame >= 0; frame--) {
+        if (getByte(continuesRun + frame + 1) != 0) {
+          accumulator.combine(fronts.getAddress(frame), fronts.getAddress(frame + 1));
+        }
+        accumulator.combine(backs.getAddress(frame), fronts.getAddress(frame));
+      }
+    }
+
+    private void addSpooledFronts(States backs) {
+      States fronts = lastBack.loadStates(spooledRows, spooledCount);
+      for (int index = 0; index < spooledCount; index++) {
+        accumulator.combine(
+            backs.getAddress(Selection.get(spooledFrames, index)), fronts.getAddress(index));
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.willow.exec.window;
 
 import io.willow.columnar.Batch;
+import io.willow.columnar.Selection;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.row.RowSpool;
@@ -71,6 +72,24 @@ final class FrameLocator {
   /** Returns a new array of the frames' exclusive ends. An empty frame ends at its start. */
   long computeEnds(WindowBatch batch, long starts) {
     return computeBounds(endFinder, batch, starts);
+  }
+
+  /**
+   * Removes from both arrays the frames that equal their predecessors, and returns how many remain.
+   *
+   * @param frameIndexes receives, as int32, the new index of each of the {@code count} frames
+   */
+  static int removeRepeatedFrames(long starts, long ends, int count, long frameIndexes) {
+    int last = 0;
+    for (int row = 0; row < count; row++) {
+      long start = LongArrays.get(starts, row);
+      long end = LongArrays.get(ends, row);
+      last += start != LongArrays.get(starts, last) || end != LongArrays.get(ends, last) ? 1 : 0;
+      LongArrays.set(starts, last, start);
+      LongArrays.set(ends, last, end);
+      Selection.set(frameIndexes, row, last);
+    }
+    return last + 1;
   }
 
   private long computeBounds(BoundFinder finder, WindowBatch batch, long minimums) {

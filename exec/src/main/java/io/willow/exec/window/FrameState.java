@@ -5,6 +5,7 @@ import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.row.RowBuffer;
 import io.willow.columnar.row.RowGather;
 import io.willow.columnar.row.RowLayout;
+import io.willow.columnar.row.RowSpool;
 import io.willow.exec.accumulator.Accumulator;
 import io.willow.exec.accumulator.States;
 import io.willow.memory.NativeMemory;
@@ -31,6 +32,23 @@ sealed interface FrameState {
   void clear();
 
   void add(Batch arguments);
+
+  /**
+   * Makes the state equal the accumulator state at {@code state}, which must not refer to this row.
+   */
+  void store(long state);
+
+  /** Appends a snapshot of each of {@code count} accumulator states. */
+  void appendStates(States states, int count, RowSpool spool);
+
+  /**
+   * Returns the address of an accumulator state that equals this one and stays valid if it changes.
+   */
+  default long loadCopy(Scratch scratch) {
+    long rows = LongArrays.allocate(1, scratch);
+    LongArrays.set(rows, 0, getLayout().copyToScratch(getRow(), scratch));
+    return loadStates(rows, 1).getAddress(0);
+  }
 
   /** Returns accumulator states that equal the snapshots at {@code rows}, and may alias them. */
   States loadStates(long rows, int count);
@@ -82,6 +100,20 @@ sealed interface FrameState {
     public States loadStates(long rows, int count) {
       return new States(rows, 0);
     }
+
+    @Override
+    public void store(long state) {
+      NativeMemory.copy(state, row, accumulator.getStateBytes());
+    }
+
+    @Override
+    public void appendStates(States states, int count, RowSpool spool) {
+      int stateBytes = accumulator.getStateBytes();
+      for (int index = 0; index < count; index++) {
+        NativeMemory.copy(
+            states.getAddress(index), spool.allocateRow(layout.getFixedBytes()), stateBytes);
+      }
+    }
   }
 
   /** The row holds the intermediate columns of an accumulator whose state refers to strings. */
@@ -119,12 +151,19 @@ sealed interface FrameState {
 
     @Override
     public void add(Batch arguments) {
-      long rows = LongArrays.allocate(1, scratch);
-      // The loaded state refers to a copy, because storing it overwrites the buffer.
-      LongArrays.set(rows, 0, layout.copyToScratch(row, scratch));
-      States state = loadStates(rows, 1);
-      updateState(accumulator, state.getAddress(0), arguments, scratch);
-      storeState(state);
+      long state = loadCopy(scratch);
+      updateState(accumulator, state, arguments, scratch);
+      store(state);
+    }
+
+    @Override
+    public void store(long state) {
+      storeState(States.of(state, scratch));
+    }
+
+    @Override
+    public void appendStates(States states, int count, RowSpool spool) {
+      spool.append(new Batch(accumulator.emitIntermediate(states, count), count), scratch);
     }
 
     @Override

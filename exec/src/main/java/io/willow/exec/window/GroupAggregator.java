@@ -79,10 +79,9 @@ interface GroupAggregator {
 
     @Override
     public Vector finishOpenGroup() {
-      long rows = LongArrays.allocate(1, scratch);
-      LongArrays.set(rows, 0, openState.getLayout().copyToScratch(openState.getRow(), scratch));
+      long state = openState.loadCopy(scratch);
       openState.clear();
-      return accumulator.emitResult(openState.loadStates(rows, 1), 1);
+      return accumulator.emitResult(States.of(state, scratch), 1);
     }
 
     @Override

@@ -13,7 +13,7 @@ public record WindowOperator(OperatorContext context, Operator input, PlanNode.W
   public void produce(BatchSink sink) {
     WindowMinimums minimums =
         new WindowMinimums(context.getPageBytes(), context.maxRowBytes(), context.maxValueBytes());
-    long minimumBytes = minimums.getWindowBytes(node) - minimums.getSorterBytes(node);
+    long minimumBytes = minimums.getWindowBytes(node) - minimums.getSeparateBytes(node);
     try (WindowStorage storage = new WindowStorage(context, minimumBytes)) {
       WindowProcessor processor = new WindowProcessor(storage, node, sink);
       input.produce(processor::add);

@@ -1,5 +1,6 @@
 package io.willow.exec.window;
 
+import io.willow.columnar.row.PagedLongs;
 import io.willow.columnar.row.RowBuffer;
 import io.willow.columnar.row.RowLayout;
 import io.willow.columnar.row.RowSpool;
@@ -25,6 +26,7 @@ final class WindowStorage implements AutoCloseable {
   private final Reservation reservation;
   private final List<RowSpool> spools = new ArrayList<>();
   private final List<RowSpoolReader> readers = new ArrayList<>();
+  private final List<PagedLongs> arrays = new ArrayList<>();
   private final List<RowBuffer> buffers = new ArrayList<>();
 
   WindowStorage(OperatorContext context, long minimumBytes) {
@@ -53,7 +55,7 @@ final class WindowStorage implements AutoCloseable {
 
   /**
    * Opens a sorter by all columns. It has its own reservation: see {@link
-   * WindowMinimums#getSorterBytes}.
+   * WindowMinimums#getSeparateBytes}.
    */
   ExternalSorter openSorter(RowLayout layout) {
     return new ExternalSorter(
@@ -69,6 +71,12 @@ final class WindowStorage implements AutoCloseable {
     }
   }
 
+  /** The array has its own reservation: see {@link WindowMinimums#getSeparateBytes}. */
+  PagedLongs createArray() {
+    arrays.add(new PagedLongs(task, "window index"));
+    return arrays.getLast();
+  }
+
   RowBuffer createBuffer() {
     buffers.add(new RowBuffer(reservation));
     return buffers.getLast();
@@ -79,19 +87,21 @@ final class WindowStorage implements AutoCloseable {
     spools.forEach(RowSpool::unpinAll);
   }
 
-  /** Empties every spool and rewinds every reader. */
+  /** Empties every spool and array, and rewinds every reader. */
   void clearSpools() {
     for (RowSpoolReader reader : readers) {
       reader.close();
       reader.setPosition(0);
     }
     spools.forEach(RowSpool::close);
+    arrays.forEach(PagedLongs::clear);
   }
 
   @Override
   public void close() {
     clearSpools();
     buffers.forEach(RowBuffer::close);
+    arrays.forEach(PagedLongs::close);
     reservation.close();
   }
 }

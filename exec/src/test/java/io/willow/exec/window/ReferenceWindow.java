@@ -125,6 +125,13 @@ final class ReferenceWindow {
       case COUNT -> (long) values.size();
       case SUM -> values.isEmpty() ? null : sumValues(values);
       case COLLECT_LIST -> values;
+      case COUNT_DISTINCT -> values.stream().distinct().count();
+      case MEDIAN -> {
+        double[] sorted = values.stream().mapToDouble(value -> (Double) value).sorted().toArray();
+        yield sorted.length == 0
+            ? null
+            : (sorted[sorted.length / 2] + sorted[(sorted.length - 1) / 2]) / 2;
+      }
       case MIN -> getNth(values.stream().sorted().toList(), 1, null);
       case MAX -> getNth(values.stream().sorted().toList().reversed(), 1, null);
       default ->

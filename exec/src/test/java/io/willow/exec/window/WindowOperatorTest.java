@@ -329,8 +329,9 @@ class WindowOperatorTest {
                     AggregateFunction.COUNT,
                     AggregateFunction.MIN,
                     AggregateFunction.MAX,
-                    AggregateFunction.COLLECT_LIST)
-                .get(random.nextInt(column == NUMBER ? 4 : 3));
+                    AggregateFunction.COUNT_DISTINCT,
+                    column == REAL ? AggregateFunction.MEDIAN : AggregateFunction.COLLECT_LIST)
+                .get(random.nextInt(column == NUMBER || column == REAL ? 5 : 4));
     List<ColumnReference> arguments =
         function == AggregateFunction.COUNT && random.nextBoolean()
             ? List.of()

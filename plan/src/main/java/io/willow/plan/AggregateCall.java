@@ -7,8 +7,8 @@ import java.util.List;
  * One aggregate over input columns. Constant arguments, such as a separator, are columns too.
  *
  * @param filterColumn the BOOLEAN column that a row must have true, or {@link #NO_FILTER}
- * @param orderings for COLLECT_LIST and STRING_AGG, the directions of the ORDER BY keys, which are
- *     the last arguments
+ * @param orderings for COLLECT_LIST, STRING_AGG, FIRST and LAST, the directions of the ORDER BY
+ *     keys, which are the last arguments
  */
 public record AggregateCall(
     AggregateFunction function,
@@ -34,6 +34,8 @@ public record AggregateCall(
   }
 
   public List<DataType> getIntermediateTypes() {
-    return function.getIntermediateTypes(getArgumentTypes());
+    return orderings.isEmpty()
+        ? function.getIntermediateTypes(getArgumentTypes())
+        : List.of(DataType.BINARY);
   }
 }

@@ -22,8 +22,12 @@ public final class Accumulators {
       case SUM, TRY_SUM, WRAPPING_SUM -> createSum(call, scratch);
       case AVG, TRY_AVG ->
           CountedAccumulator.createAverage(createSum(call, scratch), call, scratch);
-      case MIN, FIRST, BOOL_AND -> createExtremum(types.getFirst(), false, heap, scratch);
-      case MAX, LAST, BOOL_OR -> createExtremum(types.getFirst(), true, heap, scratch);
+      case FIRST, LAST ->
+          call.orderings().isEmpty()
+              ? createExtremum(types.getFirst(), function == AggregateFunction.LAST, heap, scratch)
+              : new ExtremumByAccumulator(call, function == AggregateFunction.LAST, heap, scratch);
+      case MIN, BOOL_AND -> createExtremum(types.getFirst(), false, heap, scratch);
+      case MAX, BOOL_OR -> createExtremum(types.getFirst(), true, heap, scratch);
       case SINGLE_VALUE ->
           CountedAccumulator.createSingleValue(
               createExtremum(types.getFirst(), false, heap, scratch), scratch);
@@ -35,7 +39,7 @@ public final class Accumulators {
               ? new WordExtremumByAccumulator(
                   types.getFirst(), function == AggregateFunction.MAX_BY, scratch)
               : new ExtremumByAccumulator(
-                  types, function == AggregateFunction.MAX_BY, heap, scratch);
+                  call, function == AggregateFunction.MAX_BY, heap, scratch);
       case APPROX_COUNT_DISTINCT -> new HyperLogLogAccumulator(scratch);
       case COLLECT_LIST,
           COLLECT_SET,

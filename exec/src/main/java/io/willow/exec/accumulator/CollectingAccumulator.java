@@ -79,8 +79,8 @@ final class CollectingAccumulator implements Accumulator {
     }
   }
 
-  private static void writeKey(
-      Vector keys, int row, AggregateCall.Ordering ordering, ByteWriter writer) {
+  /** Appends a key, which may be NULL, so that byte strings sort by it. */
+  static void writeKey(Vector keys, int row, AggregateCall.Ordering ordering, ByteWriter writer) {
     if (keys.isNull(row)) {
       writer.writeByte(ordering.nullsFirst() ? 0 : 0xFF);
       return;

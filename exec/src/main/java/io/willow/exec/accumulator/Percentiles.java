@@ -11,8 +11,10 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.Selection;
+import io.willow.columnar.Vector;
 import io.willow.columnar.WillowException;
 import io.willow.columnar.row.LongArrays;
+import io.willow.columnar.sort.ValueOrder;
 import io.willow.memory.Scratch;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
@@ -59,36 +61,63 @@ public final class Percentiles {
 
   /** Narrows the arguments of a ranked function to the rows that the result depends on. */
   Batch selectNeededRows(Batch arguments) {
-    long selection = scratch.allocate(4L * arguments.rowCount());
+    int count = arguments.rowCount();
+    long selection = scratch.allocate(4L * count);
+    long endIndexes = Arguments.toArray(arguments, 2, scratch);
+    long valueCounts = Arguments.toArray(arguments, 3, scratch);
+    long weights = Arguments.toArray(arguments, 4, scratch);
+    Vector fractionColumn = arguments.column(1);
     int selectedCount = 0;
     double[] fractions = MEDIAN;
-    for (int i = 0; i < arguments.rowCount(); i++) {
+    long valueCount = -1;
+    // No needed index lies in [gapStart, gapEnd), so most rows take two comparisons.
+    long gapStart = 0;
+    long gapEnd = 0;
+    for (int i = 0; i < count; i++) {
       int row = arguments.rowAt(i);
-      if (i == 0 || !arguments.column(1).isConstant()) {
+      if (i == 0
+          || (!fractionColumn.isConstant()
+              && !hasSameValue(fractionColumn, row, arguments.rowAt(i - 1)))) {
         buffer.truncate(0);
-        NestedEncoding.writeElement(arguments.column(1), row, buffer);
+        NestedEncoding.writeElement(fractionColumn, row, buffer);
         fractions = readFractions(buffer.address());
+        valueCount = -1;
       }
-      long endIndex = arguments.column(2).getLong(row);
-      if (isNeeded(
-          endIndex - arguments.column(4).getLong(row),
-          endIndex,
-          arguments.column(3).getLong(row),
-          fractions)) {
-        Selection.set(selection, selectedCount++, row);
+      long endIndex = LongArrays.get(endIndexes, i);
+      long index = endIndex - LongArrays.get(weights, i);
+      if (LongArrays.get(valueCounts, i) != valueCount || index < gapStart || endIndex > gapEnd) {
+        valueCount = LongArrays.get(valueCounts, i);
+        gapStart = index;
+        gapEnd = findNeededIndex(index, valueCount, fractions);
+        if (gapEnd < endIndex) {
+          Selection.set(selection, selectedCount++, row);
+        }
       }
     }
     return arguments.withSelection(selection, selectedCount);
   }
 
-  /** The first value is always needed, because its entry supplies the fractions and the count. */
-  private boolean isNeeded(long index, long endIndex, long valueCount, double[] fractions) {
-    boolean isNeeded = index == 0;
+  private static boolean hasSameValue(Vector column, int row, int otherRow) {
+    return !column.isNull(row)
+        && !column.isNull(otherRow)
+        && ValueOrder.compare(
+                column.physicalType(), column.valueAddress(row), column.valueAddress(otherRow))
+            == 0;
+  }
+
+  /**
+   * Returns the first index from {@code index} on that a result needs. The first value is always
+   * needed, because its entry supplies the fractions and the count.
+   */
+  private long findNeededIndex(long index, long valueCount, double[] fractions) {
+    long needed = index == 0 ? 0 : Long.MAX_VALUE;
     for (double fraction : fractions) {
       double position = getPosition(function, fraction, valueCount);
-      isNeeded |= (long) position < endIndex && index <= (long) Math.ceil(position);
+      if (index <= (long) Math.ceil(position)) {
+        needed = Math.min(needed, Math.max(index, (long) position));
+      }
     }
-    return isNeeded;
+    return needed;
   }
 
   /** Returns the index, among the sorted values, at which a percentile lies. */

@@ -99,7 +99,7 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
   @Override
   public long getScratchBytesPerRow(long maxPartitionRows) {
     long stateBytes =
-        accumulator.getStateBytes() + accumulator.getBufferBytes(arguments.getMaxRowBytes());
+        (long) accumulator.getStateBytes() + accumulator.getBufferBytes(arguments.getMaxRowBytes());
     return 2L * Scratch.ALIGNMENT + (frames.hasMovingStart() ? 2 : 1) * stateBytes;
   }
 

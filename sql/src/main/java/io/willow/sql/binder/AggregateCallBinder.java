@@ -2,6 +2,7 @@ package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
+import static io.willow.sql.logical.Expressions.createConjunction;
 import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.requireValue;
 
@@ -46,10 +47,12 @@ final class AggregateCallBinder {
   private final Function<Measure, Expression> evaluator;
   private final @Nullable ColumnReference filter;
 
-  /**
-   * The columns whose equal values make up the aggregated rows, and the order of a sorted input.
-   */
-  record Groups(List<ColumnReference> keys, List<SortKey> order) {}
+  /** The columns whose equal values make up the aggregated rows. */
+  record Groups(List<ColumnReference> keys) {
+    Groups(List<ColumnReference> keys, List<SortKey> order) {
+      this(Lists.union(keys, Lists.map(order, SortKey::column)));
+    }
+  }
 
   /**
    * {@code groups} is null for grouping sets and moving frames. {@code evaluator} gives the column
@@ -89,10 +92,7 @@ final class AggregateCallBinder {
   private AggregateFunction getFunction() {
     return switch (FUNCTIONS.get(name)) {
       case null -> throw Errors.createUnsupported("This use of " + name);
-      case AggregateFunction.FIRST ->
-          syntax.ignoreNulls() ? AggregateFunction.MIN : AggregateFunction.FIRST;
-      case AggregateFunction.LAST ->
-          syntax.ignoreNulls() ? AggregateFunction.MAX : AggregateFunction.LAST;
+
       case AggregateFunction function -> function;
     };
   }
@@ -117,17 +117,7 @@ final class AggregateCallBinder {
     if (groups != null && name.equals("mode")) {
       return evaluateMeasure(createMode(values, keys, groups));
     }
-    if (groups != null
-        && !groups.order.isEmpty()
-        && values.size() == 1
-        && name.matches("(first|last)(_value)?")) {
-      return evaluateMeasure(createFirstOrLast(values.getFirst(), groups));
-    }
-    if (groups != null
-        && keys.isEmpty()
-        && name.matches("collect_list|array_agg|string_agg|listagg")) {
-      return bindValues(values, groups.order);
-    }
+
     if (name.matches("percentile_(cont|disc)") && keys.size() == 1) {
       return bindOrderedPercentile(keys.getFirst(), values);
     }
@@ -218,7 +208,22 @@ final class AggregateCallBinder {
   }
 
   private Expression evaluateMeasure(Measure measure) {
-    return evaluator.apply(measure.withFilter(filter));
+    Measure filtered = measure.withFilter(filter);
+    return evaluator.apply(syntax.ignoreNulls() ? ignoreNulls(filtered, binder) : filtered);
+  }
+
+  /** Makes FIRST or LAST skip the rows whose value is NULL, as every other function does. */
+  static Measure ignoreNulls(Measure measure, ExpressionBinder binder) {
+    if (measure.function() != AggregateFunction.FIRST
+        && measure.function() != AggregateFunction.LAST) {
+      return measure;
+    }
+    Expression hasValue = createCall(ScalarFunction.IS_NOT_NULL, measure.arguments().getFirst());
+    return measure.withFilter(
+        binder.assignColumn(
+            measure.filter() == null
+                ? hasValue
+                : createConjunction(List.of(measure.filter(), hasValue))));
   }
 
   private Expression bindOrderedPercentile(SortKey key, List<Expression> fractions) {
@@ -228,20 +233,6 @@ final class AggregateCallBinder {
         number -> key.descending() ? createCall(ScalarFunction.NEGATE, number) : number;
     return orient.apply(
         bindValues(Lists.concat(List.of(orient.apply(value)), fractions), List.of()));
-  }
-
-  private Measure createFirstOrLast(Expression value, Groups rows) {
-    ColumnReference number = binder.environment.allocator().createColumn(DataType.BIGINT);
-    binder.setRelation(
-        Relation.Window.createRowNumber(
-            binder.getRelation(), rows.keys.stream().distinct().toList(), rows.order, number));
-    return Measure.create(
-        name.startsWith("first") ? AggregateFunction.MIN_BY : AggregateFunction.MAX_BY,
-        binder.assignColumn(value),
-        binder.assignColumn(
-            syntax.ignoreNulls()
-                ? createCall(ScalarFunction.NVL2, value, number, Expressions.UNTYPED_NULL)
-                : number));
   }
 
   /** A window counts each value. The least value wins a tie, or the greatest with DESC. */
@@ -288,7 +279,7 @@ final class AggregateCallBinder {
       arguments.add(binder.assignColumn(createCast(values.get(arguments.size()), type)));
     }
     keys.forEach(key -> arguments.add(key.column()));
-    // Removing duplicates first keeps them from counting against the size limit of a set.
+
     boolean distinct =
         function == AggregateFunction.COLLECT_SET
             || (syntax.distinct()

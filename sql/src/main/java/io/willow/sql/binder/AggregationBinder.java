@@ -14,7 +14,6 @@ import io.willow.sql.logical.GroupingSetRewriter;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation.Aggregate;
-import io.willow.sql.logical.SortKey;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Constant;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
@@ -35,7 +34,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Binds GROUP BY and the aggregate calls of a SELECT. */
-record AggregationBinder(ExpressionBinder binder, List<SortKey> inputOrder) {
+record AggregationBinder(ExpressionBinder binder) {
   private static final int MAX_GROUPING_SETS = 4_096;
 
   void bindAggregation(Select select, List<SortItem> order) {
@@ -61,7 +60,7 @@ record AggregationBinder(ExpressionBinder binder, List<SortKey> inputOrder) {
     IdentityHashMap<FunctionCall, Expression> results = new IdentityHashMap<>();
     boolean isPlain = sets.size() == 1 && sets.getFirst().containsAll(keys.keySet());
     AggregateCallBinder.Groups groups =
-        isPlain ? new AggregateCallBinder.Groups(List.copyOf(keys.values()), inputOrder) : null;
+        isPlain ? new AggregateCallBinder.Groups(List.copyOf(keys.values())) : null;
     Function<Measure, Expression> evaluator =
         measure ->
             measureColumns.computeIfAbsent(

@@ -77,6 +77,16 @@ final class Pivots {
                 addResult(aggregate.stripAlias(), matches, anyMatch)));
       }
     }
+    // For a value that does not occur, Spark gives NULL, even as a count, if all results are
+    // numbers
+    // or booleans. Otherwise it gives each aggregate of no rows, and FIRST and LAST skip NULL.
+    boolean isNullIfAbsent =
+        results.keySet().stream()
+            .map(Expression::type)
+            .allMatch(type -> type.isNumeric() || type.equals(DataType.BOOLEAN));
+    if (!isNullIfAbsent) {
+      measures.replaceAll((_, measure) -> AggregateCallBinder.ignoreNulls(measure, binder));
+    }
     List<ColumnReference> keys =
         Lists.map(listKeptColumns(), column -> binder.assignColumn(column.value()));
     Relation aggregate =
@@ -85,13 +95,6 @@ final class Pivots {
                 binder.getRelation(), keys.stream().distinct().toList(), measures),
             binder.environment.allocator(),
             aligned -> aligned);
-    // For a value that does not occur, Spark gives NULL, even as a count, if all results are
-    // numbers
-    // or booleans. Otherwise it gives each aggregate of no rows.
-    boolean isNullIfAbsent =
-        results.keySet().stream()
-            .map(Expression::type)
-            .allMatch(type -> type.isNumeric() || type.equals(DataType.BOOLEAN));
     return new BoundQuery(
         Relation.Project.appendColumns(aggregate, isNullIfAbsent ? nullIfAbsentResults : results),
         Lists.concat(listKeptColumns(), outputs));

@@ -8,6 +8,7 @@ import io.willow.plan.Expression.Literal;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SortKey;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.syntax.ExpressionNode;
@@ -113,7 +114,8 @@ public final class QueryBinder {
   private static BoundQuery applyLimit(
       BoundQuery query, OrderedQuery clause, Environment environment) {
     if (clause.limit() == null && clause.offset() == null) {
-      return query;
+      return new BoundQuery(
+          RowOrders.markSorted(query.relation(), query.order()), query.columns(), query.order());
     }
     return new BoundQuery(
         new Relation.Limit(

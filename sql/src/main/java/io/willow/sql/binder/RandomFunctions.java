@@ -12,11 +12,13 @@ import io.willow.plan.MetadataColumns;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SortKey;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.Node;
 import io.willow.sql.syntax.RelationNode.Sample;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,14 @@ final class RandomFunctions {
     if (name.equals("monotonically_increasing_id")) {
       // Ordering by all columns gives each reader of a view the same ids, whichever columns it
       // reads.
-      List<SortKey> order = Lists.map(binder.getRelation().columns(), SortKey::createAscending);
+      List<ColumnReference> columns = binder.getRelation().columns();
+      RowOrders.Ordered input =
+          new RowOrders(binder.environment.allocator(), List.of())
+              .deriveOrder(binder.getRelation(), Set.copyOf(columns));
+      binder.setRelation(input.relation());
+      List<SortKey> order =
+          SortKey.removeRedundantKeys(
+              Lists.concat(input.keys(), Lists.map(columns, SortKey::createAscending)));
       return Arithmetic.createOperation(
           ScalarFunction.SUBTRACT, addRowNumber(List.of(), order, binder), createLong(1));
     }

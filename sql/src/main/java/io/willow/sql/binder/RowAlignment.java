@@ -13,6 +13,7 @@ import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.logical.RowOrders;
 import io.willow.sql.logical.SortKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -44,7 +45,8 @@ final class RowAlignment {
 
   /** {@code grouper} may apply grouping sets. The result has the columns of all measures. */
   static Relation alignMeasures(
-      Aggregate aggregate, ColumnAllocator allocator, Function<Aggregate, Relation> grouper) {
+      Aggregate unordered, ColumnAllocator allocator, Function<Aggregate, Relation> grouper) {
+    Aggregate aggregate = RowOrders.orderMeasures(unordered, allocator);
     Map<Measure, Map<ColumnReference, ColumnReference>> valuesByTemplate = new LinkedHashMap<>();
     aggregate
         .measures()

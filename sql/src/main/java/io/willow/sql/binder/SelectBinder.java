@@ -44,7 +44,7 @@ final class SelectBinder {
   BoundQuery bindSelect() {
     applyFilter(select.where());
     binder.enterSelectList(select);
-    new AggregationBinder(binder, from.order()).bindAggregation(select, order);
+    new AggregationBinder(binder).bindAggregation(select, order);
     applyFilter(select.having());
     List<NamedColumn> outputs = new ArrayList<>();
     Map<ColumnReference, Map<String, ColumnReference>> namesByColumn = new HashMap<>();

@@ -73,6 +73,9 @@ public final class Decorrelator {
     if (findOuterColumns(relation).isEmpty()) {
       return new Result(relation, List.of());
     }
+    if (RowOrders.isSortMarker(relation)) {
+      return pullPredicates(relation.inputs().getFirst());
+    }
     if (relation instanceof Aggregate aggregate) {
       return aggregate.keys().isEmpty() ? null : pullThroughAggregate(aggregate);
     }
@@ -239,6 +242,7 @@ public final class Decorrelator {
               window.output());
       case Relation.Union union ->
           new Relation.Union(union.inputs(), Lists.concat(union.columns(), keys));
+      case Relation.Limit limit when RowOrders.isSortMarker(limit) -> limit.input();
       case Relation.Limit limit -> {
         ColumnReference number = allocator.createColumn(DataType.BIGINT);
         yield new Filter(

@@ -83,7 +83,7 @@ public record DistinctRewriter(ColumnAllocator allocator) {
   }
 
   /** Each repetition of a columnar scan decodes only its own arguments and the shared keys. */
-  private static boolean isCheapToRepeat(Relation input) {
+  static boolean isCheapToRepeat(Relation input) {
     return switch (input) {
       case Relation.Scan _ -> true;
       case Project _, Relation.Filter _ -> isCheapToRepeat(input.inputs().getFirst());

@@ -11,6 +11,8 @@ import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.Signature;
 import io.willow.plan.TypeCoercion;
+import io.willow.sql.logical.Relation.Filter;
+import io.willow.sql.logical.Relation.Project;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -264,5 +266,31 @@ public final class Expressions {
   public static Expression createFailingCondition(String message) {
     return createCall(
         ScalarFunction.IS_NULL, createCall(ScalarFunction.RAISE_ERROR, createString(message)));
+  }
+
+  /**
+   * Returns the literal that {@code column} has in every row of {@code relation}, or else the
+   * column.
+   */
+  static Expression inlineConstant(Relation relation, ColumnReference column) {
+    Expression value =
+        switch (relation) {
+          case Project project -> project.assignments().get(column);
+          case Relation.Expand expand -> {
+            List<Expression> values =
+                expand.projections().stream()
+                    .map(projection -> projection.get(expand.columns().indexOf(column)))
+                    .distinct()
+                    .toList();
+            yield values.size() == 1 ? values.getFirst() : null;
+          }
+          case Filter _ -> column;
+          default -> null;
+        };
+    Expression inlined =
+        value instanceof ColumnReference source
+            ? inlineConstant(relation.inputs().getFirst(), source)
+            : value;
+    return inlined instanceof Literal ? inlined : column;
   }
 }

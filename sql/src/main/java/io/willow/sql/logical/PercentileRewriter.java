@@ -75,9 +75,20 @@ public final class PercentileRewriter {
   public List<ColumnReference> listHistogramKeys() {
     return Stream.concat(
             aggregate.keys().stream(),
-            percentiles.values().stream().flatMap(Measure::streamColumns))
+            percentiles.values().stream().flatMap(this::streamVariableColumns))
         .distinct()
         .toList();
+  }
+
+  private Stream<ColumnReference> streamVariableColumns(Measure percentile) {
+    return Stream.concat(
+        countValues(percentile).streamColumns(),
+        percentile.arguments().stream()
+            .skip(1)
+            .limit(1)
+            .filter(
+                fraction ->
+                    Expressions.inlineConstant(aggregate.input(), fraction).equals(fraction)));
   }
 
   /**
@@ -114,7 +125,9 @@ public final class PercentileRewriter {
     ColumnReference fraction =
         measure.function() == AggregateFunction.MEDIAN
             ? allocator.assignColumn(new Expression.Literal(0.5, DataType.DOUBLE), constants)
-            : measure.arguments().get(1);
+            : allocator.assignColumn(
+                Expressions.inlineConstant(aggregate.input(), measure.arguments().get(1)),
+                constants);
     return new Measure(
         measure.function() == AggregateFunction.PERCENTILE_APPROX
             ? AggregateFunction.RANKED_PERCENTILE_APPROX

@@ -13,12 +13,14 @@ import io.willow.sql.logical.DistinctRewriter;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
+import io.willow.sql.logical.MeasureUnpivoter;
 import io.willow.sql.logical.PercentileRewriter;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.logical.RowOrders;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,7 +45,9 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
               + MAX_NODE_COUNT
               + " operators");
     }
-    Relation uncollected = CollectionRewriter.rewriteCollections(relation, outputs, allocator);
+    Relation uncollected =
+        CollectionRewriter.rewriteCollections(
+            RowOrders.applyOrders(relation, allocator), outputs, allocator);
     Relation ordered =
         pushPredicates(
             WindowOrderer.orderWindows(FieldPusher.pushFields(uncollected, allocator)), List.of());
@@ -95,6 +99,9 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
             project.mapInputs(input -> pushPredicates(input, inlined)),
             Lists.filter(predicates, canInline.negate()));
       }
+      case Aggregate aggregate
+          when MeasureUnpivoter.tryUnpivot(aggregate, allocator) instanceof Relation unpivoted ->
+          pushPredicates(unpivoted, predicates);
       case Aggregate aggregate
           when aggregate.measures().values().stream().anyMatch(Measure::distinct) ->
           pushPredicates(new DistinctRewriter(allocator).expandDistinct(aggregate), predicates);

@@ -1,0 +1,288 @@
+package io.willow.sql.logical;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createInteger;
+import static io.willow.sql.logical.Expressions.findColumns;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.AggregateCall;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.JoinType;
+import io.willow.plan.ScalarFunction;
+import io.willow.plan.WindowCall;
+import io.willow.sql.logical.Relation.Aggregate;
+import io.willow.sql.logical.Relation.Filter;
+import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.logical.Relation.Window;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Derives the order in which Spark passes a relation's rows to {@code collect_list}, {@code first}
+ * and the like: that of a sort, a window, an explode or an inline table. Rows here have no physical
+ * order, so the order is expressed by sort keys, which depend only on the data.
+ */
+public final class RowOrders {
+  /**
+   * A relation with the columns that {@code keys} need.
+   *
+   * @param isTotal whether no two rows have equal keys
+   */
+  public record Ordered(Relation relation, List<SortKey> keys, boolean isTotal) {}
+
+  private final ColumnAllocator allocator;
+  private final List<ColumnReference> groupKeys;
+
+  /** Only the order among rows with equal {@code groupKeys} matters. */
+  public RowOrders(ColumnAllocator allocator, List<ColumnReference> groupKeys) {
+    this.allocator = allocator;
+    this.groupKeys = groupKeys;
+  }
+
+  /** Records an ORDER BY without a limit, until {@link #applyOrders}. */
+  public static Relation markSorted(Relation relation, List<SortKey> keys) {
+    return keys.isEmpty()
+        ? relation
+        : new Relation.Limit(relation, keys, Relation.Limit.UNLIMITED, 0);
+  }
+
+  static boolean isSortMarker(Relation relation) {
+    return relation instanceof Relation.Limit limit
+        && limit.limit() == Relation.Limit.UNLIMITED
+        && limit.offset() == 0;
+  }
+
+  /** Gives windows without an order of their own that of their input, and removes the markers. */
+  public static Relation applyOrders(Relation relation, ColumnAllocator allocator) {
+    if (isSortMarker(relation)) {
+      return applyOrders(relation.inputs().getFirst(), allocator);
+    }
+    Relation ordered =
+        relation instanceof Window window && followsInputOrder(window)
+            ? orderWindow(window, allocator)
+            : relation;
+    return ordered.mapInputs(input -> applyOrders(input, allocator));
+  }
+
+  private static boolean followsInputOrder(Window window) {
+    WindowCall call = window.call();
+    boolean dependsOnOrder =
+        !(call.aggregate() instanceof AggregateCall aggregate)
+            || !call.frame().equals(WindowCall.WHOLE_PARTITION)
+            || followsInputOrder(Measure.fromCall(aggregate, window.operands()));
+    return dependsOnOrder
+        && !call.usesPeers()
+        && window.orderKeys().stream()
+            .allMatch(
+                key ->
+                    window.partitionKeys().contains(key.column())
+                        || Expressions.inlineConstant(window.input(), key.column())
+                            instanceof Literal)
+        && !window.partitionKeys().containsAll(window.input().columns());
+  }
+
+  private static Relation orderWindow(Window window, ColumnAllocator allocator) {
+    Ordered input =
+        new RowOrders(allocator, window.partitionKeys())
+            .deriveOrder(window.input(), Set.copyOf(window.input().columns()));
+    List<SortKey> keys =
+        Lists.filter(input.keys, key -> !window.partitionKeys().contains(key.column()));
+    return keys.isEmpty()
+        ? window
+        : new Window(
+            input.relation,
+            window.partitionKeys(),
+            keys,
+            window.call(),
+            window.operands(),
+            window.output());
+  }
+
+  /** Gives each order-dependent measure without an ORDER BY the order of the input. */
+  public static Aggregate orderMeasures(Aggregate aggregate, ColumnAllocator allocator) {
+    List<Measure> unordered =
+        Lists.filter(aggregate.measures().values(), RowOrders::followsInputOrder);
+    if (unordered.isEmpty()) {
+      return aggregate;
+    }
+    Ordered input =
+        new RowOrders(allocator, aggregate.keys())
+            .deriveOrder(
+                aggregate.input(),
+                findColumns(unordered.stream().map(measure -> measure.arguments().getFirst())));
+    SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>(aggregate.measures());
+    measures.replaceAll(
+        (_, measure) -> followsInputOrder(measure) ? measure.withOrder(input.keys) : measure);
+    return new Aggregate(input.relation, aggregate.keys(), measures);
+  }
+
+  private static boolean followsInputOrder(Measure measure) {
+    return !measure.distinct()
+        && measure.orderings().isEmpty()
+        && switch (measure.function()) {
+          case FIRST, LAST, COLLECT_LIST, STRING_AGG -> true;
+          default -> false;
+        };
+  }
+
+  /** Returns no keys if the order is unknown. Rows that agree in {@code values} may tie. */
+  public Ordered deriveOrder(Relation relation, Set<ColumnReference> values) {
+    Ordered ordered =
+        switch (relation) {
+          case Relation.Values table -> numberRows(table);
+          case Relation.Union union when union.inputs().stream().allMatch(RowOrders::isSingleRow) ->
+              numberBranches(union);
+          case Relation.Limit limit when !isSortMarker(limit) ->
+              new Ordered(limit, limit.keys(), false);
+          case Relation.Limit sort -> prependKeys(sort, sort.keys(), values);
+          case Filter filter -> prependKeys(filter, List.of(), values);
+          case Window window ->
+              prependKeys(
+                  window,
+                  listWindowKeys(window),
+                  Set.copyOf(Lists.concat(values, window.operands())));
+          case Project project -> {
+            Ordered input =
+                deriveOrder(
+                    project.input(),
+                    findColumns(
+                        values.stream()
+                            .flatMap(
+                                column -> Stream.ofNullable(project.assignments().get(column)))));
+            SequencedMap<ColumnReference, Expression> assignments =
+                new LinkedHashMap<>(project.assignments());
+            input.keys.forEach(key -> assignments.putIfAbsent(key.column(), key.column()));
+            yield new Ordered(new Project(input.relation, assignments), input.keys, input.isTotal);
+          }
+          case Relation.Explode explode -> orderElements(explode, values);
+          case Join join when join.type() != JoinType.FULL_OUTER -> orderPairs(join, values);
+          default -> new Ordered(relation, List.of(), false);
+        };
+    return new Ordered(
+        ordered.relation, SortKey.removeRedundantKeys(ordered.keys), ordered.isTotal);
+  }
+
+  private Ordered prependKeys(
+      Relation.Unary node, List<SortKey> keys, Set<ColumnReference> values) {
+    Ordered input = deriveOrder(node.input(), values);
+    return new Ordered(
+        node.mapInputs(_ -> input.relation), Lists.concat(keys, input.keys), input.isTotal);
+  }
+
+  /** A row number also tells how the window broke ties. */
+  private static List<SortKey> listWindowKeys(Window window) {
+    if (window.orderKeys().isEmpty()) {
+      return List.of();
+    }
+    return window.call().function() == WindowCall.Function.ROW_NUMBER
+        ? Lists.concat(window.listSortKeys(), List.of(SortKey.createAscending(window.output())))
+        : window.listSortKeys();
+  }
+
+  /** Spark streams one input of a join with a small table, which keeps that input's order. */
+  private Ordered orderPairs(Join join, Set<ColumnReference> values) {
+    Ordered left = deriveOrder(join.left(), values);
+    Ordered right =
+        join.type() == JoinType.INNER
+            ? deriveOrder(join.right(), values)
+            : new Ordered(join.right(), List.of(), false);
+    // An inline table is the small one.
+    List<SortKey> keys =
+        isInline(join.left()) && !isInline(join.right())
+            ? Lists.concat(right.keys, left.keys)
+            : Lists.concat(left.keys, right.keys);
+    return new Ordered(
+        new Join(join.type(), left.relation, right.relation, join.conjuncts(), join.mark()),
+        keys,
+        false);
+  }
+
+  private static boolean isInline(Relation relation) {
+    return relation instanceof Relation.Values
+        || ((relation instanceof Project || relation instanceof Relation.Union)
+            && relation.inputs().stream().allMatch(RowOrders::isInline));
+  }
+
+  private static boolean isSingleRow(Relation relation) {
+    return relation instanceof Project project
+        ? isSingleRow(project.input())
+        : relation.equals(Relation.Values.SINGLE_ROW);
+  }
+
+  private Ordered numberRows(Relation.Values table) {
+    if (table.rows().size() <= 1) {
+      return new Ordered(table, List.of(), true);
+    }
+    ColumnReference number = allocator.createColumn(DataType.INTEGER);
+    List<List<Literal>> rows =
+        IntStream.range(0, table.rows().size())
+            .mapToObj(index -> Lists.concat(table.rows().get(index), List.of(createInteger(index))))
+            .toList();
+    return new Ordered(
+        new Relation.Values(Lists.concat(table.columns(), List.of(number)), rows),
+        List.of(SortKey.createAscending(number)),
+        true);
+  }
+
+  private Ordered numberBranches(Relation.Union union) {
+    ColumnReference number = allocator.createColumn(DataType.INTEGER);
+    List<Relation> branches =
+        IntStream.range(0, union.inputs().size())
+            .mapToObj(
+                index ->
+                    Project.appendColumns(
+                        union.inputs().get(index), Map.of(number, createInteger(index))))
+            .toList();
+    return new Ordered(
+        new Relation.Union(branches, Lists.concat(union.columns(), List.of(number))),
+        List.of(SortKey.createAscending(number)),
+        true);
+  }
+
+  /** The elements of one input row stay together, so the input needs a total order. */
+  private Ordered orderElements(Relation.Explode explode, Set<ColumnReference> values) {
+    if (Collections.disjoint(explode.outputs(), values)) {
+      Ordered repeated = prependKeys(explode, List.of(), values);
+      return new Ordered(repeated.relation, repeated.keys, false);
+    }
+    Ordered partial =
+        deriveOrder(
+            explode.input(), Set.copyOf(Lists.concat(values, List.of(explode.collection()))));
+    Ordered input = partial.isTotal ? partial : numberTies(partial, explode.collection());
+    return new Ordered(
+        explode.mapInputs(_ -> input.relation),
+        Lists.concat(input.keys, List.of(SortKey.createAscending(explode.outputs().getFirst()))),
+        true);
+  }
+
+  /** Numbers the rows within partitions, by the group keys if possible, which saves a shuffle. */
+  private Ordered numberTies(Ordered input, ColumnReference collection) {
+    List<ColumnReference> partitionKeys =
+        Lists.filter(groupKeys, input.relation.columns()::contains);
+    Map<ColumnReference, Expression> hashes = new LinkedHashMap<>();
+    if (partitionKeys.isEmpty()) {
+      partitionKeys =
+          input.keys.isEmpty()
+              ? List.of(
+                  allocator.assignColumn(createCall(ScalarFunction.XXHASH64, collection), hashes))
+              : Lists.map(input.keys, SortKey::column);
+    }
+    ColumnReference number = allocator.createColumn(DataType.BIGINT);
+    return new Ordered(
+        Window.createRowNumber(
+            Project.appendColumns(input.relation, hashes), partitionKeys, List.of(), number),
+        Lists.concat(
+            input.keys,
+            Lists.map(Lists.concat(partitionKeys, List.of(number)), SortKey::createAscending)),
+        true);
+  }
+}

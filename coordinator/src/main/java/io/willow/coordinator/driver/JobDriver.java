@@ -270,6 +270,7 @@ public final class JobDriver {
         runnableStages.stream()
             .filter(current.execution().getIsolation()::mayStartTask)
             .filter(current.execution().getMerges()::prepareInputs)
+            .filter(stage -> !current.execution().shouldHoldBack(stage))
             .toList();
   }
 

@@ -72,6 +72,7 @@ final class JobExecution {
   private final Runnable changeListener;
   private final Set<TaskAttemptId> corruptAttempts = new HashSet<>();
   private @Nullable String waitReason;
+  private int runningAttemptCount;
   private long startedTaskCount;
   private long taskRetryCount;
   private long speculativeTaskCount;
@@ -154,6 +155,10 @@ final class JobExecution {
 
   private long sumStages(ToLongFunction<StageStatistics> getter) {
     return graph.streamAllStages().mapToLong(stage -> getter.applyAsLong(stage.statistics)).sum();
+  }
+
+  boolean shouldHoldBack(StageExecution stage) {
+    return locality.shouldHoldBack(stage, runningAttemptCount);
   }
 
   /** Starts the stage's next pending task, or delays it if no worker can run it now. */
@@ -304,6 +309,7 @@ final class JobExecution {
             demand,
             isAdopted,
             !isAdopted && isolation.mustIsolate(stage, task)));
+    runningAttemptCount++;
     placement.addTask(worker.getSlots(), demand);
     worker.getSlots().addMinimumBytes(stage.plan.getMinimumBytes(worker.getInfo()));
     stage.updatePending(task);
@@ -311,6 +317,7 @@ final class JobExecution {
 
   void removeAttempt(StageExecution stage, Task task, Task.Attempt attempt) {
     task.attempts.remove(attempt);
+    runningAttemptCount--;
     placement.removeTask(attempt.worker().getSlots(), attempt.demand());
     attempt
         .worker()

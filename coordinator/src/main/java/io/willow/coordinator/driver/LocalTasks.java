@@ -21,6 +21,7 @@ final class LocalTasks {
   private final Function<Task, List<String>> holderFinder;
   private final Map<String, ArrayDeque<Task>> tasksByWorkerId = new HashMap<>();
   private @Nullable Task lastIndexed;
+  private boolean hasHolders;
 
   LocalTasks(StageExecution stage, Function<Task, List<String>> holderFinder) {
     this.stage = stage;
@@ -37,7 +38,10 @@ final class LocalTasks {
         break;
       }
       lastIndexed = task;
-      holderFinder.apply(task).forEach(holderId -> getQueue(holderId).add(task));
+      for (String holderId : holderFinder.apply(task)) {
+        getQueue(holderId).add(task);
+        hasHolders = true;
+      }
     }
     for (Task task; (task = queue.poll()) != null; ) {
       // Comparing identities skips a task that was divided into parts.
@@ -46,6 +50,10 @@ final class LocalTasks {
       }
     }
     return null;
+  }
+
+  boolean hasHolders() {
+    return hasHolders;
   }
 
   private ArrayDeque<Task> getQueue(String workerId) {

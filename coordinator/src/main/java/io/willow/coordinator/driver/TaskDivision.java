@@ -22,12 +22,22 @@ final class TaskDivision {
   /** Several parts per core even out wrong predictions without another round of requests. */
   private static final int PARTS_PER_IDLE_CORE = 3;
 
+  /**
+   * The tasks of a stage with more of them than cores end at about the same time by themselves.
+   * Their parts would read remote input and write short blocks, so only a real straggler is
+   * divided.
+   */
+  private static final int MIN_WIDE_STRAGGLER_FACTOR = 3;
+
   /** A lost worker takes at most this much work of one continuation with it. */
   private static final long MAX_PART_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private final ControlContext context;
   private final StageGraph graph;
   private final WorkerLinks links;
+
+  /** How many attempts were last asked to end, and so share the idle cores. */
+  private int lastRequestCount = 1;
 
   TaskDivision(ControlContext context, StageGraph graph, WorkerLinks links) {
     this.context = context;
@@ -85,7 +95,9 @@ final class TaskDivision {
     List<Long> offered = coverage.cutPositions();
     long usefulCount =
         Math.max(
-            (long) PARTS_PER_IDLE_CORE * context.workers().getPlacement().countIdleCores(),
+            (long) PARTS_PER_IDLE_CORE
+                * context.workers().getPlacement().countIdleCores()
+                / lastRequestCount,
             coverage.remainingNanos() / MAX_PART_NANOS + 1);
     int partCount = (int) Math.min(offered.size() + 1, Math.max(2, usefulCount));
     return IntStream.range(1, partCount)
@@ -101,13 +113,14 @@ final class TaskDivision {
       if (requestCount == maxCount || !stage.isDivisible || stage.isComplete()) {
         continue;
       }
+      long minMillis = getMinAttemptMillis(stage);
       for (Task task : stage.getTasks()) {
         if (requestCount < maxCount
             && !task.attempts.isEmpty()
             && nowMillis >= task.nextEndRequestMillis) {
           Task.Attempt attempt = task.attempts.getLast();
           long elapsedMillis = nowMillis - attempt.startedAtMillis();
-          if (elapsedMillis >= MIN_ATTEMPT_MILLIS) {
+          if (elapsedMillis >= minMillis) {
             // An attempt that declines leaves its turn to the others.
             task.nextEndRequestMillis = nowMillis + Math.min(elapsedMillis / 2, 2_000);
             links.endAttemptEarly(attempt, MIN_REMAINING_MILLIS);
@@ -116,7 +129,18 @@ final class TaskDivision {
         }
       }
     }
+    lastRequestCount = requestCount > 0 ? requestCount : lastRequestCount;
     return requestCount;
+  }
+
+  private long getMinAttemptMillis(StageExecution stage) {
+    if (stage.getSliceCount() < context.workers().getCapacity().coreCount()) {
+      return MIN_ATTEMPT_MILLIS;
+    }
+    long meanMillis =
+        TimeUnit.NANOSECONDS.toMillis(
+            stage.statistics.activeNanos / Math.max(1, stage.statistics.profile.taskCount()));
+    return Math.max(MIN_ATTEMPT_MILLIS, MIN_WIDE_STRAGGLER_FACTOR * meanMillis);
   }
 
   /** Moves the remaining work of attempts on draining workers elsewhere. */

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Pairs free workers with the pending tasks of a job's wide stages whose input they hold. */
 final class TaskLocality {
+  private static final int LAST_TASKS_PER_CORE = 6;
+  private static final double LAST_ATTEMPTS_PER_CORE = 1.5;
+
   record Choice(Task task, WorkerSlots worker) {}
 
   private final ControlContext context;
@@ -42,6 +45,20 @@ final class TaskLocality {
     WorkerSlots worker = workerChooser.get();
     Task task = worker == null ? null : tasks.pollTask(worker.getWorkerId());
     return task == null || worker == null ? null : new Choice(task, worker);
+  }
+
+  /**
+   * Returns whether the last tasks of a job that runs alone should wait for a core, not only for a
+   * slot. They rarely wait for their local input, and would otherwise queue on the slowest workers.
+   */
+  boolean shouldHoldBack(StageExecution stage, int runningAttemptCount) {
+    LocalTasks tasks = localTasks.get(stage);
+    int coreCount = context.workers().getCapacity().coreCount();
+    return tasks != null
+        && tasks.hasHolders()
+        && runningAttemptCount >= LAST_ATTEMPTS_PER_CORE * coreCount
+        && stage.getPendingTasks().size() < LAST_TASKS_PER_CORE * coreCount
+        && context.state().getJobs().getRunningJobCount() == 1;
   }
 
   private List<String> findHolders(StageExecution stage, Task task) {

@@ -10,7 +10,6 @@ import io.willow.worker.network.ConnectionPool;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 
@@ -19,6 +18,7 @@ final class BlockInputFile implements InputFile {
   private final BlockStore store;
   private final BlockId blockId;
   private final List<WorkerAddress> replicas;
+  private volatile int firstIndex;
 
   BlockInputFile(BlockStore store, BlockId blockId, List<WorkerAddress> replicas) {
     this.store = store;
@@ -33,9 +33,11 @@ final class BlockInputFile implements InputFile {
 
   @Override
   public void read(long position, ByteBuffer target) {
+    int startIndex = firstIndex;
     List<String> failures = new ArrayList<>();
     while (failures.size() < replicas.size()) {
-      WorkerAddress replica = replicas.getFirst();
+      int index = (startIndex + failures.size()) % replicas.size();
+      WorkerAddress replica = replicas.get(index);
       try {
         if (isLocal(replica)) {
           store.getDirectory().readRange(blockId, position, target);
@@ -43,10 +45,10 @@ final class BlockInputFile implements InputFile {
           readRemote(replica, position, target.slice());
         }
         target.position(target.limit());
+        firstIndex = index;
         return;
       } catch (IOException e) {
         failures.add(replica.id() + ": " + e);
-        Collections.rotate(replicas, -1);
       }
     }
     throw new ReplicaUnavailableException(
@@ -70,6 +72,11 @@ final class BlockInputFile implements InputFile {
       }
       lease.recycle();
     }
+  }
+
+  @Override
+  public boolean isRemote() {
+    return !replicas.isEmpty() && !isLocal(replicas.get(firstIndex));
   }
 
   /** Each read opens the file, verifies whole chunks and makes the task give up its core. */

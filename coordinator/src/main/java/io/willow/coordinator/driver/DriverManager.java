@@ -35,6 +35,8 @@ public final class DriverManager implements WorkerRegistry.Listener {
   /** Bounds the time for which one round of placement delays other events. */
   private static final int MAX_STARTS_PER_ROUND = 128;
 
+  private static final long MAX_ROUND_MILLIS = 10;
+
   /** Planning pauses while this many jobs wait for slots, because plans and splits are large. */
   private static final int MIN_BACKLOG_LIMIT = 128;
 
@@ -168,7 +170,12 @@ public final class DriverManager implements WorkerRegistry.Listener {
   }
 
   private void startTasks() {
-    for (int count = 0; count < MAX_STARTS_PER_ROUND && canStartTask(); count++) {
+    long endMillis = context.loop().getElapsedMillis() + MAX_ROUND_MILLIS;
+    for (int count = 0;
+        count < MAX_STARTS_PER_ROUND
+            && context.loop().getElapsedMillis() < endMillis
+            && canStartTask();
+        count++) {
       chooseDriver().startNextTask();
     }
   }

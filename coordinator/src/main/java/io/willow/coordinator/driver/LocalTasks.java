@@ -32,7 +32,9 @@ final class LocalTasks {
   @Nullable Task pollTask(String workerId) {
     NavigableSet<Task> pendingTasks = stage.getPendingTasks();
     ArrayDeque<Task> queue = getQueue(workerId);
-    for (int count = 0; count < MAX_INDEXED_PER_CALL; count++) {
+    // If the first tasks have no holder, the stage reads outside files or pulls.
+    boolean isIndexing = lastIndexed == null || hasHolders;
+    for (int count = 0; isIndexing && count < MAX_INDEXED_PER_CALL; count++) {
       Task task = lastIndexed == null ? pendingTasks.first() : pendingTasks.higher(lastIndexed);
       if (task == null) {
         break;

@@ -16,6 +16,7 @@ import io.willow.coordinator.planning.SqlJobPreparer;
 import io.willow.coordinator.raft.LogConsumer;
 import io.willow.coordinator.raft.RaftNode;
 import io.willow.coordinator.runtime.ReplicatedLog;
+import io.willow.coordinator.runtime.S3CredentialSource;
 import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.coordinator.service.BlockFile;
 import io.willow.coordinator.service.ClusterReporter;
@@ -89,6 +90,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final TaskInspector inspector;
   private final DataClient dataClient;
   private final ExternalStorage storage;
+  private final S3CredentialSource credentials;
   private final FileCatalog files;
   private final SqlJobPreparer preparer;
   private final BatchingSender commandSender = new BatchingSender();
@@ -102,6 +104,7 @@ public final class CoordinatorNode implements AutoCloseable {
     transport = Transport.create(config);
     dataClient = new DataClient(transport);
     storage = new ExternalStorage(config.toProperties());
+    credentials = new S3CredentialSource(config.toProperties(), storage);
     peers =
         new PeerNetwork(
             transport,
@@ -239,9 +242,9 @@ public final class CoordinatorNode implements AutoCloseable {
 
   private void serveWorker(Connection connection) {
     var channel = new MessageChannel<>(connection, WorkerEvent.class, WorkerCommand.class);
-    WorkerConnection worker =
-        new WorkerConnection(
-            controlPlane, command -> commandSender.send(channel, command), channel::close);
+    Consumer<WorkerCommand> sender = command -> commandSender.send(channel, command);
+    WorkerConnection worker = new WorkerConnection(controlPlane, sender, channel::close);
+    credentials.addWorker(sender);
     Semaphore backlog = new Semaphore(MAX_QUEUED_EVENTS_PER_WORKER);
     try {
       channel.receiveUntilClosed(
@@ -254,6 +257,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 });
           });
     } finally {
+      credentials.removeWorker(sender);
       loop.execute(worker::onClosed);
     }
   }
@@ -299,6 +303,7 @@ public final class CoordinatorNode implements AutoCloseable {
     raft.close();
     historyWriter.close();
     transport.close();
+    credentials.close();
     commandSender.close();
     preparer.close();
     loop.close();

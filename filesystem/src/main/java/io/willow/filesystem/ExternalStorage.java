@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,8 @@ public final class ExternalStorage implements FileStore {
   private final Properties configuration;
   private final List<String> allowedPaths;
   private final FileStore localStore;
+
+  private final AtomicReference<@Nullable S3Credentials> credentials = new AtomicReference<>();
 
   /** Created on first use, so that other nodes do not load the client. */
   private @Nullable FileStore s3Store;
@@ -36,6 +39,15 @@ public final class ExternalStorage implements FileStore {
     return location.startsWith("s3://") || location.startsWith("s3a://");
   }
 
+  /** Uses {@code offered} from now on, unless another coordinator's keys last longer. */
+  public void offerCredentials(S3Credentials offered) {
+    credentials.updateAndGet(
+        current ->
+            current != null && current.expiresAtMillis() > offered.expiresAtMillis()
+                ? current
+                : offered);
+  }
+
   private synchronized FileStore getStore(String location) {
     if (!isS3Location(location)) {
       return localStore;
@@ -43,7 +55,7 @@ public final class ExternalStorage implements FileStore {
     if (s3Store == null) {
       s3Store =
           new S3FileStore(
-              new S3Client(configuration, () -> S3Credentials.ofConfiguration(configuration)),
+              new S3Client(configuration, credentials::get),
               allowedPaths.stream().filter(ExternalStorage::isS3Location).toList());
     }
     return s3Store;

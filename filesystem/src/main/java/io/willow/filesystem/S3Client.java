@@ -28,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.http.SdkHttpRequest;
 import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
@@ -79,11 +80,16 @@ final class S3Client {
   private final URI endpoint;
   private final String region;
   private final Duration retryTimeout;
-  private final Supplier<S3Credentials> credentials;
+  private final Supplier<@Nullable S3Credentials> credentials;
+  private final boolean hasProvider;
   private volatile boolean hasEndpointReplied;
 
-  S3Client(Properties configuration, Supplier<S3Credentials> credentials) {
-    this.credentials = credentials;
+  /**
+   * {@code provided} gives the latest keys of the configured provider, or null before the first.
+   */
+  S3Client(Properties configuration, Supplier<@Nullable S3Credentials> provided) {
+    hasProvider = S3Credentials.hasProvider(configuration);
+    credentials = hasProvider ? provided : () -> S3Credentials.ofConfiguration(configuration);
     endpoint = URI.create(getSetting(configuration, "s3.endpoint").replaceFirst("/$", ""));
     region = configuration.getProperty("s3.region", "us-east-1");
     retryTimeout =
@@ -204,12 +210,13 @@ final class S3Client {
             .method(request.method);
     request.parameters.forEach(unsigned::putRawQueryParameter);
     request.headers.forEach(unsigned::putHeader);
+    AwsCredentialsIdentity identity = getIdentity();
     SdkHttpRequest signed =
         signer
             .sign(
                 builder ->
                     builder
-                        .identity(getIdentity())
+                        .identity(identity)
                         .request(unsigned.build())
                         .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
                         .putProperty(AwsV4HttpSigner.REGION_NAME, region)
@@ -226,8 +233,12 @@ final class S3Client {
     return connection;
   }
 
-  private AwsCredentialsIdentity getIdentity() {
+  private AwsCredentialsIdentity getIdentity() throws IOException {
     S3Credentials current = credentials.get();
+    if (current == null) {
+      throw new IOException(
+          "the provider in s3.credentials has not returned any; the coordinator's log has the cause");
+    }
     return current.sessionToken().isEmpty()
         ? AwsCredentialsIdentity.create(current.accessKey(), current.secretKey())
         : AwsSessionCredentialsIdentity.create(
@@ -244,7 +255,7 @@ final class S3Client {
     return switch (code) {
       case "RequestTimeout", "BadDigest", "IncompleteBody" -> new IOException(status);
       case "ExpiredToken", "TokenRefreshRequired" -> {
-        if (credentials.get().isRefreshed()) {
+        if (hasProvider) {
           yield new IOException(status);
         }
         throw new WillowException(

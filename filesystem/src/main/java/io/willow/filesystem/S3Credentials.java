@@ -6,17 +6,21 @@ import java.util.Properties;
  * The keys that sign S3 requests.
  *
  * @param sessionToken empty for long-term keys
- * @param isRefreshed whether newer keys follow, so that a request outlasts the expiry of these
+ * @param expiresAtMillis {@link Long#MAX_VALUE} if unknown
  */
 public record S3Credentials(
-    String accessKey, String secretKey, String sessionToken, boolean isRefreshed) {
-  /** Returns the keys in a node's configuration. */
-  public static S3Credentials ofConfiguration(Properties configuration) {
+    String accessKey, String secretKey, String sessionToken, long expiresAtMillis) {
+  /** Returns whether coordinators supply and refresh the keys, instead of the configuration. */
+  public static boolean hasProvider(Properties configuration) {
+    return !configuration.getProperty("s3.credentials", "static").equals("static");
+  }
+
+  static S3Credentials ofConfiguration(Properties configuration) {
     return new S3Credentials(
         S3Client.getSetting(configuration, "s3.access-key"),
         S3Client.getSetting(configuration, "s3.secret-key"),
         configuration.getProperty("s3.session-token", ""),
-        false);
+        Long.MAX_VALUE);
   }
 
   /** Omits the secrets. */

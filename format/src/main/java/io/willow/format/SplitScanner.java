@@ -2,9 +2,9 @@ package io.willow.format;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.Schema;
+import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileOpener;
 import io.willow.filesystem.InputFile;
-import io.willow.filesystem.TaskInputFile;
 import io.willow.format.parquet.read.ParquetScanner;
 import io.willow.format.text.TextScanner;
 import io.willow.memory.Reservation;
@@ -57,18 +57,25 @@ public final class SplitScanner {
     try (Reservation reservation = task.newReservation("scan", minimumBytes)) {
       ScanContext context =
           new ScanContext(task, reservation, columns, settings, filter, cursor, sink);
-      for (int index = 0; index < splits.size(); index++) {
-        ScanSplit split = splits.get(index);
-        if (cursor.enterSegment(
-            firstSegment + index, !(split.format() instanceof FileFormat.Text))) {
-          scanSplit(context, opener, split);
+      try (SplitOpener files = new SplitOpener(context, opener, splits)) {
+        for (int index = 0; index < splits.size(); index++) {
+          ScanSplit split = splits.get(index);
+          int splitIndex = index;
+          if (cursor.enterSegment(
+              firstSegment + index, !(split.format() instanceof FileFormat.Text))) {
+            scanSplit(context, opener, split, () -> files.openSplit(splitIndex));
+          }
         }
       }
     }
   }
 
-  private static void scanSplit(ScanContext context, FileOpener opener, ScanSplit split) {
-    try (InputFile file = new TaskInputFile(context.task(), opener, split.file())) {
+  private static void scanSplit(
+      ScanContext context,
+      FileOpener opener,
+      ScanSplit split,
+      ConcurrentIo.Call<InputFile> opening) {
+    try (InputFile file = opening.call()) {
       switch (split.format()) {
         case FileFormat.Parquet _, FileFormat.MappedParquet _ ->
             ParquetScanner.scanSplit(context, opener, split, file);

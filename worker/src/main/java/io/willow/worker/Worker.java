@@ -1,6 +1,7 @@
 package io.willow.worker;
 
 import io.willow.filesystem.ExternalStorage;
+import io.willow.filesystem.S3Credentials;
 import io.willow.format.InputCursor;
 import io.willow.memory.MemoryConfig;
 import io.willow.memory.MemoryManager;
@@ -55,6 +56,7 @@ public final class Worker implements AutoCloseable {
 
   private final DataDisks disks;
   private final Transport transport;
+  private final ExternalStorage storage;
   private final TaskEnvironment environment;
   private final TaskService tasks;
   private final BlockMaintenance maintenance;
@@ -78,6 +80,7 @@ public final class Worker implements AutoCloseable {
     MemoryManager memory = MemoryManager.create(memoryConfig);
     transport = Transport.create(config);
     ConnectionPool connections = new ConnectionPool(transport, memoryBytes < SMALL_WORKER_BYTES);
+    storage = new ExternalStorage(config.toProperties());
     environment =
         new TaskEnvironment(
             memory,
@@ -95,7 +98,7 @@ public final class Worker implements AutoCloseable {
                 connections,
                 blockId -> broadcastEvent(new WorkerEvent.BlockCorrupt(blockId))),
             connections,
-            new ExternalStorage(config.toProperties()),
+            storage,
             new InputCursor.Policy(
                 TimeUnit.SECONDS.toNanos(
                     config.getLong(
@@ -178,6 +181,10 @@ public final class Worker implements AutoCloseable {
           busyHeartbeatInterval = Duration.ofMillis(busyMillis);
       case WorkerCommand.SetMemoryBudget(long budgetBytes) ->
           environment.memory().setBudgetBytes(budgetBytes);
+      case WorkerCommand.SetS3Credentials keys ->
+          storage.offerCredentials(
+              new S3Credentials(
+                  keys.accessKey(), keys.secretKey(), keys.sessionToken(), keys.expiresAtMillis()));
       case WorkerCommand.ScrubBlocks() -> maintenance.startScrub();
       case WorkerCommand.AbortTransfers(List<String> workerIds) ->
           workerIds.forEach(environment.connections()::abortTransfers);

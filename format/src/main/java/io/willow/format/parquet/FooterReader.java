@@ -73,8 +73,8 @@ public final class FooterReader {
     this.footerOffset = footerOffset;
   }
 
-  public static void readFooter(InputFile file, long fileLength, Visitor visitor)
-      throws IOException {
+  /** Returns the position of the footer, which the end of the file states. */
+  public static long readFooterOffset(InputFile file, long fileLength) throws IOException {
     if (fileLength < Integer.BYTES + TRAILER_BYTES) {
       throw new MalformedDataException(
           "the file is truncated or not Parquet: it has only " + fileLength + " bytes");
@@ -94,6 +94,13 @@ public final class FooterReader {
       throw new MalformedDataException(
           "the Parquet footer length " + footerBytes + " exceeds the file length " + fileLength);
     }
+    return footerOffset;
+  }
+
+  public static void readFooter(InputFile file, long fileLength, Visitor visitor)
+      throws IOException {
+    long footerOffset = readFooterOffset(file, fileLength);
+    long footerBytes = fileLength - TRAILER_BYTES - footerOffset;
     Supplier<InputStream> footer = () -> new RangeInputStream(file, footerOffset, footerBytes);
     if (footerBytes <= CHUNK_BYTES) {
       byte[] bytes = footer.get().readNBytes((int) footerBytes);

@@ -122,6 +122,17 @@ public sealed interface WorkerCommand {
   /** Verifies every local block now, instead of at the next periodic scrub. */
   record ScrubBlocks() implements WorkerCommand {}
 
+  /** Supplies the keys for S3 requests. {@code sessionToken} may be empty. */
+  record SetS3Credentials(
+      String accessKey, String secretKey, String sessionToken, long expiresAtMillis)
+      implements WorkerCommand {
+    /** Omits the secrets. */
+    @Override
+    public String toString() {
+      return "SetS3Credentials[" + accessKey + "]";
+    }
+  }
+
   /** Asks for one {@link WorkerEvent.TaskList}. */
   record ListTasks(long requestId) implements WorkerCommand {}
 

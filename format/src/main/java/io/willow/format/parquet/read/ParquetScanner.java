@@ -100,21 +100,28 @@ public final class ParquetScanner implements FooterReader.Visitor {
 
   @Override
   public List<ColumnNode> selectColumns(List<ColumnNode> columns) {
-    mapping =
-        ColumnMapping.of(
-            context.columns(),
-            FieldResolver.resolveColumns(split.format(), context.columns(), columns),
-            split.file(),
-            split.partitionValues());
+    mapping = mapColumns(context, split, columns);
     return mapping.getNodes();
+  }
+
+  static ColumnMapping mapColumns(ScanContext context, ScanSplit split, List<ColumnNode> columns) {
+    return ColumnMapping.of(
+        context.columns(),
+        FieldResolver.resolveColumns(split.format(), context.columns(), columns),
+        split.file(),
+        split.partitionValues());
+  }
+
+  static boolean isInSplit(RowGroupMetadata rowGroup, ScanSplit split) {
+    long relativeOffset = rowGroup.offset() - split.offset();
+    return relativeOffset >= 0 && relativeOffset < split.length();
   }
 
   @Override
   public void visitRowGroup(RowGroupMetadata rowGroup) {
     context.task().safePoint();
-    long relativeOffset = rowGroup.offset() - split.offset();
     nextPosition += rowGroup.rowCount();
-    if (relativeOffset >= 0 && relativeOffset < split.length()) {
+    if (isInSplit(rowGroup, split)) {
       rowGroupPositions.add(nextPosition - rowGroup.rowCount());
       rowGroups.add(rowGroup);
       if (rowGroups.size() * rowGroup.chunks().size() >= MAX_PENDING_CHUNKS) {

@@ -1,0 +1,128 @@
+package io.willow.format;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.WillowException;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.filesystem.FileOpener;
+import io.willow.filesystem.InputFile;
+import io.willow.filesystem.Prefetcher;
+import io.willow.filesystem.Prefetcher.PlannedFile;
+import io.willow.filesystem.Prefetcher.Range;
+import io.willow.filesystem.TaskInputFile;
+import io.willow.format.parquet.FooterReader;
+import io.willow.format.parquet.read.ChunkPlanner;
+import io.willow.plan.FileFormat;
+import io.willow.plan.ScanSplit;
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens the files of a task's splits in order. For remote files it keeps requests in flight across
+ * columns, row groups and files: first for footers, and then for the chunks that those name.
+ */
+final class SplitOpener implements AutoCloseable {
+  private static final int MAX_LOOKAHEAD_SPLITS = 64;
+
+  /** Up to this size a whole file costs no more than its footer. */
+  private static final int WHOLE_FILE_BYTES = 512 << 10;
+
+  /** Holds most footers, and the start of a text file from which its dialect is detected. */
+  private static final int METADATA_BYTES = 128 << 10;
+
+  private final ScanContext context;
+  private final FileOpener opener;
+  private final List<ScanSplit> splits;
+  private final NavigableMap<Integer, PlannedFile> pendingFiles = new TreeMap<>();
+  private @Nullable Prefetcher prefetcher;
+
+  /** The splits before this index have all their ranges planned. */
+  private int plannedEnd;
+
+  SplitOpener(ScanContext context, FileOpener opener, List<ScanSplit> splits) {
+    this.context = context;
+    this.opener = opener;
+    this.splits = splits;
+  }
+
+  /** The indexes of successive calls ascend. */
+  InputFile openSplit(int index) throws IOException {
+    if (!isRemote(index)) {
+      return new TaskInputFile(context.task(), opener, splits.get(index).file());
+    }
+    while (!pendingFiles.isEmpty() && pendingFiles.firstKey() < index) {
+      pendingFiles.pollFirstEntry().getValue().close();
+    }
+    Prefetcher requests = prefetcher == null ? new Prefetcher(context.task()) : prefetcher;
+    prefetcher = requests;
+    int end = pendingFiles.isEmpty() ? index : pendingFiles.lastKey() + 1;
+    for (;
+        end == index
+            || (end < index + MAX_LOOKAHEAD_SPLITS
+                && isRemote(end)
+                && (end < index + 2 || requests.hasSpareWindow()));
+        end++) {
+      pendingFiles.put(end, openFile(requests, splits.get(end)));
+    }
+    requests.startRequests();
+    // Waiting for a footer that was requested just now would delay the current split.
+    for (plannedEnd = Math.max(plannedEnd, index);
+        plannedEnd < end
+            && (plannedEnd == index || requireNonNull(pendingFiles.get(plannedEnd)).hasMetadata());
+        plannedEnd++) {
+      planRanges(splits.get(plannedEnd), requireNonNull(pendingFiles.get(plannedEnd)));
+      requests.startRequests();
+    }
+    return requireNonNull(pendingFiles.remove(index));
+  }
+
+  private boolean isRemote(int index) {
+    return index < splits.size()
+        && ExternalStorage.isS3Location(splits.get(index).file().location());
+  }
+
+  private PlannedFile openFile(Prefetcher requests, ScanSplit split) throws IOException {
+    PlannedFile file = requests.openFile(opener.open(split.file()));
+    long length = split.file().length();
+    if (length <= WHOLE_FILE_BYTES) {
+      file.planMetadata(new Range(0, length));
+    } else if (split.format() instanceof FileFormat.Text) {
+      long end = split.offset() + split.length();
+      file.planMetadata(new Range(0, 2 * METADATA_BYTES));
+      // A line that crosses the end of the split belongs to it.
+      if (end < length) {
+        file.planMetadata(new Range(end - 1, Math.min(length, end + METADATA_BYTES - 1)));
+      }
+      file.planRanges(List.of(new Range(Math.max(2 * METADATA_BYTES, split.offset() - 1), end)));
+    } else {
+      file.planMetadata(new Range(length - METADATA_BYTES, length));
+    }
+    return file;
+  }
+
+  private void planRanges(ScanSplit split, PlannedFile file) throws IOException {
+    long length = split.file().length();
+    if (length <= WHOLE_FILE_BYTES || split.format() instanceof FileFormat.Text) {
+      return;
+    }
+    try {
+      long footerOffset = FooterReader.readFooterOffset(file, length);
+      for (long end = length - METADATA_BYTES; end > footerOffset; end -= WHOLE_FILE_BYTES) {
+        file.planMetadata(new Range(Math.max(footerOffset, end - WHOLE_FILE_BYTES), end));
+      }
+      FooterReader.readFooter(file, length, new ChunkPlanner(context, split, file::planRanges));
+    } catch (MalformedDataException | WillowException _) {
+      // The scan reports the error if it reaches this split.
+    }
+  }
+
+  @Override
+  public void close() {
+    if (prefetcher != null) {
+      prefetcher.close();
+    }
+  }
+}

@@ -144,12 +144,26 @@ final class ClusterUpCommand implements Callable<Integer> {
     overrides.setProperty("aot-cache", value);
   }
 
+  @Option(
+      names = "--overcommit-memory",
+      negatable = true,
+      description = "Keep the nodes' memory even if its sum exceeds the container's limit.")
+  void setOvercommitsMemory(boolean value) {
+    overrides.setProperty("overcommit-memory", Boolean.toString(value));
+  }
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = cluster.getDirectory();
-    HostSettings settings = configureDirectory(directory);
-
+    HostSettings requested = configureDirectory(directory);
     HostLauncher launcher = new HostLauncher(directory);
+    HostSettings settings = launcher.readStartSettings();
+    if (!settings.equals(requested)) {
+      System.err.printf(
+          "warning: to fit the container's memory limit, each worker gets %s and each coordinator a heap of %s.%n",
+          ByteSizes.formatSize(settings.workerMemoryBytes()),
+          ByteSizes.formatSize(settings.coordinatorHeapBytes()));
+    }
     List<String> nodeIds = launcher.listNodeIds();
     List<String> startedIds = launcher.startNodes(nodeIds);
     if (startedIds.size() < nodeIds.size()) {

@@ -49,6 +49,18 @@ public final class HostLauncher {
         .toList();
   }
 
+  /**
+   * Returns the settings with which nodes start: those of the file, within the container's limit.
+   */
+  public HostSettings readStartSettings() throws IOException {
+    return HostSettings.parseWithinContainer(
+        HostSettings.readProperties(directory),
+        (int)
+            coordinators.stream()
+                .filter(address -> address.host().equals(settings.host()))
+                .count());
+  }
+
   /** Starts those of {@code nodeIds} that are not running, and returns them. */
   public List<String> startNodes(List<String> nodeIds) throws IOException, InterruptedException {
     if (!directory.usesTls() && !ClusterDirectory.isLoopback(settings.host())) {
@@ -229,16 +241,16 @@ public final class HostLauncher {
     configuration.setProperty("force-rejoin", Boolean.toString(forceRejoin));
     List<String> flags =
         CoordinatorJvmOptions.getFlags(
-            settings.coordinatorHeapBytes(),
+            readStartSettings().coordinatorHeapBytes(),
             settings.aotCacheMode().listFlags(NodeProgram.COORDINATOR));
     getProcess(address.id())
         .start(NodeProgram.COORDINATOR, flags, configuration, 0, /* hasLowPriority= */ false);
   }
 
   private void startWorker(String id, int port) throws IOException, InterruptedException {
+    HostSettings fitted = readStartSettings();
     WorkerJvmOptions options =
-        new WorkerJvmOptions(
-            settings.workerMemoryBytes(), settings.workerCores(), directory.usesTls());
+        new WorkerJvmOptions(fitted.workerMemoryBytes(), fitted.workerCores(), directory.usesTls());
     dataDirectories.claimDirectories(id);
     Properties configuration = createConfiguration(id, port);
     configuration.setProperty(
@@ -246,12 +258,12 @@ public final class HostLauncher {
         dataDirectories.listDirectories(id).stream()
             .map(Path::toString)
             .collect(Collectors.joining(",")));
-    configuration.setProperty("worker.memory.bytes", Long.toString(settings.workerMemoryBytes()));
+    configuration.setProperty("worker.memory.bytes", Long.toString(fitted.workerMemoryBytes()));
     configuration.putIfAbsent("worker.pool.bytes", Long.toString(options.getPoolBytes()));
     configuration.putIfAbsent(
         "worker.pool.guaranteed-bytes", Long.toString(options.getGuaranteedPoolBytes()));
     configuration.putIfAbsent("worker.memory.slack-bytes", Long.toString(options.getSlackBytes()));
-    configuration.setProperty("worker.cores", Integer.toString(settings.workerCores()));
+    configuration.setProperty("worker.cores", Integer.toString(fitted.workerCores()));
     if (settings.taskSlots() > 0) {
       configuration.setProperty("worker.task-slots", Integer.toString(settings.taskSlots()));
     }
@@ -263,8 +275,7 @@ public final class HostLauncher {
     }
     flags.addAll(settings.workerJvmOptions());
     // A cgroup is charged for the tmpfs files that it writes, so spilling would kill the worker.
-    long cgroupLimitBytes =
-        dataDirectories.isAnyMemoryBacked(id) ? 0 : settings.workerMemoryBytes();
+    long cgroupLimitBytes = dataDirectories.isAnyMemoryBacked(id) ? 0 : fitted.workerMemoryBytes();
     getProcess(id)
         .start(NodeProgram.WORKER, flags, configuration, cgroupLimitBytes, mayStarveCoordinator());
   }

@@ -31,11 +31,12 @@ public record HostSettings(
     List<Path> dataDirectories,
     List<String> workerJvmOptions,
     AotCacheMode aotCacheMode,
+    boolean overcommitsMemory,
     Map<String, String> nodeProperties) {
   /** Keys with this prefix are passed to every node without it. */
   public static final String NODE_PROPERTY_PREFIX = "set.";
 
-  private static final long MIN_WORKER_MEMORY_BYTES = 256L << 20;
+  static final long MIN_WORKER_MEMORY_BYTES = 256L << 20;
   private static final List<String> MEMORY_POLICIES =
       List.of("elastic", "shrink-all", "peak", "equal-share");
 
@@ -98,6 +99,7 @@ public record HostSettings(
                 .filter(option -> !option.isEmpty())
                 .toList(),
             AotCacheMode.parse(removeValue(values, "aot-cache", "on")),
+            Boolean.parseBoolean(removeValue(values, "overcommit-memory", "false")),
             nodeProperties);
     if (!values.isEmpty()) {
       throw new IllegalArgumentException("unknown keys in willow.properties: " + values.keySet());
@@ -111,6 +113,31 @@ public record HostSettings(
         .filter(path -> !path.isEmpty())
         .map(path -> Path.of(path).toAbsolutePath().normalize())
         .toList();
+  }
+
+  /**
+   * Returns the settings whose nodes fit in this process's container beside {@code
+   * coordinatorCount} coordinators.
+   */
+  static HostSettings parseWithinContainer(Properties properties, int coordinatorCount)
+      throws IOException {
+    HostSettings requested = parse(properties);
+    if (requested.overcommitsMemory) {
+      return requested;
+    }
+    MemoryAllotment allotment =
+        MemoryAllotment.fitWithin(
+            MemoryCgroup.readEnclosingLimitBytes(), requested, coordinatorCount);
+    // Parsing again lowers the defaults that follow from the memory too.
+    Properties fitted = new Properties();
+    fitted.putAll(properties);
+    if (allotment.workerMemoryBytes() < requested.workerMemoryBytes) {
+      fitted.setProperty("worker-memory", (allotment.workerMemoryBytes() >> 20) + "m");
+    }
+    if (allotment.coordinatorHeapBytes() < requested.coordinatorHeapBytes) {
+      fitted.setProperty("coordinator-heap", (allotment.coordinatorHeapBytes() >> 20) + "m");
+    }
+    return parse(fitted);
   }
 
   boolean isSingleHost() {

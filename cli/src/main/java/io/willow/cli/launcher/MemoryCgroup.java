@@ -14,10 +14,7 @@ final class MemoryCgroup {
   /** Returns the new cgroup's directory, or empty if the caller may not create one. */
   static Optional<Path> create(String name, long limitBytes) throws IOException {
     Optional<String> version1Path = findOwnPath("memory");
-    Path directory =
-        version1Path.isPresent()
-            ? Path.of("/sys/fs/cgroup/memory", version1Path.get(), name)
-            : Path.of("/sys/fs/cgroup", findOwnPath("").orElse("/"), name);
+    Path directory = findOwnDirectory().resolve(name);
     try {
       Files.createDirectory(directory);
     } catch (IOException notPermitted) {
@@ -46,6 +43,35 @@ final class MemoryCgroup {
         Duration.ofSeconds(30), () -> !Files.exists(directory) || directory.toFile().delete())) {
       throw new IOException("cannot remove the cgroup " + directory);
     }
+  }
+
+  /** Returns the lowest memory limit of the caller's cgroup and its ancestors. */
+  static long readEnclosingLimitBytes() throws IOException {
+    return readLowestLimitBytes(findOwnDirectory());
+  }
+
+  /**
+   * A container may mount its own cgroup as the root, so that the deeper directories are absent.
+   */
+  static long readLowestLimitBytes(Path cgroup) throws IOException {
+    long limitBytes = Long.MAX_VALUE;
+    for (Path directory = cgroup; directory != null; directory = directory.getParent()) {
+      for (String name : List.of("memory.limit_in_bytes", "memory.max")) {
+        String text =
+            Files.isReadable(directory.resolve(name))
+                ? Files.readString(directory.resolve(name)).strip()
+                : "max";
+        limitBytes = text.equals("max") ? limitBytes : Math.min(limitBytes, Long.parseLong(text));
+      }
+    }
+    return limitBytes;
+  }
+
+  private static Path findOwnDirectory() throws IOException {
+    Optional<String> version1Path = findOwnPath("memory");
+    return version1Path.isPresent()
+        ? Path.of("/sys/fs/cgroup/memory", version1Path.get())
+        : Path.of("/sys/fs/cgroup", findOwnPath("").orElse("/"));
   }
 
   private static Optional<String> findOwnPath(String controller) throws IOException {

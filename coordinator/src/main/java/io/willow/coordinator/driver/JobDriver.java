@@ -48,6 +48,8 @@ public final class JobDriver {
   /** Fewer workers that miss the timeout are likelier to be frozen than busy. */
   private static final int MIN_LATE_ADOPTIONS = 8;
 
+  private static final int MAX_REPORTED_SQL_LENGTH = 64 << 10;
+
   private enum Phase {
     PREPARING,
     ADOPTING,
@@ -542,8 +544,14 @@ public final class JobDriver {
   }
 
   JobProgress getProgress(boolean includeStages) {
+    String text = includeStages ? job.spec().describeStatement() : "";
+    String statement =
+        text.length() > MAX_REPORTED_SQL_LENGTH
+            ? text.substring(0, MAX_REPORTED_SQL_LENGTH) + " ..."
+            : text;
     if (prepared == null) {
-      return new JobProgress(job.id(), 0, 0, getCounters(), waitReason, List.of(), List.of());
+      return new JobProgress(
+          job.id(), 0, 0, getCounters(), waitReason, List.of(), List.of(), statement);
     }
     long nowMillis = context.loop().getElapsedMillis();
     List<StageStatus> stages =
@@ -557,7 +565,8 @@ public final class JobDriver {
         getCounters(),
         findWaitReason(prepared.execution()),
         stages,
-        includeStages ? prepared.getGraph().listBusyWorkerIds() : List.of());
+        includeStages ? prepared.getGraph().listBusyWorkerIds() : List.of(),
+        statement);
   }
 
   private @Nullable String findWaitReason(JobExecution execution) {

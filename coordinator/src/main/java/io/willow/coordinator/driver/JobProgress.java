@@ -6,7 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A driver's volatile knowledge of its job. Both lists are empty unless stages were requested.
+ * A driver's volatile knowledge of its job. Both lists and the statement are empty unless stages
+ * were requested.
  *
  * @param fraction the completed fraction of the job's predicted CPU time
  * @param remainingPathSeconds the predicted time to its end if it had all the cores that it can use
@@ -19,4 +20,5 @@ public record JobProgress(
     JobOutcome.Counters counters,
     @Nullable String waitReason,
     List<StageStatus> stages,
-    List<String> busyWorkerIds) {}
+    List<String> busyWorkerIds,
+    String statement) {}

@@ -82,9 +82,10 @@ final class JobReporter {
   }
 
   static JobDetail createDetail(JobView view, LiveStatus live, List<StageStatus> stages) {
+    JobProgress progress = live.progressByJobId().get(view.job().id());
     return new JobDetail(
         view.createStatus(live),
-        view.job().spec().describeStatement(),
+        progress == null ? view.job().spec().describeStatement() : progress.statement(),
         view.job().spec().inputs(),
         stages);
   }

@@ -24,7 +24,8 @@ public final class JobTable {
   /** A run that would take the number of unfinished jobs above this limit is not accepted. */
   public static final int MAX_UNFINISHED_JOBS = 25_000;
 
-  private static final int MAX_FINISHED_SQL_LENGTH = 4_096;
+  /** The history outside the log has the whole text of a finished job that had a driver. */
+  private static final int MAX_FINISHED_SQL_LENGTH = 512;
 
   record Snapshot(
       long nextJobId,
@@ -341,16 +342,19 @@ public final class JobTable {
   }
 
   private static JobSpec truncateSql(JobSpec spec) {
-    if (spec.statement() instanceof JobSpec.Sql(String text)
-        && text.length() > MAX_FINISHED_SQL_LENGTH) {
-      return new JobSpec(
-          spec.name(),
-          new JobSpec.Sql(text.substring(0, MAX_FINISHED_SQL_LENGTH) + " ..."),
-          spec.target(),
-          spec.inputs(),
-          0);
+    String text = spec.describeStatement().strip();
+    if (spec.describeStatement().length() <= MAX_FINISHED_SQL_LENGTH) {
+      return spec;
     }
-    return spec;
+    return new JobSpec(
+        spec.name(),
+        new JobSpec.Sql(
+            text.length() > MAX_FINISHED_SQL_LENGTH
+                ? text.substring(0, MAX_FINISHED_SQL_LENGTH) + " ..."
+                : text),
+        spec.target(),
+        spec.inputs(),
+        0);
   }
 
   private void finishRun(Run run) {

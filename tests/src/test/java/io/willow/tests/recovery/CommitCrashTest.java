@@ -2,12 +2,17 @@ package io.willow.tests.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.willow.api.JobState;
+import io.willow.api.RunRequest;
+import io.willow.coordinator.state.JobTable;
 import io.willow.tests.TestCluster;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -82,6 +87,31 @@ class CommitCrashTest {
     cluster.runCommand("cluster", "up");
     job.get();
     assertThat(readVersion()).isEqualTo(oldVersion + 1);
+  }
+
+  @Test
+  void retryRepeatsNoCommittedJobWhenCoordinatorsCrash() throws Exception {
+    int oldVersion = readVersion();
+    List<RunRequest.JobSource> jobs =
+        List.of(
+            new RunRequest.JobSource("night", INCREMENT + "; SELECT * FROM gate; " + INCREMENT));
+    RunRequest request = new RunRequest("retried", jobs, 0, 0, Map.of(), "default", 0, 0, true);
+    cluster.getClient().submitRun(request);
+    cluster.awaitRun("retried");
+    cluster.queryRows("CREATE TABLE gate (id INT)");
+
+    // The retry is in the log but unconfirmed, so the client repeats it.
+    FutureTask<?> retry = new FutureTask<>(() -> cluster.getClient().submitRun(request), true);
+    new CrashPoint(JobTable.class.getName(), "retryRun", true, true)
+        .crashProcesses(
+            cluster.listProcesses("coordinator"), () -> Thread.startVirtualThread(retry));
+    cluster.runCommand("cluster", "up");
+    retry.get();
+
+    assertThat(cluster.awaitRun("retried").jobs())
+        .hasSize(3)
+        .allMatch(job -> job.state() == JobState.COMMITTED);
+    assertThat(readVersion()).isEqualTo(oldVersion + 2);
   }
 
   /** Requires that the table is complete and has one version. */

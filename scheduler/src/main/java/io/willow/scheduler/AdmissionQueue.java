@@ -65,17 +65,29 @@ public final class AdmissionQueue {
 
   /** Removes and returns the next job to admit, which counts as running from now on. */
   public @Nullable Candidate admitNext(ClusterCapacity capacity) {
+    return admitNext(capacity, getJobLimit(capacity));
+  }
+
+  /** As above, with {@code jobLimit} for the jobs of normal priority in this queue. */
+  @Nullable Candidate admitNext(ClusterCapacity capacity, int jobLimit) {
     if (heads.isEmpty()) {
       return null;
     }
     Candidate next =
         requireNonNull(runs.get(heads.first().runId)).candidates.getNextJob(capacity.coreCount());
-    int limit = getJobLimit(capacity) * (next.priority() > 0 ? 2 : 1);
-    if (runningJobIds.size() >= limit) {
+    if (runningJobIds.size() >= jobLimit + (next.priority() > 0 ? getJobLimit(capacity) : 0)) {
       return null;
     }
     markRunning(next.jobId(), next.runId());
     return next;
+  }
+
+  int getRunningCount() {
+    return runningJobIds.size();
+  }
+
+  boolean isEmpty() {
+    return queued.isEmpty() && runningJobIds.isEmpty();
   }
 
   public void markRunning(long jobId, String runId) {

@@ -26,6 +26,7 @@ import java.sql.Timestamp;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
 import java.util.Calendar;
 import java.util.List;
 import java.util.Properties;
@@ -94,6 +95,22 @@ class JdbcTest {
       assertThat(result.getBytes(4)).asString(UTF_8).isEqualTo("AP8=");
     } finally {
       TimeZone.setDefault(original);
+    }
+  }
+
+  @Test
+  void instantIsExactWhileTheSessionZoneSetsItsClocksBack() throws SQLException {
+    try (Connection connection = DriverManager.getConnection(url);
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET TIME ZONE 'America/New_York'");
+      ResultSet result =
+          statement.executeQuery(
+              "SELECT TIMESTAMP '2026-11-01 05:30:00Z', TIMESTAMP '2026-11-01 06:30:00Z'");
+      result.next();
+      assertThat(List.of(result.getString(1), result.getString(2)))
+          .containsOnly("2026-11-01 01:30:00");
+      assertThat(result.getObject(1, OffsetDateTime.class)).hasToString("2026-11-01T01:30-04:00");
+      assertThat(result.getTimestamp(2).toInstant()).isEqualTo("2026-11-01T06:30:00Z");
     }
   }
 

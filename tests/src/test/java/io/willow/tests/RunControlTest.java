@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -107,6 +108,31 @@ class RunControlTest {
             new RunRequest(
                 id, List.of(new RunRequest.JobSource("check", "SELECT 1")), 0, 0, Map.of()));
     assertThat(cluster.awaitRun(id).id()).isEqualTo(id);
+  }
+
+  @Test
+  void jobOfAnotherQueueCommitsBehindAnEndlessBacklog(@TempDir Path directory) throws IOException {
+    String backlogId =
+        cluster.submitJobs(
+            IntStream.range(0, 140)
+                .mapToObj(
+                    index -> "CREATE TABLE backlog_" + index + " AS " + TestCluster.ENDLESS_QUERY)
+                .toList());
+    try {
+      cluster.runCommand("queue", "set", "finance", "--weight", "2");
+      assertThat(cluster.runCommand("queue", "list"))
+          .containsPattern("default\\W+1\\W+128\\W+12")
+          .containsPattern("finance\\W+2");
+      cluster.runCommand(
+          "run",
+          Files.writeString(
+              directory.resolve("report.sql"),
+              "CREATE TABLE queue_report AS SELECT id % 7 AS digit, count(*) AS total FROM range(100000) GROUP BY 1"),
+          "--queue",
+          "finance");
+    } finally {
+      cluster.getClient().cancelRun(backlogId);
+    }
   }
 
   @Test

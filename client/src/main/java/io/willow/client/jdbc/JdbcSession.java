@@ -1,6 +1,7 @@
 package io.willow.client.jdbc;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.willow.api.QueryRequest;
 import io.willow.api.QueryResult;
@@ -16,7 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The SET, USE and temporary view statements of a connection, which precede each of its scripts.
@@ -26,21 +29,27 @@ final class JdbcSession {
   private static final Pattern SESSION_KEYWORD =
       Pattern.compile("(?i)\\b(SET|RESET|USE|VIEW|CACHE|UNCACHE)\\b");
 
-  private static final Pattern ZONE_KEYWORD = Pattern.compile("(?i)TIME\\s*ZONE");
-
   /** A local time is ambiguous while clocks are set back, so instants are sent in UTC. */
   private static final Map<String, String> RESULT_SETTINGS =
       Map.of("willow.result.timeZone", "UTC");
 
-  /** {@code parameters} has the values that {@code statements} refer to. */
-  private record State(String statements, Map<String, String> parameters, ZoneId zone) {}
+  /**
+   * {@code parameters} has the values that {@code statements} refer to. {@code zone} is set on
+   * first use.
+   */
+  private record State(
+      String statements, Map<String, String> parameters, AtomicReference<@Nullable ZoneId> zone) {
+    State(String statements, Map<String, String> parameters) {
+      this(statements, parameters, new AtomicReference<>());
+    }
+  }
 
   /** {@code zone} is the session's time zone. */
   record Result(QueryResult rows, ZoneId zone) {}
 
   private final WillowClient client;
   private final AtomicLong parameterCount = new AtomicLong();
-  private volatile State state = new State("", RESULT_SETTINGS, ZoneOffset.UTC);
+  private volatile State state = new State("", RESULT_SETTINGS);
 
   JdbcSession(WillowClient client) {
     this.client = client;
@@ -59,7 +68,7 @@ final class JdbcSession {
     allParameters.putAll(parameters);
     QueryRequest request = new QueryRequest(requestId, current.statements + sql, allParameters);
     if (!SESSION_KEYWORD.matcher(sql).find()) {
-      return new Result(client.executeQuery(request), current.zone);
+      return createResult(client.executeQuery(request), current);
     }
     SessionState resolved = client.resolveSession(request);
     String statements = resolved.statements();
@@ -67,20 +76,24 @@ final class JdbcSession {
     State next =
         statements == null || isRepetition(current.statements, statements)
             ? current
-            : new State(
-                statements,
-                request.parameters(),
-                ZONE_KEYWORD.matcher(statements).find()
-                    ? ZoneId.of(
-                        queryValue(statements, request.parameters(), "current_timezone()"),
-                        ZoneId.SHORT_IDS)
-                    : ZoneOffset.UTC);
+            : new State(statements, request.parameters());
     QueryResult rows =
         resolved.hasJobs()
             ? client.executeQuery(request)
             : new QueryResult(List.of(), InputStream.nullInputStream());
     state = next;
-    return new Result(rows, next.zone);
+    return createResult(rows, next);
+  }
+
+  /**
+   * The cluster may have a default zone, so only a query can tell. Results without times need none.
+   */
+  private Result createResult(QueryResult rows, State session) throws IOException {
+    if (session.zone.get() == null
+        && rows.columns().stream().anyMatch(column -> column.type().matches("TIMESTAMP.*|DATE"))) {
+      session.zone.set(ZoneId.of(queryValue(session, "current_timezone()"), ZoneId.SHORT_IDS));
+    }
+    return new Result(rows, requireNonNullElse(session.zone.get(), ZoneOffset.UTC));
   }
 
   private static boolean isRepetition(String statements, String extended) {
@@ -95,16 +108,16 @@ final class JdbcSession {
   }
 
   String queryValue(String expression) throws IOException {
-    State current = state;
-    return queryValue(current.statements, current.parameters, expression);
+    return queryValue(state, expression);
   }
 
-  private String queryValue(String statements, Map<String, String> parameters, String expression)
-      throws IOException {
+  private String queryValue(State session, String expression) throws IOException {
     try (QueryResult result =
         client.executeQuery(
             new QueryRequest(
-                RunIds.generateId(), statements + "SELECT " + expression, parameters))) {
+                RunIds.generateId(),
+                session.statements + "SELECT " + expression,
+                session.parameters))) {
       return requireNonNull(requireNonNull(new ResultRows(result).readRow())[0]);
     }
   }

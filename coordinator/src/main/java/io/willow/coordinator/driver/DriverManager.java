@@ -1,5 +1,7 @@
 package io.willow.coordinator.driver;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.CoalescedAction;
@@ -8,6 +10,7 @@ import io.willow.coordinator.state.Job;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.scheduler.JobQueue;
+import io.willow.scheduler.QueueShares;
 import io.willow.scheduler.WorkerSlots;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -49,6 +52,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
   private final Consumer<JobProgress> endListener;
   private final Map<Long, JobDriver> drivers = new LinkedHashMap<>();
   private final JobQueue<JobDriver> queue = new JobQueue<>();
+  private final QueueShares<JobDriver> shares = new QueueShares<>();
   private final Collection<JobDriver> runnableDrivers = queue.getRunnableJobs();
   private final SequencedMap<Long, JobProgress> endedJobs = new LinkedHashMap<>();
 
@@ -97,9 +101,17 @@ public final class DriverManager implements WorkerRegistry.Listener {
       closeDriver(previous, execution == null);
     }
     if (job != null && execution != null && execution.sessionId() == context.sessionId()) {
-      JobDriver driver = new JobDriver(context, preparer, job, this::onDriverChanged);
+      JobDriver driver =
+          new JobDriver(
+              context,
+              preparer,
+              job,
+              shares.addJob(context.state().getJobs().getRun(job).spec().scheduling().queue()),
+              this::onDriverChanged);
       drivers.put(jobId, driver);
+      updateShares();
       if (execution.layouts().isEmpty()
+          && !driver.getShare().isNextTaskGuaranteed()
           && context.state().getJobs().getRun(job).spec().priority() <= 0) {
         deferredDrivers.add(driver);
         preparationRound.request();
@@ -121,6 +133,8 @@ public final class DriverManager implements WorkerRegistry.Listener {
     deferredDrivers.remove(driver);
     diskPressure.removeDriver(driver);
     driver.close(hasJobEnded);
+    shares.removeJob(driver.getShare());
+    updateShares();
     if (hasJobEnded) {
       JobProgress progress = driver.getProgress(true);
       endedJobs.put(driver.getJobId(), progress);
@@ -133,8 +147,21 @@ public final class DriverManager implements WorkerRegistry.Listener {
     }
   }
 
+  private void updateShares() {
+    shares.updateShares(
+        context.state().getJobs().getQueues().listQueues().stream()
+            .filter(status -> status.runningJobCount() > 0)
+            .map(
+                status ->
+                    new QueueShares.Load(status.name(), status.weight(), status.runningJobCount()))
+            .toList(),
+        context.workers().getCapacity().coreCount());
+    placementRound.request();
+  }
+
   private void onDriverChanged(JobDriver driver) {
     driver.updateQueue(queue);
+    driver.updateQueue(driver.getShare().getJobs());
     preparingDrivers.remove(driver);
     if (canPrepareJob()) {
       preparationRound.request();
@@ -161,8 +188,20 @@ public final class DriverManager implements WorkerRegistry.Listener {
   }
 
   private boolean canStartTask() {
+    if (isChosenByShare()) {
+      return chooseByShare() != null;
+    }
     return !runnableDrivers.isEmpty()
         && (context.workers().getPlacement().hasFreeSlot() || getNextDriver().mayExceedSlots());
+  }
+
+  /** A small stage of raised priority, such as a query's, precedes the jobs of every queue. */
+  private boolean isChosenByShare() {
+    return shares.isContended() && !runnableDrivers.isEmpty() && !getNextDriver().mayExceedSlots();
+  }
+
+  private @Nullable JobDriver chooseByShare() {
+    return shares.chooseJob(context.workers().getPlacement().hasFreeSlot());
   }
 
   private JobDriver getNextDriver() {
@@ -182,6 +221,9 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   /** Returns the first runnable job that accepts a free worker, or else the first of all. */
   private JobDriver chooseDriver() {
+    if (isChosenByShare()) {
+      return requireNonNull(chooseByShare());
+    }
     WorkerSlots worker =
         context.workers().getTopology().getGroupCount() > 1
             ? context.workers().getPlacement().sampleFreeWorker()
@@ -228,6 +270,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
   }
 
   public void onTick() {
+    updateShares();
     diskPressure.resolveBlockedWrites();
     diskPressure.resumeIfPossible();
     if (context.workers().hasDrainingWorkerWithTasks()) {

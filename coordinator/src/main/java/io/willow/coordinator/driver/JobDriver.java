@@ -21,6 +21,7 @@ import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.JobQueue;
 import io.willow.scheduler.JobRank;
+import io.willow.scheduler.QueueShares;
 import io.willow.scheduler.WorkEstimate;
 import io.willow.scheduler.WorkerSlots;
 import java.io.UncheckedIOException;
@@ -73,6 +74,7 @@ public final class JobDriver {
   private final Job job;
   private final Job.Execution assignment;
   private final Run run;
+  private final QueueShares.Share<JobDriver> share;
   private final StageTiming timing = new StageTiming();
   private Phase phase = Phase.PREPARING;
   private @Nullable Prepared prepared;
@@ -81,7 +83,12 @@ public final class JobDriver {
   private JobRank rank = new JobRank(0, 0);
 
   JobDriver(
-      ControlContext context, JobPreparer preparer, Job job, Consumer<JobDriver> changeListener) {
+      ControlContext context,
+      JobPreparer preparer,
+      Job job,
+      QueueShares.Share<JobDriver> share,
+      Consumer<JobDriver> changeListener) {
+    this.share = share;
     this.context = context;
     preparation = new JobPreparation(context, preparer, job);
     this.job = job;
@@ -95,6 +102,10 @@ public final class JobDriver {
 
   long getJobId() {
     return job.id();
+  }
+
+  QueueShares.Share<JobDriver> getShare() {
+    return share;
   }
 
   long getEpoch() {
@@ -166,6 +177,7 @@ public final class JobDriver {
             job.id(),
             assignment.epoch(),
             rank,
+            share,
             graph,
             new JobAffinity(context, graph.getScanBytes(), run.spec().priority()),
             () -> applyEvent(() -> {}));
@@ -250,8 +262,7 @@ public final class JobDriver {
       proposeCommit(current);
       return;
     }
-    ClusterCapacity capacity =
-        context.workers().getCapacity().getJobShare(context.state().getJobs().getRunningJobCount());
+    ClusterCapacity capacity = context.workers().getCapacity().getJobShare(countCompetingJobs());
     for (StageExecution stage : current.getGraph().findStagesWithNewHotKey()) {
       if (capacity.workerCount() > 0 && trySwitchPlan(current, stage, capacity)) {
         break;
@@ -274,6 +285,20 @@ public final class JobDriver {
             .filter(current.execution().getMerges()::prepareInputs)
             .filter(stage -> !current.execution().shouldHoldBack(stage))
             .toList();
+  }
+
+  /** Returns the number of equal parts of the cluster of which this job gets one. */
+  private int countCompetingJobs() {
+    int queueJobCount =
+        context
+            .state()
+            .getJobs()
+            .getQueues()
+            .getQueue(run.spec().scheduling().queue())
+            .runningJobCount();
+    return Math.min(
+        context.state().getJobs().getRunningJobCount(),
+        (int) Math.ceil(queueJobCount / share.getClusterFraction()));
   }
 
   private boolean trySwitchPlan(Prepared current, StageExecution stage, ClusterCapacity capacity) {
@@ -409,7 +434,11 @@ public final class JobDriver {
 
   void startNextTask() {
     applyIfPrepared(
-        current -> current.execution().startNextTask(runnableStages.getFirst(), mayExceedSlots()));
+        current ->
+            current
+                .execution()
+                .startNextTask(
+                    runnableStages.getFirst(), mayExceedSlots() || share.isNextTaskGuaranteed()));
   }
 
   void onWorkerEvent(WorkerSession worker, WorkerEvent event) {

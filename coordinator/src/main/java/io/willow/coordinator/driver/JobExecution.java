@@ -18,6 +18,7 @@ import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.JobRank;
+import io.willow.scheduler.QueueShares;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkerSlots;
@@ -58,6 +59,7 @@ final class JobExecution {
   private final long epoch;
   private final long firstAttemptNumber;
   private final JobRank rank;
+  private final QueueShares.Share<?> share;
   private final StageGraph graph;
   private final JobAffinity affinity;
   private final WorkerLinks links;
@@ -82,6 +84,7 @@ final class JobExecution {
       long jobId,
       long epoch,
       JobRank rank,
+      QueueShares.Share<?> share,
       StageGraph graph,
       JobAffinity affinity,
       Runnable changeListener) {
@@ -91,6 +94,7 @@ final class JobExecution {
     // The random session id keeps block ids unique even if a restored catalog reuses job ids.
     firstAttemptNumber = ((context.sessionId() + epoch) << ATTEMPT_COUNTER_BITS) & Long.MAX_VALUE;
     this.rank = rank;
+    this.share = share;
     this.graph = graph;
     this.affinity = affinity;
     this.changeListener = changeListener;
@@ -260,7 +264,9 @@ final class JobExecution {
             stage.isDivisible,
             TaskInputs.estimateRowCounts(stage, task.slice),
             new TaskResources(
-                rank.getTaskAge(task.slice.inputBytes(), stage.getMeanInputBytes()),
+                share.isNextTaskGuaranteed()
+                    ? QueueShares.GUARANTEED_TASK_RANK
+                    : rank.getTaskAge(task.slice.inputBytes(), stage.getMeanInputBytes()),
                 maxRowBytes,
                 demand,
                 isolation.mustIsolate(stage, task)),
@@ -311,6 +317,7 @@ final class JobExecution {
             !isAdopted && isolation.mustIsolate(stage, task)));
     runningAttemptCount++;
     placement.addTask(worker.getSlots(), demand);
+    share.addTask(id);
     worker.getSlots().addMinimumBytes(stage.plan.getMinimumBytes(worker.getInfo()));
     stage.updatePending(task);
   }
@@ -319,6 +326,7 @@ final class JobExecution {
     task.attempts.remove(attempt);
     runningAttemptCount--;
     placement.removeTask(attempt.worker().getSlots(), attempt.demand());
+    share.removeTask(attempt.id());
     attempt
         .worker()
         .getSlots()

@@ -11,6 +11,7 @@ import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.scheduler.AdmissionQueue;
 import io.willow.scheduler.JobRank;
+import io.willow.scheduler.WeightedAdmission;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -39,7 +40,7 @@ public final class JobDispatcher {
   private final WorkerReachability reachability;
   private final int unshardedJobCount;
   private final JobTable jobs;
-  private final AdmissionQueue queue = new AdmissionQueue();
+  private final WeightedAdmission admission;
   private final CoalescedAction admissionRound;
 
   /** The latest applied or proposed assignment of each running job. */
@@ -65,6 +66,7 @@ public final class JobDispatcher {
     this.reachability = reachability;
     this.unshardedJobCount = unshardedJobCount;
     jobs = context.state().getJobs();
+    admission = new WeightedAdmission(name -> jobs.getQueues().getQueue(name).weight());
     admissionRound = new CoalescedAction(context.loop(), this::admitJobs);
     jobs.getJobs().forEach(this::onJobChanged);
   }
@@ -73,14 +75,15 @@ public final class JobDispatcher {
   public void onJobChanged(Job job) {
     Run run = jobs.getRun(job);
     Job.Execution execution = job.execution();
+    String queueName = run.spec().scheduling().queue();
     if (job.outcome() != null) {
-      queue.removeJob(job.id(), job.runId());
+      admission.updateQueue(queueName, queue -> queue.removeJob(job.id(), job.runId()));
       queryOwners.remove(job.id());
       removeAssignment(job.id());
     } else if (run.spec().hasOwner()) {
       queryOwners.put(job.id(), run.spec().ownerSessionId());
     } else if (execution != null) {
-      queue.markRunning(job.id(), job.runId());
+      admission.updateQueue(queueName, queue -> queue.markRunning(job.id(), job.runId()));
       putAssignment(new Command.AssignDriver(job.id(), execution.epoch(), execution.sessionId()));
     } else if (jobs.isReady(job)) {
       long inputBytes =
@@ -97,9 +100,17 @@ public final class JobDispatcher {
               .addDependents(
                   job.spec().downstreamBytes(), context.workers().getCapacity().coreCount());
       JobRank rank = JobRank.of(run.submittedAtMillis(), run.spec().priority(), work);
-      queue.addCandidate(
-          new AdmissionQueue.Candidate(
-              job.id(), rank, work, run.spec().priority(), job.runId(), run.spec().maxJobs()));
+      admission.updateQueue(
+          queueName,
+          queue ->
+              queue.addCandidate(
+                  new AdmissionQueue.Candidate(
+                      job.id(),
+                      rank,
+                      work,
+                      run.spec().priority(),
+                      job.runId(),
+                      run.spec().maxJobs())));
     }
     admissionRound.request();
   }
@@ -107,7 +118,7 @@ public final class JobDispatcher {
   private void admitJobs() {
     List<Long> liveSessions = listLiveSessions();
     for (AdmissionQueue.Candidate next;
-        (next = queue.admitNext(context.workers().getCapacity())) != null; ) {
+        (next = admission.admitNext(context.workers().getCapacity())) != null; ) {
       assignDriver(next.jobId(), 1, liveSessions);
     }
   }

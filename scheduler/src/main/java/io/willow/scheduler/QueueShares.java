@@ -1,0 +1,157 @@
+package io.willow.scheduler;
+
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Divides the cores among queues by weight. A single queue is scheduled by rank alone.
+ *
+ * <p>Of several queues one, the incumbent, fills the task slots. Each other queue runs at most its
+ * share of the cores as guaranteed tasks, which exceed the slots and preempt other tasks on their
+ * workers. So a new queue gets its share at once, and the incumbent keeps the rest, including what
+ * the others do not use. See journal/weighted-queues.md.
+ *
+ * @param <T> the caller's representation of a job
+ */
+public final class QueueShares<T> {
+  /** The rank of a guaranteed task on its worker, which precedes that of every submitted job. */
+  public static final long GUARANTEED_TASK_RANK = 0;
+
+  /** A queue that has running jobs on any coordinator. */
+  public record Load(String name, int weight, int runningJobCount) {}
+
+  /** The jobs and tasks of one queue on this coordinator. */
+  public static final class Share<T> {
+    private final String name;
+    private final JobQueue<T> jobs = new JobQueue<>();
+    private final Set<Object> guaranteedTaskIds = new HashSet<>();
+    private int jobCount;
+    private int taskCount;
+    private int guaranteedLimit;
+    private double clusterFraction = 1;
+
+    private Share(String name) {
+      this.name = name;
+    }
+
+    public JobQueue<T> getJobs() {
+      return jobs;
+    }
+
+    /** Returns the fraction of the cluster to which the queue is entitled. */
+    public double getClusterFraction() {
+      return clusterFraction;
+    }
+
+    public boolean isNextTaskGuaranteed() {
+      return guaranteedTaskIds.size() < guaranteedLimit;
+    }
+
+    public void addTask(Object taskId) {
+      if (isNextTaskGuaranteed()) {
+        guaranteedTaskIds.add(taskId);
+      }
+      taskCount++;
+    }
+
+    public void removeTask(Object taskId) {
+      guaranteedTaskIds.remove(taskId);
+      taskCount--;
+    }
+
+    private boolean hasRunnableJob() {
+      return !jobs.getRunnableJobs().isEmpty();
+    }
+  }
+
+  /** The first is the incumbent. */
+  private final SequencedMap<String, Share<T>> shares = new LinkedHashMap<>();
+
+  private List<Load> loads = List.of();
+  private int coreCount;
+
+  /** The cores for this coordinator's part of the running jobs. */
+  private double localCoreCount;
+
+  public Share<T> addJob(String queue) {
+    Share<T> share = shares.computeIfAbsent(queue, Share::new);
+    share.jobCount++;
+    return share;
+  }
+
+  public void removeJob(Share<T> share) {
+    if (--share.jobCount == 0) {
+      shares.remove(share.name);
+    }
+  }
+
+  /** Call after jobs were added or removed, and when weights or cores may have changed. */
+  public void updateShares(List<Load> newLoads, int newCoreCount) {
+    loads = newLoads;
+    coreCount = newCoreCount;
+    double totalWeight = loads.stream().mapToInt(Load::weight).sum();
+    // The tasks of a queue that only other coordinators drive may fill the slots.
+    boolean hasIncumbent = loads.stream().allMatch(load -> shares.containsKey(load.name));
+    int localJobCount = 0;
+    for (Load load : loads) {
+      Share<T> share = shares.get(load.name);
+      if (share != null) {
+        share.clusterFraction = load.weight / totalWeight;
+        share.guaranteedLimit =
+            hasIncumbent && share.equals(shares.firstEntry().getValue())
+                ? 0
+                : (int)
+                    Math.ceil(
+                        coreCount
+                            * share.clusterFraction
+                            * Math.min(1, (double) share.jobCount / load.runningJobCount));
+        localJobCount += share.jobCount;
+      }
+    }
+    localCoreCount =
+        (double) coreCount
+            * localJobCount
+            / Math.max(1, loads.stream().mapToInt(Load::runningJobCount).sum());
+  }
+
+  public boolean isContended() {
+    return loads.size() > 1;
+  }
+
+  /** Returns the job that starts the next task while queues contend, or null if none may. */
+  public @Nullable T chooseJob(boolean hasFreeSlot) {
+    Share<T> chosen =
+        shares.values().stream()
+            .filter(share -> share.isNextTaskGuaranteed() && share.hasRunnableJob())
+            .min(
+                Comparator.comparingDouble(
+                    share -> (double) share.guaranteedTaskIds.size() / share.guaranteedLimit))
+            .orElseGet(() -> hasFreeSlot ? findIncumbent() : null);
+    return chosen == null
+        ? null
+        : chosen.jobs.getNextJob((int) Math.ceil(coreCount * chosen.clusterFraction));
+  }
+
+  /**
+   * An incumbent without work is replaced only once cores are idle. Until then it has tasks that
+   * wait on workers, which those of an older queue would overtake indefinitely.
+   */
+  private @Nullable Share<T> findIncumbent() {
+    Share<T> runnable =
+        shares.values().stream().filter(Share::hasRunnableJob).findFirst().orElse(null);
+    if (runnable == null || runnable.equals(shares.firstEntry().getValue())) {
+      return runnable;
+    }
+    if (shares.values().stream().mapToInt(share -> share.taskCount).sum() >= localCoreCount) {
+      return null;
+    }
+    shares.putFirst(runnable.name, runnable);
+    updateShares(loads, coreCount);
+    return runnable;
+  }
+}

@@ -1,0 +1,118 @@
+package io.willow.scheduler;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.scheduler.QueueShares.Load;
+import io.willow.scheduler.QueueShares.Share;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class QueueSharesTest {
+  private static final int CORE_COUNT = 12;
+  private static final int SLOT_COUNT = 48;
+
+  private final QueueShares<String> shares = new QueueShares<>();
+  private final Map<String, Share<String>> sharesByName = new HashMap<>();
+  private final Map<String, Deque<Object>> taskIds = new TreeMap<>();
+
+  @Test
+  void laterQueuesGetTheirWeightedCoresAlthoughTheSlotsAreFull() {
+    addBacklog("first");
+    startTasks(new Load("first", 1, 1));
+    addBacklog("second");
+    addBacklog("third");
+
+    assertThat(
+            startTasks(new Load("first", 1, 1), new Load("second", 2, 1), new Load("third", 3, 1)))
+        .containsExactly(SLOT_COUNT, 4, 6);
+  }
+
+  @Test
+  void queueTakesTheSlotsOnlyOnceTheIncumbentLeavesCoresIdle() {
+    Load[] loads = {new Load("first", 1, 1), new Load("second", 1, 1)};
+    addBacklog("first");
+    addBacklog("second");
+    startTasks(loads);
+    sharesByName.get("first").getJobs().removeJob(1);
+    endTasks("first", 10);
+    assertThat(startTasks(loads)).containsExactly(10, 6);
+
+    endTasks("first", 2);
+    assertThat(startTasks(loads)).containsExactly(2, SLOT_COUNT - 2);
+    assertThat(sharesByName.get("first").isNextTaskGuaranteed()).isTrue();
+  }
+
+  @Test
+  void coordinatorGuaranteesItsPartOfAQueueBesideOneThatOthersDrive() {
+    addBacklog("local");
+    shares.updateShares(List.of(new Load("local", 1, 3), new Load("remote", 1, 9)), CORE_COUNT);
+    Share<String> share = sharesByName.get("local");
+    share.addTask(1);
+    assertThat(shares.chooseJob(false)).isEqualTo("local");
+    share.addTask(2);
+    assertThat(shares.chooseJob(false)).isNull();
+  }
+
+  @Test
+  void jobOfAnotherQueueIsAdmittedBeyondAFullBacklog() {
+    WeightedAdmission admission = new WeightedAdmission(_ -> 1);
+    ClusterCapacity capacity = new ClusterCapacity(1, CORE_COUNT, 1);
+    BiConsumer<String, Long> addJob =
+        (name, jobId) ->
+            admission.updateQueue(
+                name,
+                queue ->
+                    queue.addCandidate(
+                        new AdmissionQueue.Candidate(
+                            jobId, new JobRank(jobId, jobId), WorkEstimate.ZERO, 0, name, 0)));
+    LongStream.range(0, 500).forEach(jobId -> addJob.accept("first", jobId));
+    assertThat(
+            Stream.generate(() -> admission.admitNext(capacity))
+                .takeWhile(Objects::nonNull)
+                .toList())
+        .hasSize(128);
+
+    LongStream.range(500, 1_000).forEach(jobId -> addJob.accept("second", jobId));
+    assertThat(
+            Stream.generate(() -> admission.admitNext(capacity))
+                .takeWhile(Objects::nonNull)
+                .toList())
+        .hasSize(64)
+        .allMatch(job -> job.runId().equals("second"));
+  }
+
+  private void addBacklog(String name) {
+    sharesByName.put(name, shares.addJob(name));
+    sharesByName.get(name).getJobs().putJob(1, name, new JobRank(1, 1), WorkEstimate.ZERO, true);
+    taskIds.put(name, new ArrayDeque<>());
+  }
+
+  /** Returns the task count of each queue, in name order. */
+  private List<Integer> startTasks(Load... loads) {
+    shares.updateShares(List.of(loads), CORE_COUNT);
+    for (String name;
+        (name =
+                shares.chooseJob(
+                    taskIds.values().stream().mapToInt(Deque::size).sum() < SLOT_COUNT))
+            != null; ) {
+      taskIds.get(name).add(new Object());
+      sharesByName.get(name).addTask(taskIds.get(name).getLast());
+    }
+    return taskIds.values().stream().map(Deque::size).toList();
+  }
+
+  private void endTasks(String name, int remainingCount) {
+    while (taskIds.get(name).size() > remainingCount) {
+      sharesByName.get(name).removeTask(taskIds.get(name).remove());
+    }
+  }
+}

@@ -90,7 +90,8 @@ class PortChecker:
             (f"Authorization: Bearer {self.client.token}", OVERSIZED_REQUEST_BYTES, 413),
         ]:
             with self.open_connection(address) as connection, connection.makefile("rb") as stream:
-                request = f"POST /api/v1/runs HTTP/1.1\r\n{header}\r\nContent-Length: {body_bytes}\r\n\r\n"
+                headers = f"Host: {address[0]}:{address[1]}\r\n{header}\r\nContent-Length: {body_bytes}"
+                request = f"POST /api/v1/runs HTTP/1.1\r\n{headers}\r\n\r\n"
                 connection.sendall(request.encode() + bytes(body_bytes))
                 status = int(stream.readline().split()[1])
                 if status != expected_status:

@@ -19,7 +19,7 @@ WINDOWS = {
     "max_string_moving": f"max(url) {MOVING}",
     "stddev_moving": f"stddev_samp(score) {MOVING}",
     "stddev_running": f"stddev_samp(score) {RUNNING}",
-    "corr_moving": f"corr(score, trend) {MOVING}",
+    "covar_moving": f"covar_pop(score, trend) {MOVING}",
     "avg_range": "avg(score) OVER (PARTITION BY k ORDER BY ts RANGE 50000 PRECEDING)",
     "sum_running": f"sum(score) {RUNNING}",
     "lag_far": "lag(x, 5000) OVER (PARTITION BY k ORDER BY ts)",

@@ -146,3 +146,18 @@ SELECT 'x' AS f, count(*) AS n FROM clicks WHERE click_id < 0 GROUP BY 1;
 -- A cutoff drops rows by their first key, except where NULL comes first.
 SELECT click_id, duration FROM clicks ORDER BY duration DESC NULLS LAST, click_id LIMIT 700;
 SELECT click_id, duration FROM clicks ORDER BY duration NULLS FIRST, click_id DESC LIMIT 10;
+-- Percentiles of several columns share one sort.
+-- plan: Expand 3 projections
+SELECT duration % 7 AS k, median(account_id) AS a, median(duration) FILTER (WHERE price > 50) AS b,
+  quantile_cont(click_id, 0.25) AS c, quantile_cont(click_id, 0.75) AS d, quantile_disc(price, 0.9) AS e, count(*) AS n
+FROM clicks GROUP BY 1;
+-- Frames that are far longer than a batch, over a hot key.
+SELECT click_id, median(duration) OVER w AS a, quantile_disc(click_id, 0.9) OVER w AS b, max_by(url || '', click_id % 7919 * 1000000 + click_id) FILTER (WHERE url IS NOT NULL) OVER w AS c,
+  min_by(price, click_id % 7919 * 1000000 + click_id) OVER w AS d, var_samp(duration) OVER w AS e, min(url) OVER w AS f,
+  median(duration) OVER (PARTITION BY account_id) AS g, median(click_id) OVER (PARTITION BY account_id ORDER BY click_id) AS h
+FROM clicks WHERE click_id < 100000 WINDOW w AS (PARTITION BY account_id ORDER BY click_id ROWS BETWEEN 3000 PRECEDING AND 10 FOLLOWING);
+-- A band join of a hot key, which has 7 * 10^9 pairs of rows.
+SELECT count(*) AS n, sum(b.duration) AS total FROM clicks a LEFT JOIN clicks b
+  ON a.account_id = b.account_id AND b.click_id BETWEEN a.click_id - 30 AND a.click_id - 1;
+SELECT count(a.click_id) AS n, count(b.account_id) AS m FROM clicks a FULL JOIN accounts b
+  ON a.click_id BETWEEN b.account_id * 6 AND b.account_id * 6 + b.tier;

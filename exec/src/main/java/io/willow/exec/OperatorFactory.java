@@ -1,6 +1,7 @@
 package io.willow.exec;
 
 import io.willow.exec.aggregate.HashAggregateOperator;
+import io.willow.exec.aggregate.WideAggregateOperator;
 import io.willow.exec.join.BloomBuildOperator;
 import io.willow.exec.join.BloomFilterOperator;
 import io.willow.exec.join.HashJoinOperator;
@@ -66,6 +67,11 @@ public final class OperatorFactory {
           new LimitOperator(context, createInput(limit), limit.offset(), limit.limit());
       case PlanNode.Union union ->
           new UnionOperator(union.inputs().stream().map(this::createOperator).toList());
+      case PlanNode.Aggregate aggregate
+          when WideAggregateOperator.supports(aggregate, context)
+              && aggregate.input() instanceof PlanNode.Project project
+              && !replacements.containsKey(project) ->
+          new WideAggregateOperator(context, createInput(project), project, aggregate);
       case PlanNode.Aggregate aggregate ->
           new HashAggregateOperator(context, createInput(aggregate), aggregate);
       case PlanNode.Join join -> createJoin(join);

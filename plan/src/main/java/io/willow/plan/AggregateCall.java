@@ -1,7 +1,10 @@
 package io.willow.plan;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.PhysicalType;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One aggregate over input columns. Constant arguments, such as a separator, are columns too.
@@ -14,8 +17,26 @@ public record AggregateCall(
     AggregateFunction function,
     List<Expression.ColumnReference> arguments,
     int filterColumn,
-    List<Ordering> orderings) {
+    List<Ordering> orderings,
+    @Nullable StateForm stateForm) {
   public static final int NO_FILTER = -1;
+
+  /**
+   * Makes a call {@linkplain #hasFixedSizeState with a fixed-size state} return that state as
+   * BINARY.
+   *
+   * @param valueTypes the argument types of the function
+   * @param readsStates whether the only argument is such a state, instead of values
+   */
+  public record StateForm(List<DataType> valueTypes, boolean readsStates) {}
+
+  public AggregateCall(
+      AggregateFunction function,
+      List<Expression.ColumnReference> arguments,
+      int filterColumn,
+      List<Ordering> orderings) {
+    this(function, arguments, filterColumn, orderings, null);
+  }
 
   /** The direction of one ORDER BY key. */
   public record Ordering(boolean descending, boolean nullsFirst) {}
@@ -30,12 +51,67 @@ public record AggregateCall(
   }
 
   public DataType type() {
-    return function.getResultType(getArgumentTypes());
+    return stateForm == null ? function.getResultType(getArgumentTypes()) : DataType.BINARY;
   }
 
   public List<DataType> getIntermediateTypes() {
-    return orderings.isEmpty()
+    return orderings.isEmpty() && stateForm == null
         ? function.getIntermediateTypes(getArgumentTypes())
         : List.of(DataType.BINARY);
+  }
+
+  /** Returns whether the function's state holds no variable-length value. */
+  public boolean hasFixedSizeState() {
+    return switch (function) {
+      case MIN, MAX -> type().physicalType() != PhysicalType.VIEW;
+      case MIN_BY, MAX_BY ->
+          getArgumentTypes().stream()
+              .allMatch(type -> type.physicalType().byteWidth() <= Long.BYTES);
+      case COUNT_DISTINCT,
+          FIRST,
+          LAST,
+          SINGLE_VALUE,
+          COLLECT_LIST,
+          COLLECT_SET,
+          STRING_AGG,
+          MEDIAN,
+          PERCENTILE,
+          PERCENTILE_APPROX,
+          RANKED_PERCENTILE,
+          RANKED_PERCENTILE_APPROX ->
+          false;
+      default -> true;
+    };
+  }
+
+  /** Returns the call that gives this call's state instead of its result. */
+  public AggregateCall toState() {
+    return new AggregateCall(
+        function, arguments, filterColumn, orderings, new StateForm(getArgumentTypes(), false));
+  }
+
+  /** Returns the call that merges the states of {@link #toState} in column 0 into one. */
+  public AggregateCall toStateMerger() {
+    return new AggregateCall(
+        function,
+        List.of(new Expression.ColumnReference(0, DataType.BINARY)),
+        NO_FILTER,
+        orderings,
+        new StateForm(getArgumentTypes(), true));
+  }
+
+  /** Returns the call with every column index replaced by its image under {@code mapping}. */
+  public AggregateCall mapColumns(IntUnaryOperator mapping) {
+    return new AggregateCall(
+        function,
+        arguments.stream()
+            .map(
+                column ->
+                    new Expression.ColumnReference(
+                        mapping.applyAsInt(column.index()), column.type()))
+            .toList(),
+        filterColumn == NO_FILTER ? NO_FILTER : mapping.applyAsInt(filterColumn),
+        orderings,
+        stateForm);
   }
 }

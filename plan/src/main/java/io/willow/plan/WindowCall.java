@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One window function.
  *
- * @param arguments the value column, and for LAG and LEAD an optional default column of its type
+ * @param arguments the value column, and for LAG and LEAD an optional default column of its type.
+ *     For an aggregate, the columns of {@linkplain AggregateCall#toState states} that are added to
+ *     each frame, and are constant in a partition
  * @param offset the constant argument of NTILE, LAG, LEAD and NTH_VALUE
  * @param aggregate set if {@code function} is {@link Function#AGGREGATE}
  */
@@ -76,6 +78,7 @@ public record WindowCall(
 
   private boolean isIntegerSum() {
     return aggregate != null
+        && arguments.isEmpty()
         && aggregate.function() == AggregateFunction.SUM
         && aggregate.filterColumn() == AggregateCall.NO_FILTER
         && type.isInteger();
@@ -86,19 +89,7 @@ public record WindowCall(
     IntUnaryOperator optionalMapping = column -> column < 0 ? column : mapping.applyAsInt(column);
     UnaryOperator<Bound> boundMapping =
         bound -> new Bound(bound.kind, bound.offset, optionalMapping.applyAsInt(bound.column));
-    AggregateCall mappedAggregate =
-        aggregate == null
-            ? null
-            : new AggregateCall(
-                aggregate.function(),
-                aggregate.arguments().stream()
-                    .map(
-                        column ->
-                            new Expression.ColumnReference(
-                                mapping.applyAsInt(column.index()), column.type()))
-                    .toList(),
-                optionalMapping.applyAsInt(aggregate.filterColumn()),
-                aggregate.orderings());
+    AggregateCall mappedAggregate = aggregate == null ? null : aggregate.mapColumns(mapping);
     return new WindowCall(
         function,
         arguments.stream().map(mapping::applyAsInt).toList(),

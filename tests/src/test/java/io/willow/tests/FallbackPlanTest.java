@@ -69,6 +69,8 @@ class FallbackPlanTest {
             + " OVER w",
         "lag(note) OVER w, lead(amount, 40, -1) OVER w, avg(ratio) OVER (w ROWS BETWEEN 3 PRECEDING"
             + " AND 2 FOLLOWING)",
+        "lag(note, 700) OVER w, max(ratio) OVER (w ROWS BETWEEN 300 PRECEDING AND 200 FOLLOWING)",
+        "sum(ratio) OVER w, var_samp(ratio) OVER peers, bit_xor(amount) OVER (w ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING), max_by(price, id) OVER w, avg(ratio) OVER (w ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING), rank() OVER peers",
         "lead(id) OVER w, sum(amount) OVER (w ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING)",
         "first_value(amount) OVER w, last_value(id) OVER (w ROWS BETWEEN CURRENT ROW AND UNBOUNDED"
             + " FOLLOWING)"
@@ -100,7 +102,7 @@ class FallbackPlanTest {
         "SELECT id, last_value(note) IGNORE NULLS OVER w AS a, first_value(note) IGNORE NULLS OVER"
             + " w AS b FROM readings WINDOW w AS (PARTITION BY key ORDER BY moment)",
         "SELECT price, row_number() OVER w AS a, avg(price) OVER w AS b, avg(amount) OVER w AS c,"
-            + " stddev(ratio / 3) OVER (w ROWS 5 PRECEDING) AS d FROM readings WINDOW w AS (ORDER"
+            + " stddev(ratio / 3) OVER (w ROWS 5 PRECEDING) AS d, sum(ratio / 3) OVER w AS e, stddev(ratio / 3) OVER w AS f FROM readings WINDOW w AS (ORDER"
             + " BY amount)",
         "SELECT id, count(*) OVER (PARTITION BY key) AS n FROM (SELECT *, rank() OVER (PARTITION BY"
             + " id ORDER BY id) FROM readings)"

@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -119,6 +121,23 @@ class QueryRewriteTest {
 
     assertThat(CLUSTER.queryRows("SELECT count(*) FROM random_a JOIN random_b USING (value)"))
         .containsExactly(List.of("0"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(DISTINCT (duration * #) % 77) FILTER (WHERE price > #)",
+        "sum(duration * #)",
+        "sum(CAST(click_id + # AS DOUBLE) / 8)",
+        "min(price * #) FILTER (WHERE duration > # * 15)"
+      })
+  void manyAggregatesMatchDuckDb(String template) throws SQLException {
+    String calls =
+        IntStream.range(0, 70)
+            .mapToObj(index -> template.replace("#", Integer.toString(index)) + " AS r" + index)
+            .collect(Collectors.joining(", "));
+    oracle.assertQueryMatches(
+        "SELECT count(*) AS n, " + calls + " FROM clicks WHERE click_id < 50000");
   }
 
   static Stream<String> readQueries() throws IOException {

@@ -2,6 +2,7 @@ package io.willow.exec.accumulator;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.Vector;
+import io.willow.memory.Scratch;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +24,14 @@ public interface Accumulator {
    * @param states indexed by vector row, not by position in the selection
    */
   void update(Batch arguments, States states);
+
+  /**
+   * Like {@link #update}, for rows that all have the state at {@code state}. Through memory, each
+   * row would wait for the previous one's store, so simple functions reduce in registers.
+   */
+  default void updateOne(Batch arguments, long state, Scratch scratch) {
+    update(arguments, States.repeat(state, arguments.rowLimit(), scratch));
+  }
 
   /** Like {@link #update}, for rows that {@link #emitIntermediate} produced. */
   void merge(Batch intermediates, States states);

@@ -4,6 +4,7 @@ import io.willow.columnar.DataType;
 import io.willow.memory.Scratch;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
+import io.willow.plan.Expression.ColumnReference;
 import java.util.List;
 
 /** Creates the accumulator of an aggregate call. */
@@ -12,6 +13,14 @@ public final class Accumulators {
 
   /** Returns an accumulator that takes the call's arguments as columns 0, 1 and so on. */
   public static Accumulator create(AggregateCall call, StateHeap heap, Scratch scratch) {
+    if (call.stateForm() instanceof AggregateCall.StateForm form) {
+      AggregateCall plain =
+          new AggregateCall(
+              call.function(),
+              form.valueTypes().stream().map(type -> new ColumnReference(0, type)).toList(),
+              AggregateCall.NO_FILTER);
+      return new StateAccumulator(create(plain, heap, scratch), form.readsStates(), scratch);
+    }
     AggregateFunction function = call.function();
     List<DataType> types = call.getArgumentTypes();
     return switch (function) {
@@ -35,7 +44,7 @@ public final class Accumulators {
       case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP, COVAR_POP, COVAR_SAMP, CORR ->
           new MomentsAccumulator(function, types.size(), scratch);
       case MIN_BY, MAX_BY ->
-          WordExtremumByAccumulator.supports(types)
+          call.hasFixedSizeState()
               ? new WordExtremumByAccumulator(
                   types.getFirst(), function == AggregateFunction.MAX_BY, scratch)
               : new ExtremumByAccumulator(

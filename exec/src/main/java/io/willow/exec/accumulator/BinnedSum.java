@@ -5,6 +5,7 @@ import static io.willow.memory.NativeMemory.getLong;
 import static io.willow.memory.NativeMemory.putLong;
 
 import io.willow.columnar.Int128;
+import io.willow.memory.NativeMemory;
 import java.math.BigInteger;
 import java.util.Arrays;
 
@@ -66,6 +67,48 @@ final class BinnedSum {
     if (binCount > 2) {
       addLowerDigits(state, binCount, scaled);
     }
+  }
+
+  /**
+   * Like {@link #add} for each of {@code count} doubles, but keeps the digits' sums in registers.
+   */
+  static void addAllToTwoBins(long state, long values, int count) {
+    for (int start = addWhileInRange(state, values, 0, count);
+        start < count;
+        start = addWhileInRange(state, values, start + 1, count)) {
+      add(state, 2, NativeMemory.getDouble(values + 8L * start));
+    }
+  }
+
+  /** Returns the index of the first value that does not fit the top bin, or {@code count}. */
+  private static int addWhileInRange(long state, long values, int start, int count) {
+    double scale = SCALES[getHeader(state)];
+    long upperDigits = 0;
+    long upperHalves = 0;
+    long lowerDigits = 0;
+    long lowerHalves = 0;
+    int index = start;
+    for (; index < count; index++) {
+      double scaled = NativeMemory.getDouble(values + 8L * index) * scale;
+      if (!(Math.abs(scaled) < BIN_RANGE)) {
+        break;
+      }
+      long upper = (long) scaled;
+      long lower = (long) ((scaled - (double) upper) * BIN_RANGE);
+      upperDigits += upper;
+      upperHalves += upper >> 32;
+      lowerDigits += lower;
+      lowerHalves += lower >> 32;
+    }
+    addToBin(
+        state,
+        (upperDigits >> 63) + IntegerSumAccumulator.countWraps(upperDigits, upperHalves),
+        upperDigits);
+    addToBin(
+        state + BIN_BYTES,
+        (lowerDigits >> 63) + IntegerSumAccumulator.countWraps(lowerDigits, lowerHalves),
+        lowerDigits);
+    return index;
   }
 
   private static void addLowerDigits(long state, int binCount, double scaled) {

@@ -92,4 +92,9 @@ class CountAccumulator implements Accumulator {
   public void combine(long target, long source) {
     putLong(target, getLong(target) + getLong(source));
   }
+
+  @Override
+  public void updateOne(Batch arguments, long state, Scratch scratch) {
+    putLong(state, getLong(state) + selectCountedRows(arguments).rowCount());
+  }
 }

@@ -118,4 +118,10 @@ abstract class CountedAccumulator implements Accumulator {
     counter.combine(target, source);
     inner.combine(target + Long.BYTES, source + Long.BYTES);
   }
+
+  @Override
+  public void updateOne(Batch arguments, long state, Scratch scratch) {
+    counter.updateOne(getCountArguments(arguments), state, scratch);
+    inner.updateOne(arguments, state + Long.BYTES, scratch);
+  }
 }

@@ -40,6 +40,12 @@ final class FloatSumAccumulator implements SumAccumulator {
     addValues(values, rows, batch.rowCount(), states.bases(), states.offset());
   }
 
+  @Override
+  public void updateOne(Batch arguments, long state, Scratch scratch) {
+    Batch batch = Arguments.selectNonNull(arguments, scratch);
+    BinnedSum.addAllToTwoBins(state, Arguments.toDoubles(batch, 0, scratch), batch.rowCount());
+  }
+
   private static void addValues(long values, long rows, int count, long bases, int offset) {
     for (int i = 0; i < count; i++) {
       long state = getLong(bases + 8L * Selection.get(rows, i)) + offset;

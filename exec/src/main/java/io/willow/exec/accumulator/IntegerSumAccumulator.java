@@ -15,6 +15,7 @@ import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongBounds;
+import io.willow.memory.Loops;
 import io.willow.memory.Scratch;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
@@ -60,6 +61,37 @@ final class IntegerSumAccumulator implements SumAccumulator {
     for (int i = 0; i < count; i++) {
       add(getLong(bases + 8L * Selection.get(rows, i)) + offset, getLong(values + 8L * i));
     }
+  }
+
+  @Override
+  public void updateOne(Batch arguments, long state, Scratch scratch) {
+    Batch batch = Vectors.selectNonNull(arguments.column(0), arguments, scratch);
+    int count = batch.rowCount();
+    if (count > 0) {
+      addAll(Arguments.toLongs(batch, 0, scratch), count, state);
+    }
+  }
+
+  /** Sums the upper halves separately, which tells how often the plain sum has wrapped. */
+  private static void addAll(long values, int count, long state) {
+    long wrappedSum = 0;
+    long upperSum = 0;
+    for (int i = 0, end = Loops.boundCount(count); i < end; i++) {
+      long value = getLong(values + 8L * i);
+      wrappedSum += value;
+      upperSum += value >> 32;
+    }
+    add(state, wrappedSum);
+    putLong(state + 8, getLong(state + 8) + 2 * countWraps(wrappedSum, upperSum));
+  }
+
+  /**
+   * Returns the multiple of 2^64 by which the exact sum of a batch exceeds {@code wrappedSum}.
+   *
+   * @param upperSum the sum of the values' upper 32 bits; their lower bits add less than 2^43
+   */
+  static long countWraps(long wrappedSum, long upperSum) {
+    return (upperSum - (wrappedSum >> 32) + (1L << 31)) >> 32;
   }
 
   private static void add(long state, long value) {

@@ -26,10 +26,12 @@ public record States(long bases, int offset) {
     return new States(bases, 0);
   }
 
-  /** Locates the one state at {@code address}. */
-  public static States of(long address, Scratch scratch) {
-    long bases = scratch.allocate(Long.BYTES);
-    putLong(bases, address);
+  /** Gives each of {@code count} rows the state at {@code address}. */
+  public static States repeat(long address, int count, Scratch scratch) {
+    long bases = scratch.allocate(8L * count);
+    for (int row = 0; row < count; row++) {
+      putLong(bases + 8L * row, address);
+    }
     return new States(bases, 0);
   }
 

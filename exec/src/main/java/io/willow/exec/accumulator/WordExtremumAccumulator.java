@@ -8,6 +8,7 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Selection;
 import io.willow.columnar.Vector;
+import io.willow.memory.Loops;
 import io.willow.memory.Scratch;
 
 /**
@@ -30,6 +31,27 @@ final class WordExtremumAccumulator extends SelfMergingAccumulator {
     long keys = Arguments.toOrderedLongs(values, 0, false, scratch);
     long rows = Selection.toArray(values.selection());
     addKeys(keys, complementMask, rows, values.rowCount(), states.bases(), states.offset());
+  }
+
+  @Override
+  public void updateOne(Batch arguments, long state, Scratch scratch) {
+    Batch batch = Arguments.selectNonNull(arguments, scratch);
+    if (batch.rowCount() > 0) {
+      long keys = Arguments.toOrderedLongs(batch, 0, false, scratch);
+      putLong(
+          state,
+          findGreatest(keys, complementMask, batch.rowCount(), getLong(state) ^ Long.MIN_VALUE)
+              ^ Long.MIN_VALUE);
+      putByte(state + flagOffset, (byte) 1);
+    }
+  }
+
+  private static long findGreatest(long keys, long mask, int count, long initial) {
+    long greatest = initial;
+    for (int i = 0, end = Loops.boundCount(count); i < end; i++) {
+      greatest = Math.max(greatest, getLong(keys + 8L * i) ^ mask);
+    }
+    return greatest;
   }
 
   private static void addKeys(long keys, long mask, long rows, int count, long bases, int offset) {

@@ -12,7 +12,6 @@ import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.memory.Scratch;
-import java.util.List;
 
 /**
  * {@link ExtremumByAccumulator} for a value and a key of at most 64 bits each. The state, which is
@@ -42,10 +41,6 @@ final class WordExtremumByAccumulator implements Accumulator {
     this.nullTag = (byte) (isMax ? 1 : 2);
     this.valueTag = (byte) (isMax ? 2 : 1);
     this.scratch = scratch;
-  }
-
-  static boolean supports(List<DataType> types) {
-    return types.stream().allMatch(type -> type.physicalType().byteWidth() <= Long.BYTES);
   }
 
   @Override

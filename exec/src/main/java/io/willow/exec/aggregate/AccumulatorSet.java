@@ -39,9 +39,11 @@ final class AccumulatorSet {
 
   private final Scratch scratch;
   private final int stateBytes;
+  private final boolean hasKeys;
 
   AccumulatorSet(Aggregation aggregation, StateHeap heap, Scratch scratch) {
     this.scratch = scratch;
+    this.hasKeys = !aggregation.keyTypes().isEmpty();
     int offset = 0;
     int column = aggregation.keyTypes().size();
     for (AggregateCall call : aggregation.calls()) {
@@ -79,8 +81,14 @@ final class AccumulatorSet {
   void update(Batch input, long groups) {
     for (Member member : members) {
       Batch arguments = selectArguments(member, input);
-      if (arguments.rowCount() > 0) {
-        member.accumulator.update(arguments, new States(groups, member.stateOffset));
+      if (arguments.rowCount() == 0) {
+        continue;
+      }
+      States states = new States(groups, member.stateOffset);
+      if (hasKeys) {
+        member.accumulator.update(arguments, states);
+      } else {
+        member.accumulator.updateOne(arguments, states.getAddress(arguments.rowAt(0)), scratch);
       }
     }
   }

@@ -177,10 +177,7 @@ final class CollectingEvaluator implements WindowEvaluator {
 
   private Vector aggregateFrame(long start, long end) {
     States state = States.allocate(1, accumulator.getStateBytes(), scratch);
-    readBlocks(
-        start,
-        end,
-        block -> FrameState.updateState(accumulator, state.getAddress(0), block, scratch));
+    readBlocks(start, end, block -> accumulator.updateOne(block, state.getAddress(0), scratch));
     return accumulator.emitResult(state, 1);
   }
 

@@ -75,7 +75,7 @@ record EvaluatorFactory(WindowStorage storage, PlanNode.Window node) {
     }
     return CollectingEvaluator.supports(aggregate.function())
         ? new CollectingEvaluator(storage, aggregate, node.input().types().size(), frames)
-        : new FrameAggregateEvaluator(storage, aggregate, frames);
+        : new FrameAggregateEvaluator(storage, aggregate, frames, call.arguments());
   }
 
   private static Frame createRowsFrame(BoundKind start, BoundKind end) {

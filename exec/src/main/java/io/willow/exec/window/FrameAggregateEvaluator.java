@@ -12,11 +12,13 @@ import io.willow.columnar.row.RowSpool;
 import io.willow.columnar.row.RowSpoolReader;
 import io.willow.exec.accumulator.Accumulator;
 import io.willow.exec.accumulator.Accumulators;
+import io.willow.exec.accumulator.StateAccumulator;
 import io.willow.exec.accumulator.StateHeap;
 import io.willow.exec.accumulator.States;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
 import io.willow.plan.AggregateCall;
+import java.util.List;
 
 /**
  * An aggregate with a bounded state over any frame, in amortized constant time per row and with a
@@ -45,6 +47,9 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
   private final FrameLocator frames;
   private final ArgumentSpool arguments;
 
+  /** The states of the rows that other tasks have of a partition. */
+  private final List<Integer> carryColumns;
+
   /** Between batches, the back of the last frame. */
   private final FrameState lastBack;
 
@@ -57,7 +62,9 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
   private long middle;
   private long end;
 
-  FrameAggregateEvaluator(WindowStorage storage, AggregateCall call, FrameLocator frames) {
+  FrameAggregateEvaluator(
+      WindowStorage storage, AggregateCall call, FrameLocator frames, List<Integer> carryColumns) {
+    this.carryColumns = carryColumns;
     this.task = storage.getTask();
     this.scratch = storage.getScratch();
     this.input = new AggregateInput(call, scratch);
@@ -88,9 +95,16 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
     long ends = frames.computeEnds(batch, starts);
     long frameIndexes = scratch.allocate(4L * rowCount);
     int frameCount = FrameLocator.removeRepeatedFrames(starts, ends, rowCount, frameIndexes);
-    Vector results =
-        accumulator.emitResult(
-            new BatchFrames(starts, ends, frameCount).aggregateFrames(), frameCount);
+    States states = new BatchFrames(starts, ends, frameCount).aggregateFrames();
+    for (int column : carryColumns) {
+      for (int row = 0, frame = 0; frame < frameCount; row++) {
+        if (Selection.get(frameIndexes, row) == frame) {
+          StateAccumulator.addState(
+              accumulator, states.getAddress(frame++), batch.rows().column(column), row);
+        }
+      }
+    }
+    Vector results = accumulator.emitResult(states, frameCount);
     return frameCount == rowCount
         ? results
         : Vectors.gather(results, frameIndexes, rowCount, scratch);
@@ -144,9 +158,13 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
         LongArrays.set(starts, index, rangeEnd);
         index = skipEmptyRanges(starts, ends, index, count);
       }
-      updateStates(
-          selectedCount == block.rowCount() ? block : block.withSelection(selection, selectedCount),
-          targets);
+      Batch selected =
+          selectedCount == block.rowCount() ? block : block.withSelection(selection, selectedCount);
+      if (LongArrays.get(targets, 0) == LongArrays.get(targets, selected.rowLimit() - 1)) {
+        accumulator.updateOne(input.applyFilter(selected), LongArrays.get(targets, 0), scratch);
+      } else {
+        updateStates(selected, targets);
+      }
       scratch.release(mark);
     }
   }

@@ -53,15 +53,6 @@ sealed interface FrameState {
   /** Returns accumulator states that equal the snapshots at {@code rows}, and may alias them. */
   States loadStates(long rows, int count);
 
-  /** Adds all rows of {@code arguments}, which may have none, to one accumulator state. */
-  static void updateState(Accumulator accumulator, long state, Batch arguments, Scratch scratch) {
-    long bases = LongArrays.allocate(arguments.rowLimit(), scratch);
-    for (int index = 0; index < arguments.rowCount(); index++) {
-      LongArrays.set(bases, arguments.rowAt(index), state);
-    }
-    accumulator.update(arguments, new States(bases, 0));
-  }
-
   /** The row is the accumulator's own state, which must contain no address. */
   final class Direct implements FrameState {
     private final Accumulator accumulator;
@@ -93,7 +84,7 @@ sealed interface FrameState {
 
     @Override
     public void add(Batch arguments) {
-      updateState(accumulator, row, arguments, scratch);
+      accumulator.updateOne(arguments, row, scratch);
     }
 
     @Override
@@ -152,13 +143,13 @@ sealed interface FrameState {
     @Override
     public void add(Batch arguments) {
       long state = loadCopy(scratch);
-      updateState(accumulator, state, arguments, scratch);
+      accumulator.updateOne(arguments, state, scratch);
       store(state);
     }
 
     @Override
     public void store(long state) {
-      storeState(States.of(state, scratch));
+      storeState(States.repeat(state, 1, scratch));
     }
 
     @Override

@@ -81,7 +81,7 @@ interface GroupAggregator {
     public Vector finishOpenGroup() {
       long state = openState.loadCopy(scratch);
       openState.clear();
-      return accumulator.emitResult(States.of(state, scratch), 1);
+      return accumulator.emitResult(States.repeat(state, 1, scratch), 1);
     }
 
     @Override

@@ -57,7 +57,12 @@ public sealed interface Relation {
               node.operands,
               node.output);
       case Segment node ->
-          new Segment(rewrite.apply(node.input), node.partitionKeys, node.orderKeys, node.output);
+          new Segment(
+              rewrite.apply(node.input),
+              node.partitionKeys,
+              node.orderKeys,
+              node.maxRangeCount,
+              node.output);
       case Limit node -> new Limit(rewrite.apply(node.input), node.keys, node.limit, node.offset);
       case Explode node ->
           new Explode(rewrite.apply(node.input), node.collection, node.outer, node.outputs);
@@ -337,6 +342,7 @@ public sealed interface Relation {
       Relation input,
       List<ColumnReference> partitionKeys,
       List<SortKey> orderKeys,
+      int maxRangeCount,
       ColumnReference output)
       implements Unary {
     @Override

@@ -83,7 +83,7 @@ record RangePlanner(FragmentPlanner planner, Relation relation) {
                     rows.getSortColumns(keys),
                     segment.partitionKeys().size(),
                     sampled.quantiles,
-                    rangeCount),
+                    Math.min(rangeCount, segment.maxRangeCount())),
                 Lists.concat(rows.columns(), List.of(segment.output())),
                 rows.distribution()),
             Lists.concat(List.of(segment.output()), segment.partitionKeys()));

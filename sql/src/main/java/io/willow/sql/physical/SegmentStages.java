@@ -7,6 +7,7 @@ import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.substitute;
 
 import io.willow.columnar.DataType;
+import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
@@ -14,6 +15,7 @@ import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.PlanNode;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.WindowCall;
+import io.willow.plan.WindowCall.Frame;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
@@ -40,6 +42,13 @@ final class SegmentStages {
   /** A position is a segment number followed by a row number of this many bits. */
   private static final int ROW_NUMBER_BITS = 48;
 
+  /** A measure of each segment, or the state that the measure has before it is rounded. */
+  private record Summary(Measure measure, boolean isState) {
+    AggregateCall toCall(List<ColumnReference> layout) {
+      return isState ? measure.toCall(layout).toState() : measure.toCall(layout);
+    }
+  }
+
   private final StageBuilder stages;
   private final ColumnAllocator allocator;
   private final Window window;
@@ -47,7 +56,11 @@ final class SegmentStages {
   private final ColumnReference position;
   private final ColumnReference isBoundaryRow;
   private final List<Window> localCalls = new ArrayList<>();
-  private final Map<Measure, ColumnReference> summaries = new LinkedHashMap<>();
+  private final Map<Summary, ColumnReference> summaries = new LinkedHashMap<>();
+
+  /** Calls over each segment that read carries. */
+  private final List<Window> carriedCalls = new ArrayList<>();
+
   private final List<Window> carries = new ArrayList<>();
   private final List<Window> boundaryCalls = new ArrayList<>();
   private long maxRowDistance;
@@ -72,7 +85,42 @@ final class SegmentStages {
   }
 
   ColumnReference addSummary(Measure measure) {
-    return summaries.computeIfAbsent(measure, _ -> allocator.createColumn(measure.getType()));
+    return summaries.computeIfAbsent(
+        new Summary(measure, false), _ -> allocator.createColumn(measure.getType()));
+  }
+
+  /**
+   * Returns {@code measure} over a frame of the row's segment and over {@code segmentFrames} of the
+   * others.
+   */
+  ColumnReference addCarriedCall(Measure measure, Frame frame, List<Frame> segmentFrames) {
+    ColumnReference state =
+        summaries.computeIfAbsent(
+            new Summary(measure, true), _ -> allocator.createColumn(DataType.BINARY));
+    List<ColumnReference> operands = new ArrayList<>(measure.streamColumns().toList());
+    AggregateCall call = measure.toCall(operands);
+    List<Integer> carryIndexes = new ArrayList<>();
+    for (Frame segmentFrame : segmentFrames) {
+      carryIndexes.add(operands.size());
+      operands.add(
+          addCarry(
+              new WindowCall(
+                  WindowCall.Function.AGGREGATE,
+                  List.of(),
+                  0,
+                  call.toStateMerger(),
+                  false,
+                  segmentFrame,
+                  DataType.BINARY),
+              state));
+    }
+    return addIfAbsent(
+        carriedCalls,
+        window.withCall(
+            new WindowCall(
+                WindowCall.Function.AGGREGATE, carryIndexes, 0, call, false, frame, call.type()),
+            operands,
+            allocator));
   }
 
   /** The result is NULL in a partition that is not split. */
@@ -101,7 +149,8 @@ final class SegmentStages {
       return result;
     }
     Set<ColumnReference> summarized =
-        findColumns(summaries.keySet().stream().flatMap(Measure::streamColumns));
+        findColumns(
+            summaries.keySet().stream().flatMap(summary -> summary.measure.streamColumns()));
     List<Window> summarizedCalls =
         Lists.filter(localCalls, call -> summarized.contains(call.output()));
     Fragment rows = selectSplitRows(sorted);
@@ -111,7 +160,8 @@ final class SegmentStages {
     Fragment table =
         gatherAndEvaluate(
             summarizeSegments(rows.appendColumns(operands).addWindows(summarizedCalls)), carries);
-    return addLookup(result, segment, table, Lists.map(carries, Window::output));
+    return addLookup(result, segment, table, Lists.map(carries, Window::output))
+        .addWindows(carriedCalls);
   }
 
   private Fragment summarizeSegments(Fragment rows) {
@@ -119,7 +169,7 @@ final class SegmentStages {
         new PlanNode.Aggregate(
             rows.node(),
             rows.getIndexes(window.partitionKeys()),
-            Lists.map(summaries.keySet(), measure -> measure.toCall(rows.columns())),
+            Lists.map(summaries.keySet(), summary -> summary.toCall(rows.columns())),
             PlanNode.Aggregate.Step.SINGLE),
         Lists.concat(window.partitionKeys(), summaries.values()),
         rows.distribution());

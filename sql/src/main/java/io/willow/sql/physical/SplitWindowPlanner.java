@@ -32,8 +32,20 @@ import java.util.Map;
  * what {@link SegmentStages} supplies about the other segments. Results are bit-identical.
  */
 final class SplitWindowPlanner {
-  /** One task receives four times this many rows of each segment. */
-  private static final int MAX_ROW_DISTANCE = 128;
+  /**
+   * One task evaluates the rows near the ends of all segments, and every task reads half of them.
+   */
+  private static final long MAX_BOUNDARY_ROWS = 2 << 20;
+
+  /** A segment has four times the distance in boundary rows. */
+  private static final int BOUNDARY_ROWS_PER_DISTANCE = 4;
+
+  private static final int MIN_RANGE_COUNT = 16;
+  private static final long MAX_ROW_DISTANCE =
+      MAX_BOUNDARY_ROWS / BOUNDARY_ROWS_PER_DISTANCE / MIN_RANGE_COUNT;
+
+  /** Up to this distance, the boundary rows of the most ranges are few enough. */
+  private static final int SHORT_DISTANCE = 128;
 
   private static final Measure COUNT = Measure.create(AggregateFunction.COUNT);
   private static final Frame WHOLE = WindowCall.WHOLE_PARTITION;
@@ -49,6 +61,26 @@ final class SplitWindowPlanner {
   SplitWindowPlanner(FragmentPlanner planner, Window window) {
     this.allocator = planner.allocator();
     this.segments = new SegmentStages(planner, window);
+  }
+
+  /**
+   * Returns the most key ranges that keep the boundary rows of {@code windows} a small part of all
+   * rows.
+   */
+  static int getMaxRangeCount(List<Window> windows, double rowCount) {
+    long distance =
+        windows.stream()
+            .mapToLong(window -> getRowDistance(window.call()))
+            .filter(each -> each <= MAX_ROW_DISTANCE)
+            .max()
+            .orElse(0);
+    return distance <= SHORT_DISTANCE
+        ? Integer.MAX_VALUE
+        : (int)
+            Math.max(
+                MIN_RANGE_COUNT,
+                Math.min(MAX_BOUNDARY_ROWS, (long) rowCount / 4)
+                    / (BOUNDARY_ROWS_PER_DISTANCE * distance));
   }
 
   static boolean canSplit(Window window) {
@@ -67,7 +99,10 @@ final class SplitWindowPlanner {
       case ROW_NUMBER, RANK, DENSE_RANK, PERCENT_RANK, CUME_DIST, NTILE -> true;
       case LAG, LEAD, NTH_VALUE -> false;
       case FIRST_VALUE, LAST_VALUE -> isCumulative;
-      case AGGREGATE -> isCumulative && canCombine(getMeasure(window));
+      case AGGREGATE ->
+          isCumulative
+              && (canCombine(getMeasure(window))
+                  || requireNonNull(call.aggregate()).hasFixedSizeState());
     };
   }
 
@@ -135,7 +170,15 @@ final class SplitWindowPlanner {
               computeAggregate(COUNT, WHOLE));
       case NTILE -> computeTile(createLong(call.offset()));
       case FIRST_VALUE, LAST_VALUE -> computeEndValue(call, window.operands());
-      case AGGREGATE -> computeAggregate(getMeasure(window), call.frame());
+      case AGGREGATE ->
+          canCombine(getMeasure(window))
+              ? computeAggregate(getMeasure(window), call.frame())
+              : segments.addCarriedCall(
+                  getMeasure(window),
+                  call.frame(),
+                  toSegmentFrame(call.frame()).equals(WHOLE)
+                      ? List.of(EARLIER, LATER)
+                      : List.of(toSegmentFrame(call.frame())));
       case LAG, LEAD, NTH_VALUE -> throw new IllegalArgumentException("Cannot split " + call);
     };
   }

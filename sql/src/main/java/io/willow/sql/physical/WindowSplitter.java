@@ -155,7 +155,12 @@ record WindowSplitter(ColumnAllocator allocator, Estimator estimator, boolean ex
     ColumnReference segment = allocator.createColumn(DataType.BIGINT);
     return stackNodes(
         Lists.map(group, node -> addSegmentColumn(node, segment)),
-        new Relation.Segment(input, windows.getFirst().partitionKeys(), order, segment));
+        new Relation.Segment(
+            input,
+            windows.getFirst().partitionKeys(),
+            order,
+            SplitWindowPlanner.getMaxRangeCount(windows, estimator.estimateRows(input)),
+            segment));
   }
 
   private static Relation addSegmentColumn(Relation node, ColumnReference segment) {

@@ -48,6 +48,7 @@ import io.willow.rpc.transport.MessageChannel;
 import io.willow.rpc.transport.TlsContexts;
 import io.willow.rpc.transport.Transport;
 import io.willow.scheduler.DemandPredictor;
+import io.willow.scheduler.Packing;
 import io.willow.scheduler.PushMergePolicy;
 import io.willow.scheduler.SizingOptions;
 import java.io.IOException;
@@ -155,7 +156,15 @@ public final class CoordinatorNode implements AutoCloseable {
             Math.toIntExact(config.getLong("coordinator.unsharded-jobs", DEFAULT_UNSHARDED_JOBS)),
             new SizingOptions(
                 config.getLong("coordinator.max-task-bytes", Long.MAX_VALUE),
-                config.getLong("scheduler.partition-size-percent", 100)),
+                config.getLong("scheduler.partition-size-percent", 100),
+                Packing.parseList(
+                    config
+                        .toProperties()
+                        .getProperty(
+                            "scheduler.packing",
+                            config.memoryPolicy().equals("elastic")
+                                ? "free,admit,size,passes"
+                                : ""))),
             new PushMergePolicy(
                 Math.toIntExact(
                     config.getLong(

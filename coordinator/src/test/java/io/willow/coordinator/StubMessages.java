@@ -38,12 +38,17 @@ public final class StubMessages {
 
   public static WorkerEvent.Heartbeat createHeartbeat(
       long spillBytes, long spillBudgetBytes, boolean isHostOverloaded) {
+    return createHeartbeat(spillBytes, spillBudgetBytes, 0, isHostOverloaded);
+  }
+
+  public static WorkerEvent.Heartbeat createHeartbeat(
+      long spillBytes, long spillBudgetBytes, long spillBytesPerSecond, boolean isHostOverloaded) {
     MemoryStatistics memory =
         new MemoryStatistics(
             new MemoryStatistics.Grants(POOL_BYTES, POOL_BYTES, 0, 0, 0, 0, 0, 0),
             new MemoryStatistics.Tasks(0, 0, 0, 0, 0, 0, 0, 0, 0),
             new MemoryStatistics.Pages(0, 0, 0, 0),
-            new MemoryStatistics.Spill(0, 0, 0, spillBytes, spillBudgetBytes, 0),
+            new MemoryStatistics.Spill(0, 0, 0, spillBytes, spillBudgetBytes, spillBytesPerSecond),
             null);
     return new WorkerEvent.Heartbeat(
         memory, 1L << 40, List.of(), 0, Forecast.IDLE, isHostOverloaded, 0);
@@ -51,19 +56,20 @@ public final class StubMessages {
 
   public static WorkerEvent.TaskSucceeded createSuccess(
       TaskAttemptId attempt, long[] partitionBytes, List<WrittenBlock> blocks) {
-    return createSuccess(attempt, partitionBytes, blocks, InputCoverage.ALL);
+    return createSuccess(attempt, partitionBytes, blocks, InputCoverage.ALL, 1);
   }
 
   public static WorkerEvent.TaskSucceeded createSuccess(
       TaskAttemptId attempt,
       long[] partitionBytes,
       List<WrittenBlock> blocks,
-      InputCoverage coverage) {
+      InputCoverage coverage,
+      int encodedSizeFactor) {
     return new WorkerEvent.TaskSucceeded(
         attempt,
         1,
         PartitionSizes.summarize(partitionBytes, attempt.taskIndex()),
-        Arrays.stream(partitionBytes).sum(),
+        encodedSizeFactor * Arrays.stream(partitionBytes).sum(),
         8,
         blocks,
         new TaskStatistics(

@@ -42,8 +42,9 @@ public final class StageInput {
 
   /** Returns what the range adds to the stage's minimum reservation. */
   public long getExtraMinimumBytes(MemoryMinimums minimums) {
-    return scans.isEmpty() && !isWhole() && divisible.needsSort()
-        ? minimums.getNodeBytes(divisible.orderedNode(), sources::getSplits)
+    return scans.isEmpty() && !isWhole()
+        ? minimums.getTreeBytes(divisible.orderedNode(), sources::getSplits)
+            - minimums.getTreeBytes(divisible.node(), sources::getSplits)
         : 0;
   }
 

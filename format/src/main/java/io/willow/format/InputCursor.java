@@ -62,6 +62,9 @@ public final class InputCursor {
   private int stepRowCount;
   private long stepNanos;
   private long setupNanos;
+  private int stepCount;
+  private long steppedRowCount;
+  private double lastNanosPerRow;
   private long orderHash;
 
   /** The last of {@code segmentRowCounts} may be corrected by {@link #finishStream}. */
@@ -138,6 +141,9 @@ public final class InputCursor {
   public void finishStep(long rowCount, long stepStartNanos) {
     long nanos = Math.max(1, System.nanoTime() - stepStartNanos);
     stepNanos += nanos;
+    stepCount++;
+    steppedRowCount += rowCount;
+    lastNanosPerRow = (double) nanos / Math.max(1, rowCount);
     if (nanos > TARGET_STEP_NANOS || rowCount >= stepRowCount / 2) {
       stepRowCount =
           Math.clamp(
@@ -154,17 +160,19 @@ public final class InputCursor {
     if (position >= randomEndPosition) {
       return true;
     }
-    if (minRemainingNanos == NO_REQUEST && stepNanos < checkpointNanos) {
+    if (minRemainingNanos == NO_REQUEST
+        ? stepNanos < checkpointNanos
+        : minRemainingNanos > 0 && stepCount < 2) {
       return false;
     }
     requestedRemainingNanos = NO_REQUEST;
-    long processedRows = Math.max(1, countRows(range.start(), position));
+    long processedRows = Math.max(Math.max(1, steppedRowCount), countRows(range.start(), position));
     long remainingRows = countRows(position, range.end());
     if (remainingRows == 0 && repeatsSkippedRows) {
       remainingRows = processedRows; // The estimate was too low.
     }
     double remainingRatio = (double) remainingRows / processedRows;
-    double remainingNanos = stepNanos * remainingRatio;
+    double remainingNanos = predictNanos(remainingRows, processedRows);
     setupNanos = System.nanoTime() - startNanos - stepNanos;
     if (repeatsSkippedRows) {
       setupNanos +=
@@ -202,7 +210,7 @@ public final class InputCursor {
     long coveredEnd = isUnordered && hasEndedEarly() ? range.start() : end;
     long remainingRows = countRows(coveredEnd, range.end());
     long remainingNanos =
-        (long) ((double) stepNanos * remainingRows / Math.max(1, countRows(range.start(), end)));
+        (long) predictNanos(remainingRows, Math.max(1, countRows(range.start(), end)));
     long partCount =
         Math.min(
             remainingRows,
@@ -223,6 +231,13 @@ public final class InputCursor {
             .boxed()
             .toList(),
         remainingNanos);
+  }
+
+  /**
+   * The first steps also load and compile code, and any step may wait, so the lower rate counts.
+   */
+  private double predictNanos(long remainingRows, long processedRows) {
+    return remainingRows * Math.min(lastNanosPerRow, (double) stepNanos / processedRows);
   }
 
   private long countRows(long startPosition, long endPosition) {

@@ -75,10 +75,16 @@ public final class SplitScanner {
       FileOpener opener,
       ScanSplit split,
       ConcurrentIo.Call<InputFile> opening) {
+    if (split.format() instanceof FileFormat.Range) {
+      RangeScanner.scanSplit(context, split);
+      return;
+    }
     try (InputFile file = opening.call()) {
       switch (split.format()) {
         case FileFormat.Parquet _, FileFormat.MappedParquet _ ->
             ParquetScanner.scanSplit(context, opener, split, file);
+        case FileFormat.Range _ -> throw new AssertionError(split);
+
         case FileFormat.Text text -> new TextScanner(context, split, text, file).scanSplit();
       }
     } catch (MalformedDataException e) {

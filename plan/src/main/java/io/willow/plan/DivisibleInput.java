@@ -1,7 +1,10 @@
 package io.willow.plan;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.sort.SortColumn;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The node whose rows the positions of an {@link InputRange} count, in a stage without a scan.
@@ -15,8 +18,7 @@ public record DivisibleInput(PlanNode node, PlanNode orderedNode) {
     while (isDivisible(node)) {
       node = node.inputs().getFirst();
     }
-    return new DivisibleInput(
-        node, isOrdered(node) ? node : new PlanNode.Sort(node, List.of(SortColumn.ascending(0))));
+    return new DivisibleInput(node, isOrdered(node) ? node : sortByHash(node));
   }
 
   /**
@@ -25,13 +27,9 @@ public record DivisibleInput(PlanNode node, PlanNode orderedNode) {
    */
   public boolean feedsOrderedExchange(Stage stage) {
     return stage.output() instanceof StageOutput.Single
-        && !needsSort()
+        && isOrdered(node)
         && !(node instanceof PlanNode.Values)
         && !(stage.root() instanceof PlanNode.Aggregate);
-  }
-
-  public boolean needsSort() {
-    return !isOrdered(node);
   }
 
   /** Returns whether {@code node} may get any part of the rows of its first input. */
@@ -60,5 +58,20 @@ public record DivisibleInput(PlanNode node, PlanNode orderedNode) {
               false;
           default -> true;
         };
+  }
+
+  /** In key order the expensive rows of a hot key would be adjacent, and so in one part. */
+  private static PlanNode sortByHash(PlanNode node) {
+    List<DataType> types = node.types();
+    List<Expression> columns =
+        IntStream.range(0, types.size())
+            .<Expression>mapToObj(index -> new Expression.ColumnReference(index, types.get(index)))
+            .toList();
+
+    Expression hash = new Expression.Call(ScalarFunction.XXHASH64, columns, DataType.BIGINT);
+    PlanNode hashed =
+        new PlanNode.Project(node, Stream.concat(columns.stream(), Stream.of(hash)).toList());
+    return new PlanNode.Project(
+        new PlanNode.Sort(hashed, List.of(SortColumn.ascending(types.size()))), columns);
   }
 }

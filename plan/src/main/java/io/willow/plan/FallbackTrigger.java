@@ -1,10 +1,15 @@
 package io.willow.plan;
 
-/** What a stage's exact input sizes can show that the planner's estimates did not. */
+/** What a running job can show that the planner's estimates did not. */
 public enum FallbackTrigger {
   /** One task would sort a hot window partition. The fallback plan divides it among tasks. */
   HOT_PARTITION,
 
   /** A join's broadcast input is large. The fallback plan partitions both inputs. */
-  LARGE_BROADCAST
+  LARGE_BROADCAST,
+  /**
+   * A task that joins and then aggregates runs far longer than its input explains. The fallback
+   * plan shuffles partial aggregates instead, so that the join can be divided.
+   */
+  EXPANDING_JOIN
 }

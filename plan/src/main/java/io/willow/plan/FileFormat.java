@@ -29,6 +29,9 @@ public sealed interface FileFormat {
   /** A Roaring bitmap in a Puffin file. */
   record DeletionVector(DataFile file, long offset, long length) implements PositionDeletes {}
 
+  /** No bytes at all: the rows of a {@link RangeTable}. */
+  record Range() implements FileFormat {}
+
   /**
    * CSV, JSON or other text.
    *

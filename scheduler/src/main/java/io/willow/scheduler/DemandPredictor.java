@@ -19,6 +19,9 @@ public record DemandPredictor(boolean usesStagePeak, boolean usesHistory, double
   /** The page buffers, partial aggregate and shuffle buffer of a task that streams its input. */
   private static final long TYPICAL_SCAN_BYTES = 16L << 20;
 
+  /** Encoded output is a quarter of its decoded size, and most stages drop half of their input. */
+  private static final int TYPICAL_OUTPUT_DIVISOR = 8;
+
   public TaskDemand predictDemand(StageProfile current, StageProfile history, TaskSlice slice) {
     if (errorFactor == 0) {
       return NO_PREDICTION;
@@ -44,5 +47,12 @@ public record DemandPredictor(boolean usesStagePeak, boolean usesHistory, double
         : new WorkEstimate(
             (long) (history.cpuNanos() * errorFactor),
             (long) (history.maxCpuNanos() * errorFactor));
+  }
+
+  /** Predicts a stage's shuffle output like {@link #predictWork}. */
+  public long predictOutputBytes(StageProfile history, long estimatedInputBytes) {
+    return history.taskCount() == 0 || !usesHistory || errorFactor == 0
+        ? estimatedInputBytes / TYPICAL_OUTPUT_DIVISOR
+        : (long) (history.outputBytes() * errorFactor);
   }
 }

@@ -45,6 +45,7 @@ public final class StageSizing {
   private final long minTaskBytes;
   private final long taskBytesLimit;
   private final long maxShuffleTaskBytes;
+  private final long maxScanTaskBytes;
 
   public StageSizing(ClusterCapacity capacity) {
     this(capacity, Long.MAX_VALUE);
@@ -52,11 +53,16 @@ public final class StageSizing {
 
   /** {@code taskBytesLimit} caps each task's input, even below the size that is efficient. */
   public StageSizing(ClusterCapacity capacity, long taskBytesLimit) {
-    this(capacity, taskBytesLimit, 0, 1);
+    this(capacity, taskBytesLimit, 0, 1, MAX_SCAN_TASK_BYTES);
   }
 
   private StageSizing(
-      ClusterCapacity capacity, long taskBytesLimit, long minTaskBytes, double heldFraction) {
+      ClusterCapacity capacity,
+      long taskBytesLimit,
+      long minTaskBytes,
+      double heldFraction,
+      long maxScanTaskBytes) {
+    this.maxScanTaskBytes = maxScanTaskBytes;
     this.capacity = capacity;
     this.minTaskBytes = minTaskBytes;
     this.taskBytesLimit = Math.max(1, taskBytesLimit);
@@ -75,7 +81,7 @@ public final class StageSizing {
     long workerPoolBytes = capacity.poolBytes() / Math.max(1, capacity.workerCount());
     return broadcastBytes <= Math.min(workerPoolBytes / 3, MAX_SHARED_TABLE_BYTES)
         ? this
-        : new StageSizing(capacity, taskBytesLimit, broadcastBytes, 1);
+        : new StageSizing(capacity, taskBytesLimit, broadcastBytes, 1, maxScanTaskBytes);
   }
 
   /**
@@ -83,7 +89,21 @@ public final class StageSizing {
    */
   StageSizing withHeldFraction(double heldFraction) {
     return new StageSizing(
-        capacity, taskBytesLimit, minTaskBytes, Math.max(heldFraction, MIN_HELD_FRACTION));
+        capacity,
+        taskBytesLimit,
+        minTaskBytes,
+        Math.max(heldFraction, MIN_HELD_FRACTION),
+        maxScanTaskBytes);
+  }
+
+  /** Returns the sizing of a stage whose scans are predicted to be costly or to write much. */
+  public StageSizing withMaxScanTaskBytes(long bytes) {
+    return new StageSizing(
+        capacity,
+        taskBytesLimit,
+        minTaskBytes,
+        1,
+        Math.clamp(bytes, MIN_TASK_BYTES, MAX_SCAN_TASK_BYTES));
   }
 
   /**
@@ -104,7 +124,7 @@ public final class StageSizing {
     long totalBytes = Arrays.stream(splitBytes).sum();
     long taskBytes =
         Math.max(
-            chooseTaskBytes(totalBytes, growIfWide(totalBytes, MAX_SCAN_TASK_BYTES)),
+            chooseTaskBytes(totalBytes, growIfWide(totalBytes, maxScanTaskBytes)),
             totalBytes / Math.max(MAX_SCAN_TASK_COUNT, MAX_SCAN_TASKS_PER_CORE * coreCount));
     return groupAdjacent(splitBytes, taskBytes, TaskSlice.Splits::new);
   }

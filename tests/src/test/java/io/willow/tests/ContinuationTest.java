@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.api.JobState;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -41,5 +44,19 @@ class ContinuationTest {
     assertThat(job.state()).as("%s", job).isEqualTo(JobState.COMMITTED);
     assertThat(job.startedTaskCount()).isGreaterThan(3);
     oracle.assertTableMatches(table, EXPECTED_ROWS);
+  }
+
+  @Test
+  void rangeIsSplitFromTheStart() {
+    var job =
+        cluster
+            .runJobs("CREATE TABLE numbers AS SELECT sum(id) AS s FROM range(-5, 30000000, 3)")
+            .jobs()
+            .getFirst();
+    assertThat(job.startedTaskCount()).isGreaterThan(4);
+    assertThat(cluster.queryRows("SELECT s FROM numbers"))
+        .containsExactly(
+            List.of(
+                Long.toString(LongStream.iterate(-5, id -> id < 30_000_000, id -> id + 3).sum())));
   }
 }

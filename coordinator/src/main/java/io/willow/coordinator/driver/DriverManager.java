@@ -64,6 +64,10 @@ public final class DriverManager implements WorkerRegistry.Listener {
   private final CoalescedAction preparationRound;
   private final CoalescedAction placementRound;
   private final DiskPressurePolicy diskPressure;
+  private final MemoryAdmission memoryAdmission;
+
+  /** Whether the last round of placement left a free slot because jobs wait for memory. */
+  private boolean isWaitingForMemory;
 
   /** {@code queryListener} runs after each change of the driver of a query. */
   public DriverManager(
@@ -78,6 +82,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
     preparationRound = new CoalescedAction(context.loop(), this::prepareDeferredJobs);
     placementRound = new CoalescedAction(context.loop(), this::startTasks);
     diskPressure = new DiskPressurePolicy(context, drivers.values());
+    memoryAdmission = new MemoryAdmission(context, drivers.values());
   }
 
   public @Nullable JobDriver findDriver(long jobId) {
@@ -209,13 +214,29 @@ public final class DriverManager implements WorkerRegistry.Listener {
   }
 
   private void startTasks() {
+    isWaitingForMemory = false;
     long endMillis = context.loop().getElapsedMillis() + MAX_ROUND_MILLIS;
     for (int count = 0;
         count < MAX_STARTS_PER_ROUND
             && context.loop().getElapsedMillis() < endMillis
             && canStartTask();
         count++) {
-      chooseDriver().startNextTask();
+      JobDriver driver = chooseDriver();
+      // A queue below its share does not wait for the memory of others.
+      if (!isChosenByShare() && !memoryAdmission.admitsTask(driver)) {
+        driver =
+            runnableDrivers.stream()
+                .limit(getBacklogLimit())
+                .filter(memoryAdmission::admitsBackfill)
+                .findFirst()
+                .orElse(null);
+      }
+      if (driver == null) {
+        isWaitingForMemory = true;
+        return;
+      }
+      memoryAdmission.onStartingTask(driver);
+      driver.startNextTask();
     }
   }
 
@@ -276,13 +297,15 @@ public final class DriverManager implements WorkerRegistry.Listener {
     if (context.workers().hasDrainingWorkerWithTasks()) {
       drivers.values().forEach(JobDriver::evacuateDrainingWorkers);
     }
-    if (runnableDrivers.isEmpty()) {
-      int idleCoreCount = context.workers().getPlacement().countIdleCores();
+    int idleCoreCount = context.workers().getPlacement().countIdleCores();
+    memoryAdmission.onTick(isWaitingForMemory ? idleCoreCount : 0);
+    if (runnableDrivers.isEmpty() || isWaitingForMemory) {
       for (JobDriver driver : drivers.values()) {
         idleCoreCount -= driver.divideStragglers(idleCoreCount);
       }
       drivers.values().forEach(JobDriver::speculateStragglers);
-    } else {
+    }
+    if (!runnableDrivers.isEmpty()) {
       // A worker's backoff or drain may have ended, which no driver observes.
       placementRound.request();
     }

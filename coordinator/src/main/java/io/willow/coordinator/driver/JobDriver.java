@@ -22,10 +22,14 @@ import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.JobQueue;
 import io.willow.scheduler.JobRank;
 import io.willow.scheduler.QueueShares;
+import io.willow.scheduler.ShuffleBudget;
+import io.willow.scheduler.SizingOptions;
+import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.WorkEstimate;
 import io.willow.scheduler.WorkerSlots;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -50,6 +54,7 @@ public final class JobDriver {
   private static final int MIN_LATE_ADOPTIONS = 8;
 
   private static final int MAX_REPORTED_SQL_LENGTH = 64 << 10;
+  private static final long MAX_TASK_CPU_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private enum Phase {
     PREPARING,
@@ -130,6 +135,13 @@ public final class JobDriver {
     } else {
       queue.removeJob(job.id());
     }
+  }
+
+  /** Returns the shuffle output that the job will hold, given what it has consumed. */
+  ShuffleBudget.Claim getShuffleClaim() {
+    StageGraph graph = requireNonNull(prepared).getGraph();
+    return new ShuffleBudget.Claim(
+        graph.predictPeakShuffleBytes(), graph.getRemainingWork().cpuNanos());
   }
 
   boolean isQuery() {
@@ -268,6 +280,14 @@ public final class JobDriver {
         break;
       }
     }
+    current.getGraph().getStages().forEach(current.execution().getRetention()::startNextPassIfDue);
+    for (StageExecution stage : current.getGraph().getStages()) {
+      if (stage.hasIndivisibleStraggler
+          && !stage.isComplete()
+          && trySwitchPlan(current, stage, capacity)) {
+        break;
+      }
+    }
     runnableStages =
         capacity.workerCount() == 0 ? List.of() : current.getGraph().findRunnableStages();
     for (StageExecution stage : runnableStages) {
@@ -277,6 +297,10 @@ public final class JobDriver {
           return;
         }
         fixLayout(current, stage, capacity);
+        if (!stage.hasUnstartedTasks()) { // Every task waits for another pass.
+          advance(current);
+          return;
+        }
       }
     }
     runnableStages =
@@ -312,6 +336,7 @@ public final class JobDriver {
     }
     LOG.info(
         "Job {} switches plans: stage {} has a {}", job.id(), stage.plan.id(), fallback.trigger());
+    current.getGraph().getStages().forEach(current.execution().getRetention()::releaseIfTrimmed);
     current.getGraph().switchPlan(fallback).forEach(current.execution()::releaseStage);
     current.getGraph().predictWork(context.predictor(), context.state().getProfiles());
     return true;
@@ -321,7 +346,7 @@ public final class JobDriver {
     stage.setLayout(
         new StageLayout(
             assignment.epoch(),
-            current.getGraph().chooseShape(stage, context.sizingOptions().createSizing(capacity))));
+            current.getGraph().chooseShape(stage, createSizing(stage, capacity))));
     stage.mayBePushed =
         context
             .pushMergePolicy()
@@ -340,6 +365,14 @@ public final class JobDriver {
         .propose(
             new Command.FixLayout(
                 job.id(), current.job().fingerprint(), stage.plan.id(), stage.getLayout()));
+  }
+
+  private StageSizing createSizing(StageExecution stage, ClusterCapacity capacity) {
+    SizingOptions options = context.sizingOptions();
+    return options
+        .createSizing(capacity, stage.getShuffleFootprint())
+        .withMaxScanTaskBytes(
+            stage.limitScanTaskBytes(MAX_TASK_CPU_NANOS, options.getMaxTaskOutputBytes(capacity)));
   }
 
   private void proposeCommit(Prepared current) {
@@ -423,9 +456,13 @@ public final class JobDriver {
 
   /** A small stage of raised priority does not wait for the tasks of other jobs to free slots. */
   boolean mayExceedSlots() {
-    return run.spec().priority() > 0
+    return hasRaisedPriority()
         && runnableStages.getFirst().getTasks().size()
             <= context.workers().getCapacity().coreCount();
+  }
+
+  boolean hasRaisedPriority() {
+    return run.spec().priority() > 0;
   }
 
   boolean acceptsWorker(WorkerSlots worker) {
@@ -502,7 +539,7 @@ public final class JobDriver {
 
   /** Returns whether the job is running and has started a task. */
   boolean isActive() {
-    return phase == Phase.RUNNING && getCounters().startedTaskCount() > 0;
+    return phase == Phase.RUNNING && requireNonNull(prepared).execution().hasStartedTask();
   }
 
   boolean isWaitingForDiskSpace() {
@@ -544,6 +581,8 @@ public final class JobDriver {
     if (phase != Phase.RUNNING || prepared == null || !prepared.getGraph().isComplete()) {
       return null;
     }
+    // A client may now receive parts, which only this plan can continue.
+    prepared.getGraph().discardFallbacks();
     return new QueryOutput(
         prepared.job().result(),
         prepared.getGraph().getFinalOutputs().stream()
@@ -601,7 +640,7 @@ public final class JobDriver {
   private @Nullable String findWaitReason(JobExecution execution) {
     String reason = waitReason != null ? waitReason : execution.getWaitReason();
     return reason == null && hasRunnableTask() && !isActive()
-        ? "Jobs that rank earlier occupy every task slot"
+        ? "Jobs that rank earlier occupy every task slot, or the memory for shuffle output"
         : reason;
   }
 

@@ -16,7 +16,6 @@ import io.willow.rpc.control.TaskInput;
 import io.willow.rpc.control.TaskResources;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WrittenBlock;
-import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.JobRank;
 import io.willow.scheduler.QueueShares;
 import io.willow.scheduler.TaskPlacement;
@@ -41,14 +40,15 @@ final class JobExecution {
   private static final int REPLICA_CANDIDATE_COUNT = 3;
   private static final long BLOCKED_RETRY_MILLIS = 250;
   private static final long MIN_STRAGGLER_MILLIS = 3_000;
+
+  /**
+   * With few finished siblings, a slow worker cannot be told from a long task. A copy with a large
+   * minimum keeps other tasks from a second worker.
+   */
+  private static final long MIN_LONE_STRAGGLER_MILLIS = 40_000;
+
   private static final int STRAGGLER_FACTOR = 4;
   private static final int LARGE_MINIMUM_DIVISOR = 4;
-
-  /** Consumed output is kept for recovery unless it exceeds this fraction of all pools... */
-  private static final double RETAINED_POOL_FRACTION = 0.02;
-
-  /** ...and the whole cluster could recompute it within this time. */
-  private static final long MAX_RECOMPUTE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private static final String NO_REPLICA_REASON =
       "A commit needs two copies, but no worker in a second failure domain is up with free"
@@ -70,6 +70,7 @@ final class JobExecution {
   private final TaskLocality locality;
   private final CrashIsolation isolation;
   private final TaskDivision division;
+  private final ShuffleRetention retention;
   private final TaskPlacement placement;
   private final Runnable changeListener;
   private final Set<TaskAttemptId> corruptAttempts = new HashSet<>();
@@ -105,6 +106,7 @@ final class JobExecution {
     locality = new TaskLocality(context, taskInputs, forwarding);
     isolation = new CrashIsolation(context, graph);
     division = new TaskDivision(context, graph, links);
+    retention = new ShuffleRetention(context, links, this::releaseStage);
     placement = context.workers().getPlacement();
   }
 
@@ -124,12 +126,20 @@ final class JobExecution {
     return merges;
   }
 
+  ShuffleRetention getRetention() {
+    return retention;
+  }
+
   TaskDivision getDivision() {
     return division;
   }
 
   CrashIsolation getIsolation() {
     return isolation;
+  }
+
+  boolean hasStartedTask() {
+    return startedTaskCount > 0;
   }
 
   int getAdoptingWorkerCount() {
@@ -297,11 +307,16 @@ final class JobExecution {
 
   private boolean isEligible(WorkerSession worker, StageExecution stage) {
     // Tasks that wait for a large minimum would otherwise take the slots of tasks that can run.
-    long maxBytes = worker.getInfo().maxMinimumBytes();
+
     return !links.isAdopting(worker)
         && stage.plan.fitsWorker(worker.getInfo())
-        && (worker.getSlots().getMinimumBytes() <= maxBytes
-            || stage.plan.getMinimumBytes(worker.getInfo()) <= maxBytes / LARGE_MINIMUM_DIVISOR);
+        && (worker.getSlots().getMinimumBytes() <= worker.getInfo().maxMinimumBytes()
+            || !hasLargeMinimum(stage, worker));
+  }
+
+  private static boolean hasLargeMinimum(StageExecution stage, WorkerSession worker) {
+    return stage.plan.getMinimumBytes(worker.getInfo())
+        > worker.getInfo().maxMinimumBytes() / LARGE_MINIMUM_DIVISOR;
   }
 
   private void addAttempt(
@@ -396,9 +411,7 @@ final class JobExecution {
       stage.statistics.addTask(
           task.getSizedSlice(), attempt == null ? 0 : attempt.demand().getPeakBytes(), result);
     }
-    if (stage.isComplete()) {
-      stage.producers.forEach(this::releaseIfConsumed);
-    }
+    retention.onTaskFinished(stage, task);
   }
 
   /**
@@ -467,15 +480,6 @@ final class JobExecution {
         .flatMap(consumer -> consumer.getTasks().stream())
         .allMatch(reader -> reader.attempts.isEmpty())) {
       links.cancelAttempt(worker, id);
-    }
-  }
-
-  private void releaseIfConsumed(StageExecution stage) {
-    ClusterCapacity capacity = context.workers().getCapacity();
-    if (stage.consumers.stream().allMatch(StageExecution::isComplete)
-        && stage.statistics.outputBytes > capacity.poolBytes() * RETAINED_POOL_FRACTION
-        && stage.statistics.profile.cpuNanos() < MAX_RECOMPUTE_NANOS * capacity.coreCount()) {
-      releaseStage(stage);
     }
   }
 
@@ -594,7 +598,6 @@ final class JobExecution {
     for (StageExecution stage : graph.getStages()) {
       if (stage.hasUnstartedTasks()
           || stage.isComplete()
-          || stage.getOutputCount() * 2 < stage.getTasks().size()
           || !stage.areInputsComplete()
           || !isolation.mayStartTask(stage)) {
         continue;
@@ -607,8 +610,13 @@ final class JobExecution {
         long expectedMillis =
             TimeUnit.NANOSECONDS.toMillis(
                 stage.statistics.predictActiveNanos(task.getSizedSlice()));
+        long minMillis =
+            stage.getOutputCount() * 2 < stage.getTasks().size()
+                    || hasLargeMinimum(stage, attempt.worker())
+                ? MIN_LONE_STRAGGLER_MILLIS
+                : MIN_STRAGGLER_MILLIS;
         if (nowMillis - attempt.startedAtMillis()
-            > Math.max(MIN_STRAGGLER_MILLIS, STRAGGLER_FACTOR * expectedMillis)) {
+            > Math.max(minMillis, STRAGGLER_FACTOR * expectedMillis)) {
           String refusal =
               tryStartAttempt(
                   stage,

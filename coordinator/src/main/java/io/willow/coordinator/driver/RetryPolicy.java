@@ -54,7 +54,10 @@ final class RetryPolicy {
     switch (event.failure()) {
       case TaskFailure.UserError error -> throw new WillowException(error.code(), error.message());
       case TaskFailure.Divided _ -> throw new AssertionError(event);
-      case TaskFailure.InputLost lost -> handleLostInput(worker, task, lost);
+      case TaskFailure.InputLost lost -> {
+        execution.getRetention().restoreFreedInput(stage, task);
+        handleLostInput(worker, task, lost);
+      }
       case TaskFailure.DiskFull _ -> workers.suspendPlacement(worker, FULL_DISK_BACKOFF_MILLIS);
       case TaskFailure.ReplicaUnavailable _ ->
           workers.suspendPlacement(worker, WORKER_BACKOFF_MILLIS);

@@ -13,10 +13,12 @@ import io.willow.rpc.control.ForwardTarget;
 import io.willow.rpc.control.MapLocations;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.ProfileStore;
+import io.willow.scheduler.StageProfile;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -25,16 +27,12 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks of one stage and which of them have an output. It sends no messages. */
 final class StageExecution {
-  /** Large tasks start first, so that a skewed one does not become the stage's tail. */
-  private static final Comparator<Task> START_ORDER =
-      Comparator.<Task>comparingLong(task -> -task.slice.inputBytes())
-          .thenComparingInt(task -> task.index)
-          .thenComparingLong(task -> task.range.start());
 
   /** Matches the literals in a plan's text, and the digits in table names, but no column index. */
   private static final Pattern LITERAL = Pattern.compile("'[^']*'|(?<![#\\d])\\d+");
@@ -51,7 +49,13 @@ final class StageExecution {
 
   final List<StageExecution> consumers = new ArrayList<>();
   final StageStatistics statistics = new StageStatistics();
-  private final NavigableSet<Task> pendingTasks = new TreeSet<>(START_ORDER);
+  final ConsumedPartitions consumedPartitions = new ConsumedPartitions(this);
+  private final NavigableSet<Task> pendingTasks =
+      new TreeSet<>(
+          Comparator.comparingLong(this::getStartPriority)
+              .reversed()
+              .thenComparingInt(task -> task.index)
+              .thenComparingLong(task -> task.range.start()));
 
   /** Ordered by index and then by range, which is the order of their output. */
   private final List<Task> tasks = new ArrayList<>();
@@ -67,11 +71,16 @@ final class StageExecution {
   private final long estimatedInputBytes;
 
   private long meanInputBytes;
+  private BitSet droppedPartitions = new BitSet();
+  private long expectedOutputBytes;
   private int outputCount;
   private int outputVersion;
 
   /** Whether the job's result, or a consumer task that has yet to start, needs this stage. */
   boolean isNeeded;
+
+  /** Whether a task has declined to end early for so long that another plan may be faster. */
+  boolean hasIndivisibleStraggler;
 
   /** Cleared if two parts of a task saw their rows in different orders. */
   boolean isDivisible = true;
@@ -100,7 +109,9 @@ final class StageExecution {
   }
 
   void predictWork(DemandPredictor predictor, ProfileStore profiles) {
-    work = predictor.predictWork(profiles.getProfile(profileKey), estimatedInputBytes);
+    StageProfile history = profiles.getProfile(profileKey);
+    work = predictor.predictWork(history, estimatedInputBytes);
+    expectedOutputBytes = predictor.predictOutputBytes(history, estimatedInputBytes);
   }
 
   WorkEstimate getPredictedWork() {
@@ -118,8 +129,95 @@ final class StageExecution {
       tasks.add(new Task(tasks.size(), slice, InputRange.ALL, 1));
     }
     attemptCounts = new int[slices.size()];
-    pendingTasks.addAll(tasks);
     meanInputBytes = TaskSlice.getMeanInputBytes(slices);
+    tasks.forEach(this::updatePending);
+  }
+
+  /**
+   * Large tasks start first, so that a skewed one does not become the stage's tail. Readers of
+   * ordinary size go in partition order, so that whole pages of their input can be freed.
+   */
+  private long getStartPriority(Task task) {
+    long bytes = task.slice.inputBytes();
+    return task.slice instanceof TaskSlice.Partitions
+            && Math.abs(bytes - meanInputBytes) < meanInputBytes / 2
+        ? meanInputBytes
+        : bytes;
+  }
+
+  /**
+   * Returns the partitions that workers discard in the current pass; see {@link ShuffleRetention}.
+   */
+  BitSet getDroppedPartitions() {
+    return droppedPartitions;
+  }
+
+  void setDroppedPartitions(BitSet partitions) {
+    droppedPartitions = partitions;
+    consumers.forEach(consumer -> consumer.tasks.forEach(consumer::updatePending));
+  }
+
+  /** Returns false if {@code task} waits for a later pass of a producer. */
+  boolean hasInput(Task task) {
+    for (StageExecution producer : producers) {
+      if (!producer.droppedPartitions.isEmpty()) {
+        BitSet partitions = new BitSet();
+        task.addPartitions(partitions);
+        return !partitions.intersects(producer.droppedPartitions);
+      }
+    }
+    return true;
+  }
+
+  /** Returns the producers whose partitions only this stage reads, each by one exchange. */
+  List<StageExecution> listExclusiveProducers() {
+    return IntStream.range(0, producers.size())
+        .filter(index -> !plan.exchanges().get(index).isBroadcast())
+        .mapToObj(producers::get)
+        .filter(producer -> producer.consumers.size() == 1)
+        .toList();
+  }
+
+  /** Predicts the encoded size of the whole shuffle output. */
+  long predictOutputBytes() {
+    StageProfile profile = statistics.profile;
+    if (plan.output() == PreparedStage.Output.TABLE) {
+      return 0;
+    }
+    return profile.taskCount() == 0
+        ? expectedOutputBytes
+        : extrapolateTotal(statistics.encodedBytes);
+  }
+
+  /** Predicts the CPU time of all tasks from those that have finished. */
+  long predictCpuNanos() {
+    return extrapolateTotal(statistics.profile.cpuNanos());
+  }
+
+  private long extrapolateTotal(long finishedTotal) {
+    return (long)
+        (finishedTotal
+            * Math.max(
+                1, (double) meanInputBytes * getSliceCount() / Math.max(1, statistics.inputBytes)));
+  }
+
+  /** Returns the input of a scan task that is predicted to take or to write no more than this. */
+  long limitScanTaskBytes(long maxCpuNanos, long maxOutputBytes) {
+    double taskCount =
+        Math.max(
+            (double) work.cpuNanos() / maxCpuNanos, (double) expectedOutputBytes / maxOutputBytes);
+    return (long) (estimatedInputBytes / Math.max(1, taskCount));
+  }
+
+  /** Returns the part of the inputs that tasks have yet to consume. */
+  long predictUnreadBytes() {
+    long bytes = producers.stream().mapToLong(StageExecution::predictOutputBytes).sum();
+    return hasLayout() ? bytes * (tasks.size() - outputCount) / tasks.size() : bytes;
+  }
+
+  /** Returns the larger of the stage's shuffle input and output. */
+  long getShuffleFootprint() {
+    return Math.max(predictUnreadBytes(), predictOutputBytes());
   }
 
   long getMeanInputBytes() {
@@ -235,7 +333,7 @@ final class StageExecution {
     if (task.isReplaced) {
       return;
     }
-    if (task.output == null && task.attempts.isEmpty() && !task.isBackingOff) {
+    if (task.output == null && task.attempts.isEmpty() && !task.isBackingOff && hasInput(task)) {
       pendingTasks.add(task);
     } else {
       pendingTasks.remove(task);

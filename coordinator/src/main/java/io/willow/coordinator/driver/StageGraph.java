@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.StageStatus;
 import io.willow.coordinator.state.StageLayout;
+import io.willow.plan.FallbackTrigger;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.scheduler.AdaptiveSlicing;
 import io.willow.scheduler.DemandPredictor;
@@ -65,9 +66,13 @@ final class StageGraph {
 
   /** Keeps the stages that the plans share, and returns the others. A job switches only once. */
   List<StageExecution> switchPlan(PreparedJob.Fallback fallback) {
-    fallbacks = List.of();
+    discardFallbacks();
     setStages(fallback.stages());
     return replacedStages;
+  }
+
+  void discardFallbacks() {
+    fallbacks = List.of();
   }
 
   /** A layout of a stage that only a fallback has shows that an earlier driver switched to it. */
@@ -104,6 +109,8 @@ final class StageGraph {
     return fallbacks.stream()
         .filter(fallback -> !fallback.hasStage(stage.plan.id()))
         .filter(
+            fallback -> !stage.hasLayout() || fallback.trigger() == FallbackTrigger.EXPANDING_JOIN)
+        .filter(
             fallback ->
                 fallback.thresholdBytes()
                     < switch (fallback.trigger()) {
@@ -111,6 +118,7 @@ final class StageGraph {
                           AdaptiveSlicing.findStragglerBytes(
                               listPartitionedInputs(stage), jobCoreCount, clusterCoreCount);
                       case LARGE_BROADCAST -> findLargestBroadcastBytes(stage);
+                      case EXPANDING_JOIN -> stage.hasIndivisibleStraggler ? Long.MAX_VALUE : 0;
                     })
         .findFirst();
   }
@@ -244,6 +252,15 @@ final class StageGraph {
       work = work.append(stage.getRemainingWork());
     }
     return work;
+  }
+
+  /** Predicts the most shuffle output that the job holds at once from now on. */
+  long predictPeakShuffleBytes() {
+    return stages.values().stream()
+        .filter(stage -> stage.isNeeded && !stage.isComplete())
+        .mapToLong(StageExecution::getShuffleFootprint)
+        .max()
+        .orElse(0);
   }
 
   /** Returns the profile of each stage, and the size of the whole job under {@code jobKey}. */

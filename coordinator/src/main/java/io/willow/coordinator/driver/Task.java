@@ -7,6 +7,7 @@ import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.TaskSlice;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -86,6 +87,15 @@ final class Task {
   /** Returns the slice with the size of this part. */
   TaskSlice getSizedSlice() {
     return share == 1 ? slice : slice.withInputBytes((long) (slice.inputBytes() * share));
+  }
+
+  /** Sets the bits of the partitions that the task reads. */
+  void addPartitions(BitSet partitions) {
+    switch (slice) {
+      case TaskSlice.Partitions read -> partitions.set(read.first(), read.end());
+      case TaskSlice.Maps maps -> partitions.set(maps.firstPartition(), maps.endPartition());
+      case TaskSlice.Splits _ -> {}
+    }
   }
 
   @Nullable Attempt findAttempt(TaskAttemptId id) {

@@ -29,8 +29,13 @@ final class TaskDivision {
    */
   private static final int MIN_WIDE_STRAGGLER_FACTOR = 3;
 
-  /** A lost worker takes at most this much work of one continuation with it. */
+  /** Parts of this size finish without another checkpoint, and on different workers. */
   private static final long MAX_PART_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  // A task is a straggler at a twenty-fifth of the usual speed, beside this many idle cores.
+  private static final long MIN_FALLBACK_MILLIS = 1_500;
+  private static final long MIN_BYTES_PER_MILLI = 10_000;
+  private static final int MIN_FALLBACK_IDLE_CORES = 3;
 
   private final ControlContext context;
   private final StageGraph graph;
@@ -98,7 +103,9 @@ final class TaskDivision {
             (long) PARTS_PER_IDLE_CORE
                 * context.workers().getPlacement().countIdleCores()
                 / lastRequestCount,
-            coverage.remainingNanos() / MAX_PART_NANOS + 1);
+            Math.min(
+                coverage.remainingNanos() / MAX_PART_NANOS + 1,
+                context.workers().getCapacity().coreCount()));
     int partCount = (int) Math.min(offered.size() + 1, Math.max(2, usefulCount));
     return IntStream.range(1, partCount)
         .mapToObj(part -> offered.get((int) ((offered.size() + 1L) * part / partCount) - 1))
@@ -124,6 +131,11 @@ final class TaskDivision {
             // An attempt that declines leaves its turn to the others.
             task.nextEndRequestMillis = nowMillis + Math.min(elapsedMillis / 2, 2_000);
             links.endAttemptEarly(attempt, MIN_REMAINING_MILLIS);
+            stage.hasIndivisibleStraggler |=
+                task.range.equals(InputRange.ALL)
+                    && maxCount >= MIN_FALLBACK_IDLE_CORES
+                    && elapsedMillis
+                        > MIN_FALLBACK_MILLIS + task.slice.inputBytes() / MIN_BYTES_PER_MILLI;
             requestCount++;
           }
         }

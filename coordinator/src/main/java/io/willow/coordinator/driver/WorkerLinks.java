@@ -115,6 +115,11 @@ final class WorkerLinks {
               stage.getPartitionCount(),
               stage.mayBePushed,
               encodeLayoutId(stage)));
+      if (!stage.getDroppedPartitions().isEmpty()) {
+        worker.send(
+            new WorkerCommand.FreePartitions(
+                jobId, epoch, stage.plan.id(), stage.getDroppedPartitions().toLongArray()));
+      }
       if (!stage.forwardTargets.isEmpty()) {
         worker.send(
             new WorkerCommand.ForwardOutputs(jobId, epoch, stage.plan.id(), stage.forwardTargets));
@@ -184,6 +189,17 @@ final class WorkerLinks {
 
   void cancelAttempt(WorkerSession worker, TaskAttemptId id) {
     worker.send(new WorkerCommand.CancelTasks(jobId, epoch, List.of(id)));
+  }
+
+  void freePartitions(int stageId, BitSet partitions) {
+    WorkerCommand command =
+        new WorkerCommand.FreePartitions(jobId, epoch, stageId, partitions.toLongArray());
+    links.forEach(
+        (worker, link) -> {
+          if (link.definedStages.get(stageId)) {
+            worker.send(command);
+          }
+        });
   }
 
   void releaseStage(int stageId) {

@@ -151,6 +151,21 @@ public final class WorkerRegistry {
             worker -> worker.getSlots().getTaskCount() > 0 && members.isDraining(worker.getId()));
   }
 
+  /** Extrapolates from the workers that have measured their spill disks; 0 if none has. */
+  public long estimateSpillBytesPerSecond() {
+    return (long)
+        (getTopology().getRing().stream()
+                .mapToLong(
+                    worker ->
+                        worker.heartbeat == null
+                            ? 0
+                            : worker.heartbeat.memory().spill().writeBytesPerSecond())
+                .filter(rate -> rate > 0)
+                .average()
+                .orElse(0)
+            * getCapacity().workerCount());
+  }
+
   public boolean hasFullDisk() {
     return listAvailable().stream()
         .anyMatch(worker -> !hasDiskSpace(worker) && !worker.haveAllDisksFailed());

@@ -6,11 +6,13 @@ import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.driver.PreparedStage;
 import io.willow.coordinator.driver.SplitList;
 import io.willow.coordinator.state.CatalogChange;
+import io.willow.plan.FallbackTrigger;
 import io.willow.plan.HeapEstimate;
 import io.willow.plan.JobPlan;
 import io.willow.plan.MemoryMinimums;
 import io.willow.plan.PlanNode;
 import io.willow.plan.PlanPrinter;
+import io.willow.plan.RangeTable;
 import io.willow.plan.ScanSplit;
 import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
@@ -55,7 +57,10 @@ final class StagePreparation {
                 entry ->
                     new PreparedJob.Fallback(
                         entry.getKey(),
-                        AdaptiveSlicing.MIN_FALLBACK_BYTES / context.getSizeFactor(),
+                        (entry.getKey() == FallbackTrigger.LARGE_BROADCAST
+                                ? context.getBroadcastPolicy().getMaxHarmlessBytes()
+                                : AdaptiveSlicing.MIN_FALLBACK_BYTES)
+                            / context.getSizeFactor(),
                         entry.getValue().stream().map(prepareOnce).toList()))
             .toList();
     long fingerprint =
@@ -93,7 +98,10 @@ final class StagePreparation {
   private static PreparedStage prepareStage(Stage stage, SnapshotContext context) {
     List<PreparedStage.Scan> scans = new ArrayList<>();
     for (PlanNode.Scan scan : stage.findNodes(PlanNode.Scan.class)) {
-      SplitList splits = context.planSplits(scan);
+      SplitList splits =
+          RangeTable.parseName(scan.table())
+              .map(table -> SplitList.collect(table.streamSplits().iterator()))
+              .orElseGet(() -> context.planSplits(scan));
       scans.add(new PreparedStage.Scan(scan.id(), scan.sampled() ? sampleSplits(splits) : splits));
     }
     PreparedStage.Output output =

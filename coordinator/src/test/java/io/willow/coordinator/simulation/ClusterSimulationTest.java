@@ -435,4 +435,37 @@ class ClusterSimulationTest {
         .filter(attempt -> attempt.stageId() < ModelJobs.WRITE_STAGE)
         .count();
   }
+
+  @Test
+  void commitsEveryJobExactlyOnceWithShortMemoryUnderRandomFaults() {
+    assertThat(
+            LongStream.range(0, Long.getLong("willow.simulation.seeds", 100))
+                .parallel()
+                .map(
+                    seed -> {
+                      SimulatedCluster cluster = new SimulatedCluster(seed, ProtocolBug.NONE);
+                      cluster.isMemoryShort = true;
+                      assertThatCode(new RandomFaultScenario(cluster)::run)
+                          .as("seed %d", seed)
+                          .doesNotThrowAnyException();
+                      return cluster.freeCount;
+                    })
+                .sum())
+        .isGreaterThan(1_000);
+  }
+
+  @Test
+  void mapsRunInPassesThatAreNoRetries() {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    cluster.isMemoryShort = true;
+    cluster.time.runFor(2_000);
+    cluster.submitRun(createIndependentJobs(1));
+    cluster.checkConvergence();
+    assertThat(cluster.checker.attempts)
+        .filteredOn(attempt -> attempt.stageId() == 1 && attempt.taskIndex() == 0)
+        .hasSizeGreaterThan(1);
+    assertThat(cluster.missingOutputCount).isZero();
+    assertThat(cluster.checker.state.getJobs().getJob(1).outcome().counters().taskRetryCount())
+        .isZero();
+  }
 }

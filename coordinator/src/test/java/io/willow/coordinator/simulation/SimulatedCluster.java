@@ -43,9 +43,13 @@ final class SimulatedCluster {
   /** Whether messages suffer random losses, duplicates and long delays. */
   boolean isNetworkFaulty;
 
+  /** Whether each job's shuffle output exceeds the pools, and the spill disks are slow. */
+  boolean isMemoryShort;
+
   int mergedReadCount;
   int localFetchCount;
   int fetchCount;
+  int freeCount;
   int missingOutputCount;
 
   SimulatedCluster(long seed, ProtocolBug bug) {

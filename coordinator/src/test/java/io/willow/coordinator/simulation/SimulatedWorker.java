@@ -17,6 +17,7 @@ import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -37,6 +38,7 @@ final class SimulatedWorker extends SimulatedNode {
     final Map<Integer, MapLocations> locations = new HashMap<>();
     final Map<TaskAttemptId, InputRange> running = new LinkedHashMap<>();
     final Map<TaskAttemptId, Output> outputs = new LinkedHashMap<>();
+    final Map<Integer, BitSet> freedPartitions = new HashMap<>();
     final Map<TaskAttemptId, Merge> merges = new HashMap<>();
     long epoch;
     SimulatedChannel channel;
@@ -48,7 +50,11 @@ final class SimulatedWorker extends SimulatedNode {
       Set<Integer> sourceIndexes,
       NavigableMap<Integer, List<Long>> rowsByPartition) {}
 
-  private record Output(List<Long> rows, int partitionCount, WorkerEvent.TaskSucceeded event) {}
+  private record Output(
+      List<Long> rows,
+      int partitionCount,
+      WorkerEvent.TaskSucceeded event,
+      BitSet freedPartitions) {}
 
   private static final class TaskFailureException extends RuntimeException {
     final transient TaskFailure failure;
@@ -121,7 +127,12 @@ final class SimulatedWorker extends SimulatedNode {
   }
 
   private WorkerEvent createHeartbeat() {
-    var stub = StubMessages.createHeartbeat(getSpillBytes(), spillBudgetBytes, isHostOverloaded);
+    var stub =
+        StubMessages.createHeartbeat(
+            getSpillBytes(),
+            spillBudgetBytes,
+            cluster.isMemoryShort ? 50 << 20 : 0,
+            isHostOverloaded);
     long freeDiskBytes = Math.max(0, diskBytes - getSpillBytes());
     return new WorkerEvent.Heartbeat(
         stub.memory(), freeDiskBytes, List.of(), 0, stub.forecast(), isHostOverloaded, 0);
@@ -197,14 +208,26 @@ final class SimulatedWorker extends SimulatedNode {
         }
       }
       case WorkerCommand.EndTaskEarly _ -> {} // Tasks end early at random instead.
+      case WorkerCommand.FreePartitions free -> {
+        if (job.stages.containsKey(free.stageId())) {
+          BitSet partitions = BitSet.valueOf(free.partitions());
+          job.freedPartitions.computeIfAbsent(free.stageId(), _ -> new BitSet()).or(partitions);
+          job.outputs.keySet().stream()
+              .filter(id -> id.stageId() == free.stageId())
+              .forEach(id -> job.outputs.get(id).freedPartitions().or(partitions));
+          cluster.freeCount++;
+        }
+      }
       case WorkerCommand.CancelTasks cancel -> dropAttempts(job, cancel.attempts()::contains);
       case WorkerCommand.ReleaseStage release -> {
         dropAttempts(job, attempt -> attempt.stageId() == release.stageId());
         job.stages.remove(release.stageId());
         job.locations.remove(release.stageId());
+        job.freedPartitions.remove(release.stageId());
       }
       case WorkerCommand.EndJob end -> dropAttempts(jobs.remove(end.jobId()), _ -> true);
       case WorkerCommand.AdoptJob adopt -> {
+        job.freedPartitions.clear();
         for (WorkerCommand.DefineStage stage : job.stages.values()) {
           job.channel.send(
               new WorkerEvent.StageHeld(
@@ -251,6 +274,9 @@ final class SimulatedWorker extends SimulatedNode {
             try {
               Output output = runTask(task, partitionCount, locations);
               job.outputs.put(attempt, output);
+              output
+                  .freedPartitions()
+                  .or(job.freedPartitions.getOrDefault(attempt.stageId(), new BitSet()));
               job.channel.send(output.event());
             } catch (TaskFailureException e) {
               job.channel.send(new WorkerEvent.TaskFailed(attempt, e.failure));
@@ -301,7 +327,9 @@ final class SimulatedWorker extends SimulatedNode {
     return new Output(
         rows,
         partitionCount,
-        StubMessages.createSuccess(attempt, partitionBytes, blocks, coverage));
+        StubMessages.createSuccess(
+            attempt, partitionBytes, blocks, coverage, cluster.isMemoryShort ? 20 : 1),
+        new BitSet());
   }
 
   private List<Long> readSplit(TaskInput.Scan scan, ScanSplit split) {
@@ -335,7 +363,12 @@ final class SimulatedWorker extends SimulatedNode {
       cluster.localFetchCount += source.equals(this) ? 1 : 0;
       HeldJob job = source.jobs.get(jobId);
       Output output = job == null ? null : job.outputs.get(attempt);
-      if (output == null || !canCall(source)) {
+      if (output == null
+          || !canCall(source)
+          || !output
+              .freedPartitions()
+              .get(shuffle.firstPartition(), shuffle.endPartition())
+              .isEmpty()) {
         cluster.missingOutputCount += output == null ? 1 : 0;
         throw new TaskFailureException(
             new TaskFailure.InputLost(

@@ -40,6 +40,9 @@ public final class TaskScheduler {
   /** Shared memory is all or nothing: every task that loses a join table spills its whole input. */
   private static final double SHARED_WEIGHT_PER_CORE = 4;
 
+  /** Below this, smaller buffers lengthen the output by more than they save. */
+  private static final long MIN_FAIR_SHARE_BYTES = 12 << 20;
+
   private final ArbiterSettings settings;
   private final LongSupplier clock;
   private final Arbiter arbiter;
@@ -52,6 +55,7 @@ public final class TaskScheduler {
 
   private long nextSequence;
   private long sharedMinimumBytes;
+  private long retainedBytes;
 
   /** Creates a scheduler; {@code clock} returns monotonic, non-negative nanoseconds. */
   public TaskScheduler(ArbiterSettings settings, LongSupplier clock) {
@@ -479,11 +483,24 @@ public final class TaskScheduler {
         + Math.max(reachableBytes, arbiter.getElasticBytes() / competitorCount);
   }
 
-  /** Divides what shared accounts leave among the unpaused tasks, counting idle cores too. */
+  /** Reports the size of the unpinned pages, in memory or on disk, that are still to be read. */
+  public void setRetainedBytes(long bytes) {
+    retainedBytes = settings.policy() == MemoryPolicy.ELASTIC ? bytes : 0;
+  }
+
+  /**
+   * Divides what shared accounts and retained pages leave among the unpaused tasks, counting idle
+   * cores too. A larger optional buffer would cost a write and a read of as many retained bytes.
+   */
   public long getFairShareBytes() {
     int taskCount = tasks.getAdmittedTasks().size() - tasks.countTasks(PAUSED);
-    return arbiter.getTaskBudgetBytes()
-        / Math.max(Math.min(settings.cores(), arbiter.getTargetConcurrency()), taskCount);
+    int shareCount =
+        Math.max(Math.min(settings.cores(), arbiter.getTargetConcurrency()), taskCount);
+    long budgetBytes = arbiter.getTaskBudgetBytes();
+    long minBytes =
+        Math.min(
+            budgetBytes / shareCount, Math.max(MIN_FAIR_SHARE_BYTES, budgetBytes / shareCount / 8));
+    return Math.max(minBytes, (budgetBytes - retainedBytes) / shareCount);
   }
 
   /** Returns the admitted tasks and then the queued ones, each oldest first. */

@@ -212,8 +212,11 @@ public final class PooledMemoryManager implements MemoryManager {
     long lastWatchdogNanos = 0;
     while (!tickerStopped) {
       boolean wasIdle = tickerIdle;
+      long retainedBytes =
+          pool.getPageStatistics().unpinnedBytes() + pool.getSpillStatistics().usedBytes();
       schedulerLock.run(
           scheduler -> {
+            scheduler.setRetainedBytes(retainedBytes);
             scheduler.tick();
             tickerIdle = scheduler.isIdle();
           });

@@ -93,6 +93,15 @@ public sealed interface WorkerCommand {
   record EndTaskEarly(long jobId, long epoch, TaskAttemptId attemptId, long minRemainingMillis)
       implements JobCommand {}
 
+  /**
+   * Frees parts of the stage's outputs, also of those that finish before the job is next adopted. A
+   * later read of them finds the output missing.
+   *
+   * @param partitions the words of a {@link java.util.BitSet}
+   */
+  record FreePartitions(long jobId, long epoch, int stageId, long[] partitions)
+      implements JobCommand {}
+
   /** Cancels all attempts of a stage, and drops its definition and map locations. */
   record ReleaseStage(long jobId, long epoch, int stageId) implements JobCommand {}
 

@@ -6,10 +6,14 @@ import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.JoinType;
+import io.willow.plan.RangeTable;
 import io.willow.plan.ScalarFunction;
+import io.willow.sql.CatalogEntry;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
@@ -25,8 +29,8 @@ import java.util.stream.IntStream;
 /** Binds the functions that produce rows, such as {@code explode} and {@code range}. */
 final class Generators {
   private static final int MAX_ARGUMENTS = 10_000;
-  private static final int RANGE_CHUNK_ROWS = 10_000;
-  private static final long MAX_RANGE_ROWS = 5_000_000_000L;
+
+  private static final long MAX_RANGE_ROWS = 1L << 50;
 
   private Generators() {}
 
@@ -158,7 +162,7 @@ final class Generators {
     return outputs;
   }
 
-  /** Explodes in two levels, so that neither array exceeds the value size limit. */
+  /** Scans a {@link RangeTable}, whose splits many tasks share. */
   private static ColumnReference bindRange(List<Long> arguments, ExpressionBinder binder) {
     long start = arguments.size() == 1 ? 0 : arguments.getFirst();
     long step = arguments.size() >= 3 ? arguments.get(2) : 1;
@@ -173,33 +177,29 @@ final class Generators {
     if (rowCount.compareTo(BigDecimal.valueOf(MAX_RANGE_ROWS)) > 0) {
       throw Errors.createUnsupported("A range of more than " + MAX_RANGE_ROWS + " rows");
     }
-    long count = rowCount.longValue();
-    Expression chunkStart =
-        appendExplode(
-                createCall(
-                    ScalarFunction.SEQUENCE,
-                    createLong(0),
-                    createLong(count),
-                    createLong(RANGE_CHUNK_ROWS)),
-                false,
-                binder)
-            .getLast();
+    RangeTable table = new RangeTable(rowCount.longValue());
+    ColumnReference index = binder.environment.allocator().createColumn(DataType.BIGINT);
+    Relation scan =
+        new Relation.Scan(
+            table.getName(),
+            new CatalogEntry.Table(
+                Schema.of(RangeTable.ID),
+                List.of(),
+                table.rowCount(),
+                table.rowCount() * Long.BYTES,
+                true),
+            List.of(index));
+    binder.setRelation(
+        binder.getRelation().equals(Relation.Values.SINGLE_ROW)
+            ? scan
+            : new Relation.Join(JoinType.INNER, binder.getRelation(), scan, List.of()));
     Expression offset =
-        appendExplode(
-                createCall(
-                    ScalarFunction.SEQUENCE,
-                    createLong(0),
-                    createLong(Math.min(count, RANGE_CHUNK_ROWS - 1))),
-                false,
-                binder)
-            .getLast();
-    Expression index =
-        binder.assignColumn(Arithmetic.createOperation(ScalarFunction.ADD, chunkStart, offset));
-    binder.addFilter(createCall(ScalarFunction.LESS_THAN, index, createLong(count)));
+        step == 1
+            ? index
+            : Arithmetic.createOperation(ScalarFunction.MULTIPLY, index, createLong(step));
     return binder.assignColumn(
-        Arithmetic.createOperation(
-            ScalarFunction.ADD,
-            createLong(start),
-            Arithmetic.createOperation(ScalarFunction.MULTIPLY, index, createLong(step))));
+        start == 0
+            ? offset
+            : Arithmetic.createOperation(ScalarFunction.ADD, createLong(start), offset));
   }
 }

@@ -10,6 +10,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinType;
 import io.willow.plan.PlanNode;
+import io.willow.plan.RangeTable;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Lists;
@@ -126,7 +127,11 @@ public final class Estimator {
   /** Returns the fraction of a table that remains after partition and row group pruning. */
   double estimateScannedFraction(Relation.Scan scan, List<Expression> conjuncts) {
     return scannedFractions.computeIfAbsent(
-        scan.toPlanNode(List.of(), conjuncts, false), context::estimateScannedFraction);
+        scan.toPlanNode(List.of(), conjuncts, false),
+        node ->
+            RangeTable.parseName(node.table()).isPresent()
+                ? 1
+                : context.estimateScannedFraction(node));
   }
 
   private RelationEstimate estimateRelation(Relation relation) {
@@ -216,7 +221,10 @@ public final class Estimator {
     ColumnProfile profile =
         profiles.computeIfAbsent(
             new TableColumn(scan.name(), scan.table().schema().field(index)),
-            key -> context.getColumnProfile(key.table, key.column));
+            key ->
+                RangeTable.parseName(key.table)
+                    .map(RangeTable::getProfile)
+                    .orElseGet(() -> context.getColumnProfile(key.table, key.column)));
     return Optional.of(ColumnEstimate.create(profile, (double) scan.table().rowCount()));
   }
 

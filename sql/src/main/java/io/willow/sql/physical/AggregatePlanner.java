@@ -2,6 +2,7 @@ package io.willow.sql.physical;
 
 import io.willow.plan.AggregateCall;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.FallbackTrigger;
 import io.willow.plan.PlanNode;
 import io.willow.plan.PlanNode.Aggregate.Step;
 import io.willow.sql.logical.Lists;
@@ -46,7 +47,10 @@ final class AggregatePlanner {
     List<Integer> keyIndexes = IntStream.range(0, keys.size()).boxed().toList();
     List<AggregateCall> calls = Lists.map(measures, measure -> measure.toCall(layout));
     List<Fragment> branches = planner.planBranches(input, layout);
-    if (branches.size() == 1 && branches.getFirst().distribution().colocates(keys)) {
+    if (branches.size() == 1
+        && branches.getFirst().distribution().colocates(keys)
+        && !(planner.trigger() == FallbackTrigger.EXPANDING_JOIN
+            && endsWithJoin(branches.getFirst().node()))) {
       return new Fragment(
           new PlanNode.Aggregate(branches.getFirst().node(), keyIndexes, calls, Step.SINGLE),
           outputs,
@@ -77,5 +81,14 @@ final class AggregatePlanner {
         new PlanNode.Aggregate(partials.node(), keyIndexes, calls, Step.FINAL),
         outputs,
         partials.distribution());
+  }
+
+  /**
+   * Returns whether {@code node} is a join, below operators that could get any part of its rows.
+   */
+  static boolean endsWithJoin(PlanNode node) {
+    return node instanceof PlanNode.Join
+        || ((node instanceof PlanNode.Project || node instanceof PlanNode.Filter)
+            && endsWithJoin(node.inputs().getFirst()));
   }
 }

@@ -5,6 +5,7 @@ import static io.willow.sql.logical.Expressions.findColumns;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.FallbackTrigger;
 import io.willow.plan.PlanNode;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Expressions;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses operators and exchanges for a logical plan, and prunes the columns that are not read. */
 record FragmentPlanner(
@@ -27,9 +29,13 @@ record FragmentPlanner(
     StageBuilder stages,
     TieBreakColumns tieBreaks,
     boolean samplesScans,
-    boolean distrustsEstimates) {
+    @Nullable FallbackTrigger trigger) {
+  boolean distrustsEstimates() {
+    return trigger == FallbackTrigger.LARGE_BROADCAST;
+  }
+
   FragmentPlanner withSampledScans() {
-    return new FragmentPlanner(allocator, estimator, stages, tieBreaks, true, distrustsEstimates);
+    return new FragmentPlanner(allocator, estimator, stages, tieBreaks, true, trigger);
   }
 
   /** Returns a fragment with those columns of {@code relation} that are in {@code required}. */

@@ -3,6 +3,7 @@ package io.willow.worker.shuffle;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,26 @@ final class Run {
     int firstIndex = offset / pageBytes;
     Page.prefetchAll(
         Arrays.asList(pages).subList(firstIndex, Math.min(firstIndex + pageCount, pages.length)));
+  }
+
+  /**
+   * Frees the pages that hold only {@code partitions}, unless that would need to read the index.
+   */
+  void freePartitions(BitSet partitions) {
+    if (cachedIndex == null) {
+      return;
+    }
+    for (int first = partitions.nextSetBit(0), end;
+        first >= 0 && first < cachedIndex.length;
+        first = partitions.nextSetBit(end)) {
+      end = Math.min(partitions.nextClearBit(first), cachedIndex.length);
+      int startOffset = first == 0 ? 0 : cachedIndex[first - 1];
+      for (int page = Math.ceilDiv(startOffset, pageBytes);
+          page < cachedIndex[end - 1] / pageBytes;
+          page++) {
+        pages[page].free();
+      }
+    }
   }
 
   boolean isFreed() {

@@ -15,6 +15,7 @@ import io.willow.rpc.transport.Connection;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -166,6 +167,15 @@ public final class ShuffleStore implements AutoCloseable {
     }
   }
 
+  /** Frees the pages of the outputs that hold only {@code partitions}. */
+  public void freePartitions(List<TaskAttemptId> attemptIds, BitSet partitions) {
+    for (TaskAttemptId attemptId : attemptIds) {
+      if (outputs.get(attemptId) instanceof TaskOutput output) {
+        output.freePartitions(partitions);
+      }
+    }
+  }
+
   /** Returns the size of each partition of an output, or throws {@link InputLostException}. */
   public PartitionSizes readPartitionSizes(TaskAttemptId attemptId) {
     try {
@@ -208,7 +218,8 @@ public final class ShuffleStore implements AutoCloseable {
     List<TaskAttemptId> missing = new ArrayList<>();
     for (int index = 0; index < request.getOutputCount(); index++) {
       TaskOutput output = outputs.get(request.getAttemptId(index));
-      if (output == null || request.endPartition() > output.partitionCount()) {
+      if (output == null
+          || !output.hasPartitions(request.firstPartition(), request.endPartition())) {
         missing.add(request.getAttemptId(index));
       } else {
         found.add(output);

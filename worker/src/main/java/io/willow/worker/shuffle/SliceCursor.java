@@ -85,6 +85,7 @@ final class SliceCursor {
     }
     this.isMerging =
         request.hasAllMaps()
+            && outputs.stream().allMatch(TaskOutput::isMergeable)
             && store
                 .getMergedRuns()
                 .shouldMerge(runs.size(), estimatedBytes / Math.max(1, runs.size()))

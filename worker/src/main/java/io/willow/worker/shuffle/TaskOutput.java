@@ -1,15 +1,24 @@
 package io.willow.worker.shuffle;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The shuffle data or query result of one finished attempt. */
 public final class TaskOutput {
+  private static final BitSet NO_PARTITIONS = new BitSet();
+
   private final List<Run> runs;
   private final int partitionCount;
   private final long decodedBytes;
   private final @Nullable StageDictionary dictionary;
+
+  /** Replaced, never modified, and shared by the outputs of a stage. */
+  private volatile BitSet freedPartitions = NO_PARTITIONS;
+
+  private boolean hasReaders;
+  private boolean isMergeable;
 
   /** Takes over one reference to {@code dictionary}. */
   TaskOutput(
@@ -26,6 +35,30 @@ public final class TaskOutput {
 
   int partitionCount() {
     return partitionCount;
+  }
+
+  boolean hasPartitions(int first, int end) {
+    int freed = freedPartitions.nextSetBit(first);
+    return end <= partitionCount && (freed < 0 || freed >= end);
+  }
+
+  synchronized void freePartitions(BitSet partitions) {
+    BitSet union = (BitSet) partitions.clone();
+    union.or(freedPartitions);
+    freedPartitions = union.equals(partitions) ? partitions : union;
+    runs.forEach(run -> run.freePartitions(union));
+  }
+
+  /**
+   * Returns whether no partition was freed before the first call. Whether a fetch merges runs
+   * depends on it, and a resumed fetch must decide alike.
+   */
+  synchronized boolean isMergeable() {
+    if (!hasReaders) {
+      hasReaders = true;
+      isMergeable = freedPartitions.isEmpty();
+    }
+    return isMergeable;
   }
 
   boolean usesDictionary() {

@@ -8,6 +8,7 @@ import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.codec.RecordCodec;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WrittenBlock;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,9 @@ final class HeldStage {
   final Map<TaskAttemptId, TaskAttempt> unfinishedAttempts = new HashMap<>();
 
   final Map<TaskAttemptId, Success> succeededAttempts = new HashMap<>();
+
+  /** Freed in each output as it arrives. Replaced, never modified. */
+  BitSet freedPartitions = new BitSet();
 
   /** Includes cancelled attempts that have not stopped yet, which still use the resources. */
   int runningCount;

@@ -10,6 +10,7 @@ import io.willow.rpc.control.WorkerEvent;
 import io.willow.worker.shuffle.OutputForwarder;
 import io.willow.worker.shuffle.PushSender;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -92,6 +93,15 @@ public final class TaskService {
             attempt.requestEnd(TimeUnit.MILLISECONDS.toNanos(end.minRemainingMillis()));
           }
         }
+        case WorkerCommand.FreePartitions free -> {
+          if (job.stages.get(free.stageId()) instanceof HeldStage stage) {
+            List<TaskAttemptId> outputIds = List.copyOf(stage.succeededAttempts.keySet());
+            BitSet partitions = BitSet.valueOf(free.partitions());
+            partitions.or(stage.freedPartitions);
+            stage.freedPartitions = partitions;
+            blockingSteps.add(() -> environment.shuffle().freePartitions(outputIds, partitions));
+          }
+        }
         case WorkerCommand.ReleaseStage release ->
             releaseStage(job, release.stageId(), blockingSteps);
         case WorkerCommand.EndJob end -> endJob(job, end, blockingSteps);
@@ -168,6 +178,9 @@ public final class TaskService {
               event.blocks(),
               event.statistics(),
               event.coverage().withoutContinuation()));
+      if (!stage.freedPartitions.isEmpty()) {
+        environment.shuffle().freePartitions(List.of(attempt.getId()), stage.freedPartitions);
+      }
       job.sendToDriver(event);
       forwarder.forwardOutput(attempt.getId());
     }
@@ -217,6 +230,8 @@ public final class TaskService {
   /** Takes a snapshot of the job, and returns the code that sends it without holding the lock. */
   private Runnable prepareAdoption(HeldJob job, WorkerCommand.AdoptJob command, EventSink driver) {
     JobSnapshot snapshot = JobSnapshot.of(job);
+    // The new driver may need partitions of later outputs that the old one did not.
+    job.stages.values().forEach(stage -> stage.freedPartitions = new BitSet());
     job.beginAdoption();
     return () -> {
       try {

@@ -1,0 +1,183 @@
+package io.willow.coordinator.driver;
+
+import io.willow.coordinator.runtime.ControlContext;
+import io.willow.scheduler.AdaptiveSlicing;
+import io.willow.scheduler.ClusterCapacity;
+import io.willow.scheduler.Packing;
+import io.willow.scheduler.ShuffleBudget;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Decides which shuffle output of one job its workers keep. Output that the pools cannot hold costs
+ * a write and a read, so partitions are freed once they are consumed. If scanning again costs less
+ * than that, a scan stage keeps only the partitions that fit and runs again for the others. Either
+ * way a reader that misses its input has it recomputed, exactly as after the loss of a worker.
+ */
+final class ShuffleRetention {
+  /** Consumed output is kept for recovery unless it exceeds this fraction of all pools... */
+  private static final double RETAINED_POOL_FRACTION = 0.02;
+
+  /** ...and the whole cluster could recompute it within this time. */
+  private static final long MAX_RECOMPUTE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /**
+   * Smaller outputs are kept until their whole stage is consumed, which makes a recovery cheaper.
+   */
+  private static final double MIN_FREED_POOL_FRACTION = 0.1;
+
+  private final ControlContext context;
+  private final WorkerLinks links;
+  private final Consumer<StageExecution> stageReleaser;
+
+  ShuffleRetention(
+      ControlContext context, WorkerLinks links, Consumer<StageExecution> stageReleaser) {
+    this.context = context;
+    this.links = links;
+    this.stageReleaser = stageReleaser;
+  }
+
+  void onTaskFinished(StageExecution stage, Task task) {
+    Set<Packing> packing = context.sizingOptions().packing();
+    if (stage.isComplete()) {
+      stage.producers.stream().filter(this::isConsumed).forEach(stageReleaser);
+      return;
+    }
+    if (packing.contains(Packing.FREE)) {
+      freeConsumedPartitions(stage, task);
+    }
+    if (packing.contains(Packing.PASSES) && stage.getDroppedPartitions().isEmpty()) {
+      planPasses(stage);
+    }
+  }
+
+  private boolean isConsumed(StageExecution stage) {
+    return stage.consumers.stream()
+            .allMatch(
+                consumer -> consumer.isComplete() && consumer.getDroppedPartitions().isEmpty())
+        && isWorthFreeing(stage);
+  }
+
+  private boolean isWorthFreeing(StageExecution stage) {
+    ClusterCapacity capacity = context.workers().getCapacity();
+    return stage.statistics.outputBytes > capacity.poolBytes() * RETAINED_POOL_FRACTION
+        && stage.statistics.profile.cpuNanos() < MAX_RECOMPUTE_NANOS * capacity.coreCount();
+  }
+
+  /** The state of the remaining readers then displaces no input that is still to be read. */
+  private void freeConsumedPartitions(StageExecution consumer, Task finishedTask) {
+    long minBytes = (long) (context.workers().getCapacity().poolBytes() * MIN_FREED_POOL_FRACTION);
+    List<StageExecution> producers =
+        consumer.listExclusiveProducers().stream()
+            .filter(
+                producer -> producer.statistics.encodedBytes > minBytes && isWorthFreeing(producer))
+            .toList();
+    if (!producers.isEmpty() && consumer.consumedPartitions.isUpdateDue(finishedTask)) {
+      BitSet partitions = consumer.consumedPartitions.update();
+      producers.forEach(producer -> links.freePartitions(producer.plan.id(), partitions));
+    }
+  }
+
+  /** Recomputes all inputs of {@code task} at once if they were freed, not worker by worker. */
+  void restoreFreedInput(StageExecution stage, Task task) {
+    if (stage.consumedPartitions.wasFreed(task)) {
+      releaseInputs(stage);
+    }
+  }
+
+  /** The first pass assumes equal partitions, and measures all of them. */
+  private void planPasses(StageExecution stage) {
+    long outputBytes = stage.predictOutputBytes();
+    ClusterCapacity capacity = context.workers().getCapacity();
+    if (outputBytes <= new ShuffleBudget(capacity, 0).getBudgetBytes() || !allowsPasses(stage)) {
+      return;
+    }
+    int passCount =
+        new ShuffleBudget(capacity, context.workers().estimateSpillBytesPerSecond())
+            .choosePassCount(outputBytes, stage.predictCpuNanos());
+    if (passCount > 1) {
+      keepPartitions(stage, 0, Math.ceilDiv(stage.getPartitionCount(), passCount));
+      links.freePartitions(stage.plan.id(), stage.getDroppedPartitions());
+    }
+  }
+
+  /** Other consumers may read a whole map's output in one task, or need a second input as well. */
+  private static boolean allowsPasses(StageExecution stage) {
+    if (stage.plan.output() != PreparedStage.Output.PARTITIONED
+        || stage.plan.scans().isEmpty()
+        || stage.mayBePushed
+        || !stage.forwardTargets.isEmpty()
+        || stage.consumers.size() != 1
+        || stage.consumers.getFirst().hasLayout()) {
+      return false;
+    }
+    return stage.consumers.getFirst().plan.exchanges().stream()
+        .allMatch(
+            exchange ->
+                exchange.isBroadcast()
+                    ? exchange.stageId() != stage.plan.id()
+                    : exchange.stageId() == stage.plan.id()
+                        && exchange.divisibility() == AdaptiveSlicing.Divisibility.NONE);
+  }
+
+  private static void keepPartitions(StageExecution stage, int first, int end) {
+    BitSet dropped = new BitSet();
+    dropped.set(0, first);
+    dropped.set(end, stage.getPartitionCount());
+    stage.setDroppedPartitions(dropped);
+  }
+
+  /** Runs {@code producer} again if every task that could read its current pass has finished. */
+  void startNextPassIfDue(StageExecution producer) {
+    if (producer.getDroppedPartitions().isEmpty() || !producer.consumers.getFirst().hasLayout()) {
+      return;
+    }
+    StageExecution consumer = producer.consumers.getFirst();
+    if (consumer.isComplete()
+        || consumer.hasUnstartedTasks()
+        || consumer.getTasks().stream()
+            .anyMatch(task -> task.output == null && consumer.hasInput(task))) {
+      return;
+    }
+    List<Task> waiting = consumer.getTasks().stream().filter(task -> task.output == null).toList();
+    // The remaining passes are of equal size, and no larger than the first.
+    long passBytes =
+        producer.statistics.outputBytes
+            * (producer.getPartitionCount() - producer.getDroppedPartitions().cardinality())
+            / producer.getPartitionCount();
+    long remainingBytes =
+        waiting.stream().mapToLong(task -> task.getSizedSlice().inputBytes()).sum();
+    long bytes =
+        remainingBytes / Math.max(1, Math.round((double) remainingBytes / Math.max(1, passBytes)));
+    BitSet kept = new BitSet();
+    for (Task task : waiting) {
+      if (bytes >= 0) {
+        task.addPartitions(kept);
+      }
+      bytes -= task.getSizedSlice().inputBytes();
+    }
+    stageReleaser.accept(producer);
+    producer.getTasks().forEach(task -> task.startCount = 0); // The next attempts are no retries.
+    consumer.consumedPartitions.reset();
+    keepPartitions(producer, kept.nextSetBit(0), kept.length());
+  }
+
+  /** Another plan's tasks may need what was freed or dropped for those of the current plan. */
+  void releaseIfTrimmed(StageExecution stage) {
+    if (!stage.getDroppedPartitions().isEmpty()) {
+      stageReleaser.accept(stage);
+      stage.setDroppedPartitions(new BitSet());
+    }
+    if (stage.consumedPartitions.hasFreedAny()) {
+      releaseInputs(stage);
+    }
+  }
+
+  private void releaseInputs(StageExecution stage) {
+    stage.consumedPartitions.reset();
+    stage.listExclusiveProducers().forEach(stageReleaser);
+  }
+}

@@ -188,10 +188,12 @@ def export_sample(cluster: ClusterClient, directory: Path, table: str, sample_mo
     return f"read_parquet('{directory / table}/*.parquet')"
 
 
-def check_output(cluster: ClusterClient, directory: Path, name: str, query: str, sample_modulus: int) -> str | None:
+def check_output(
+    cluster: ClusterClient, directory: Path, name: str, query: str, events: str, sample_modulus: int
+) -> str | None:
     """Return a description of the first difference from the expected totals or from DuckDB's sample, or None."""
     totals = query_rows(cluster, f"SELECT {JOBS[name].totals} FROM {name}")
-    expected_totals = query_rows(cluster, f"SELECT {JOBS[name].expected_totals} FROM events")
+    expected_totals = query_rows(cluster, f"SELECT {JOBS[name].expected_totals} FROM {events}")
     if totals != expected_totals:
         return f"totals are {totals}, expected {expected_totals}"
     with duckdb.connect() as connection:
@@ -212,12 +214,15 @@ def check_output(cluster: ClusterClient, directory: Path, name: str, query: str,
 def run_jobs(cluster: ClusterClient, arguments: argparse.Namespace) -> bool:
     sample_modulus = max(2, arguments.rows // SAMPLE_ROW_COUNT)
     is_correct = True
+    events = "events"
+    if arguments.copies > 1:
+        events = f"({' UNION ALL '.join(['SELECT * FROM events'] * arguments.copies)})"
     for name in arguments.jobs:
-        query = JOBS[name].query.format(sample_modulus=sample_modulus)
+        query = JOBS[name].query.format(sample_modulus=sample_modulus).replace("FROM events", f"FROM {events}")
         with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
             result = run_job(cluster, Path(directory), name, query)
             if arguments.check:
-                result["mismatch"] = check_output(cluster, Path(directory), name, query, sample_modulus)
+                result["mismatch"] = check_output(cluster, Path(directory), name, query, events, sample_modulus)
                 is_correct &= result["mismatch"] is None
         query_rows(cluster, f"DROP TABLE {name}")
         if not arguments.stages:
@@ -234,6 +239,7 @@ def main() -> int:
     parser.add_argument("--cluster", type=Path, default=Path(".willow"), metavar="DIR")
     parser.add_argument("--launcher", type=Path, default=Path("bin/willow"))
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--copies", type=int, default=1, help="read every event this often")
     parser.add_argument("--jobs", nargs="+", choices=JOBS, default=list(JOBS))
     parser.add_argument("--check", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--stages", action="store_true", help="also print each stage's statistics")

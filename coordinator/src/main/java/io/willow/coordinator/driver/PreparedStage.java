@@ -69,10 +69,14 @@ public record PreparedStage(
         .toArray();
   }
 
-  /** Divides those of {@code slices} that have too many splits for one assignment. */
+  /**
+   * Divides those of {@code slices} that have too many splits for one assignment, or that span
+   * large stored files, one of which would be remote wherever the task ran.
+   */
   List<TaskSlice> limitAssignments(List<TaskSlice> slices) {
     long[] costBytes = listGroupCosts();
     long[] encodedBytes = mapGroups(splits -> splits::getEncodedBytes);
+    long[] blockStarts = mapGroups(splits -> group -> splits.startsLargeBlock(group) ? 1 : 0);
     List<TaskSlice> limited = new ArrayList<>();
     for (TaskSlice slice : slices) {
       if (!(slice instanceof TaskSlice.Splits(int first, int end, long _)) || first == end) {
@@ -82,7 +86,11 @@ public record PreparedStage(
       long totalBytes = Arrays.stream(encodedBytes, first, end).sum();
       long partBytes = Math.ceilDiv(totalBytes, Math.ceilDiv(totalBytes, MAX_ASSIGNMENT_BYTES));
       for (int partFirst = first, partEnd = first; partEnd < end; partFirst = partEnd) {
-        for (long bytes = 0; partEnd < end && bytes < partBytes; partEnd++) {
+        for (long bytes = 0;
+            partEnd < end
+                && bytes < partBytes
+                && (partEnd == partFirst || blockStarts[partEnd] == 0);
+            partEnd++) {
           bytes += encodedBytes[partEnd];
         }
         limited.add(

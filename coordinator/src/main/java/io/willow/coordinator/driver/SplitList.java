@@ -3,6 +3,7 @@ package io.willow.coordinator.driver;
 import io.willow.coordinator.planning.Fingerprints;
 import io.willow.plan.ScanSplit;
 import io.willow.plan.WideRowMinimum;
+import io.willow.rpc.BlockId;
 import io.willow.rpc.codec.RecordCodec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +46,9 @@ public final class SplitList {
   private static final long LOCAL_OPEN_BYTES = 128 << 10;
   private static final long REMOTE_OPEN_BYTES = 1 << 20;
 
+  /** A smaller stored file is not worth a task boundary. */
+  private static final long MIN_LARGE_BLOCK_BYTES = 16 << 20;
+
   private record SplitPage(List<ScanSplit> splits) {}
 
   private static final RecordCodec<SplitPage> PAGE_CODEC = RecordCodec.of(SplitPage.class);
@@ -54,6 +59,7 @@ public final class SplitList {
   private final int splitCount;
   private final int groupSize;
   private final long[] groupCostBytes;
+  private final BitSet largeBlockStarts;
   private final long decodedBytes;
   private final long rowCount;
   private final List<ScanSplit> summary;
@@ -65,6 +71,7 @@ public final class SplitList {
     pageEncodedBytes = builder.pageEncodedBytes.build().toArray();
     splitCount = builder.splitCount;
     groupSize = builder.groupSize;
+    largeBlockStarts = builder.largeBlockStarts;
     groupCostBytes = Arrays.copyOf(builder.groupCostBytes, Math.ceilDiv(splitCount, groupSize));
     decodedBytes = builder.decodedBytes;
     rowCount = builder.rowCount;
@@ -150,6 +157,13 @@ public final class SplitList {
     return groupCostBytes[groupIndex];
   }
 
+  /**
+   * Returns whether a large stored file starts in the group, and so other workers hold the rest.
+   */
+  boolean startsLargeBlock(int groupIndex) {
+    return !largeBlockStarts.get(groupIndex * groupSize, (groupIndex + 1) * groupSize).isEmpty();
+  }
+
   /** Returns about how much the group adds to a task's assignment. */
   long getEncodedBytes(int groupIndex) {
     int pageIndex = groupIndex * groupSize / PAGE_SPLIT_COUNT;
@@ -173,6 +187,7 @@ public final class SplitList {
     private @Nullable FileChannel file;
     private long fileBytes;
     private long[] groupCostBytes = new long[PAGE_SPLIT_COUNT];
+    private final BitSet largeBlockStarts = new BitSet();
     private int groupSize = 1;
     private int splitCount;
     private long decodedBytes;
@@ -204,6 +219,11 @@ public final class SplitList {
         makeRoomForGroups();
       }
       String location = split.file().location();
+      if (!location.equals(lastLocation)
+          && split.file().length() >= MIN_LARGE_BLOCK_BYTES
+          && BlockId.parseLocation(location) != null) {
+        largeBlockStarts.set(splitCount);
+      }
       long openBytes = location.contains("://") ? REMOTE_OPEN_BYTES : LOCAL_OPEN_BYTES;
       groupCostBytes[splitCount++ / groupSize] +=
           split.estimatedBytes() + (location.equals(lastLocation) ? 0 : openBytes);

@@ -142,7 +142,7 @@ final class TaskInputs {
         .orElse(null);
   }
 
-  /** Returns the workers that store the task's first input block or map output. */
+  /** Returns the workers that store the task's largest input block, or its first map output. */
   List<WorkerSlots> findPreferredWorkers(
       StageExecution stage, TaskSlice slice, Map<Integer, TaskInput> inputs) {
     if (slice instanceof TaskSlice.Maps maps) {
@@ -157,9 +157,20 @@ final class TaskInputs {
               .worker()
               .getSlots());
     }
-    return getReplicas(inputs)
-        .limit(1)
-        .flatMap(entry -> entry.getValue().stream())
+    List<WorkerAddress> replicas = List.of();
+    long maxBytes = -1;
+    for (TaskInput input : inputs.values()) {
+      if (input instanceof TaskInput.Scan scan && !scan.replicas().isEmpty()) {
+        for (ScanSplit split : scan.splits()) {
+          BlockId blockId = BlockId.parseLocation(split.file().location());
+          if (blockId != null && split.estimatedBytes() > maxBytes) {
+            maxBytes = split.estimatedBytes();
+            replicas = requireNonNull(scan.replicas().get(blockId));
+          }
+        }
+      }
+    }
+    return replicas.stream()
         .map(address -> requireNonNull(context.workers().findAvailable(address.id())).getSlots())
         .toList();
   }

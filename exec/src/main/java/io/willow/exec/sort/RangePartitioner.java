@@ -43,12 +43,14 @@ public final class RangePartitioner implements AutoCloseable {
   private final Page page;
 
   private final int maxKeyBytes;
+  private final int partitionCount;
   private final int maxBoundCount;
   private int boundCount;
   private int quantileCount;
 
   private RangePartitioner(OperatorContext context, SampledKeys keys, int partitionCount) {
     this.keys = keys;
+    this.partitionCount = partitionCount;
     this.layout = keys.getLayout();
     this.order = RowOrder.createKeyOrder(layout, keys.getProjectedKeys());
     this.encoder = new KeyPrefixEncoder(order);
@@ -89,6 +91,18 @@ public final class RangePartitioner implements AutoCloseable {
   public void partition(Batch batch, long partitions) {
     forEachKeyBlock(
         batch, (rows, start, count) -> partitionRows(rows, count, partitions + 4L * start));
+    if (maxBoundCount + 1 < partitionCount) {
+      spreadRanges(partitions, batch.rowCount());
+    }
+  }
+
+  /** Workers own equal shares of the partitions, so fewer ranges must still span all of them. */
+  private void spreadRanges(long partitions, int count) {
+    long factor = ((long) partitionCount << Integer.SIZE) / (maxBoundCount + 1);
+    for (int index = 0; index < count; index++) {
+      Selection.set(
+          partitions, index, (int) ((Selection.get(partitions, index) * factor) >>> Integer.SIZE));
+    }
   }
 
   /**

@@ -44,7 +44,7 @@ class RangePartitionerTest {
     List<List<?>> rows = generateRows(types, 5000, random);
     List<List<?>> quantiles =
         sampleKeys(TaskHarness.ample(), types, rows.subList(0, seed * 100 % 5000), keys, false);
-    int partitionCount = new int[] {7, 1, 64, 4096}[seed % 4];
+    int partitionCount = new int[] {7, 1, 64, 4096, 20_000}[seed % 5];
     List<List<?>> sortedRows = sortRows(rows, keys);
 
     List<Integer> partitions = partitionRows(types, sortedRows, keys, quantiles, partitionCount);

@@ -22,13 +22,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the Parquet files of a manifest into splits, lazily and with a bounded number of footer
- * reads. A file whose footer is not read is one split, sized from a sample of the others.
+ * reads. A file whose footer is not read is cut into equal byte ranges, sized from a sample of the
+ * others.
  */
 public final class SplitPlanner {
   public static final int MAX_PROFILED_FILES = 32;
 
-  /** A scan of more files has enough splits without dividing them. */
+  /** A scan of more files reads only the footers of its largest ones. */
   private static final int MAX_DIVIDED_FILE_COUNT = 512;
+
+  /**
+   * Decoded. Whole files would make tasks, and the samples of a sort, too coarse for many cores.
+   */
+  private static final long MIN_RANGE_BYTES = 8 << 20;
 
   private static final int SAMPLE_FILE_COUNT = 8;
   private static final long MAX_UNDIVIDED_BYTES = 256 << 20;
@@ -84,7 +90,8 @@ public final class SplitPlanner {
     private boolean isLarge;
     private @Nullable Sample sample;
 
-    private record Sample(double bytesPerRow, long workspaceBytes, long maxFileBytes) {}
+    private record Sample(
+        double bytesPerRow, long rowGroupRowCount, long workspaceBytes, long maxFileBytes) {}
 
     Scan(Schema columns, List<Expression> filters, long targetBytes) {
       this.columns = columns;
@@ -112,7 +119,7 @@ public final class SplitPlanner {
         if (isDivided.test(file)) {
           splits.addAll(divided.getOrDefault(file.file(), List.of()));
         } else if (file.rowCount() > 0) {
-          splits.add(estimateSplit(file, getSample(page)));
+          splits.addAll(estimateSplits(file, getSample(page)));
         }
       }
       return splits;
@@ -132,30 +139,47 @@ public final class SplitPlanner {
                 .sorted(Comparator.comparingLong(file -> -file.file().length()))
                 .limit(SAMPLE_FILE_COUNT)
                 .toList();
-        List<ScanSplit> splits = footers.planSplits(largest, columns, _ -> true, Long.MAX_VALUE);
+        List<ScanSplit> splits = footers.planSplits(largest, columns, _ -> true, 1);
         sample =
             new Sample(
                 splits.stream().mapToDouble(ScanSplit::estimatedBytes).sum()
                     / Math.max(1, splits.stream().mapToLong(ScanSplit::estimatedRowCount).sum()),
+                splits.stream().mapToLong(ScanSplit::estimatedRowCount).max().orElse(1),
                 ScanSplit.getMinimumBytes(splits),
                 largest.getFirst().file().length());
       }
       return sample;
     }
 
-    private static ScanSplit estimateSplit(TableFile file, Sample sample) {
+    private List<ScanSplit> estimateSplits(TableFile file, Sample sample) {
       long length = file.file().length();
-      return new ScanSplit(
-          file.file(),
-          file.format(),
-          0,
-          length,
-          file.partitionValues(),
-          file.rowCount(),
-          (long) Math.ceil(file.rowCount() * sample.bytesPerRow()),
-          length <= 2 * sample.maxFileBytes()
-              ? sample.workspaceBytes()
-              : ScanSplit.MAX_WORKSPACE_BYTES);
+      long rowCount = file.rowCount();
+      // The bitmap of deleted rows is sized from a split's row count, which must then be exact.
+      boolean hasDeletes =
+          file.format() instanceof FileFormat.MappedParquet format && !format.deletes().isEmpty();
+      long rangeRowCount =
+          Math.max(
+              sample.rowGroupRowCount(),
+              (long) (Math.max(targetBytes, MIN_RANGE_BYTES) / sample.bytesPerRow()));
+      long rangeCount = hasDeletes ? 1 : Math.max(1, rowCount / Math.max(1, rangeRowCount));
+      List<ScanSplit> splits = new ArrayList<>();
+      for (long index = 0; index < rangeCount; index++) {
+        long offset = length * index / rangeCount;
+        long rows = rowCount * (index + 1) / rangeCount - rowCount * index / rangeCount;
+        splits.add(
+            new ScanSplit(
+                file.file(),
+                file.format(),
+                offset,
+                length * (index + 1) / rangeCount - offset,
+                file.partitionValues(),
+                rows,
+                (long) Math.ceil(rows * sample.bytesPerRow()),
+                length <= 2 * sample.maxFileBytes()
+                    ? sample.workspaceBytes()
+                    : ScanSplit.MAX_WORKSPACE_BYTES));
+      }
+      return splits;
     }
   }
 }

@@ -7,13 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.filesystem.ExternalStorage;
 import io.willow.format.DuckDb;
+import io.willow.format.TestTables;
 import io.willow.format.TestTables.Memory;
 import io.willow.format.TestTables.Table;
 import io.willow.format.testing.TableListing;
+import io.willow.plan.ScanSplit;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -95,6 +99,33 @@ class FileCatalogTest {
       assertThatThrownBy(() -> TableListing.of(new FileCatalog(storage), path, Map.of()))
           .hasMessageContaining("--allow-path");
     }
+  }
+
+  @Test
+  void cutsTheFilesOfALargeScanWithoutTheirFooters() throws Exception {
+    int rowCount = 5_000_000;
+    TestTables.Table table =
+        openTable(writeFile("a.parquet", "SELECT i FROM range(" + rowCount + ") t(i)"));
+    TableFile listed = table.listing().files().getFirst();
+    TableFile file = new TableFile(listed.file(), listed.format(), Map.of(), rowCount);
+    int fileCount = 512;
+
+    List<ScanSplit> splits =
+        new SplitPlanner(new FileCatalog(table.store()))
+            .planSplits(
+                Collections.nCopies(fileCount, file).stream(), table.schema(), List.of(), 1 << 20)
+            .toList();
+
+    List<ScanSplit> firstFileSplits = splits.subList(0, splits.size() / fileCount);
+    assertThat(firstFileSplits).hasSizeGreaterThan(2);
+    long offset = 0;
+    for (ScanSplit split : firstFileSplits) {
+      assertThat(split.offset()).isEqualTo(offset);
+      offset += split.length();
+    }
+    assertThat(offset).isEqualTo(file.file().length());
+    assertThat(firstFileSplits.stream().mapToLong(ScanSplit::estimatedRowCount).sum())
+        .isEqualTo(rowCount);
   }
 
   private Path writeFile(String name, String query) throws Exception {

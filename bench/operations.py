@@ -7,6 +7,7 @@ import argparse
 import json
 import os
 import random
+import re
 import signal
 import tempfile
 import time
@@ -91,6 +92,20 @@ def measure_queues(cluster: WillowCluster, arguments: argparse.Namespace) -> Non
         print(json.dumps(result), flush=True)
 
 
+def measure_throughput(cluster: WillowCluster, arguments: argparse.Namespace) -> None:
+    """Time two copies of the night in one queue and in two, alternately."""
+    jobs = read_jobs(sorted((arguments.workload / "jobs").glob("*.sql")))
+    output_name = re.compile(rf"\b({'|'.join(job['name'] for job in jobs)})\b")
+    copies = [{"name": job["name"], "sql": output_name.sub(r"\1_copy", job["sql"])} for job in jobs]
+    time_run(cluster, jobs)
+    for queue in ("default", "other") * arguments.repeats:
+        run_ids = [submit_run(cluster, jobs), submit_run(cluster, copies, queue)]
+        reports = [poll_run(cluster, run_id)[-1] for run_id in run_ids]
+        print(json.dumps({"second_queue": queue, "seconds": [report["seconds"] for report in reports]}), flush=True)
+        for report in reports:
+            drop_outputs(cluster, report)
+
+
 def measure_frozen_follower(cluster: WillowCluster, arguments: argparse.Namespace) -> None:
     """Time commands while the first listed coordinator is a follower that freezes before or during them."""
     while cluster.list_nodes("coordinator")[0]["leader"]:
@@ -156,6 +171,7 @@ def check_retries(cluster: WillowCluster, arguments: argparse.Namespace) -> None
 MEASUREMENTS = {
     "estimate": measure_estimates,
     "queues": measure_queues,
+    "throughput": measure_throughput,
     "frozen-follower": measure_frozen_follower,
     "retries": check_retries,
 }
@@ -164,7 +180,7 @@ MEASUREMENTS = {
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("measurement", choices=MEASUREMENTS)
-    parser.add_argument("--workload", type=Path, help="a generated workload, for estimate and queues")
+    parser.add_argument("--workload", type=Path, help="a generated workload")
     parser.add_argument("--job", default="", help="part of the name of the job that arrives late, for queues")
     parser.add_argument("--scratch", type=Path, required=True, help="a directory on a disk")
     parser.add_argument("--repeats", type=int, default=3)

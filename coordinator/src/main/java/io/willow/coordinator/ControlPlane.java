@@ -9,6 +9,7 @@ import io.willow.coordinator.leader.CompactionPolicy;
 import io.willow.coordinator.leader.JobDispatcher;
 import io.willow.coordinator.leader.TimeLimits;
 import io.willow.coordinator.leader.WorkerReachability;
+import io.willow.coordinator.membership.BlockLocator;
 import io.willow.coordinator.membership.WorkerChannel;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
@@ -89,7 +90,14 @@ public final class ControlPlane {
   private final Members.Coordinator self;
   private final Environment environment;
   private final int unshardedJobCount;
-  private final ControlContext context;
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final BackgroundQueue background;
+  private final Proposer proposer;
+  private final WorkerRegistry workers;
+  private final BlockLocator locator;
+  private final DemandPredictor predictor;
+
   private final DriverManager drivers;
   private final WorkerReachability reachability;
   private @Nullable LeaderRole leader;
@@ -107,35 +115,51 @@ public final class ControlPlane {
     this.self = self;
     this.environment = environment;
     this.unshardedJobCount = unshardedJobCount;
-    EventLoop loop = environment.loop();
+    loop = environment.loop();
     EventRouter router = new EventRouter();
-    ClusterState state = new ClusterState(router);
-    context =
-        new ControlContext(
-            self.sessionId(),
-            loop,
-            new BackgroundQueue(loop),
-            state,
-            new Proposer(self.sessionId(), loop, environment.log()),
-            new WorkerRegistry(loop, environment.random(), state.getMembers(), router),
-            sizingOptions,
-            pushMergePolicy,
-            predictor);
-    reachability = new WorkerReachability(context);
+    state = new ClusterState(router);
+    background = new BackgroundQueue(loop);
+    proposer = new Proposer(self.sessionId(), loop, environment.log());
+    workers = new WorkerRegistry(loop, environment.random(), state.getMembers(), router);
+    locator = new BlockLocator(state, workers);
+    this.predictor = predictor;
+    reachability = new WorkerReachability(self.sessionId(), loop, state, proposer, workers);
     drivers =
         new DriverManager(
-            context,
+            new ControlContext(
+                self.sessionId(),
+                loop,
+                background,
+                state,
+                proposer,
+                workers,
+                locator,
+                sizingOptions,
+                pushMergePolicy,
+                predictor),
             environment.preparer(),
             environment.observer()::onProgress,
             environment.observer()::onJobEnded);
   }
 
-  public ControlContext getContext() {
-    return context;
+  public BackgroundQueue getBackground() {
+    return background;
+  }
+
+  public Proposer getProposer() {
+    return proposer;
+  }
+
+  public WorkerRegistry getWorkers() {
+    return workers;
+  }
+
+  public BlockLocator getLocator() {
+    return locator;
   }
 
   public ClusterState getState() {
-    return context.state();
+    return state;
   }
 
   public DriverManager getDrivers() {
@@ -155,20 +179,18 @@ public final class ControlPlane {
 
   private void runTick() {
     // A delayed entry of this coordinator's previous process can replace the registration.
-    if (!isRegistering && !self.equals(context.state().getMembers().findCoordinator(self.id()))) {
+    if (!isRegistering && !self.equals(state.getMembers().findCoordinator(self.id()))) {
       isRegistering = true;
-      context
-          .proposer()
-          .propose(
-              new Command.RegisterCoordinator(self),
-              () -> {
-                isRegistering = false;
-                isCaughtUp = true;
-                updateRole();
-              });
+      proposer.propose(
+          new Command.RegisterCoordinator(self),
+          () -> {
+            isRegistering = false;
+            isCaughtUp = true;
+            updateRole();
+          });
     }
-    context.proposer().resendIfOverdue();
-    context.workers().detectFailures();
+    proposer.resendIfOverdue();
+    workers.detectFailures();
     reachability.onTick();
     drivers.onTick();
     updateRole();
@@ -177,10 +199,10 @@ public final class ControlPlane {
           role.dispatcher().onTick();
           role.inventory().onTick();
           role.repairer().onTick();
-          role.timeLimits().cancelOverdueJobs(context.loop().getWallClockMillis());
+          role.timeLimits().cancelOverdueJobs(loop.getWallClockMillis());
         });
     environment.observer().onProgress();
-    context.loop().schedule(TICK_MILLIS, this::runTick);
+    loop.schedule(TICK_MILLIS, this::runTick);
   }
 
   private void updateRole() {
@@ -189,10 +211,19 @@ public final class ControlPlane {
     } else if (leader == null) {
       leader =
           new LeaderRole(
-              new JobDispatcher(context, environment.log(), reachability, unshardedJobCount),
-              new BlockInventory(context, environment.random()),
-              new BlockRepairer(context),
-              new TimeLimits(context.state().getJobs(), context.proposer()));
+              new JobDispatcher(
+                  self.sessionId(),
+                  loop,
+                  state,
+                  proposer,
+                  workers,
+                  predictor,
+                  environment.log(),
+                  reachability,
+                  unshardedJobCount),
+              new BlockInventory(loop, background, state, proposer, workers, environment.random()),
+              new BlockRepairer(loop, state, proposer, workers, locator),
+              new TimeLimits(state.getJobs(), proposer));
     }
   }
 
@@ -205,48 +236,44 @@ public final class ControlPlane {
   public void onLeaderChanged() {
     LOG.info("The leader is {}", environment.log().getLeaderId());
     updateRole();
-    context.proposer().onLeaderChanged();
+    proposer.onLeaderChanged();
   }
 
   public void applyEntry(LogEntry entry) {
-    context.state().applyEntry(entry);
+    state.applyEntry(entry);
     onStateAdvanced();
   }
 
   public void restoreSnapshot(ClusterState.Snapshot snapshot) {
-    context.state().restoreSnapshot(snapshot);
+    state.restoreSnapshot(snapshot);
     leader = null;
-    context
-        .state()
-        .getMembers()
-        .getWorkers()
-        .forEach(worker -> context.workers().refreshWorker(worker.id()));
+    state.getMembers().getWorkers().forEach(worker -> workers.refreshWorker(worker.id()));
     drivers.reconcileAllJobs();
     environment.observer().onSnapshotRestored();
     onStateAdvanced();
   }
 
   private void onStateAdvanced() {
-    context.proposer().onSequenceApplied(context.state().getAppliedSequence(self.sessionId()));
+    proposer.onSequenceApplied(state.getAppliedSequence(self.sessionId()));
     environment.observer().onProgress();
   }
 
   public WorkerSession onWorkerConnected(WorkerEvent.Register register, WorkerChannel channel) {
     WorkerInfo info = register.worker();
-    if (!info.equals(context.state().getMembers().findWorker(info.id()))) {
-      context.proposer().propose(new Command.RegisterWorker(info));
+    if (!info.equals(state.getMembers().findWorker(info.id()))) {
+      proposer.propose(new Command.RegisterWorker(info));
     }
-    WorkerSession worker = context.workers().openSession(info, channel);
+    WorkerSession worker = workers.openSession(info, channel);
     releaseEndedJobs(worker, register.jobEpochs());
     return worker;
   }
 
   public void onWorkerDisconnected(WorkerSession worker) {
-    context.workers().closeSession(worker);
+    workers.closeSession(worker);
   }
 
   public void onWorkerEvent(WorkerSession worker, WorkerEvent event) {
-    if (!context.workers().recordEvent(worker, event)) {
+    if (!workers.recordEvent(worker, event)) {
       return;
     }
     switch (event) {
@@ -268,14 +295,14 @@ public final class ControlPlane {
         runIfLeader(role -> role.inventory().onBlockCorrupt(worker, corrupt.blockId()));
       }
       case WorkerEvent.TaskList tasks -> environment.observer().onTaskList(worker, tasks);
-      case WorkerEvent.Register _ -> context.workers().closeSession(worker);
+      case WorkerEvent.Register _ -> workers.closeSession(worker);
     }
   }
 
   private void releaseEndedJobs(WorkerSession worker, Map<Long, Long> jobEpochs) {
     jobEpochs.forEach(
         (jobId, epoch) -> {
-          if (context.state().getJobs().hasEnded(jobId)) {
+          if (state.getJobs().hasEnded(jobId)) {
             worker.send(new WorkerCommand.EndJob(jobId, epoch));
           }
         });
@@ -296,7 +323,7 @@ public final class ControlPlane {
 
     @Override
     public void onWorkerChanged(String workerId) {
-      context.workers().refreshWorker(workerId);
+      workers.refreshWorker(workerId);
       runIfLeader(role -> role.repairer().checkAllBlocks());
     }
 
@@ -323,7 +350,7 @@ public final class ControlPlane {
     public void onJobChanged(Job job) {
       drivers.reconcileJob(job.id());
       runIfLeader(role -> role.dispatcher().onJobChanged(job));
-      runIfLeader(_ -> CompactionPolicy.submitIfDue(context, job));
+      runIfLeader(_ -> CompactionPolicy.submitIfDue(state, proposer, job));
       runIfLeader(role -> role.timeLimits().onJobChanged(job));
     }
 

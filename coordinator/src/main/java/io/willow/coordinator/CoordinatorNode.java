@@ -77,6 +77,7 @@ public final class CoordinatorNode implements AutoCloseable {
   /** A worker's reader blocks beyond this backlog, which pushes back through TCP. */
   private static final int MAX_QUEUED_EVENTS_PER_WORKER = 256;
 
+  private final long sessionId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
   private final NodeConfig config;
   private final ThreadEventLoop loop;
   private final Transport transport;
@@ -145,7 +146,7 @@ public final class CoordinatorNode implements AutoCloseable {
     Members.Coordinator self =
         new Members.Coordinator(
             config.nodeId(),
-            new SecureRandom().nextLong(1, Long.MAX_VALUE),
+            sessionId,
             ProcessHandle.current().pid(),
             config.dataDirectory().toString());
     controlPlane =
@@ -178,13 +179,13 @@ public final class CoordinatorNode implements AutoCloseable {
                 config.memoryPolicy().equals("peak"),
                 config.getLong("scheduler.history-nights", 1) > 0,
                 config.getLong("scheduler.prediction-percent", 100) / 100.0));
-    access = new ControlAccess(loop, controlPlane);
-    inspector = new TaskInspector(access);
+    access = new ControlAccess(loop, controlPlane.getProposer(), controlPlane::findLeaderId);
+    inspector = new TaskInspector(access, loop, controlPlane.getWorkers());
     recorder =
         new HistoryRecorder(
             controlPlane.getState().getJobs(),
-            controlPlane.getContext().workers(),
-            controlPlane.getContext().background(),
+            controlPlane.getWorkers(),
+            controlPlane.getBackground(),
             telemetry,
             historyWriter);
   }
@@ -217,8 +218,20 @@ public final class CoordinatorNode implements AutoCloseable {
     Path keystore = config.tlsKeystore();
     CoordinatorApi service =
         new CoordinatorService(
-            new ClusterReporter(access, peers, config, this::getReadiness),
+            new ClusterReporter(
+                access,
+                controlPlane.getState(),
+                controlPlane.getWorkers(),
+                peers,
+                config,
+                this::getReadiness),
             access,
+            sessionId,
+            controlPlane.getState(),
+            controlPlane.getProposer(),
+            controlPlane.getWorkers(),
+            controlPlane.getLocator(),
+            controlPlane.getDrivers(),
             telemetry,
             inspector,
             history,
@@ -241,12 +254,21 @@ public final class CoordinatorNode implements AutoCloseable {
   }
 
   private Set<String> runSubquery(JobSpec.Subquery subquery) {
-    return new SubquerySession(access, dataClient).runSubquery(subquery);
+    return new SubquerySession(
+            access,
+            sessionId,
+            controlPlane.getState(),
+            controlPlane.getProposer(),
+            controlPlane.getDrivers(),
+            dataClient)
+        .runSubquery(subquery);
   }
 
   private InputFile openFile(DataFile file) throws IOException {
     BlockId blockId = BlockId.parseLocation(file.location());
-    return blockId == null ? storage.open(file) : new BlockFile(access, dataClient, blockId);
+    return blockId == null
+        ? storage.open(file)
+        : new BlockFile(access, controlPlane.getLocator(), dataClient, blockId);
   }
 
   private void serveWorker(Connection connection) {
@@ -273,7 +295,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
   private PeerReply.Readiness getReadiness() {
     String waitReason = isServing ? raft.getRejoinWaitReason() : "Starting";
-    if (waitReason == null && access.call(control -> control.findLeaderId() == null)) {
+    if (waitReason == null && loop.call(() -> controlPlane.findLeaderId() == null)) {
       waitReason =
           raft.getLeaderId() == null
               ? "Waiting for a majority of coordinators to elect a leader"
@@ -295,12 +317,13 @@ public final class CoordinatorNode implements AutoCloseable {
       }
       case PeerRequest.CheckReady _ -> getReadiness();
       case PeerRequest.ListProgress _ ->
-          new PeerReply.Progress(access.call(control -> control.getDrivers().listProgress()));
+          new PeerReply.Progress(loop.call(() -> controlPlane.getDrivers().listProgress()));
       case PeerRequest.GetProgress get ->
           new PeerReply.Progress(
-              access.call(
-                  control ->
-                      Stream.ofNullable(control.getDrivers().findProgress(get.jobId())).toList()));
+              loop.call(
+                  () ->
+                      Stream.ofNullable(controlPlane.getDrivers().findProgress(get.jobId()))
+                          .toList()));
     };
   }
 

@@ -217,7 +217,7 @@ final class JobExecution {
     }
     BlockId unavailable = TaskInputs.findUnavailableBlock(inputs);
     if (unavailable != null) {
-      context.checkBlockExists(unavailable);
+      context.locator().checkBlockExists(unavailable);
       return "No worker that is up has a copy of file " + unavailable;
     }
     TaskDemand demand = predictDemand(stage, task);

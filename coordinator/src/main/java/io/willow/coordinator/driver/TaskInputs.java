@@ -127,7 +127,7 @@ final class TaskInputs {
     for (ScanSplit split : splits) {
       BlockId blockId = BlockId.parseLocation(split.file().location());
       if (blockId != null) {
-        replicas.computeIfAbsent(blockId, context::locateBlock);
+        replicas.computeIfAbsent(blockId, context.locator()::locateBlock);
       }
     }
     return replicas;

@@ -1,9 +1,13 @@
 package io.willow.coordinator.leader;
 
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.runtime.BackgroundQueue;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.BlockCatalog;
 import io.willow.coordinator.state.Catalog;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Manifest;
 import io.willow.coordinator.state.ManifestCursor;
@@ -46,7 +50,11 @@ public final class BlockInventory {
 
   private record UnreferencedFiles(Manifest manifest, BitSet files) {}
 
-  private final ControlContext context;
+  private final EventLoop loop;
+  private final BackgroundQueue background;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final WorkerRegistry workers;
   private final RandomGenerator random;
   private final Catalog catalog;
   private final Deque<UnreferencedFiles> unreferenced = new ArrayDeque<>();
@@ -57,15 +65,25 @@ public final class BlockInventory {
   /** For each worker, the first job whose uncommitted copies it cannot have lost. */
   private final Map<String, Long> firstTrustedJobIds = new HashMap<>();
 
-  public BlockInventory(ControlContext context, RandomGenerator random) {
-    this.context = context;
+  public BlockInventory(
+      EventLoop loop,
+      BackgroundQueue background,
+      ClusterState state,
+      Proposer proposer,
+      WorkerRegistry workers,
+      RandomGenerator random) {
+    this.loop = loop;
+    this.background = background;
+    this.state = state;
+    this.proposer = proposer;
+    this.workers = workers;
     this.random = random;
-    catalog = context.state().getCatalog();
-    context.workers().listAvailable().forEach(this::onWorkerAvailable);
+    catalog = state.getCatalog();
+    workers.listAvailable().forEach(this::onWorkerAvailable);
   }
 
   public void onWorkerAvailable(WorkerSession worker) {
-    firstTrustedJobIds.put(worker.getId(), context.state().getJobs().getNextJobId());
+    firstTrustedJobIds.put(worker.getId(), state.getJobs().getNextJobId());
     listings.remove(worker.getId());
     dueTimes.remove(worker.getId());
     requestListing(worker);
@@ -82,7 +100,7 @@ public final class BlockInventory {
         Math.max(INTERVAL_MILLIS, fileCount * dueTimes.size() / VISITED_FILES_PER_MILLI);
     dueTimes.put(
         worker.getId(),
-        context.loop().getElapsedMillis() + random.nextLong(intervalMillis / 2, intervalMillis));
+        loop.getElapsedMillis() + random.nextLong(intervalMillis / 2, intervalMillis));
     worker.send(new WorkerCommand.ListBlocks(listing.requestId()));
   }
 
@@ -111,16 +129,14 @@ public final class BlockInventory {
   /** A copy that was synced before its worker last connected may have been lost with the disk. */
   private void verifyIfUntrusted(String workerId, long jobId) {
     if (jobId < firstTrustedJobIds.getOrDefault(workerId, 0L)) {
-      dueTimes.merge(workerId, context.loop().getElapsedMillis() + 1_000, Math::min);
+      dueTimes.merge(workerId, loop.getElapsedMillis() + 1_000, Math::min);
     }
   }
 
   public void onBlockCorrupt(WorkerSession worker, BlockId blockId) {
     // A commit that is already proposed may still name this copy; a listing then follows it.
     firstTrustedJobIds.merge(worker.getId(), blockId.getJobId() + 1, Math::max);
-    context
-        .proposer()
-        .propose(new Command.UpdateReplicas(worker.getId(), List.of(), List.of(blockId)));
+    proposer.propose(new Command.UpdateReplicas(worker.getId(), List.of(), List.of(blockId)));
   }
 
   public void onFilesUnreferenced(Manifest manifest, BitSet files) {
@@ -146,14 +162,14 @@ public final class BlockInventory {
             .contains(worker.getId())) {
           found.add(blockId);
         }
-      } else if (context.state().getJobs().hasEnded(blockId.getJobId())) {
+      } else if (state.getJobs().hasEnded(blockId.getJobId())) {
         // Only the commit of its own job can first reference a block, so this verdict is final
         // even if this coordinator's state is out of date.
         addGarbage(worker.getId(), blockId);
       }
     }
     if (!found.isEmpty()) {
-      context.proposer().propose(new Command.UpdateReplicas(worker.getId(), found, List.of()));
+      proposer.propose(new Command.UpdateReplicas(worker.getId(), found, List.of()));
     }
     if (page.isLast()) {
       removeMissingCopies(listing, new ManifestCursor());
@@ -179,18 +195,15 @@ public final class BlockInventory {
                 });
     Runnable nextStep = hasMore ? () -> removeMissingCopies(listing, cursor) : () -> {};
     if (missing.isEmpty()) {
-      context.background().addAction(nextStep);
+      background.addAction(nextStep);
     } else {
-      context
-          .proposer()
-          .propose(new Command.UpdateReplicas(worker.getId(), List.of(), missing), nextStep);
+      proposer.propose(new Command.UpdateReplicas(worker.getId(), List.of(), missing), nextStep);
     }
     if (!hasMore) {
       listings.remove(worker.getId());
-      if (!context.state().getMembers().isInventoryConfirmed(worker.getInfo())) {
-        context
-            .proposer()
-            .propose(new Command.ConfirmInventory(worker.getId(), worker.getInfo().incarnation()));
+      if (!state.getMembers().isInventoryConfirmed(worker.getInfo())) {
+        proposer.propose(
+            new Command.ConfirmInventory(worker.getId(), worker.getInfo().incarnation()));
       }
     }
   }
@@ -199,10 +212,7 @@ public final class BlockInventory {
     listings
         .values()
         .removeIf(
-            listing ->
-                !listing
-                    .worker()
-                    .equals(context.workers().findAvailable(listing.worker().getId())));
+            listing -> !listing.worker().equals(workers.findAvailable(listing.worker().getId())));
     for (int count = 0; count < MAX_BLOCKS_PER_MESSAGE && !unreferenced.isEmpty(); ) {
       UnreferencedFiles next = unreferenced.remove();
       next.files().stream()
@@ -215,8 +225,8 @@ public final class BlockInventory {
                           workerId -> addGarbage(workerId, next.manifest().getBlockId(index))));
       count += next.files().cardinality();
     }
-    long nowMillis = context.loop().getElapsedMillis();
-    for (WorkerSession worker : context.workers().listAvailable()) {
+    long nowMillis = loop.getElapsedMillis();
+    for (WorkerSession worker : workers.listAvailable()) {
       List<BlockId> blockIds = garbage.get(worker.getId());
       if (blockIds != null) {
         forEachBatch(blockIds, batch -> worker.send(new WorkerCommand.DeleteBlocks(batch)));

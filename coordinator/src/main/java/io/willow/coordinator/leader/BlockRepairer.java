@@ -1,10 +1,14 @@
 package io.willow.coordinator.leader;
 
+import io.willow.coordinator.membership.BlockLocator;
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.CoalescedAction;
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.BlockCatalog;
 import io.willow.coordinator.state.Catalog;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Manifest;
 import io.willow.coordinator.state.ManifestCursor;
@@ -46,7 +50,11 @@ public final class BlockRepairer {
     }
   }
 
-  private final ControlContext context;
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final WorkerRegistry workers;
+  private final BlockLocator locator;
   private final Catalog catalog;
   private final Members members;
   private final CoalescedAction repairRound;
@@ -64,20 +72,27 @@ public final class BlockRepairer {
   private @Nullable ManifestCursor scan;
   private boolean isScanRequested;
 
-  public BlockRepairer(ControlContext context) {
-    this.context = context;
-    catalog = context.state().getCatalog();
-    members = context.state().getMembers();
-    repairRound = new CoalescedAction(context.loop(), this::startCopies);
-    scanStep = new CoalescedAction(context.loop(), this::continueScan);
+  public BlockRepairer(
+      EventLoop loop,
+      ClusterState state,
+      Proposer proposer,
+      WorkerRegistry workers,
+      BlockLocator locator) {
+    this.loop = loop;
+    this.state = state;
+    this.proposer = proposer;
+    this.workers = workers;
+    this.locator = locator;
+    catalog = state.getCatalog();
+    members = state.getMembers();
+    repairRound = new CoalescedAction(loop, this::startCopies);
+    scanStep = new CoalescedAction(loop, this::continueScan);
     members.getWorkers().forEach(worker -> onWorkerUnavailable(worker.id()));
   }
 
   private DomainCounter createCounter() {
     return new DomainCounter(
-        context,
-        workerId ->
-            context.workers().isAvailable(workerId) || graceDeadlines.containsKey(workerId));
+        state, workerId -> workers.isAvailable(workerId) || graceDeadlines.containsKey(workerId));
   }
 
   /** Queues the block if it needs another copy. */
@@ -139,12 +154,12 @@ public final class BlockRepairer {
   }
 
   public void onWorkerUnavailable(String workerId) {
-    graceDeadlines.put(workerId, context.loop().getElapsedMillis() + GRACE_MILLIS);
+    graceDeadlines.put(workerId, loop.getElapsedMillis() + GRACE_MILLIS);
     abandonCopies(copy -> copy.involves(workerId));
   }
 
   public void onTick() {
-    long nowMillis = context.loop().getElapsedMillis();
+    long nowMillis = loop.getElapsedMillis();
     List<String> expired =
         graceDeadlines.entrySet().stream()
             .filter(entry -> entry.getValue() <= nowMillis)
@@ -183,7 +198,7 @@ public final class BlockRepairer {
       }
       Set<String> domains = counter.listDomains(entry.manifest(), entry.index());
       if (domains.size() < members.getTargetCopyCount() && !tryStartCopy(blockId, domains)) {
-        if (overflowedManifests.isEmpty() || !context.findReplicas(blockId).isEmpty()) {
+        if (overflowedManifests.isEmpty() || !locator.findReplicas(blockId).isEmpty()) {
           deferred.add(blockId);
         } else {
           // A block without a source must not keep others out of the full queue.
@@ -195,19 +210,16 @@ public final class BlockRepairer {
   }
 
   private boolean tryStartCopy(BlockId blockId, Set<String> coveredDomains) {
-    WorkerSession source = findBelowLimit(context.findReplicas(blockId));
+    WorkerSession source = findBelowLimit(locator.findReplicas(blockId));
     WorkerSession target =
         source == null
             ? null
-            : findBelowLimit(context.workers().chooseReplicaTargets(source, coveredDomains, 3));
+            : findBelowLimit(workers.chooseReplicaTargets(source, coveredDomains, 3));
     if (source == null || target == null) {
       return false;
     }
     Copy copy =
-        new Copy(
-            source.getId(),
-            target.getId(),
-            context.loop().getElapsedMillis() + COPY_TIMEOUT_MILLIS);
+        new Copy(source.getId(), target.getId(), loop.getElapsedMillis() + COPY_TIMEOUT_MILLIS);
     copies.put(blockId, copy);
     addCopyCount(copy, 1);
     source.send(new WorkerCommand.ReplicateBlock(blockId, target.getInfo().address()));
@@ -228,14 +240,12 @@ public final class BlockRepairer {
       return;
     }
     if (event.error() == null) {
-      context
-          .proposer()
-          .propose(
-              new Command.UpdateReplicas(copy.targetId(), List.of(blockId), List.of()),
-              () -> endCopy(blockId, copy));
+      proposer.propose(
+          new Command.UpdateReplicas(copy.targetId(), List.of(blockId), List.of()),
+          () -> endCopy(blockId, copy));
     } else {
       // The delay keeps a persistent error from becoming a busy loop.
-      context.loop().schedule(1_000, () -> endCopy(blockId, copy));
+      loop.schedule(1_000, () -> endCopy(blockId, copy));
     }
   }
 

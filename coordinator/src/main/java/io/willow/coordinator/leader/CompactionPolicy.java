@@ -2,7 +2,8 @@ package io.willow.coordinator.leader;
 
 import io.willow.api.JobState;
 import io.willow.api.RunIds;
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
@@ -30,17 +31,17 @@ public final class CompactionPolicy {
   private CompactionPolicy() {}
 
   /** Call when a job changes. */
-  public static void submitIfDue(ControlContext context, Job job) {
+  public static void submitIfDue(ClusterState state, Proposer proposer, Job job) {
     if (job.getState() == JobState.COMMITTED
         && job.spec().statement() instanceof JobSpec.Sql
         && job.spec().target() instanceof String name
-        && context.state().getCatalog().findTable(name) instanceof TableVersion table
+        && state.getCatalog().findTable(name) instanceof TableVersion table
         // A compaction would wait for the queued writers anyway, so the last of them submits it.
-        && !context.state().getJobs().hasUnfinishedWriter(name)
+        && !state.getJobs().hasUnfinishedWriter(name)
         && !selectSegments(table, MAX_VISITED_SEGMENTS).isEmpty()) {
       RunSpec run = new RunSpec(RunIds.generateId(), 0, 0, 0, Map.of(), RunSpec.NO_OWNER);
       JobSpec spec = new JobSpec("compact " + name, new JobSpec.Compact(), name, List.of(), 0);
-      context.proposer().propose(new Command.SubmitRun(run, List.of(spec)));
+      proposer.propose(new Command.SubmitRun(run, List.of(spec)));
     }
   }
 

@@ -1,8 +1,9 @@
 package io.willow.coordinator.leader;
 
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.coordinator.runtime.ControlContext;
 import io.willow.coordinator.state.BlockCatalog;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Manifest;
 import io.willow.coordinator.state.Members;
 import io.willow.rpc.control.WorkerInfo;
@@ -26,21 +27,21 @@ public final class DomainCounter {
   private @Nullable String[] domains = new String[0];
 
   /** Copies on draining workers never count. */
-  DomainCounter(ControlContext context, Predicate<String> isCounted) {
-    members = context.state().getMembers();
-    blocks = context.state().getCatalog().getBlocks();
+  DomainCounter(ClusterState state, Predicate<String> isCounted) {
+    members = state.getMembers();
+    blocks = state.getCatalog().getBlocks();
     this.isCounted = isCounted;
   }
 
   /**
    * A restarted worker may have lost its disk, so its copies count only after it has listed them.
    */
-  public static DomainCounter ofConfirmedCopies(ControlContext context) {
+  public static DomainCounter ofConfirmedCopies(ClusterState state, WorkerRegistry workers) {
     return new DomainCounter(
-        context,
+        state,
         workerId ->
-            context.workers().findAvailable(workerId) instanceof WorkerSession worker
-                && context.state().getMembers().isInventoryConfirmed(worker.getInfo()));
+            workers.findAvailable(workerId) instanceof WorkerSession worker
+                && state.getMembers().isInventoryConfirmed(worker.getInfo()));
   }
 
   public int countDomains(Manifest manifest, int index) {

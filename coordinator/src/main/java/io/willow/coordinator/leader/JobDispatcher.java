@@ -1,8 +1,11 @@
 package io.willow.coordinator.leader;
 
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.runtime.CoalescedAction;
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.runtime.ReplicatedLog;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobTable;
@@ -10,6 +13,7 @@ import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.scheduler.AdmissionQueue;
+import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.JobRank;
 import io.willow.scheduler.WeightedAdmission;
 import io.willow.scheduler.WorkEstimate;
@@ -35,7 +39,11 @@ public final class JobDispatcher {
   public static final String ORPHANED_QUERY_ERROR =
       "The coordinator that ran this query became unreachable";
 
-  private final ControlContext context;
+  private final long ownSessionId;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final WorkerRegistry workers;
+  private final DemandPredictor predictor;
   private final ReplicatedLog log;
   private final WorkerReachability reachability;
   private final int unshardedJobCount;
@@ -57,17 +65,26 @@ public final class JobDispatcher {
    * footers.
    */
   public JobDispatcher(
-      ControlContext context,
+      long ownSessionId,
+      EventLoop loop,
+      ClusterState state,
+      Proposer proposer,
+      WorkerRegistry workers,
+      DemandPredictor predictor,
       ReplicatedLog log,
       WorkerReachability reachability,
       int unshardedJobCount) {
-    this.context = context;
+    this.ownSessionId = ownSessionId;
+    this.state = state;
+    this.proposer = proposer;
+    this.workers = workers;
+    this.predictor = predictor;
     this.log = log;
     this.reachability = reachability;
     this.unshardedJobCount = unshardedJobCount;
-    jobs = context.state().getJobs();
+    jobs = state.getJobs();
     admission = new WeightedAdmission(name -> jobs.getQueues().getQueue(name).weight());
-    admissionRound = new CoalescedAction(context.loop(), this::admitJobs);
+    admissionRound = new CoalescedAction(loop, this::admitJobs);
     jobs.getJobs().forEach(this::onJobChanged);
   }
 
@@ -88,17 +105,14 @@ public final class JobDispatcher {
     } else if (jobs.isReady(job)) {
       long inputBytes =
           job.spec().inputs().stream()
-              .map(context.state().getCatalog()::findTable)
+              .map(state.getCatalog()::findTable)
               .filter(Objects::nonNull)
               .mapToLong(TableVersion::getSizeBytes)
               .sum();
       WorkEstimate work =
-          context
-              .predictor()
-              .predictWork(
-                  context.state().getProfiles().getProfile(job.spec().getProfileKey()), inputBytes)
-              .addDependents(
-                  job.spec().downstreamBytes(), context.workers().getCapacity().coreCount());
+          predictor
+              .predictWork(state.getProfiles().getProfile(job.spec().getProfileKey()), inputBytes)
+              .addDependents(job.spec().downstreamBytes(), workers.getCapacity().coreCount());
       JobRank rank = JobRank.of(run.submittedAtMillis(), run.spec().priority(), work);
       admission.updateQueue(
           queueName,
@@ -118,7 +132,7 @@ public final class JobDispatcher {
   private void admitJobs() {
     List<Long> liveSessions = listLiveSessions();
     for (AdmissionQueue.Candidate next;
-        (next = admission.admitNext(context.workers().getCapacity())) != null; ) {
+        (next = admission.admitNext(workers.getCapacity())) != null; ) {
       assignDriver(next.jobId(), 1, liveSessions);
     }
   }
@@ -140,9 +154,7 @@ public final class JobDispatcher {
             query -> {
               boolean isOrphaned = !liveSessions.contains(query.getValue());
               if (isOrphaned) {
-                context
-                    .proposer()
-                    .propose(new Command.CancelJob(query.getKey(), ORPHANED_QUERY_ERROR));
+                proposer.propose(new Command.CancelJob(query.getKey(), ORPHANED_QUERY_ERROR));
               }
               return isOrphaned;
             });
@@ -150,8 +162,8 @@ public final class JobDispatcher {
   }
 
   private List<Long> listLiveSessions() {
-    List<Long> sessions = new ArrayList<>(List.of(context.sessionId()));
-    for (Members.Coordinator coordinator : context.state().getMembers().getCoordinators()) {
+    List<Long> sessions = new ArrayList<>(List.of(ownSessionId));
+    for (Members.Coordinator coordinator : state.getMembers().getCoordinators()) {
       if (log.isResponsive(coordinator.id())) {
         sessions.add(coordinator.sessionId());
       }
@@ -161,13 +173,12 @@ public final class JobDispatcher {
 
   private void assignDriver(long jobId, long epoch, List<Long> liveSessions) {
     long sessionId =
-        getJobCount(context.sessionId()) < unshardedJobCount
-                && liveSessions.contains(context.sessionId())
-            ? context.sessionId()
+        getJobCount(ownSessionId) < unshardedJobCount && liveSessions.contains(ownSessionId)
+            ? ownSessionId
             : Collections.min(liveSessions, Comparator.comparingInt(this::getJobCount));
     Command.AssignDriver assignment = new Command.AssignDriver(jobId, epoch, sessionId);
     putAssignment(assignment);
-    context.proposer().propose(assignment);
+    proposer.propose(assignment);
   }
 
   private int getJobCount(long sessionId) {

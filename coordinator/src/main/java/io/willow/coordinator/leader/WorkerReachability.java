@@ -1,6 +1,9 @@
 package io.willow.coordinator.leader;
 
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import java.util.HashMap;
 import java.util.List;
@@ -23,37 +26,46 @@ public final class WorkerReachability {
 
   private record Shortfall(int workerCount, int reportCount, long reportedAtMillis) {}
 
-  private final ControlContext context;
+  private final long ownSessionId;
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final WorkerRegistry workers;
   private final Map<Long, Shortfall> shortfalls = new HashMap<>();
   private long reportAtMillis;
 
-  public WorkerReachability(ControlContext context) {
-    this.context = context;
+  public WorkerReachability(
+      long ownSessionId,
+      EventLoop loop,
+      ClusterState state,
+      Proposer proposer,
+      WorkerRegistry workers) {
+    this.ownSessionId = ownSessionId;
+    this.loop = loop;
+    this.state = state;
+    this.proposer = proposer;
+    this.workers = workers;
     scheduleReport();
   }
 
   /** Call on every coordinator. */
   public void onTick() {
-    long nowMillis = context.loop().getElapsedMillis();
+    long nowMillis = loop.getElapsedMillis();
     shortfalls.values().removeIf(last -> nowMillis - last.reportedAtMillis() > EXPIRY_MILLIS);
     if (nowMillis < reportAtMillis) {
       return;
     }
     scheduleReport();
-    int workerCount = context.workers().countResponsiveWorkers();
-    if (context.state().getJobs().getUnfinishedJobCount() > 0
-        && 2 * workerCount <= countMembers()) {
+    int workerCount = workers.countResponsiveWorkers();
+    if (state.getJobs().getUnfinishedJobCount() > 0 && 2 * workerCount <= countMembers()) {
       reportAtMillis = Long.MAX_VALUE;
-      context
-          .proposer()
-          .propose(
-              new Command.ReportReachableWorkers(context.sessionId(), workerCount),
-              this::scheduleReport);
+      proposer.propose(
+          new Command.ReportReachableWorkers(ownSessionId, workerCount), this::scheduleReport);
     }
   }
 
   private void scheduleReport() {
-    reportAtMillis = context.loop().getElapsedMillis() + REPORT_INTERVAL_MILLIS;
+    reportAtMillis = loop.getElapsedMillis() + REPORT_INTERVAL_MILLIS;
   }
 
   public void onReport(Command.ReportReachableWorkers report) {
@@ -63,7 +75,7 @@ public final class WorkerReachability {
         new Shortfall(
             report.workerCount(),
             previous == null ? 1 : previous.reportCount() + 1,
-            context.loop().getElapsedMillis()));
+            loop.getElapsedMillis()));
   }
 
   /**
@@ -88,11 +100,11 @@ public final class WorkerReachability {
     Shortfall shortfall = shortfalls.get(sessionId);
     return shortfall != null
         && shortfall.reportCount() >= MIN_REPORT_COUNT
-        && context.loop().getElapsedMillis() - shortfall.reportedAtMillis() <= CURRENT_MILLIS
+        && loop.getElapsedMillis() - shortfall.reportedAtMillis() <= CURRENT_MILLIS
         && 2 * shortfall.workerCount() <= bestCount;
   }
 
   private int countMembers() {
-    return context.state().getMembers().getActiveWorkerCount();
+    return state.getMembers().getActiveWorkerCount();
   }
 }

@@ -1,6 +1,7 @@
 package io.willow.coordinator.service;
 
 import io.willow.coordinator.driver.JobPreparer;
+import io.willow.coordinator.membership.BlockLocator;
 import io.willow.filesystem.InputFile;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
@@ -35,10 +36,13 @@ public final class BlockFile implements InputFile {
   }
 
   private final ControlAccess access;
+  private final BlockLocator locator;
   private final DataClient dataClient;
   private final BlockId blockId;
 
-  public BlockFile(ControlAccess access, DataClient dataClient, BlockId blockId) {
+  public BlockFile(
+      ControlAccess access, BlockLocator locator, DataClient dataClient, BlockId blockId) {
+    this.locator = locator;
     this.access = access;
     this.dataClient = dataClient;
     this.blockId = blockId;
@@ -54,10 +58,10 @@ public final class BlockFile implements InputFile {
   /** Copies what {@code target} still lacks of the {@code length} bytes at {@code position}. */
   void copyRange(long position, long length, CountingStream target) {
     List<WorkerAddress> replicas =
-        access.call(
-            control -> {
-              control.getContext().checkBlockExists(blockId);
-              return control.getContext().locateBlock(blockId);
+        access.callOnLoop(
+            () -> {
+              locator.checkBlockExists(blockId);
+              return locator.locateBlock(blockId);
             });
     IOException lastFailure = null;
     for (WorkerAddress replica : replicas) {

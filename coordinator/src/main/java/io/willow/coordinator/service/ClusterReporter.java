@@ -4,12 +4,12 @@ import io.willow.api.ClusterStatus;
 import io.willow.api.DiskStatus;
 import io.willow.api.NodeStatus;
 import io.willow.api.WorkerLoad;
-import io.willow.coordinator.ControlPlane;
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.peer.PeerReply;
 import io.willow.coordinator.peer.PeerRequest;
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Members;
 import io.willow.rpc.CoordinatorAddress;
 import io.willow.rpc.NodeConfig;
@@ -29,15 +29,21 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterReporter {
 
   private final ControlAccess access;
+  private final ClusterState state;
+  private final WorkerRegistry workers;
   private final PeerNetwork peers;
   private final NodeConfig config;
   private final Supplier<PeerReply.Readiness> localReadiness;
 
   public ClusterReporter(
       ControlAccess access,
+      ClusterState state,
+      WorkerRegistry workers,
       PeerNetwork peers,
       NodeConfig config,
       Supplier<PeerReply.Readiness> localReadiness) {
+    this.state = state;
+    this.workers = workers;
     this.access = access;
     this.peers = peers;
     this.config = config;
@@ -51,22 +57,19 @@ public final class ClusterReporter {
         .broadcastRequest(new PeerRequest.CheckReady(), PeerReply.Readiness.class)
         .forEach(reply -> replies.put(reply.coordinatorId(), reply));
     replies.put(config.nodeId(), localReadiness.get());
-    boolean hasLeader = access.call(ControlPlane::findLeaderId) != null;
+    boolean hasLeader = access.callOnLoop(access::findLeaderId) != null;
     // A worker that starts to drain during the census is not reported as drained by it.
-    Set<String> drainingIds =
-        access.call(control -> listDrainingWorkers(control.getState().getMembers()));
-    ReplicationCensus census = ReplicationCensus.collect(access);
+    Set<String> drainingIds = access.callOnLoop(() -> listDrainingWorkers(state.getMembers()));
+    ReplicationCensus census = ReplicationCensus.collect(access, state, workers);
     Long underReplicatedCount = hasLeader ? census.getBlockCount() : null;
-    return access.call(
-        control -> {
-          ControlContext context = control.getContext();
+    return access.callOnLoop(
+        () -> {
           List<NodeStatus> nodes = new ArrayList<>();
           config
               .coordinators()
               .forEach(
-                  address ->
-                      nodes.add(describeCoordinator(control, address, replies.get(address.id()))));
-          context.state().getMembers().getWorkers().stream()
+                  address -> nodes.add(describeCoordinator(address, replies.get(address.id()))));
+          state.getMembers().getWorkers().stream()
               .sorted(
                   Comparator.<WorkerInfo>comparingInt(worker -> worker.id().length())
                       .thenComparing(WorkerInfo::id))
@@ -74,10 +77,9 @@ public final class ClusterReporter {
                   worker ->
                       nodes.add(
                           describeWorker(
-                              context,
                               worker,
                               drainingIds.contains(worker.id())
-                                  && !census.hasBlockOnWorker(context, worker.id()))));
+                                  && !census.hasBlockOnWorker(state, worker.id()))));
           return new ClusterStatus(nodes, underReplicatedCount);
         });
   }
@@ -90,9 +92,9 @@ public final class ClusterReporter {
   }
 
   private NodeStatus describeCoordinator(
-      ControlPlane control, CoordinatorAddress address, PeerReply.@Nullable Readiness readiness) {
-    String leaderId = control.findLeaderId();
-    Members.Coordinator process = control.getState().getMembers().findCoordinator(address.id());
+      CoordinatorAddress address, PeerReply.@Nullable Readiness readiness) {
+    String leaderId = access.findLeaderId();
+    Members.Coordinator process = state.getMembers().findCoordinator(address.id());
     boolean isUp = readiness != null && readiness.waitReason() == null;
     return new NodeStatus(
         address.id(),
@@ -110,9 +112,8 @@ public final class ClusterReporter {
         readiness == null ? null : readiness.waitReason());
   }
 
-  private static NodeStatus describeWorker(
-      ControlContext context, WorkerInfo registered, boolean areBlocksCopied) {
-    WorkerSession session = context.workers().findAvailable(registered.id());
+  private NodeStatus describeWorker(WorkerInfo registered, boolean areBlocksCopied) {
+    WorkerSession session = workers.findAvailable(registered.id());
     WorkerInfo info = session == null ? registered : session.getInfo();
     WorkerEvent.Heartbeat heartbeat = session == null ? null : session.getHeartbeat();
     return new NodeStatus(
@@ -124,18 +125,15 @@ public final class ClusterReporter {
         info.pid(),
         info.dataDirectory(),
         "tcp://" + info.address().host() + ":" + info.address().port(),
-        heartbeat == null ? null : describeLoad(context, info, heartbeat, areBlocksCopied),
+        heartbeat == null ? null : describeLoad(info, heartbeat, areBlocksCopied),
         null);
   }
 
-  private static WorkerLoad describeLoad(
-      ControlContext context,
-      WorkerInfo info,
-      WorkerEvent.Heartbeat heartbeat,
-      boolean areBlocksCopied) {
+  private WorkerLoad describeLoad(
+      WorkerInfo info, WorkerEvent.Heartbeat heartbeat, boolean areBlocksCopied) {
     var memory = heartbeat.memory();
     var tasks = memory.tasks();
-    boolean isDraining = context.state().getMembers().isDraining(info.id());
+    boolean isDraining = state.getMembers().isDraining(info.id());
     // Shuffle output is not waited for: it is recomputed if the worker stops before it was read.
     boolean isDrained =
         isDraining && tasks.admittedCount() + tasks.queuedCount() == 0 && areBlocksCopied;

@@ -2,8 +2,8 @@ package io.willow.coordinator.service;
 
 import io.willow.api.ApiException;
 import io.willow.columnar.WillowException;
-import io.willow.coordinator.ControlPlane;
 import io.willow.coordinator.runtime.CoalescedAction;
+import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.coordinator.state.Command;
 import java.util.ArrayList;
@@ -13,18 +13,20 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Gives request threads blocking access to the {@link ControlPlane} on its event loop. */
+/**
+ * Lets request threads use the components that are confined to the event loop, and wait for the
+ * log.
+ */
 public final class ControlAccess {
   /** Longer than an election, so that a failover normally only delays a request. */
   private static final long COMMIT_TIMEOUT_MILLIS = 6_000;
 
   private final ThreadEventLoop loop;
-  private final ControlPlane controlPlane;
+  private final Proposer proposer;
+  private final Supplier<@Nullable String> leaderId;
   private final CoalescedAction evaluation;
 
   /** Each returns true once its waiter is done. Confined to the loop. */
@@ -32,16 +34,21 @@ public final class ControlAccess {
 
   private long leaderSeenAtMillis;
 
-  public ControlAccess(ThreadEventLoop loop, ControlPlane controlPlane) {
+  /**
+   * {@code leaderId} is null without a leader, and until this process has caught up with the log.
+   */
+  public ControlAccess(
+      ThreadEventLoop loop, Proposer proposer, Supplier<@Nullable String> leaderId) {
     this.loop = loop;
-    this.controlPlane = controlPlane;
+    this.proposer = proposer;
+    this.leaderId = leaderId;
     evaluation = new CoalescedAction(loop, () -> waiters.removeIf(BooleanSupplier::getAsBoolean));
     leaderSeenAtMillis = loop.getElapsedMillis() - COMMIT_TIMEOUT_MILLIS;
   }
 
   /** Re-evaluates the awaited conditions. Called on the loop, at least once per tick. */
   public void onProgress() {
-    if (controlPlane.findLeaderId() != null) {
+    if (findLeaderId() != null) {
       leaderSeenAtMillis = loop.getElapsedMillis();
     }
     if (!waiters.isEmpty()) {
@@ -50,36 +57,41 @@ public final class ControlAccess {
   }
 
   /** Runs {@code query} on the loop against the local state, which may lag behind the log. */
-  public <T extends @Nullable Object> T call(Function<ControlPlane, T> query) {
-    return loop.call(() -> query.apply(controlPlane));
+  public <T extends @Nullable Object> T callOnLoop(Supplier<T> query) {
+    return loop.call(query);
   }
 
-  void execute(Consumer<ControlPlane> action) {
-    loop.execute(() -> action.accept(controlPlane));
+  void executeOnLoop(Runnable action) {
+    loop.execute(action);
+  }
+
+  /** Call on the loop. */
+  @Nullable String findLeaderId() {
+    return leaderId.get();
   }
 
   /** Runs {@code query} against a state that includes every change acknowledged so far. */
-  <T> T readLatest(Function<ControlPlane, T> query) {
+  <T> T readLatest(Supplier<T> query) {
     commit(new Command.Barrier());
-    return call(query);
+    return callOnLoop(query);
   }
 
   /** Returns once {@code command} is durable on a majority and applied locally. */
   void commit(Command command) {
     AtomicBoolean isApplied =
-        call(
-            control -> {
+        callOnLoop(
+            () -> {
               checkAvailable();
               AtomicBoolean flag = new AtomicBoolean();
               try {
-                control.getContext().proposer().propose(command, () -> flag.set(true));
+                proposer.propose(command, () -> flag.set(true));
               } catch (WillowException e) {
                 throw new ApiException(
                     ApiException.Kind.TOO_LARGE, String.valueOf(e.getMessage()), e);
               }
               return flag;
             });
-    if (!waitUntil(_ -> isApplied.get(), COMMIT_TIMEOUT_MILLIS)) {
+    if (!waitUntil(isApplied::get, COMMIT_TIMEOUT_MILLIS)) {
       throw new ApiException(
           ApiException.Kind.UNAVAILABLE,
           "A majority of coordinators did not confirm the request within "
@@ -89,11 +101,11 @@ public final class ControlAccess {
   }
 
   /** Returns whether {@code condition} held within the timeout. */
-  boolean waitUntil(Predicate<ControlPlane> condition, long timeoutMillis) {
+  boolean waitUntil(BooleanSupplier condition, long timeoutMillis) {
     long startMillis = loop.getElapsedMillis();
     return waitForValue(
-        control -> {
-          boolean holds = condition.test(control);
+        () -> {
+          boolean holds = condition.getAsBoolean();
           return holds || loop.getElapsedMillis() - startMillis >= timeoutMillis
               ? Optional.of(holds)
               : Optional.empty();
@@ -101,13 +113,13 @@ public final class ControlAccess {
   }
 
   /** Waits until {@code query} returns a value or throws, or this coordinator loses its quorum. */
-  <T> T waitForValue(Function<ControlPlane, Optional<T>> query) {
+  <T> T waitForValue(Supplier<Optional<T>> query) {
     CompletableFuture<T> result = new CompletableFuture<>();
     BooleanSupplier waiter =
         () -> {
           try {
             checkAvailable();
-            query.apply(controlPlane).ifPresent(result::complete);
+            query.get().ifPresent(result::complete);
           } catch (RuntimeException e) {
             result.completeExceptionally(e);
           }
@@ -133,7 +145,7 @@ public final class ControlAccess {
 
   private void checkAvailable() {
     if (loop.getElapsedMillis() - leaderSeenAtMillis >= COMMIT_TIMEOUT_MILLIS / 2
-        && controlPlane.findLeaderId() == null) {
+        && findLeaderId() == null) {
       throw new ApiException(
           ApiException.Kind.UNAVAILABLE,
           "This coordinator has no leader or has not caught up with the log");

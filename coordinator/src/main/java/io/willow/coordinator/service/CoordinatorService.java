@@ -23,12 +23,17 @@ import io.willow.api.TableInfo;
 import io.willow.api.TableSource;
 import io.willow.columnar.WillowException;
 import io.willow.connector.hive.HiveConnector;
+import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.history.HistoryStore;
 import io.willow.coordinator.history.JobHistory;
 import io.willow.coordinator.history.RunHistory;
 import io.willow.coordinator.history.TimelineHistory;
+import io.willow.coordinator.membership.BlockLocator;
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.peer.PeerNetwork;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
@@ -53,6 +58,8 @@ public final class CoordinatorService implements CoordinatorApi {
       Pattern.compile("[\\p{L}\\p{N}_][\\p{L}\\p{N}_.-]{0,127}");
 
   private final ControlAccess access;
+  private final ClusterState state;
+  private final WorkerRegistry workers;
   private final WorkerTelemetry telemetry;
   private final HiveConnector hive;
   private final JobSubmitter submitter;
@@ -66,6 +73,12 @@ public final class CoordinatorService implements CoordinatorApi {
   public CoordinatorService(
       ClusterReporter clusterReporter,
       ControlAccess access,
+      long ownSessionId,
+      ClusterState state,
+      Proposer proposer,
+      WorkerRegistry workers,
+      BlockLocator locator,
+      DriverManager drivers,
       WorkerTelemetry telemetry,
       TaskInspector inspector,
       HistoryStore history,
@@ -73,17 +86,22 @@ public final class CoordinatorService implements CoordinatorApi {
       DataClient dataClient,
       ExternalStorage storage,
       FileCatalog files) {
+    this.state = state;
+    this.workers = workers;
     hive = new HiveConnector(storage, files);
     this.access = access;
     this.telemetry = telemetry;
-    submitter = new JobSubmitter(access);
-    ProgressCollector collector = new ProgressCollector(access, peers);
-    jobReporter = new JobReporter(access, peers, collector, inspector, new JobHistory(history));
-    runReporter = new RunReporter(access, collector, telemetry, new RunHistory(history));
+    submitter = new JobSubmitter(access, ownSessionId, state, proposer);
+    ProgressCollector collector = new ProgressCollector(access, state, workers, drivers, peers);
+    jobReporter =
+        new JobReporter(access, state, peers, collector, inspector, new JobHistory(history));
+    runReporter = new RunReporter(access, state, collector, telemetry, new RunHistory(history));
     timelines = new TimelineHistory(history);
     this.clusterReporter = clusterReporter;
-    queryRunner = new QueryRunner(access, submitter, dataClient);
-    exporter = new TableExporter(access, submitter, dataClient, storage);
+    queryRunner = new QueryRunner(access, state, proposer, drivers, submitter, dataClient);
+    exporter =
+        new TableExporter(
+            access, state, proposer, locator, drivers, submitter, dataClient, storage);
   }
 
   @Override
@@ -99,7 +117,7 @@ public final class CoordinatorService implements CoordinatorApi {
         workerId,
         nowMillis - TimeUnit.MINUTES.toMillis(minutes),
         nowMillis,
-        access.call(_ -> telemetry.getTimeline(workerId)));
+        access.callOnLoop(() -> telemetry.getTimeline(workerId)));
   }
 
   @Override
@@ -112,9 +130,9 @@ public final class CoordinatorService implements CoordinatorApi {
   @Override
   public void setMemoryBudget(String workerId, MemoryBudget budget) {
     checkWorkerExists(workerId);
-    access.call(
-        control -> {
-          WorkerSession worker = control.getContext().workers().findAvailable(workerId);
+    access.callOnLoop(
+        () -> {
+          WorkerSession worker = workers.findAvailable(workerId);
           if (worker == null) {
             throw new ApiException(ApiException.Kind.UNAVAILABLE, workerId + " is down");
           }
@@ -124,8 +142,7 @@ public final class CoordinatorService implements CoordinatorApi {
   }
 
   private void checkWorkerExists(String workerId) {
-    if (access.readLatest(
-        control -> control.getState().getMembers().findWorker(workerId) == null)) {
+    if (access.readLatest(() -> state.getMembers().findWorker(workerId) == null)) {
       throw new ApiException(ApiException.Kind.NOT_FOUND, "No worker has the id " + workerId);
     }
   }
@@ -157,7 +174,7 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public List<QueueStatus> listQueues() {
-    return access.readLatest(control -> control.getState().getJobs().getQueues().listQueues());
+    return access.readLatest(() -> state.getJobs().getQueues().listQueues());
   }
 
   @Override
@@ -193,7 +210,7 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public List<TableInfo> listTables() {
-    return access.readLatest(control -> control.getState().getCatalog().listTables()).stream()
+    return access.readLatest(() -> state.getCatalog().listTables()).stream()
         .map(table -> describeTable(table, List.of()))
         .toList();
   }
@@ -206,9 +223,7 @@ public final class CoordinatorService implements CoordinatorApi {
   private TableVersion findTable(String name) {
     return access
         .readLatest(
-            control ->
-                Optional.ofNullable(
-                    control.getState().getCatalog().findTable(name.toLowerCase(Locale.ROOT))))
+            () -> Optional.ofNullable(state.getCatalog().findTable(name.toLowerCase(Locale.ROOT))))
         .orElseThrow(
             () ->
                 new ApiException(ApiException.Kind.NOT_FOUND, "Table " + name + " does not exist"));

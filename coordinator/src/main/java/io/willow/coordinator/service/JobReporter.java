@@ -9,6 +9,7 @@ import io.willow.coordinator.history.JobHistory;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.peer.PeerReply;
 import io.willow.coordinator.peer.PeerRequest;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobTable;
 import java.util.List;
@@ -20,6 +21,7 @@ final class JobReporter {
   private static final String JOB_ID_PATTERN = "\\d{1,18}";
 
   private final ControlAccess access;
+  private final ClusterState state;
   private final PeerNetwork peers;
   private final ProgressCollector collector;
   private final TaskInspector inspector;
@@ -27,10 +29,12 @@ final class JobReporter {
 
   JobReporter(
       ControlAccess access,
+      ClusterState state,
       PeerNetwork peers,
       ProgressCollector collector,
       TaskInspector inspector,
       JobHistory history) {
+    this.state = state;
     this.access = access;
     this.peers = peers;
     this.collector = collector;
@@ -41,8 +45,8 @@ final class JobReporter {
   List<JobStatus> listJobs(int limit) {
     List<JobView> views =
         access.readLatest(
-            control -> {
-              JobTable jobs = control.getState().getJobs();
+            () -> {
+              JobTable jobs = state.getJobs();
               return jobs.getJobs().stream()
                   .limit(Math.max(0, limit))
                   .map(job -> JobView.of(jobs, job))
@@ -53,8 +57,7 @@ final class JobReporter {
   }
 
   JobDetail getJob(String idOrName) {
-    JobView view =
-        access.readLatest(control -> findJob(control.getState().getJobs(), idOrName)).orElse(null);
+    JobView view = access.readLatest(() -> findJob(state.getJobs(), idOrName)).orElse(null);
     if (view == null) {
       return (idOrName.matches(JOB_ID_PATTERN)
               ? findStoredJob(Long.parseLong(idOrName))
@@ -108,7 +111,7 @@ final class JobReporter {
   JobStatus cancelJob(String idOrName) {
     long jobId =
         access
-            .readLatest(control -> findJob(control.getState().getJobs(), idOrName))
+            .readLatest(() -> findJob(state.getJobs(), idOrName))
             .orElseThrow(() -> createNotFoundError(idOrName))
             .job()
             .id();

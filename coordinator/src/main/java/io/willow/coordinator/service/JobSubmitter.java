@@ -8,11 +8,11 @@ import io.willow.api.RunIds;
 import io.willow.api.RunRequest;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.coordinator.ControlPlane;
 import io.willow.coordinator.leader.JobDispatcher;
 import io.willow.coordinator.planning.Fingerprints;
 import io.willow.coordinator.planning.JobOrdering;
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.JobSpec;
@@ -29,7 +29,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -41,11 +40,17 @@ final class JobSubmitter {
   private static final int MAX_ID_LENGTH = 200;
 
   private final ControlAccess access;
+  private final long ownSessionId;
+  private final ClusterState state;
+  private final Proposer proposer;
   private final ViewResolver views;
 
-  JobSubmitter(ControlAccess access) {
+  JobSubmitter(ControlAccess access, long ownSessionId, ClusterState state, Proposer proposer) {
+    this.ownSessionId = ownSessionId;
+    this.state = state;
+    this.proposer = proposer;
     this.access = access;
-    views = new ViewResolver(access);
+    views = new ViewResolver(access, state);
   }
 
   void submitRun(RunRequest request) {
@@ -80,11 +85,11 @@ final class JobSubmitter {
 
   private List<JobSpec> orderJobs(RunRequest request) {
     JobOrdering ordering = new JobOrdering(request, views::loadViewInputs);
-    return access.call(
-        control ->
+    return access.callOnLoop(
+        () ->
             ordering.createSpecs(
                 name -> {
-                  TableVersion table = control.getState().getCatalog().findTable(name);
+                  TableVersion table = state.getCatalog().findTable(name);
                   return table == null ? 0 : table.getSizeBytes();
                 }));
   }
@@ -95,8 +100,8 @@ final class JobSubmitter {
     FinishedRun finished =
         access
             .readLatest(
-                control -> {
-                  JobTable jobs = control.getState().getJobs();
+                () -> {
+                  JobTable jobs = state.getJobs();
                   return Optional.ofNullable(jobs.findRun(spec.id()))
                       .filter(Run::isFinished)
                       .map(run -> new FinishedRun(run, new RetrySelection(run, jobs)));
@@ -119,7 +124,7 @@ final class JobSubmitter {
     }
     int attempt = finished.run().attempt() + 1;
     access.commit(new Command.RetryRun(spec, attempt, jobs));
-    if (access.call(control -> findRunAttempt(control.getState().getJobs(), spec.id())) < attempt) {
+    if (access.callOnLoop(() -> findRunAttempt(state.getJobs(), spec.id())) < attempt) {
       throw createQueueFullError(jobs.size());
     }
     return true;
@@ -133,8 +138,8 @@ final class JobSubmitter {
   void cancelRun(String runId) {
     List<Run> runs =
         access.readLatest(
-            control -> {
-              JobTable jobs = control.getState().getJobs();
+            () -> {
+              JobTable jobs = state.getJobs();
               List<Run> unfinished =
                   jobs.listUnfinishedRuns().stream()
                       .filter(run -> RunIds.isPartOfRequest(run.spec().id(), runId))
@@ -169,15 +174,14 @@ final class JobSubmitter {
             RunSpec.NO_OWNER);
     long jobId = submitJobs(spec, 1, () -> List.of(views.expandInputs(job)));
     JobOutcome outcome =
-        access.waitForValue(
-            control -> Optional.ofNullable(control.getState().getJobs().getJob(jobId).outcome()));
+        access.waitForValue(() -> Optional.ofNullable(state.getJobs().getJob(jobId).outcome()));
     if (outcome.state() != JobState.COMMITTED) {
       throw toException(outcome);
     }
   }
 
   boolean isSubmitted(String runId) {
-    return access.call(control -> control.getState().getJobs().findRun(runId) != null);
+    return access.callOnLoop(() -> state.getJobs().findRun(runId) != null);
   }
 
   /** Starts a job that this coordinator drives and whose result it streams; returns its id. */
@@ -188,7 +192,7 @@ final class JobSubmitter {
   /** As above, for a job that cancelling {@code requestId} ends. */
   long submitQuery(String requestId, JobSpec job, Map<String, String> parameters) {
     // A query has no effect, so each delivery attempt is a run of its own.
-    long sessionId = access.call(control -> control.getContext().sessionId());
+
     RunSpec spec =
         new RunSpec(
             RunIds.deriveId(requestId, UUID.randomUUID().toString()),
@@ -196,31 +200,26 @@ final class JobSubmitter {
             0,
             INTERACTIVE_PRIORITY,
             parameters,
-            sessionId);
+            ownSessionId);
     try {
       return submitJobs(spec, 1, () -> List.of(job));
     } catch (ApiException e) {
-      access.execute(control -> cancelIfSubmitted(control.getContext(), spec.id()));
+      access.executeOnLoop(() -> cancelIfSubmitted(spec.id()));
       throw e;
     }
   }
 
   /** A submission that timed out can still be applied, and then nobody would read its result. */
-  private static void cancelIfSubmitted(ControlContext context, String runId) {
-    context
-        .proposer()
-        .propose(
-            new Command.Barrier(),
-            () -> {
-              Run run = context.state().getJobs().findRun(runId);
-              if (run != null) {
-                context
-                    .proposer()
-                    .propose(
-                        new Command.CancelJob(
-                            run.firstJobId(), JobDispatcher.ORPHANED_QUERY_ERROR));
-              }
-            });
+  private void cancelIfSubmitted(String runId) {
+    proposer.propose(
+        new Command.Barrier(),
+        () -> {
+          Run run = state.getJobs().findRun(runId);
+          if (run != null) {
+            proposer.propose(
+                new Command.CancelJob(run.firstJobId(), JobDispatcher.ORPHANED_QUERY_ERROR));
+          }
+        });
   }
 
   static void checkId(String id) {
@@ -232,17 +231,16 @@ final class JobSubmitter {
   }
 
   private long submitJobs(RunSpec spec, int jobCount, Supplier<List<JobSpec>> jobs) {
-    Function<ControlPlane, Optional<Run>> lookup =
-        control ->
-            findRun(control.getState().getJobs(), spec, jobCount, System.currentTimeMillis());
+    Supplier<Optional<Run>> lookup =
+        () -> findRun(state.getJobs(), spec, jobCount, System.currentTimeMillis());
     return access
-        .call(lookup)
+        .callOnLoop(lookup)
         // A coordinator that is catching up may still hold a run that has expired.
         .flatMap(_ -> access.readLatest(lookup))
         .or(
             () -> {
               access.commit(new Command.SubmitRun(spec, jobs.get()));
-              return access.call(lookup);
+              return access.callOnLoop(lookup);
             })
         .orElseThrow(() -> createQueueFullError(jobCount))
         .firstJobId();

@@ -1,9 +1,12 @@
 package io.willow.coordinator.service;
 
+import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.JobProgress;
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.peer.PeerNetwork;
 import io.willow.coordinator.peer.PeerReply;
 import io.willow.coordinator.peer.PeerRequest;
+import io.willow.coordinator.state.ClusterState;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -12,9 +15,20 @@ import java.util.stream.Stream;
 /** Gathers what the drivers on all coordinators know of their jobs. */
 final class ProgressCollector {
   private final ControlAccess access;
+  private final ClusterState state;
+  private final WorkerRegistry workers;
+  private final DriverManager drivers;
   private final PeerNetwork peers;
 
-  ProgressCollector(ControlAccess access, PeerNetwork peers) {
+  ProgressCollector(
+      ControlAccess access,
+      ClusterState state,
+      WorkerRegistry workers,
+      DriverManager drivers,
+      PeerNetwork peers) {
+    this.state = state;
+    this.workers = workers;
+    this.drivers = drivers;
     this.access = access;
     this.peers = peers;
   }
@@ -22,11 +36,8 @@ final class ProgressCollector {
   /** Returns the progress, without stages, of every running job whose coordinator answers. */
   LiveStatus collectStatus() {
     Map<Long, JobProgress> progress = new HashMap<>();
-    access
-        .call(control -> control.getDrivers().listProgress())
-        .forEach(job -> progress.put(job.jobId(), job));
-    if (access.call(control -> control.getState().getJobs().getRunningJobCount())
-        > progress.size()) {
+    access.callOnLoop(() -> drivers.listProgress()).forEach(job -> progress.put(job.jobId(), job));
+    if (access.callOnLoop(() -> state.getJobs().getRunningJobCount()) > progress.size()) {
       requestProgress(new PeerRequest.ListProgress())
           .forEach(job -> progress.putIfAbsent(job.jobId(), job));
     }
@@ -34,19 +45,14 @@ final class ProgressCollector {
   }
 
   LiveStatus createStatus(Map<Long, JobProgress> progress) {
-    return access.call(
-        control ->
-            LiveStatus.of(
-                System.currentTimeMillis(),
-                control.getContext().workers(),
-                control.getState().getJobs(),
-                progress));
+    return access.callOnLoop(
+        () -> LiveStatus.of(System.currentTimeMillis(), workers, state.getJobs(), progress));
   }
 
   /** Returns the progress, with stages, of a job that runs or has just ended. */
   Optional<JobProgress> findProgress(long jobId) {
     return access
-        .call(control -> Optional.ofNullable(control.getDrivers().findProgress(jobId)))
+        .callOnLoop(() -> Optional.ofNullable(drivers.findProgress(jobId)))
         .or(() -> requestProgress(new PeerRequest.GetProgress(jobId)).findFirst());
   }
 

@@ -11,8 +11,11 @@ import io.willow.api.StageStatus;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.planning.JobOrdering;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.rpc.data.DataClient;
 import io.willow.sql.SqlPlanner;
@@ -33,10 +36,22 @@ import java.util.stream.Collectors;
 final class QueryRunner {
 
   private final ControlAccess access;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final DriverManager drivers;
   private final JobSubmitter submitter;
   private final DataClient dataClient;
 
-  QueryRunner(ControlAccess access, JobSubmitter submitter, DataClient dataClient) {
+  QueryRunner(
+      ControlAccess access,
+      ClusterState state,
+      Proposer proposer,
+      DriverManager drivers,
+      JobSubmitter submitter,
+      DataClient dataClient) {
+    this.state = state;
+    this.proposer = proposer;
+    this.drivers = drivers;
     this.access = access;
     this.submitter = submitter;
     this.dataClient = dataClient;
@@ -111,7 +126,12 @@ final class QueryRunner {
 
   private QueryResult executeSelect(QueryRequest request, JobSpec job) {
     QuerySession session =
-        new QuerySession(access, submitter.submitQuery(request.id(), job, request.parameters()));
+        new QuerySession(
+            access,
+            state,
+            proposer,
+            drivers,
+            submitter.submitQuery(request.id(), job, request.parameters()));
     boolean isStreaming = false;
     try {
       PreparedJob.Result result = session.awaitOutput().result();

@@ -3,9 +3,11 @@ package io.willow.coordinator.service;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.StageStatus;
-import io.willow.coordinator.ControlPlane;
+import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.JobDriver;
 import io.willow.coordinator.driver.QueryOutput;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.rpc.data.DataClient;
@@ -19,10 +21,21 @@ final class QuerySession implements AutoCloseable {
   static final int MAX_READ_ATTEMPTS = 5;
 
   private final ControlAccess access;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final DriverManager drivers;
   private final long jobId;
   private boolean isDelivered;
 
-  QuerySession(ControlAccess access, long jobId) {
+  QuerySession(
+      ControlAccess access,
+      ClusterState state,
+      Proposer proposer,
+      DriverManager drivers,
+      long jobId) {
+    this.state = state;
+    this.proposer = proposer;
+    this.drivers = drivers;
     this.access = access;
     this.jobId = jobId;
   }
@@ -30,22 +43,21 @@ final class QuerySession implements AutoCloseable {
   /** Waits until every part of the result exists, or throws the job's error. */
   QueryOutput awaitOutput() {
     return access.waitForValue(
-        control -> {
-          JobOutcome outcome = control.getState().getJobs().getJob(jobId).outcome();
+        () -> {
+          JobOutcome outcome = state.getJobs().getJob(jobId).outcome();
           if (outcome != null) {
             throw JobSubmitter.toException(outcome);
           }
-          return findDriver(control).map(JobDriver::findQueryOutput);
+          return findDriver().map(JobDriver::findQueryOutput);
         });
   }
 
-  private Optional<JobDriver> findDriver(ControlPlane control) {
-    return Optional.ofNullable(control.getDrivers().findDriver(jobId));
+  private Optional<JobDriver> findDriver() {
+    return Optional.ofNullable(drivers.findDriver(jobId));
   }
 
   List<StageStatus> getStages() {
-    return access.call(
-        control -> requireNonNull(control.getDrivers().findProgress(jobId)).stages());
+    return access.callOnLoop(() -> requireNonNull(drivers.findProgress(jobId)).stages());
   }
 
   /** Copies the rows in task order. A part that cannot be read completely is recomputed. */
@@ -76,8 +88,7 @@ final class QuerySession implements AutoCloseable {
 
   /** Makes {@link #awaitOutput} wait for a new attempt of {@code part}. */
   void discardPart(QueryOutput.Part part) {
-    access.execute(
-        control -> findDriver(control).ifPresent(driver -> driver.discardQueryPart(part)));
+    access.executeOnLoop(() -> findDriver().ifPresent(driver -> driver.discardQueryPart(part)));
   }
 
   void markDelivered() {
@@ -87,15 +98,12 @@ final class QuerySession implements AutoCloseable {
   @Override
   public void close() {
     if (isDelivered) {
-      access.execute(control -> findDriver(control).ifPresent(JobDriver::completeQuery));
+      access.executeOnLoop(() -> findDriver().ifPresent(JobDriver::completeQuery));
     } else {
-      access.execute(
-          control ->
-              control
-                  .getContext()
-                  .proposer()
-                  .propose(
-                      new Command.CancelJob(jobId, "The result was not delivered completely")));
+      access.executeOnLoop(
+          () ->
+              proposer.propose(
+                  new Command.CancelJob(jobId, "The result was not delivered completely")));
     }
   }
 }

@@ -1,7 +1,8 @@
 package io.willow.coordinator.service;
 
 import io.willow.coordinator.leader.DomainCounter;
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.ManifestCursor;
 import java.util.BitSet;
 
@@ -12,20 +13,21 @@ final class ReplicationCensus {
   private long blockCount;
 
   /** Counts in steps, between which the event loop starts tasks. */
-  static ReplicationCensus collect(ControlAccess access) {
+  static ReplicationCensus collect(
+      ControlAccess access, ClusterState state, WorkerRegistry workers) {
     ReplicationCensus census = new ReplicationCensus();
     boolean hasMore = true;
     while (hasMore) {
-      hasMore = access.call(control -> census.countNext(control.getContext()));
+      hasMore = access.callOnLoop(() -> census.countNext(state, workers));
     }
     return census;
   }
 
-  private boolean countNext(ControlContext context) {
-    DomainCounter counter = DomainCounter.ofConfirmedCopies(context);
-    int targetCount = context.state().getMembers().getTargetCopyCount();
+  private boolean countNext(ClusterState state, WorkerRegistry workers) {
+    DomainCounter counter = DomainCounter.ofConfirmedCopies(state, workers);
+    int targetCount = state.getMembers().getTargetCopyCount();
     return cursor.visitNext(
-        context.state().getCatalog().getBlocks(),
+        state.getCatalog().getBlocks(),
         manifest -> {
           for (int index = 0; index < manifest.getFileCount(); index++) {
             if (manifest.isReferenced(index)
@@ -43,9 +45,8 @@ final class ReplicationCensus {
     return blockCount;
   }
 
-  boolean hasBlockOnWorker(ControlContext context, String workerId) {
-    return context.state().getCatalog().getBlocks().findWorkerIndex(workerId)
-            instanceof Integer index
+  boolean hasBlockOnWorker(ClusterState state, String workerId) {
+    return state.getCatalog().getBlocks().findWorkerIndex(workerId) instanceof Integer index
         && workerIndexes.get(index);
   }
 }

@@ -6,9 +6,9 @@ import io.willow.api.JobStatus;
 import io.willow.api.RunAnalysis;
 import io.willow.api.RunReport;
 import io.willow.api.RunSummary;
-import io.willow.coordinator.ControlPlane;
 import io.willow.coordinator.history.RunHistory;
 import io.willow.coordinator.history.RunRecord;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobTable;
 import io.willow.coordinator.state.Run;
@@ -28,6 +28,7 @@ final class RunReporter {
   private static final int MAX_CACHED_JOBS = 2 * JobTable.MAX_UNFINISHED_JOBS;
 
   private final ControlAccess access;
+  private final ClusterState state;
   private final ProgressCollector collector;
   private final WorkerTelemetry telemetry;
   private final RunHistory history;
@@ -41,9 +42,11 @@ final class RunReporter {
 
   RunReporter(
       ControlAccess access,
+      ClusterState state,
       ProgressCollector collector,
       WorkerTelemetry telemetry,
       RunHistory history) {
+    this.state = state;
     this.access = access;
     this.collector = collector;
     this.telemetry = telemetry;
@@ -51,13 +54,11 @@ final class RunReporter {
   }
 
   RunReport getRun(String runId, long waitMillis) {
-    if (access.call(
-        control -> findRun(control, runId).filter(run -> !run.isFinished()).isEmpty())) {
+    if (access.callOnLoop(() -> findRun(runId).filter(run -> !run.isFinished()).isEmpty())) {
       // Another coordinator may already have confirmed the run's submission or its retry.
       access.commit(new Command.Barrier());
     }
-    if (!access.waitUntil(
-        control -> findRun(control, runId).map(Run::isFinished).orElse(true), waitMillis)) {
+    if (!access.waitUntil(() -> findRun(runId).map(Run::isFinished).orElse(true), waitMillis)) {
       // Another coordinator may already have reported the run as finished.
       access.commit(new Command.Barrier());
     }
@@ -77,7 +78,7 @@ final class RunReporter {
     int limit = Math.min(requestedLimit, MAX_LISTED_RUNS);
     // The history lags the state by a moment, and has no unfinished runs.
     List<Run> latest =
-        access.readLatest(control -> List.copyOf(control.getState().getJobs().getRuns())).stream()
+        access.readLatest(() -> List.copyOf(state.getJobs().getRuns())).stream()
             .filter(run -> !run.spec().isInteractive() && run.submittedAtMillis() < beforeMillis)
             .sorted(Comparator.comparingLong(Run::submittedAtMillis).reversed())
             .limit(limit)
@@ -99,7 +100,7 @@ final class RunReporter {
   }
 
   private RunRecord loadRecord(String runId) {
-    Run run = access.call(control -> findRun(control, runId)).orElse(null);
+    Run run = access.callOnLoop(() -> findRun(runId)).orElse(null);
     boolean isFinished = run == null || run.isFinished();
     return (isFinished ? history.findRun(runId) : Optional.<RunRecord>empty())
         .filter(
@@ -119,14 +120,14 @@ final class RunReporter {
 
   private Optional<RunRecord> findCurrentRecord(String runId, LiveStatus live) {
     return access
-        .call(
-            control ->
-                findRun(control, runId)
+        .callOnLoop(
+            () ->
+                findRun(runId)
                     .map(
                         run ->
                             new RunView(
                                 run,
-                                JobView.listRunJobs(control.getState().getJobs(), run),
+                                JobView.listRunJobs(state.getJobs(), run),
                                 telemetry.getUsage(runId),
                                 live)))
         .map(view -> view.createRecord(jobs -> loadPreviousJobs(view.run(), jobs)));
@@ -149,7 +150,7 @@ final class RunReporter {
     return previous;
   }
 
-  private static Optional<Run> findRun(ControlPlane control, String runId) {
-    return Optional.ofNullable(control.getState().getJobs().findRun(runId));
+  private Optional<Run> findRun(String runId) {
+    return Optional.ofNullable(state.getJobs().findRun(runId));
   }
 }

@@ -7,8 +7,11 @@ import io.willow.api.JobState;
 import io.willow.api.Json;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.planning.SubqueryRunner;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.JobSpec;
@@ -31,9 +34,23 @@ public final class SubquerySession implements SubqueryRunner {
   private static final int MAX_ROW_COUNT = 1_000_000;
 
   private final ControlAccess access;
+  private final long ownSessionId;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final DriverManager drivers;
   private final DataClient dataClient;
 
-  public SubquerySession(ControlAccess access, DataClient dataClient) {
+  public SubquerySession(
+      ControlAccess access,
+      long ownSessionId,
+      ClusterState state,
+      Proposer proposer,
+      DriverManager drivers,
+      DataClient dataClient) {
+    this.ownSessionId = ownSessionId;
+    this.state = state;
+    this.proposer = proposer;
+    this.drivers = drivers;
     this.access = access;
     this.dataClient = dataClient;
   }
@@ -45,8 +62,10 @@ public final class SubquerySession implements SubqueryRunner {
     try {
       // Cancelling the parent's request cancels this query too.
       String requestId =
-          access.call(control -> control.getState().getJobs().getJob(subquery.parentId()).runId());
-      jobId = new JobSubmitter(access).submitQuery(requestId, job, Map.of());
+          access.callOnLoop(() -> state.getJobs().getJob(subquery.parentId()).runId());
+      jobId =
+          new JobSubmitter(access, ownSessionId, state, proposer)
+              .submitQuery(requestId, job, Map.of());
       return readValues(jobId);
     } catch (ApiException | IOException | UncheckedIOException e) {
       throw findCause(jobId, e);
@@ -55,7 +74,7 @@ public final class SubquerySession implements SubqueryRunner {
 
   private Set<String> readValues(long jobId) throws IOException {
     Set<String> values = new HashSet<>();
-    try (QuerySession session = new QuerySession(access, jobId);
+    try (QuerySession session = new QuerySession(access, state, proposer, drivers, jobId);
         BufferedReader rows =
             new BufferedReader(
                 new InputStreamReader(
@@ -79,9 +98,8 @@ public final class SubquerySession implements SubqueryRunner {
   /** An error in the query is that of its parent. After any other, the parent is planned again. */
   private RuntimeException findCause(long jobId, Exception failure) {
     Optional<JobOutcome> outcome =
-        access.call(
-            control ->
-                Optional.ofNullable(control.getState().getJobs().findJob(jobId)).map(Job::outcome));
+        access.callOnLoop(
+            () -> Optional.ofNullable(state.getJobs().findJob(jobId)).map(Job::outcome));
     if (outcome.isEmpty() || outcome.get().state() == JobState.CANCELLED) {
       return new JobPreparer.InputUnavailableException(
           "Cannot find the affected files: " + failure.getMessage(), failure);

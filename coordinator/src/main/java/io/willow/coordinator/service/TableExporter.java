@@ -4,9 +4,13 @@ import io.willow.api.ApiException;
 import io.willow.api.ExportRequest;
 import io.willow.columnar.WillowException;
 import io.willow.connector.hive.ExportDirectory;
+import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.driver.QueryOutput;
+import io.willow.coordinator.membership.BlockLocator;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.filesystem.ExternalStorage;
@@ -40,15 +44,27 @@ final class TableExporter {
   private static final long READ_RETRY_MILLIS = 500;
 
   private final ControlAccess access;
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final BlockLocator locator;
+  private final DriverManager drivers;
   private final JobSubmitter submitter;
   private final DataClient dataClient;
   private final ExternalStorage storage;
 
   TableExporter(
       ControlAccess access,
+      ClusterState state,
+      Proposer proposer,
+      BlockLocator locator,
+      DriverManager drivers,
       JobSubmitter submitter,
       DataClient dataClient,
       ExternalStorage storage) {
+    this.state = state;
+    this.proposer = proposer;
+    this.locator = locator;
+    this.drivers = drivers;
     this.access = access;
     this.submitter = submitter;
     this.dataClient = dataClient;
@@ -63,7 +79,9 @@ final class TableExporter {
         return;
       }
       JobSpec job = new JobSpec("export " + name, new JobSpec.Export(name), null, List.of(name), 0);
-      try (QuerySession session = new QuerySession(access, submitter.submitQuery(job, Map.of()))) {
+      try (QuerySession session =
+          new QuerySession(
+              access, state, proposer, drivers, submitter.submitQuery(job, Map.of()))) {
         stageWithRetries(session, directory);
         directory.publishFiles();
         session.markDelivered();
@@ -155,7 +173,7 @@ final class TableExporter {
 
   /** Each chunk can come from another replica, so the copy survives a worker's failure. */
   private void copyBlock(TableVersion.Block block, OutputStream target) throws IOException {
-    BlockFile file = new BlockFile(access, dataClient, block.id());
+    BlockFile file = new BlockFile(access, locator, dataClient, block.id());
     BlockFile.CountingStream counted = new BlockFile.CountingStream(target);
     for (long offset = 0; offset < block.sizeBytes(); offset += CHUNK_BYTES) {
       copyWithRetries(file, Math.min(offset + CHUNK_BYTES, block.sizeBytes()), counted);

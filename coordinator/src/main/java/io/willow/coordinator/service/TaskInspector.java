@@ -2,8 +2,9 @@ package io.willow.coordinator.service;
 
 import io.willow.api.StageStatus;
 import io.willow.coordinator.driver.JobProgress;
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.runtime.EventLoop;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import java.util.List;
@@ -16,12 +17,16 @@ public final class TaskInspector {
   private static final long TIMEOUT_MILLIS = 100;
 
   private final ControlAccess access;
+  private final EventLoop loop;
+  private final WorkerRegistry workers;
 
   // Confined to the event loop.
   private final RecentTaskLists taskLists = new RecentTaskLists();
   private long lastRequestId;
 
-  public TaskInspector(ControlAccess access) {
+  public TaskInspector(ControlAccess access, EventLoop loop, WorkerRegistry workers) {
+    this.loop = loop;
+    this.workers = workers;
     this.access = access;
   }
 
@@ -30,26 +35,26 @@ public final class TaskInspector {
     if (workerIds.isEmpty()) {
       return progress.stages();
     }
-    long requestId = access.call(control -> requestTaskLists(control.getContext(), workerIds));
-    access.waitUntil(_ -> taskLists.hasReplies(workerIds, requestId), TIMEOUT_MILLIS);
-    return access.call(
-        _ ->
+    long requestId = access.callOnLoop(() -> requestTaskLists(workerIds));
+    access.waitUntil(() -> taskLists.hasReplies(workerIds, requestId), TIMEOUT_MILLIS);
+    return access.callOnLoop(
+        () ->
             progress.stages().stream()
                 .map(stage -> taskLists.addWorkerState(stage, workerIds, progress.jobId()))
                 .toList());
   }
 
-  private long requestTaskLists(ControlContext context, List<String> workerIds) {
-    taskLists.removeExpiredReplies(context.loop().getElapsedMillis());
+  private long requestTaskLists(List<String> workerIds) {
+    taskLists.removeExpiredReplies(loop.getElapsedMillis());
     WorkerCommand request = new WorkerCommand.ListTasks(++lastRequestId);
     for (String workerId : workerIds) {
-      WorkerSession worker = context.workers().findAvailable(workerId);
+      WorkerSession worker = workers.findAvailable(workerId);
       if (worker != null) {
         worker.send(request);
       }
     }
     // Otherwise the timeout would be noticed only at the next tick.
-    context.loop().schedule(TIMEOUT_MILLIS + TIMEOUT_MILLIS / 10, access::onProgress);
+    loop.schedule(TIMEOUT_MILLIS + TIMEOUT_MILLIS / 10, access::onProgress);
     return lastRequestId;
   }
 

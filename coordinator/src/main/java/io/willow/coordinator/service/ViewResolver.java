@@ -28,8 +28,10 @@ final class ViewResolver {
   private record Definitions(String name, List<String> storedInputs, List<PendingWrite> writes) {}
 
   private final ControlAccess access;
+  private final ClusterState state;
 
-  ViewResolver(ControlAccess access) {
+  ViewResolver(ControlAccess access, ClusterState state) {
+    this.state = state;
     this.access = access;
   }
 
@@ -48,9 +50,8 @@ final class ViewResolver {
     while (!pending.isEmpty()) {
       List<String> batch = pending.stream().distinct().toList();
       for (Definitions definitions :
-          access.call(
-              control ->
-                  batch.stream().map(name -> findDefinitions(control.getState(), name)).toList())) {
+          access.callOnLoop(
+              () -> batch.stream().map(name -> findDefinitions(state, name)).toList())) {
         List<String> inputs = new ArrayList<>(definitions.storedInputs());
         definitions.writes().stream()
             .filter(PendingWrite::createsView)

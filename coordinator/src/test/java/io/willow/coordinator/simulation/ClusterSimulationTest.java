@@ -283,7 +283,7 @@ class ClusterSimulationTest {
     SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
     SimulatedWorker worker = cluster.workers.get(0);
     cluster.time.runFor(2_000);
-    WorkerRegistry registry = cluster.consensus.leader.controlPlane.getContext().workers();
+    WorkerRegistry registry = cluster.consensus.leader.controlPlane.getWorkers();
     worker.isHostOverloaded = true;
     cluster.time.runFor(2_000);
     assertThat(registry.listAvailable()).anyMatch(registry::isHostOverloaded);
@@ -305,7 +305,7 @@ class ClusterSimulationTest {
     cluster.time.runFor(2_000);
     overloaded.process.freeze(60_000);
     onOtherHost.process.freeze(60_000);
-    WorkerRegistry registry = cluster.consensus.leader.controlPlane.getContext().workers();
+    WorkerRegistry registry = cluster.consensus.leader.controlPlane.getWorkers();
     cluster.time.runFor(10_000);
     assertThat(registry.isAvailable(onOtherHost.id)).isFalse();
     assertThat(registry.isAvailable(overloaded.id)).isTrue();

@@ -135,7 +135,7 @@ final class SimulatedCluster {
   void propose(Command command, Runnable onApplied) {
     SimulatedCoordinator coordinator = drawElement(coordinators);
     coordinator.process.execute(
-        () -> coordinator.controlPlane.getContext().proposer().propose(command, onApplied));
+        () -> coordinator.controlPlane.getProposer().propose(command, onApplied));
   }
 
   void waitForJobs() {
@@ -177,7 +177,7 @@ final class SimulatedCluster {
                             .equals(checker.state.createSnapshot())),
         "replicas diverged");
     for (SimulatedCoordinator coordinator : coordinators) {
-      for (WorkerSession worker : coordinator.controlPlane.getContext().workers().listAvailable()) {
+      for (WorkerSession worker : coordinator.controlPlane.getWorkers().listAvailable()) {
         check(worker.getSlots().getTaskCount() == 0, "a task slot leaked", worker.getId());
       }
     }

@@ -1,5 +1,6 @@
 package io.willow.rpc.transport;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.willow.rpc.codec.RecordCodec;
 import java.io.IOException;
 import java.time.Duration;
@@ -40,8 +41,10 @@ public final class MessageChannel<I, O> implements AutoCloseable {
 
   private final Condition queueChanged = lock.newCondition();
 
-  // Guarded by lock.
+  @GuardedBy("lock")
   private final ArrayDeque<byte[]> queue = new ArrayDeque<>();
+
+  @GuardedBy("lock")
   private long queuedBytes;
 
   public MessageChannel(Connection connection, Class<I> incomingType, Class<O> outgoingType) {

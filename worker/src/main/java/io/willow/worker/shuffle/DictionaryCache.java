@@ -2,6 +2,7 @@ package io.willow.worker.shuffle;
 
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
+import io.willow.worker.shuffle.block.StageKey;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.concurrent.TimeUnit;
@@ -11,14 +12,14 @@ import org.jspecify.annotations.Nullable;
  * Copies of other workers' stage dictionaries, which this worker's readers share. They are
  * discardable pages, so they never cause a spill. Thread-safe.
  */
-final class DictionaryCache {
+public final class DictionaryCache {
   private static final int MAX_ENTRY_COUNT = 1024;
   private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  record Key(String workerId, StageKey stage, int dictionaryId) {}
+  public record Key(String workerId, StageKey stage, int dictionaryId) {}
 
   /** The first {@code usedBytes} of a dictionary, which only ever grows. */
-  record Copy(Page page, int usedBytes) {}
+  public record Copy(Page page, int usedBytes) {}
 
   private record Entry(Copy copy, long lastUseNanos) {}
 
@@ -26,7 +27,7 @@ final class DictionaryCache {
   private final SequencedMap<Key, Entry> entries = new LinkedHashMap<>();
 
   /** Returns a copy of at least {@code minBytes} that {@code reservation} has pinned, or null. */
-  @Nullable Copy tryPinCopy(Key key, int minBytes, Reservation reservation) {
+  public @Nullable Copy tryPinCopy(Key key, int minBytes, Reservation reservation) {
     Copy copy = findCopy(key);
     return copy != null && copy.usedBytes >= minBytes && reservation.pinIfResident(copy.page)
         ? copy
@@ -43,7 +44,7 @@ final class DictionaryCache {
   }
 
   /** Takes ownership of the page, which its reader keeps pinned for as long as it needs it. */
-  synchronized void addCopy(Key key, Copy copy) {
+  public synchronized void addCopy(Key key, Copy copy) {
     Entry replaced = entries.putLast(key, new Entry(copy, System.nanoTime()));
     if (replaced != null) {
       replaced.copy.page.free();
@@ -60,7 +61,7 @@ final class DictionaryCache {
     }
   }
 
-  synchronized void freeAllCopies() {
+  public synchronized void freeAllCopies() {
     while (!entries.isEmpty()) {
       freeOldestCopy();
     }

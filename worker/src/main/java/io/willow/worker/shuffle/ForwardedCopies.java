@@ -5,6 +5,7 @@ import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.transport.Connection;
+import io.willow.worker.shuffle.block.StageKey;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * is known by its attempt, so it is a cache that no driver tracks: a reader uses it only in place
  * of the very bytes that it would pull. Thread-safe.
  */
-final class ForwardedCopies {
+public final class ForwardedCopies {
   private static final class StageCopies {
     /** The range of all pieces, which the first one sets. */
     int firstPartition = -1;
@@ -46,11 +47,11 @@ final class ForwardedCopies {
     return new TaskAttemptId(id.jobId(), ~id.stageId(), id.taskIndex(), id.attempt());
   }
 
-  synchronized void openStage(StageKey key) {
+  public synchronized void openStage(StageKey key) {
     stages.putIfAbsent(key, new StageCopies());
   }
 
-  synchronized void closeStage(StageKey key) {
+  public synchronized void closeStage(StageKey key) {
     StageCopies stage = stages.remove(key);
     if (stage != null) {
       stage.attempts.forEach(id -> store.removeOutput(getCopyId(id)));
@@ -58,9 +59,10 @@ final class ForwardedCopies {
   }
 
   /** A source's outputs, divided into a request for the local pieces and the rest to pull. */
-  record Division(DataRequest.@Nullable FetchShuffle copied, @Nullable ShuffleSource remaining) {}
+  public record Division(
+      DataRequest.@Nullable FetchShuffle copied, @Nullable ShuffleSource remaining) {}
 
-  synchronized Division divideSource(ShuffleSource source) {
+  public synchronized Division divideSource(ShuffleSource source) {
     DataRequest.FetchShuffle request = source.request();
     StageCopies stage = stages.get(new StageKey(request.jobId(), request.stageId()));
     if (stage == null

@@ -10,7 +10,7 @@ public final class InputLostException extends RuntimeException {
 
   private final transient TaskFailure.InputLost failure;
 
-  InputLostException(
+  public InputLostException(
       String workerId, List<TaskAttemptId> attempts, boolean isUnreachable, String cause) {
     String message =
         "Cannot read %d task outputs from %s: %s".formatted(attempts.size(), workerId, cause);

@@ -5,12 +5,12 @@ import io.willow.memory.Reservation;
 import java.util.concurrent.Semaphore;
 
 /** Pins pages for reading, a bounded number at a time. No thread holds two pins. Thread-safe. */
-final class PagePinner {
+public final class PagePinner {
   private final Reservation reservation;
   private final Semaphore permits;
 
   /** {@code reservation} must cover {@code pinCount} standard pages. */
-  PagePinner(Reservation reservation, int pinCount) {
+  public PagePinner(Reservation reservation, int pinCount) {
     this.reservation = reservation;
     this.permits = new Semaphore(pinCount);
   }

@@ -9,8 +9,8 @@ import java.util.concurrent.Semaphore;
  * The pages into which a worker receives pushed and forwarded runs. They are reserved, so a
  * transfer never waits for a task's memory. Thread-safe.
  */
-final class ReceiveBuffers implements AutoCloseable {
-  static final int MIN_TRANSFER_COUNT = 4;
+public final class ReceiveBuffers implements AutoCloseable {
+  public static final int MIN_TRANSFER_COUNT = 4;
   private static final int MAX_TRANSFER_COUNT = 32;
   private static final long POOL_BYTES_PER_TRANSFER = 256 << 20;
 

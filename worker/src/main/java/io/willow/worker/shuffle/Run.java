@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
  * index of each partition's 32-bit end offset. The index is also cached on the heap while the
  * worker's budget for that lasts, so the heap does not grow with maps times partitions.
  */
-final class Run {
+public final class Run {
   /** Writers start a new run at this size, which keeps offsets within 32 bits. */
-  static final int MAX_BYTES = 1 << 30;
+  public static final int MAX_BYTES = 1 << 30;
 
   private final Page[] pages;
   private final int pageBytes;
@@ -41,7 +41,7 @@ final class Run {
     return pageBytes;
   }
 
-  int getDataBytes() {
+  public int getDataBytes() {
     return dataBytes;
   }
 
@@ -115,7 +115,7 @@ final class Run {
   }
 
   /** Frees the pages and the cached index. Called once. */
-  void free() {
+  public void free() {
     isFreed = true;
     for (Page page : pages) {
       page.free();

@@ -4,9 +4,9 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /** Combines runs by concatenating each partition's segments. It pins one source page at a time. */
-final class RunMerge {
+public final class RunMerge {
   /** Small enough that the current page of every source stays in the pool. */
-  static final int FAN_IN = 32;
+  public static final int FAN_IN = 32;
 
   /** Bounds the heap that the sources' offsets take. */
   private static final int PARTITIONS_PER_STEP = 128;
@@ -18,13 +18,13 @@ final class RunMerge {
   private final Consumer<PageSlice> copyListener;
 
   /** {@code copyListener} is called with each copied slice, while no source page is pinned. */
-  RunMerge(PagePinner pinner, RunWriter writer, Consumer<PageSlice> copyListener) {
+  public RunMerge(PagePinner pinner, RunWriter writer, Consumer<PageSlice> copyListener) {
     this.pinner = pinner;
     this.writer = writer;
     this.copyListener = copyListener;
   }
 
-  Run mergeRuns(List<Run> sources, int partitionCount) {
+  public Run mergeRuns(List<Run> sources, int partitionCount) {
     sources.forEach(source -> source.prefetchPages(0, 1));
     int[] positions = new int[sources.size()];
     int[][] ends = new int[sources.size()][];

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.Semaphore;
 
 /** Writes one {@link Run}. It pins one page, and half a page more in {@link #finish}. */
-final class RunWriter implements AutoCloseable {
+public final class RunWriter implements AutoCloseable {
   private final Reservation reservation;
   private final int pageBytes;
   private final Semaphore indexBudget;
@@ -22,7 +22,7 @@ final class RunWriter implements AutoCloseable {
    * If {@code expectedBytes} gives segments shorter than a page, they are read as parts of pages,
    * which therefore stay uncompressed on disk.
    */
-  RunWriter(
+  public RunWriter(
       Reservation reservation,
       int pageBytes,
       int partitionCount,
@@ -35,11 +35,11 @@ final class RunWriter implements AutoCloseable {
     this.partitionEnds = new int[partitionCount];
   }
 
-  int sizeBytes() {
+  public int sizeBytes() {
     return sizeBytes;
   }
 
-  void append(long address, int length) {
+  public void append(long address, int length) {
     while (length > 0) {
       int count = Math.min(length, getPageRemainder());
       NativeMemory.copy(address, extend(count), count);
@@ -78,7 +78,7 @@ final class RunWriter implements AutoCloseable {
   }
 
   /** Ends {@code partition}. Every partition is ended once, in ascending order. */
-  void endPartition(int partition) {
+  public void endPartition(int partition) {
     partitionEnds[partition] = sizeBytes;
   }
 
@@ -88,7 +88,7 @@ final class RunWriter implements AutoCloseable {
   }
 
   /** Appends the index and transfers the pages to the returned run. */
-  Run finish() {
+  public Run finish() {
     sizeBytes = Run.getIndexOffset(sizeBytes);
     for (int index = 0; index < partitionEnds.length; ) {
       int count = Math.min(partitionEnds.length - index, getPageRemainder() / 4);

@@ -9,14 +9,14 @@ import java.io.IOException;
 import java.util.stream.IntStream;
 
 /** The map outputs that one task reads from one worker. */
-record ShuffleSource(WorkerAddress worker, DataRequest.FetchShuffle request) {
-  DataRequest.FetchDictionary createDictionaryRequest(int dictionaryId, long skipBytes) {
+public record ShuffleSource(WorkerAddress worker, DataRequest.FetchShuffle request) {
+  public DataRequest.FetchDictionary createDictionaryRequest(int dictionaryId, long skipBytes) {
     return new DataRequest.FetchDictionary(
         request.jobId(), request.stageId(), dictionaryId, skipBytes);
   }
 
   /** Reads from a response of this source, and reports a failure as a loss of its outputs. */
-  int readResponse(ResponseStream stream, long address, int maxBytes) {
+  public int readResponse(ResponseStream stream, long address, int maxBytes) {
     try {
       return stream.read(address, maxBytes);
     } catch (RemoteFailureException e) {
@@ -30,7 +30,7 @@ record ShuffleSource(WorkerAddress worker, DataRequest.FetchShuffle request) {
   }
 
   /** Returns the exception that reports all outputs of this source as lost. */
-  InputLostException createLostException(boolean isUnreachable, String cause) {
+  public InputLostException createLostException(boolean isUnreachable, String cause) {
     return new InputLostException(
         worker.id(),
         IntStream.range(0, request.getOutputCount()).mapToObj(request::getAttemptId).toList(),

@@ -12,6 +12,9 @@ import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.data.RemoteFailure;
 import io.willow.rpc.transport.Connection;
+import io.willow.worker.shuffle.block.DictionaryRegistry;
+import io.willow.worker.shuffle.block.StageDictionary;
+import io.willow.worker.shuffle.block.StageKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -85,7 +88,7 @@ public final class ShuffleStore implements AutoCloseable {
     return dictionary::release;
   }
 
-  ForwardedCopies getForwardedCopies() {
+  public ForwardedCopies getForwardedCopies() {
     return forwardedCopies;
   }
 
@@ -93,22 +96,22 @@ public final class ShuffleStore implements AutoCloseable {
     return mergedRuns;
   }
 
-  DictionaryRegistry getDictionaries() {
+  public DictionaryRegistry getDictionaries() {
     return dictionaries;
   }
 
-  String getWorkerId() {
+  public String getWorkerId() {
     return workerId;
   }
 
-  Semaphore indexBudget() {
+  public Semaphore indexBudget() {
     return indexBudget;
   }
 
   /**
    * Returns the mean segment size below which runs are merged: more if they are likely to spill.
    */
-  int getMinSegmentBytes(Run run) {
+  public int getMinSegmentBytes(Run run) {
     if (memory.getStatistics().spill().usedBytes() == 0) {
       return MIN_RESIDENT_SEGMENT_BYTES;
     }
@@ -116,7 +119,7 @@ public final class ShuffleStore implements AutoCloseable {
   }
 
   /** Returns whether pages are on disk or fill half of the pool. */
-  boolean isSpillLikely() {
+  public boolean isSpillLikely() {
     MemoryStatistics statistics = memory.getStatistics();
     return statistics.spill().usedBytes() > 0
         || statistics.pages().pinnedBytes() + statistics.pages().unpinnedBytes() > poolBytes / 2;
@@ -126,7 +129,7 @@ public final class ShuffleStore implements AutoCloseable {
    * Returns whether strings should get symbol tables. An encrypted link costs more CPU time per
    * byte than they do, however fast it is, and so does a disk. See journal/shuffle-compression.md.
    */
-  boolean shouldCompress() {
+  public boolean shouldCompress() {
     return spansHosts || isSpillLikely();
   }
 
@@ -136,7 +139,7 @@ public final class ShuffleStore implements AutoCloseable {
     return pages.pinnedBytes() + pages.unpinnedBytes() < poolBytes / 3 * 2;
   }
 
-  DictionaryCache getDictionaryCache() {
+  public DictionaryCache getDictionaryCache() {
     return dictionaryCache;
   }
 
@@ -189,7 +192,7 @@ public final class ShuffleStore implements AutoCloseable {
   /**
    * Returns, run after run, where each of {@code count} partitions ends after {@code first} starts.
    */
-  int[] readRelativeOffsets(TaskOutput output, int first, int count) {
+  public int[] readRelativeOffsets(TaskOutput output, int first, int count) {
     IntStream.Builder offsets = IntStream.builder();
     for (Run run : output.runs()) {
       int start = run.readStartOffset(first, pinner);
@@ -203,7 +206,7 @@ public final class ShuffleStore implements AutoCloseable {
     return outputs.containsKey(attemptId);
   }
 
-  TaskOutput getOutput(TaskAttemptId attemptId) {
+  public TaskOutput getOutput(TaskAttemptId attemptId) {
     TaskOutput output = outputs.get(attemptId);
     if (output == null) {
       throw new InputLostException(
@@ -261,7 +264,7 @@ public final class ShuffleStore implements AutoCloseable {
         connection);
   }
 
-  SliceCursor openCursor(DataRequest.FetchShuffle request) {
+  public SliceCursor openCursor(DataRequest.FetchShuffle request) {
     return new SliceCursor(this, request, pinner, CompletableFuture::join);
   }
 

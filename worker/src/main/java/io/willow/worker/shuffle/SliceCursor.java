@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Iterates over the page slices of a partition range in several task outputs, in an order that is
  * the same for every request, and prefetches the pages ahead of its position.
  */
-final class SliceCursor {
+public final class SliceCursor {
   private static final int MAX_LOOKAHEAD_SLICES = 64;
   private static final int MIN_LOOKAHEAD_BYTES = 512 << 10;
   private static final int MAX_LOOKAHEAD_BYTES = 1 << 20;
@@ -56,7 +56,7 @@ final class SliceCursor {
    *
    * @param waiter waits for a merge; a task gives up its core meanwhile
    */
-  SliceCursor(
+  public SliceCursor(
       ShuffleStore store,
       DataRequest.FetchShuffle request,
       PagePinner pinner,
@@ -94,7 +94,7 @@ final class SliceCursor {
   }
 
   /** Extends the lookahead, and returns its size in bytes, which is 0 only at the end. */
-  int fillLookahead() {
+  public int fillLookahead() {
     // Refilling in bursts lets the pool combine the reads of adjacent pages.
     if (lookaheadBytes > maxLookaheadBytes / 2 || lookahead.size() > MAX_LOOKAHEAD_SLICES / 2) {
       return lookaheadBytes;
@@ -164,13 +164,13 @@ final class SliceCursor {
 
   /** Consumes a prefix of a pinned range. It must not wait for the network. */
   @FunctionalInterface
-  interface SliceConsumer<E extends Exception> {
+  public interface SliceConsumer<E extends Exception> {
     /** Returns the number of bytes consumed. */
     int consume(long address, int length) throws E;
   }
 
   /** Offers the first slice of the lookahead to {@code consumer}; returns the bytes consumed. */
-  <E extends Exception> int consumeSlice(SliceConsumer<E> consumer) throws E {
+  public <E extends Exception> int consumeSlice(SliceConsumer<E> consumer) throws E {
     Entry entry = lookahead.remove();
     PageSlice slice = entry.slice;
     long address;

@@ -10,19 +10,19 @@ import java.nio.ByteBuffer;
  * It waits for the socket only with a small heap buffer and no pinned page, so a slow or paused
  * reader cannot keep pages from other readers. The same buffer combines short slices.
  */
-final class SliceSender {
+public final class SliceSender {
   private static final int BUFFER_BYTES = 8 << 10;
 
   private final Connection connection;
   private final ByteBuffer pending = ByteBuffer.allocate(BUFFER_BYTES);
   private boolean isCoalescing;
 
-  SliceSender(Connection connection) {
+  public SliceSender(Connection connection) {
     this.connection = connection;
   }
 
   /** Sends one chunk stream, whose end stays buffered until {@link #finishStreams}. */
-  void appendStream(SliceCursor cursor) throws IOException {
+  public void appendStream(SliceCursor cursor) throws IOException {
     for (int chunkBytes; (chunkBytes = cursor.fillLookahead()) > 0; ) {
       pending.putInt(chunkBytes);
       while (chunkBytes > 0) {
@@ -55,7 +55,7 @@ final class SliceSender {
     return source.position();
   }
 
-  void finishStreams() throws IOException {
+  public void finishStreams() throws IOException {
     flushPending();
     if (isCoalescing) {
       connection.setPacketCoalescing(false);

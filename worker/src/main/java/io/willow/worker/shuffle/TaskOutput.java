@@ -1,5 +1,6 @@
 package io.willow.worker.shuffle;
 
+import io.willow.worker.shuffle.block.StageDictionary;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -21,7 +22,7 @@ public final class TaskOutput {
   private boolean isMergeable;
 
   /** Takes over one reference to {@code dictionary}. */
-  TaskOutput(
+  public TaskOutput(
       List<Run> runs, int partitionCount, long decodedBytes, @Nullable StageDictionary dictionary) {
     this.decodedBytes = decodedBytes;
     this.dictionary = dictionary;
@@ -29,11 +30,11 @@ public final class TaskOutput {
     this.partitionCount = partitionCount;
   }
 
-  List<Run> runs() {
+  public List<Run> runs() {
     return runs;
   }
 
-  int partitionCount() {
+  public int partitionCount() {
     return partitionCount;
   }
 
@@ -61,7 +62,7 @@ public final class TaskOutput {
     return isMergeable;
   }
 
-  boolean usesDictionary() {
+  public boolean usesDictionary() {
     return dictionary != null && dictionary.getPage() != null;
   }
 

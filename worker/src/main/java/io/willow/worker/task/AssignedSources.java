@@ -12,7 +12,7 @@ import io.willow.rpc.BlockId;
 import io.willow.rpc.control.MapLocations;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskInput;
-import io.willow.worker.shuffle.ShuffleReader;
+import io.willow.worker.shuffle.read.ShuffleReader;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

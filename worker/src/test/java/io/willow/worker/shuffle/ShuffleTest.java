@@ -20,6 +20,7 @@ import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.transport.Connection;
 import io.willow.worker.DataNode;
+import io.willow.worker.shuffle.block.BlockFormat;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;

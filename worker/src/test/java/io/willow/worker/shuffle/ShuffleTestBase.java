@@ -14,6 +14,10 @@ import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.MapLocations;
 import io.willow.rpc.control.TaskInput;
 import io.willow.worker.DataNode;
+import io.willow.worker.shuffle.read.ShuffleReader;
+import io.willow.worker.shuffle.write.HashPartitioner;
+import io.willow.worker.shuffle.write.Partitioner;
+import io.willow.worker.shuffle.write.ShuffleWriter;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.math.BigDecimal;
@@ -31,8 +35,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two data nodes per test, with methods that write and read shuffle output. */
-abstract class ShuffleTestBase {
-  static final List<DataType> TYPES =
+public abstract class ShuffleTestBase {
+  protected static final List<DataType> TYPES =
       List.of(
           DataType.BIGINT,
           DataType.VARCHAR,
@@ -44,27 +48,27 @@ abstract class ShuffleTestBase {
           DataType.VARCHAR,
           DataType.BIGINT);
 
-  @TempDir Path directory;
-  final List<DataNode> nodes = new ArrayList<>();
-  final List<Integer> mapNodeIndexes = new ArrayList<>();
-  final List<WorkerAddress> senders = new ArrayList<>();
-  List<DataType> types = TYPES;
-  long maxRowBytes = OperatorContext.DEFAULT_MAX_ROW_BYTES;
+  @TempDir protected Path directory;
+  protected final List<DataNode> nodes = new ArrayList<>();
+  protected final List<Integer> mapNodeIndexes = new ArrayList<>();
+  protected final List<WorkerAddress> senders = new ArrayList<>();
+  protected List<DataType> types = TYPES;
+  protected long maxRowBytes = OperatorContext.DEFAULT_MAX_ROW_BYTES;
 
-  void startNodes(boolean stress) throws IOException {
+  protected void startNodes(boolean stress) throws IOException {
     nodes.add(new DataNode(directory, "worker-0", stress));
     nodes.add(new DataNode(directory, "worker-1", stress));
     nodes.forEach(node -> senders.add(node.address));
   }
 
   @AfterEach
-  void stopNodes() throws IOException {
+  protected void stopNodes() throws IOException {
     for (DataNode node : nodes) {
       node.close();
     }
   }
 
-  static List<List<Object>> generateRows(Random random, int count) {
+  protected static List<List<Object>> generateRows(Random random, int count) {
     List<List<Object>> rows = new ArrayList<>();
     for (int index = 0; index < count; index++) {
       List<Object> row =
@@ -84,7 +88,7 @@ abstract class ShuffleTestBase {
     return rows;
   }
 
-  void runTask(DataNode node, long minimumBytes, Consumer<OperatorContext> body) {
+  protected void runTask(DataNode node, long minimumBytes, Consumer<OperatorContext> body) {
     TaskSpec spec =
         new TaskSpec("test", 0, minimumBytes, maxRowBytes > 1 << 20 ? 3 * maxRowBytes : 0, 0);
     node.memory
@@ -98,7 +102,8 @@ abstract class ShuffleTestBase {
         .join();
   }
 
-  void writeMap(int nodeIndex, int partitionCount, BiConsumer<TaskContext, BatchSink> producer) {
+  protected void writeMap(
+      int nodeIndex, int partitionCount, BiConsumer<TaskContext, BatchSink> producer) {
     DataNode node = nodes.get(nodeIndex);
     runTask(
         node,
@@ -121,7 +126,8 @@ abstract class ShuffleTestBase {
     mapNodeIndexes.add(nodeIndex);
   }
 
-  void writeRows(int nodeIndex, int partitionCount, List<List<Object>> rows, Random random) {
+  protected void writeRows(
+      int nodeIndex, int partitionCount, List<List<Object>> rows, Random random) {
     writeMap(
         nodeIndex,
         partitionCount,
@@ -138,11 +144,11 @@ abstract class ShuffleTestBase {
         });
   }
 
-  static TaskAttemptId getMapId(int taskIndex) {
+  protected static TaskAttemptId getMapId(int taskIndex) {
     return new TaskAttemptId(1, 0, taskIndex, 0);
   }
 
-  List<List<Object>> readRows(
+  protected List<List<Object>> readRows(
       int firstPartition, int endPartition, int firstMap, int endMap, Runnable afterBatch) {
     MapLocations locations =
         new MapLocations(
@@ -154,7 +160,7 @@ abstract class ShuffleTestBase {
     return readInput(input, locations, afterBatch);
   }
 
-  List<List<Object>> readInput(
+  protected List<List<Object>> readInput(
       TaskInput.Shuffle input, MapLocations locations, Runnable afterBatch) {
     DataNode node = nodes.getFirst();
     List<List<Object>> rows = new ArrayList<>();
@@ -178,15 +184,15 @@ abstract class ShuffleTestBase {
     return rows;
   }
 
-  List<List<Object>> readPartitions(int firstPartition, int endPartition) {
+  protected List<List<Object>> readPartitions(int firstPartition, int endPartition) {
     return readRows(firstPartition, endPartition, 0, mapNodeIndexes.size(), () -> {});
   }
 
-  static Map<List<Object>, Long> countRows(List<List<Object>> rows) {
+  protected static Map<List<Object>, Long> countRows(List<List<Object>> rows) {
     return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
   }
 
-  static void corruptSpillFile(DataNode node) throws IOException {
+  protected static void corruptSpillFile(DataNode node) throws IOException {
     try (var file =
         new RandomAccessFile(node.directory.resolve("spill/pages.spill").toFile(), "rw")) {
       long sizeBytes = file.length();
@@ -196,7 +202,7 @@ abstract class ShuffleTestBase {
   }
 
   /** A page stays resident during its write, so one pass can overtake a slow writer. */
-  static void evictAllPages(DataNode node) throws InterruptedException {
+  protected static void evictAllPages(DataNode node) throws InterruptedException {
     do {
       overfillPool(node).forEach(Page::free);
       Thread.sleep(100);
@@ -204,7 +210,7 @@ abstract class ShuffleTestBase {
   }
 
   /** Returns unpinned pages that together exceed the pool. */
-  static List<Page> overfillPool(DataNode node) {
+  protected static List<Page> overfillPool(DataNode node) {
     int pageBytes = node.memory.pageBytes();
     long pageCount = node.memory.getStatistics().grants().poolBytes() * 5 / 4 / pageBytes;
     List<Page> pages = new ArrayList<>();

@@ -1,0 +1,68 @@
+package io.willow.worker.shuffle.read;
+
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Reservation;
+import io.willow.memory.TaskContext;
+import io.willow.worker.shuffle.InputLostException;
+import io.willow.worker.shuffle.PagePinner;
+import io.willow.worker.shuffle.ShuffleSource;
+import io.willow.worker.shuffle.ShuffleStore;
+import io.willow.worker.shuffle.SliceCursor;
+import io.willow.worker.shuffle.block.StageDictionary;
+import org.jspecify.annotations.Nullable;
+
+/** Output of this worker, read from its pages without a request. */
+final class LocalStream implements SourceStream {
+  private final ShuffleSource source;
+  private final ShuffleStore store;
+  private final SliceCursor cursor;
+  private @Nullable StageDictionary dictionary;
+
+  LocalStream(ShuffleSource source, ShuffleStore store, TaskContext task, Reservation reservation) {
+    this.source = source;
+    this.store = store;
+    this.cursor =
+        new SliceCursor(store, source.request(), new PagePinner(reservation, 1), task::await);
+    cursor.fillLookahead();
+  }
+
+  @Override
+  public InputLostException reportCorruption(String cause) {
+    return source.createLostException(false, cause);
+  }
+
+  @Override
+  public int read(long address, int maxBytes) {
+    int total = 0;
+    while (total < maxBytes && cursor.fillLookahead() > 0) {
+      int offset = total;
+      total +=
+          cursor.consumeSlice(
+              (slice, length) -> {
+                int count = Math.min(length, maxBytes - offset);
+                NativeMemory.copy(slice, address + offset, count);
+                return count;
+              });
+    }
+    return total == 0 ? -1 : total;
+  }
+
+  @Override
+  public long loadDictionary(int dictionaryId, int minBytes) {
+    if (dictionary == null) {
+      dictionary =
+          store.getDictionaries().tryRetain(source.createDictionaryRequest(dictionaryId, 0));
+    }
+    if (dictionary == null) {
+      throw source.createLostException(false, "the dictionary does not exist");
+    }
+    return dictionary.getAddress();
+  }
+
+  @Override
+  public void close() {
+    if (dictionary != null) {
+      dictionary.release();
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package io.willow.worker.shuffle.write;
+
+import io.willow.columnar.StringView;
+import io.willow.columnar.Vector;
+import io.willow.worker.shuffle.block.StageDictionary;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Caches, for each column of one writer, the stage dictionary's codes of its current dictionary.
+ */
+final class DictionaryCodes {
+  /** Marks an entry that was not looked up yet. Above every code. */
+  static final char UNKNOWN = Character.MAX_VALUE;
+
+  /** Bounds the heap of one task. Larger dictionaries would not fit the stage dictionary anyway. */
+  private static final int MAX_CACHED_ENTRIES = 16 << 10;
+
+  /** Shorter strings do not repay their lookups, unless they repeat often. */
+  private static final int MIN_MEAN_LENGTH = 16;
+
+  /** Shorter strings get codes only if their column has this few. */
+  private static final int MAX_SHORT_ENTRIES = 256;
+
+  /**
+   * A literal byte is buffered, encoded and perhaps spilled before it is sent, whereas a dictionary
+   * byte is only sent, and once for all of a reader's partitions.
+   */
+  private static final int LITERAL_COST_FACTOR = 8;
+
+  /** A worker fetches a dictionary once, and a shuffle among more workers is pushed without one. */
+  private static final int MAX_FETCH_COUNT = 64;
+
+  private static final int LENGTH_SAMPLE_SIZE = 64;
+
+  private record Cache(char[] codes, int meanLength) {}
+
+  private final StageDictionary dictionary;
+  private final int partitionCount;
+  private final long[] dictionaryIds;
+  private final @Nullable Cache[] caches;
+  private int cachedEntryCount;
+
+  DictionaryCodes(StageDictionary dictionary, int columnCount, int partitionCount) {
+    this.dictionary = dictionary;
+    this.partitionCount = partitionCount;
+    this.dictionaryIds = new long[columnCount];
+    this.caches = new Cache[columnCount];
+  }
+
+  StageDictionary getDictionary() {
+    return dictionary;
+  }
+
+  /**
+   * Returns the codes by value index for {@code rowCount} more rows, or null to copy the strings.
+   */
+  char @Nullable [] prepareCodes(int column, Vector vector, int rowCount) {
+    if (vector.dictionaryId() == Vector.TRANSIENT_DICTIONARY) {
+      return null;
+    }
+    if (dictionaryIds[column] != vector.dictionaryId()) {
+      dictionaryIds[column] = vector.dictionaryId();
+      replaceCache(column, vector);
+    }
+    Cache cache = caches[column];
+    if (cache == null) {
+      return null;
+    }
+    dictionary.addBudget(
+        (long) rowCount
+            * cache.meanLength
+            * LITERAL_COST_FACTOR
+            / Math.min(partitionCount, MAX_FETCH_COUNT));
+    // Before that, lookups would fail, and their results would stay cached.
+    return dictionary.isWorthFetching() ? cache.codes : null;
+  }
+
+  private void replaceCache(int column, Vector vector) {
+    Cache previous = caches[column];
+    cachedEntryCount -= previous == null ? 0 : previous.codes.length;
+    caches[column] = null;
+    int meanLength = estimateMeanLength(vector);
+    if ((meanLength >= MIN_MEAN_LENGTH || (vector.dictionarySize() <= MAX_SHORT_ENTRIES))
+        && vector.dictionarySize() <= MAX_CACHED_ENTRIES - cachedEntryCount) {
+      char[] codes = new char[vector.dictionarySize()];
+      Arrays.fill(codes, UNKNOWN);
+      caches[column] = new Cache(codes, meanLength);
+      cachedEntryCount += codes.length;
+    }
+  }
+
+  private static int estimateMeanLength(Vector vector) {
+    Vector entries = vector.entries();
+    int count = Math.min(vector.dictionarySize(), LENGTH_SAMPLE_SIZE);
+    long totalLength = 0;
+    for (int index = 0; index < count; index++) {
+      totalLength += entries.isNull(index) ? 0 : StringView.length(entries.valueAddress(index));
+    }
+    return (int) (totalLength / Math.max(count, 1));
+  }
+}

@@ -6,6 +6,7 @@ import static io.willow.sql.logical.Expressions.readsOnly;
 import static io.willow.sql.logical.Expressions.requireValue;
 import static io.willow.sql.logical.Expressions.splitConjuncts;
 import static io.willow.sql.logical.Expressions.substitute;
+import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
@@ -38,6 +39,7 @@ import io.willow.sql.syntax.ExpressionNode.Over;
 import io.willow.sql.syntax.ExpressionNode.Row;
 import io.willow.sql.syntax.ExpressionNode.Star;
 import io.willow.sql.syntax.ExpressionNode.Subquery;
+import io.willow.sql.syntax.Operator;
 import io.willow.sql.syntax.QueryNode.Select;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -217,7 +219,12 @@ final class ExpressionBinder {
       case IntervalConstant interval -> IntervalLiteral.parseInterval(interval);
       case ColumnName name ->
           lambdas.findParameter(name.parts()).orElseGet(() -> names.bindIdentifier(name));
-      case Operation operation -> new Operators(this).bindOperation(operation);
+      case Operation operation -> {
+        Expression value = new Operators(this).bindOperation(operation);
+        yield operation.operator() == Operator.NOT && Operators.containsMembership(operation)
+            ? rememberValue(node, value)
+            : value;
+      }
       case Case branches -> new Operators(this).bindCase(branches);
       case Cast cast -> FunctionCalls.bindCast(cast, bindOperand(cast.value()));
       case Assignment assignment ->
@@ -276,7 +283,11 @@ final class ExpressionBinder {
       return rememberValue(call, RandomFunctions.bindCall(call, this));
     }
     if (name.equals("input_file_name")) {
-      return rememberValue(call, ScanMetadata.bindColumn(MetadataColumns.FILE_NAME, this));
+      return rememberValue(
+          call,
+          expandMacro(
+              requireNonNull(FunctionMacros.findMacro("_file_uri", 1)),
+              List.of(ScanMetadata.bindColumn(MetadataColumns.FILE_NAME, this))));
     }
     List<Expression> arguments = bindArguments(call.arguments());
     if (FunctionMacros.findMacro(name, arguments.size()) instanceof FunctionMacros.Macro macro) {

@@ -19,6 +19,7 @@ import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.TypeParser;
+import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Cast;
 import java.util.List;
 import java.util.Locale;
@@ -151,6 +152,13 @@ final class FunctionCalls {
 
   /** Applies a CAST or TRY_CAST to its bound operand. */
   static Expression bindCast(Cast syntax, Expression value) {
+    if (syntax.value() instanceof ExpressionNode.Over
+        && value instanceof Call narrowing
+        && narrowing.function() == ScalarFunction.CAST
+        && narrowing.arguments().getFirst().type().equals(syntax.type())) {
+      // A rank that is cast to BIGINT may exceed INT.
+      return narrowing.arguments().getFirst();
+    }
     return createExplicitCast(value, syntax.type(), syntax.isTry());
   }
 

@@ -19,6 +19,7 @@ import io.willow.sql.syntax.Operator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,10 @@ record Operators(ExpressionBinder binder) {
                 ScalarFunction.LESS_THAN_OR_EQUAL, List.of(values.get(0), values.get(2))));
       }
       case IN -> createCall(ScalarFunction.IN, padComparands(bindOperands(operands)));
+      case NOT ->
+          containsMembership(operands.getFirst())
+              ? bindNegation(operands.getFirst())
+              : createCall(ScalarFunction.NOT, bindOperands(operands));
       case RLIKE -> createCall(ScalarFunction.REGEXP_LIKE, bindOperands(operands));
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
           bindArithmetic(getFunction(operation.operator()), operands);
@@ -66,6 +71,28 @@ record Operators(ExpressionBinder binder) {
       case SUBSCRIPT -> createSubscript(bindOperands(operands));
       default -> createCall(getFunction(operation.operator()), bindOperands(operands));
     };
+  }
+
+  static boolean containsMembership(ExpressionNode node) {
+    return node instanceof Operation operation
+        ? Set.of(Operator.AND, Operator.OR, Operator.NOT).contains(operation.operator())
+            && operation.operands().stream().anyMatch(Operators::containsMembership)
+        : SubqueryBinder.isMembership(node);
+  }
+
+  /** Spark moves NOT down to each IN subquery, and then takes an unknown IN or NOT IN as false. */
+  private Expression bindNegation(ExpressionNode node) {
+    if (!containsMembership(node)) {
+      return createCall(ScalarFunction.NOT, binder.bindOperand(node));
+    }
+    if (!(node instanceof Operation operation)) {
+      return new SubqueryBinder(binder).bindNonMembership((ExpressionNode.Subquery) node);
+    }
+    return operation.operator() == Operator.NOT
+        ? binder.bindOperand(operation.operands().getFirst())
+        : createCall(
+            operation.operator() == Operator.AND ? ScalarFunction.OR : ScalarFunction.AND,
+            Lists.map(operation.operands(), this::bindNegation));
   }
 
   /** Returns the function that has the name of {@code operator}. */

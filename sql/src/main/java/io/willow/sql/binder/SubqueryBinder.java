@@ -47,10 +47,9 @@ record SubqueryBinder(ExpressionBinder binder) {
   boolean tryFilteringJoin(ExpressionNode condition) {
     boolean negated = condition instanceof Operation not && not.operator() == Operator.NOT;
     ExpressionNode operand = negated ? ((Operation) condition).operands().getFirst() : condition;
-    boolean isMembership =
-        operand instanceof AnyComparison any && any.comparison() == Operator.EQUAL;
+
     if (!(operand instanceof Subquery call)
-        || !(call instanceof Exists || (isMembership && !negated))) {
+        || !(call instanceof Exists || (isMembership(call) && !negated))) {
       return false;
     }
     BoundQuery subquery = bindSubquery(call.query());
@@ -60,6 +59,21 @@ record SubqueryBinder(ExpressionBinder binder) {
         bindComparisons(call, subquery),
         null);
     return true;
+  }
+
+  static boolean isMembership(ExpressionNode node) {
+    return node instanceof AnyComparison any && any.comparison() == Operator.EQUAL;
+  }
+
+  /** Binds NOT IN, which is false unless every comparison is false. */
+  Expression bindNonMembership(Subquery call) {
+    BoundQuery subquery = bindSubquery(call.query());
+    List<Expression> comparisons = bindComparisons(call, subquery);
+    Expression anyTrue = addMarkJoin(subquery.relation(), comparisons);
+    return createCall(
+        ScalarFunction.AND,
+        createCall(ScalarFunction.NOT, anyTrue),
+        createCall(ScalarFunction.NOT, addUnknownTest(subquery.relation(), comparisons)));
   }
 
   Expression bindValue(Subquery subquery) {
@@ -72,7 +86,7 @@ record SubqueryBinder(ExpressionBinder binder) {
     BoundQuery subquery = bindSubquery(call.query());
     List<Expression> comparisons = bindComparisons(call, subquery);
     Expression anyTrue = addMarkJoin(subquery.relation(), comparisons);
-    if (call instanceof Exists) {
+    if (call instanceof Exists || isMembership(call)) {
       return anyTrue;
     }
     return new Call(

@@ -38,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Binds the window functions of one SELECT. */
 final class WindowBinder {
+  /** The operators compute these as BIGINT. */
+  private static final Set<Function> INT_RANKINGS =
+      Set.of(Function.ROW_NUMBER, Function.RANK, Function.DENSE_RANK, Function.NTILE);
+
   private final ExpressionBinder binder;
   private final Map<String, WindowDefinition> namedWindows;
 
@@ -80,6 +84,9 @@ final class WindowBinder {
                 .bindCall()
             : addWindow(
                 bindCall(function, syntax, frame, operands), partitionKeys, orderKeys, operands);
+    if (INT_RANKINGS.contains(function)) {
+      result = Expressions.createStrictCast(result, DataType.INTEGER);
+    }
     results.put(over, result);
     return result;
   }

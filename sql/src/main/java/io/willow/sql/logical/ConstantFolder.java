@@ -8,6 +8,7 @@ import io.willow.columnar.ZoneConverter;
 import io.willow.plan.EvaluationMode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import java.math.BigDecimal;
@@ -225,6 +226,21 @@ public final class ConstantFolder {
           };
       case null, default -> null;
     };
+  }
+
+  /** Compares a BIGINT column itself instead of its cast to INT, such as a rank, with a literal. */
+  public static Expression removeNarrowingCast(Expression predicate) {
+    return predicate instanceof Call comparison
+            && Expressions.COMPARISONS.contains(comparison.function())
+            && comparison.arguments().getFirst() instanceof Call cast
+            && cast.function() == ScalarFunction.CAST
+            && cast.type().equals(DataType.INTEGER)
+            && cast.arguments().getFirst() instanceof ColumnReference column
+            && column.type().equals(DataType.BIGINT)
+            && comparison.arguments().getLast() instanceof Literal(Integer bound, _)
+        ? new Call(
+            comparison.function(), List.of(column, Expressions.createLong(bound)), DataType.BOOLEAN)
+        : predicate;
   }
 
   /** Compares in the narrower type if each literal has an exact value in it. */

@@ -9,6 +9,7 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.ConstantFolder;
 import io.willow.sql.logical.DistinctRewriter;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
@@ -118,7 +119,11 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
                       aggregate.measures())),
               Lists.filter(predicates, predicate -> !canPush(predicate, aggregate.keys())));
       case Aggregate aggregate -> pushThrough(aggregate, aggregate.keys(), predicates);
-      case Relation.Window window -> pushThrough(window, window.partitionKeys(), predicates);
+      case Relation.Window window ->
+          pushThrough(
+              window,
+              window.partitionKeys(),
+              Lists.map(predicates, ConstantFolder::removeNarrowingCast));
       case Relation.Explode _, Relation.Expand _ ->
           pushThrough(relation, relation.inputs().getFirst().columns(), predicates);
       case Relation.Union union -> pushIntoUnion(union, predicates);

@@ -100,7 +100,9 @@ final class QueryGenerator {
       outputs.add(
           choices.nextBoolean(60)
               ? generateScalarSubquery(source)
-              : new Column(generateSubqueryPredicate(source), ValueType.BOOLEAN));
+              : // An unknown IN is false in Spark, and NULL in DuckDB.
+              new Column(
+                  "COALESCE(" + generateSubqueryPredicate(source) + ", FALSE)", ValueType.BOOLEAN));
     }
     return buildSelect(choices.nextBoolean(15) ? "DISTINCT " : "", outputs, source, "");
   }

@@ -47,6 +47,17 @@ class RandomSparkTest {
           "Australia/Lord_Howe",
           "-08:00");
 
+  /** Patterns of the differences that journal/spark-differential.md explains. */
+  private static final Map<String, Outcome> EXPLANATIONS =
+      Map.of(
+          // Negating a decimal rounds it to 34 digits.
+          "(\\(- |abs\\().*decimal\\(3[5-8],.*", Outcome.SPARK_BUG,
+          // An empty match splits a surrogate pair.
+          "(regexp_\\w+|split)\\(.*(😀.*\\\\s\\*|\\\\s\\*.*😀).*", Outcome.SPARK_BUG,
+          // A running sum overflows, but the total does not.
+          "(try_)?(sum|avg)\\(.* => expected (\\[ARITHMETIC_OVERFLOW|\\[\\d+, \\S+, NULL]).*",
+              Outcome.EVALUATION_ORDER);
+
   private enum Outcome {
     SAME_ROWS,
     BOTH_FAIL,
@@ -192,8 +203,14 @@ class RandomSparkTest {
         return Outcome.EVALUATION_ORDER;
       }
     }
-    return reportDifference(
-        seed, settings, term.sql(), describeDifference(term, source, expected, actual));
+    String difference = describeDifference(term, source, expected, actual);
+    return EXPLANATIONS.entrySet().stream()
+        .filter(
+            explanation ->
+                (term.sql() + " => " + difference).matches("(?s)" + explanation.getKey()))
+        .map(Map.Entry::getValue)
+        .findAny()
+        .orElseGet(() -> reportDifference(seed, settings, term.sql(), difference));
   }
 
   private String describeDifference(Term term, String source, Answer expected, Answer actual) {
@@ -264,7 +281,7 @@ class RandomSparkTest {
     if (actual.error() != null) {
       return Optional.of(Outcome.BOTH_FAIL);
     }
-    return expected.error().contains("INTERNAL_ERROR")
+    return expected.error().matches("(?s).*(INTERNAL_ERROR|None.get).*")
         ? Optional.of(Outcome.SPARK_BUG)
         : Optional.empty();
   }

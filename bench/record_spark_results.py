@@ -1,8 +1,9 @@
 """Rewrite the expected rows in spark-jobs.txt with those of a local Spark.
 
-To add a case, append its query as a line of that file and run this script.
+To add a case, append its query as a line of that file and run this script. SET statements may precede it.
 """
 
+import re
 import tempfile
 from pathlib import Path
 
@@ -16,7 +17,11 @@ def record_line(spark: SparkSession, line: str) -> str:
     if not line or line.startswith("#"):
         return line
     query = line.split(SEPARATOR)[0]
-    result = spark.sql(query)
+    *settings, statement = re.split(r"(?<=\S); (?=SET |SELECT )", query)
+    session = spark.newSession()
+    for setting in settings:
+        session.sql(setting)
+    result = session.sql(statement)
     numbered = result.toDF(*(f"c{index}" for index in range(len(result.columns))))
     rows = sorted(row[0] for row in numbered.selectExpr("CAST(struct(*) AS STRING)").collect())
     return f"{query}{SEPARATOR}[{' '.join(rows)}]"

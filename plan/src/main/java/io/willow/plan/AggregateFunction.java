@@ -117,8 +117,10 @@ public enum AggregateFunction {
         type.kind() == TypeKind.ARRAY ? DataType.array(DataType.DOUBLE) : asDouble;
     boolean isTemporal = type.isDatetime();
     return switch (this) {
-      case SUM, AVG, TRY_SUM, TRY_AVG, WRAPPING_SUM -> asNumber;
-      case COUNT_IF, BOOL_AND, BOOL_OR -> type.equals(DataType.BOOLEAN) ? type : null;
+      case SUM, TRY_SUM, WRAPPING_SUM -> asNumber;
+      case AVG, TRY_AVG -> type.equals(DataType.TIMESTAMP) ? DataType.DOUBLE : asNumber;
+      case COUNT_IF, BOOL_AND, BOOL_OR ->
+          type.equals(DataType.BOOLEAN) || type.equals(DataType.VARCHAR) ? DataType.BOOLEAN : null;
       case BIT_AND, BIT_OR, BIT_XOR -> type.isInteger() ? type : null;
       case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP, COVAR_POP, COVAR_SAMP, CORR, MEDIAN ->
           asDouble;

@@ -131,7 +131,7 @@ public enum ScalarFunction {
 
   // Strings.
   LENGTH("length char_length character_length len", "VARCHAR -> INTEGER", "BINARY -> INTEGER"),
-  OCTET_LENGTH("octet_length", "BINARY -> INTEGER"),
+  OCTET_LENGTH("octet_length", "VARCHAR -> INTEGER", "BINARY -> INTEGER"),
   UPPER("upper ucase", "VARCHAR -> VARCHAR"),
   LOWER("lower lcase", "VARCHAR -> VARCHAR"),
   INITCAP("initcap", "VARCHAR -> VARCHAR"),
@@ -172,6 +172,15 @@ public enum ScalarFunction {
   LEVENSHTEIN("levenshtein", "VARCHAR, VARCHAR -> INTEGER"),
   FORMAT_STRING("format_string printf", "VARCHAR, ANY?... -> VARCHAR"),
   FORMAT_NUMBER("format_number", "N, INTEGER -> VARCHAR", "N, VARCHAR -> VARCHAR"),
+  /** Takes a string and a {@link NumberPattern}, which gives the type of the call. */
+  TO_NUMBER(""),
+  /** Takes a decimal and a {@link NumberPattern}. */
+  NUMBER_TO_CHAR(""),
+  /** Takes a CSV record and its separator, which is not empty. */
+  SPLIT_CSV(""),
+  /** Takes a field and the separator. */
+  QUOTE_CSV("", "VARCHAR, VARCHAR -> VARCHAR"),
+  MAKE_VALID_UTF8("make_valid_utf8", "VARCHAR -> VARCHAR"),
   PARSE_URL("parse_url", "VARCHAR, VARCHAR, VARCHAR? -> VARCHAR"),
 
   URL_ENCODE("url_encode", "VARCHAR -> VARCHAR"),

@@ -161,11 +161,12 @@ public final class TypeCoercion {
   }
 
   private static boolean canCast(DataType source, DataType target, boolean isAnsi) {
-    if (source.equals(CALENDAR_INTERVAL)) {
-      return false;
-    }
+
     if (source.equals(target) || source.equals(NULL_TYPE) || target.kind() == TypeKind.VARCHAR) {
       return true;
+    }
+    if (source.equals(CALENDAR_INTERVAL) || target.equals(CALENDAR_INTERVAL)) {
+      return source.kind() == TypeKind.VARCHAR;
     }
     if (source.isNested() || target.isNested()) {
       return source.kind() == target.kind()

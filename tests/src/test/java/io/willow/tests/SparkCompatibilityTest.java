@@ -13,6 +13,7 @@ import java.io.InputStream;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
 
@@ -40,10 +41,10 @@ class SparkCompatibilityTest {
   @ParameterizedTest
   @CsvFileSource(resources = "/spark-jobs.txt", delimiterString = " => ", quoteCharacter = '\0')
   void jobQueryMatchesSpark(String query, String expectedRows) {
-    List<List<String>> rows =
-        assertDoesNotThrow(
-            () -> cluster.queryRows("SELECT CAST(struct(*) AS STRING) FROM (" + query + ")"),
-            query);
+    String script =
+        query.replaceFirst(
+            "((?:SET [^;]*; )*)(.*)", "$1SELECT CAST(struct(*) AS STRING) FROM ($2)");
+    List<List<String>> rows = assertDoesNotThrow(() -> cluster.queryRows(script), query);
     assertThat(rows.stream().map(List::getFirst).sorted().collect(joining(" ", "[", "]")))
         .as("%s", query)
         .isEqualTo(expectedRows);
@@ -81,5 +82,32 @@ class SparkCompatibilityTest {
           .as("%s", expression)
           .containsExactly(Collections.singletonList(expected));
     }
+  }
+
+  @Test
+  void viewKeepsItsSettingsAndResultsUseTheSessionZone() {
+    cluster.queryRows(
+        "SET spark.sql.ansi.enabled=false; SET TIME ZONE 'Asia/Tokyo'; CREATE VIEW tokyo AS SELECT int('x') AS n, timestamp('1970-01-01 09:00:00') AS t");
+    assertThat(cluster.queryRows("SET TIME ZONE '-01:00'; SELECT n IS NULL, t FROM tokyo"))
+        .containsExactly(List.of("true", "1969-12-31 23:00:00"));
+    assertThatThrownBy(() -> cluster.queryRows("SET TIME ZONE 'Mars'; SELECT 1"))
+        .hasMessageContaining("'Mars' is not a time zone");
+  }
+
+  @Test
+  void insertOverflowsOutsideAnsiModeToo() {
+    assertThatThrownBy(
+            () ->
+                cluster.queryRows(
+                    "SET spark.sql.ansi.enabled=false; CREATE TABLE narrow (n TINYINT); INSERT INTO narrow VALUES (300)"))
+        .hasMessageContaining("overflow");
+  }
+
+  @Test
+  void backtrackingBeyondItsLimitsFailsWithTheCause() {
+    assertThatThrownBy(() -> cluster.queryRows("SELECT repeat('ab', 50000) RLIKE '^(?=a)(a|b)*$'"))
+        .hasMessageContaining("repeats too often");
+    assertThatThrownBy(() -> cluster.queryRows("SELECT repeat('a', 5000) RLIKE '(?=a)a*a*a*a*b'"))
+        .hasMessageContaining("backtracks");
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,19 @@ class SparkFilesTest {
         .containsExactly(List.of("INTERVAL '-1 02:03' DAY TO MINUTE", "INTERVAL '14' MONTH"));
     assertThatThrownBy(() -> cluster.queryRows("SELECT * FROM intervals"))
         .hasMessageContaining("The type VARIANT of column document");
+  }
+
+  @Test
+  void appliesTheRebaseModeToFilesWithoutSparkMetadata() throws SQLException {
+    try (DuckDbOracle oracle = new DuckDbOracle(cluster)) {
+      oracle.createTable("unmarked", "SELECT DATE '0001-01-01' - 2 AS day");
+    }
+    String query =
+        "SET spark.sql.parquet.datetimeRebaseModeInRead=%s; SELECT count(*) FROM unmarked WHERE day = DATE '0001-01-01'";
+    assertThat(cluster.queryRows(query.formatted("LEGACY"))).containsExactly(List.of("1"));
+    assertThat(cluster.queryRows(query.formatted("CORRECTED"))).containsExactly(List.of("0"));
+    assertThatThrownBy(() -> cluster.queryRows(query.formatted("EXCEPTION")))
+        .hasMessageContaining("calendar is ambiguous");
   }
 
   private void attachResource(String table) throws IOException {

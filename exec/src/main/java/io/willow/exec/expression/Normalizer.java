@@ -89,7 +89,15 @@ final class Normalizer {
                     ? actual
                     : type;
             case MAKE_ARRAY, MAKE_STRUCT, MAKE_MAP -> NestedEncoding.getElementType(type, index);
-            case TRANSFORM, REDUCE, ARRAYS_ZIP, FROM_JSON, TO_JSON -> actual;
+            case TRANSFORM,
+                REDUCE,
+                ARRAYS_ZIP,
+                FROM_JSON,
+                TO_JSON,
+                TO_NUMBER,
+                NUMBER_TO_CHAR,
+                SPLIT_CSV ->
+                actual;
             // The rounding functions and GET_FIELD.
             default -> index == 0 ? actual : INTEGER;
           };

@@ -5,12 +5,15 @@ import io.willow.columnar.Decimals;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Int128;
 import io.willow.columnar.IntervalField;
+import io.willow.columnar.IntervalUnits;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.PhysicalType;
+import io.willow.columnar.StringView;
 import io.willow.columnar.TypeKind;
 import io.willow.columnar.ZoneConverter;
 import io.willow.memory.NativeMemory;
 import io.willow.plan.EvaluationMode.ErrorMode;
+import io.willow.plan.TypeCoercion;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -43,7 +46,10 @@ public final class Casts {
     }
     return switch (source.kind()) {
       case TINYINT, SMALLINT -> target.isInteger() && source.kind().compareTo(target.kind()) <= 0;
-      case DECIMAL -> target.scale() == source.scale() && target.precision() >= source.precision();
+      case DECIMAL ->
+          target.isDecimal()
+              && target.scale() == source.scale()
+              && target.precision() >= source.precision();
       case VARCHAR, BINARY -> !target.isNested();
       case ARRAY, STRUCT, MAP ->
           hasSameShape(source, target)
@@ -72,12 +78,21 @@ public final class Casts {
         call -> {
           if (!conversion.tryConvert(
               call.getAddress(0), call.getResultAddress(), call.getBuffer())) {
-            if (cast.errorMode() == ErrorMode.ANSI) {
+            if (cast.errorMode() == ErrorMode.ANSI
+                && !isAlwaysNullable(source, target, call.getAddress(0))) {
               throw newCastError(source, target, call.getRow());
             }
             call.setNull();
           }
         };
+  }
+
+  /** Returns whether a value without a counterpart is NULL in ANSI mode too. */
+  private static boolean isAlwaysNullable(DataType source, DataType target, long value) {
+    return target.equals(TypeCoercion.CALENDAR_INTERVAL)
+        || (source.isFloatingPoint()
+            && target.isDecimal()
+            && !Double.isFinite(Numbers.readFloatingPoint(source, value)));
   }
 
   private static RowException newCastError(DataType source, DataType target, int row) {
@@ -124,6 +139,9 @@ public final class Casts {
     }
     if (source.isNested()) {
       return convertNested(source, target);
+    }
+    if (target.equals(TypeCoercion.CALENDAR_INTERVAL)) {
+      return Casts::tryParseCalendarInterval;
     }
     if (source.kind() == TypeKind.VARCHAR) {
       TextScanner scanner =
@@ -204,6 +222,23 @@ public final class Casts {
       return amount.bitLength() < Long.SIZE
           && Numbers.tryWriteInteger(target, output, amount.longValue());
     };
+  }
+
+  private static boolean tryParseCalendarInterval(long input, long output, ValueBuffer buffer) {
+    try {
+      String text =
+          ValueText.decode(
+              StringView.dataAddress(input),
+              Math.min(StringView.length(input), TextScanner.MAX_LENGTH));
+      for (long part : IntervalUnits.parseAmounts(text).listParts()) {
+        NativeMemory.putLong(output, part);
+        NestedEncoding.writeElement(DataType.BIGINT, output, buffer.getWriter());
+      }
+      buffer.getWriter().finish(output);
+      return true;
+    } catch (IllegalArgumentException | ArithmeticException malformed) {
+      return false;
+    }
   }
 
   private static Conversion convertToBigEndian(DataType source) {

@@ -61,7 +61,7 @@ final class DatePattern {
                 ChronoField.NANO_OF_SECOND, forParsing ? 1 : token.length(), token.length(), false);
         // The JDK changed the meaning of F in version 19.
         case 'F' -> builder.appendValue(ChronoField.ALIGNED_DAY_OF_WEEK_IN_MONTH);
-        case 'Y', 'W', 'w', 'u', 'e', 'c', 'A', 'n', 'N', 'p' ->
+        case 'Y', 'W', 'w', 'u', 'e', 'c', 'A', 'n', 'N', 'p', 'B' ->
             throw new IllegalArgumentException("Unsupported pattern letter " + token.charAt(0));
         default -> builder.appendPattern(token);
       }

@@ -1,5 +1,6 @@
 package io.willow.exec.function;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.Decimals;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -12,9 +13,11 @@ final class DecimalQuotient implements RowFunction {
     if (divisor.signum() == 0) {
       throw RowException.newDivisionByZero(call.getRow());
     }
-    call.setInteger(
-        Decimals.read(call.getType(0), call.getAddress(0))
-            .divide(divisor, 0, RoundingMode.DOWN)
-            .longValue());
+    BigDecimal quotient =
+        Decimals.read(call.getType(0), call.getAddress(0)).divide(divisor, 0, RoundingMode.DOWN);
+    if (quotient.precision() > DataType.MAX_DECIMAL_PRECISION) {
+      throw RowException.overflow(call.getRow(), call.getResultType());
+    }
+    call.setInteger(quotient.longValue());
   }
 }

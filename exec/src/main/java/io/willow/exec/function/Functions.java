@@ -22,6 +22,7 @@ public final class Functions {
           MapFunctions::create,
           EncodingFunctions::create,
           JsonFunctions::create,
+          TextFormatFunctions::create,
           RegexFunctions::create);
 
   private Functions() {}
@@ -44,7 +45,8 @@ public final class Functions {
           call.isZoned(call.getArgumentType(0))
               ? null
               : UnaryKernel.valueOf(call.function().name());
-      case LENGTH, OCTET_LENGTH ->
+      case OCTET_LENGTH -> UnaryKernel.BYTE_COUNT;
+      case LENGTH ->
           call.getArgumentType(0).equals(DataType.BINARY)
               ? UnaryKernel.BYTE_COUNT
               : UnaryKernel.CHARACTER_COUNT;

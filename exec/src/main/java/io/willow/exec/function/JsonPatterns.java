@@ -31,7 +31,13 @@ final class JsonPatterns {
         patterns.put(
             type,
             DatePattern.forFormatting(
-                text.isEmpty() ? WRITE_DEFAULTS.get(index) : text, type, bound));
+                text.isEmpty()
+                    ? WRITE_DEFAULTS
+                        .get(index)
+                        .replace("XXXXX", bound.mode().usesLegacyPatterns() ? "XXX" : "XXXXX")
+                    : text,
+                type,
+                bound));
       } else if (!text.isEmpty()) {
         patterns.put(type, DatePattern.forParsing(text, type, bound));
       }

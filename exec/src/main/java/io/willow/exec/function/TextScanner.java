@@ -30,7 +30,7 @@ final class TextScanner {
   private static final long INVALID = Long.MIN_VALUE;
 
   /** Parsing a decimal takes quadratic time, so longer strings are refused. */
-  private static final int MAX_LENGTH = 2048;
+  static final int MAX_LENGTH = 2048;
 
   private final ZoneConverter zone;
   private final int currentDay;

@@ -6,15 +6,19 @@ import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Decimals;
 import io.willow.columnar.IntervalText;
+import io.willow.columnar.IntervalUnits;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.StringView;
 import io.willow.columnar.TypeKind;
+import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
 import io.willow.columnar.ZoneConverter;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import io.willow.plan.EvaluationMode;
+import io.willow.plan.TypeCoercion;
 import java.math.BigDecimal;
+import java.util.List;
 
 /**
  * Formats values as {@code CAST(value AS VARCHAR)} does.
@@ -47,7 +51,16 @@ record ValueText(ZoneConverter zone, boolean usesPlainDecimals) {
       case INTERVAL_YEAR_MONTH, INTERVAL_DAY_TIME ->
           writer.writeUtf8(
               IntervalText.formatInterval(type, Numbers.readInteger(type.physicalType(), address)));
-      case ARRAY, STRUCT, MAP -> writeNested(type, address, writer, buffer);
+      case ARRAY, STRUCT, MAP -> {
+        if (type.equals(TypeCoercion.CALENDAR_INTERVAL)) {
+          List<?> parts = (List<?>) Values.read(type, address);
+          writer.writeUtf8(
+              IntervalUnits.formatParts(
+                  (Long) parts.get(0), (Long) parts.get(1), (Long) parts.get(2)));
+        } else {
+          writeNested(type, address, writer, buffer);
+        }
+      }
     }
   }
 

@@ -13,6 +13,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.ScalarFunction;
+import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
@@ -174,7 +175,19 @@ final class AggregateCallBinder {
         && values.getFirst().type().isInterval()) {
       DataType type = values.getFirst().type();
       Expression amount =
-          bindValues(Lists.replace(values, 0, Intervals.getAmount(values.getFirst())), keys);
+          bindValues(
+              Lists.replace(
+                  values,
+                  0,
+                  createCast(
+                      Intervals.getAmount(values.getFirst()),
+                      name.matches(".*avg|mean")
+                          ? TypeCoercion.toDecimalType(DataType.BIGINT)
+                          : DataType.BIGINT)),
+              keys);
+      if (name.equals("try_sum") && type.startField().countsMonths()) {
+        amount = FunctionCalls.createExplicitCast(amount, DataType.INTEGER, /* isTry= */ true);
+      }
       return Intervals.createFromAmount(
           name.matches(".*avg|mean")
               ? Arithmetic.createRounding(ScalarFunction.ROUND, List.of(amount))
@@ -230,7 +243,10 @@ final class AggregateCallBinder {
     Expression value =
         key.column().type().isNumeric() ? createCast(key.column(), DataType.DOUBLE) : key.column();
     UnaryOperator<Expression> orient =
-        number -> key.descending() ? createCall(ScalarFunction.NEGATE, number) : number;
+        number ->
+            key.descending()
+                ? FunctionCalls.createSignChange(ScalarFunction.NEGATE, List.of(number))
+                : number;
     return orient.apply(
         bindValues(Lists.concat(List.of(orient.apply(value)), fractions), List.of()));
   }

@@ -11,6 +11,7 @@ import io.willow.columnar.TypeKind;
 import io.willow.plan.EvaluationMode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.TypeCoercion;
@@ -42,6 +43,13 @@ final class Arithmetic {
 
   private static Expression createNumericOperation(
       ScalarFunction function, Expression left, Expression right) {
+    // One order makes a + b and b + a the same grouping key.
+    if ((function == ScalarFunction.ADD || function == ScalarFunction.MULTIPLY)
+        && left instanceof ColumnReference first
+        && right instanceof ColumnReference second
+        && first.index() > second.index()) {
+      return createNumericOperation(function, second, first);
+    }
     DataType commonType = Expressions.findCommonType(List.of(left, right));
     if (!commonType.isNumeric()) {
       throw Errors.createInvalid("Cannot apply " + function + " to " + commonType);
@@ -154,7 +162,7 @@ final class Arithmetic {
             .configureCall(new Call(ScalarFunction.CAST, List.of(rounded), DataType.BIGINT));
   }
 
-  private static DataType getImplicitDecimalType(DataType type) {
+  static DataType getImplicitDecimalType(DataType type) {
     return switch (type.kind()) {
       case FLOAT -> DataType.decimal(14, 7);
       case DOUBLE -> DataType.decimal(30, 15);
@@ -197,6 +205,16 @@ final class Arithmetic {
           case DIVIDE -> Math.max(MIN_ADJUSTED_SCALE, left.scale() + right.precision() + 1);
           default -> Math.max(left.scale(), right.scale());
         };
+    if (!Dialect.getCurrent().allowsPrecisionLoss()) {
+      int maxDigits = DataType.MAX_DECIMAL_PRECISION;
+      int boundedScale = Math.min(scale, maxDigits);
+      int excess = Math.min(integerDigits, maxDigits) + boundedScale - maxDigits;
+      return DataType.decimal(
+          Math.min(integerDigits + scale, maxDigits),
+          function == ScalarFunction.DIVIDE && excess > 0
+              ? boundedScale - excess / 2 - 1
+              : boundedScale);
+    }
     return DataType.decimal(
         Math.min(integerDigits + scale, DataType.MAX_DECIMAL_PRECISION),
         Math.min(

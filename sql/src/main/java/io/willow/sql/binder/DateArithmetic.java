@@ -53,6 +53,9 @@ final class DateArithmetic {
         || (isNull && (value.type().isInterval() || amount.type().isInterval()))) {
       return combineIntervals(function, value, amount);
     }
+    if (value.type().isTimestamp() && amount.equals(Expressions.UNTYPED_NULL)) {
+      return new Literal(null, subtracts ? DataType.INTERVAL_DAY_TIME : value.type());
+    }
     if (Intervals.isInterval(amount)) {
       return addInterval(
           value, subtracts ? Intervals.changeSign(ScalarFunction.NEGATE, amount) : amount);
@@ -109,7 +112,7 @@ final class DateArithmetic {
   private static Expression subtractDatetimes(Expression end, Expression start) {
     DataType type =
         Dialect.getCurrent()
-            .withAnsi()
+            .withAnsi(true)
             .runInScope(() -> Expressions.findCommonType(List.of(end, start)));
     if (type.equals(DataType.DATE)) {
       return createTypedCall(
@@ -125,7 +128,9 @@ final class DateArithmetic {
             List.of(end, start),
             value ->
                 Expressions.reinterpret(
-                    createCast(createCast(value, type), DataType.TIMESTAMP_NTZ),
+                    createCast(
+                        value.type().isDatetime() ? value : createCast(value, type),
+                        DataType.TIMESTAMP_NTZ),
                     DataType.INTERVAL_DAY_TIME)),
         DataType.INTERVAL_DAY_TIME);
   }
@@ -162,7 +167,21 @@ final class DateArithmetic {
             ? Intervals.isCalendar(interval)
             : value.type().equals(DataType.VARCHAR)
                 && interval.type().kind() != TypeKind.INTERVAL_YEAR_MONTH;
-    return keepsType ? createCast(sum, value.type()) : sum;
+    Expression result = keepsType ? createCast(sum, value.type()) : sum;
+    if (!isDate
+        || !keepsType
+        || !Dialect.getCurrent().isAnsi()
+        || parts.microseconds().equals(Intervals.ZERO)) {
+      return result;
+    }
+    Expression isValid =
+        createCall(
+            ScalarFunction.OR,
+            createCall(ScalarFunction.IS_NULL, result),
+            createCall(ScalarFunction.EQUAL, parts.microseconds(), Intervals.ZERO),
+            Expressions.createFailingCondition(
+                "Cannot add hours, minutes or seconds to a date; cast it to TIMESTAMP"));
+    return Operators.createCase(List.of(isValid), List.of(result, Expressions.UNTYPED_NULL));
   }
 
   private static Expression addUnits(Expression timestamp, String unit, Expression count) {

@@ -13,6 +13,7 @@ import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
+import io.willow.plan.NumberPattern;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Dialect;
@@ -47,9 +48,9 @@ final class FunctionCalls {
       }
       case "size", "cardinality" -> {
         Expression size = createCall(ScalarFunction.SIZE, arguments);
-        yield Dialect.getCurrent().isAnsi()
-            ? size
-            : createCall(ScalarFunction.COALESCE, size, createInteger(-1));
+        yield environment.getSettings().hasLegacySizeOfNull()
+            ? createCall(ScalarFunction.COALESCE, size, createInteger(-1))
+            : size;
       }
       case "concat_ws" ->
           createCall(
@@ -62,6 +63,25 @@ final class FunctionCalls {
                           value.type().kind() == TypeKind.ARRAY
                               ? DataType.array(DataType.VARCHAR)
                               : DataType.VARCHAR)));
+      case "from_csv" -> CsvCalls.createFromCsv(arguments, environment.getSettings());
+      case "to_csv" -> CsvCalls.createToCsv(arguments);
+      case "to_number", "try_to_number", "to_char", "to_varchar" ->
+          createPatternCall(name, arguments);
+      case "sign", "signum", "width_bucket" ->
+          createCall(
+              ScalarFunction.findBySqlName(name).orElseThrow(),
+              Lists.map(
+                  arguments,
+                  value -> value.type().isInterval() ? Intervals.getAmount(value) : value));
+      case "bit_count" ->
+          createCall(
+              ScalarFunction.BIT_COUNT,
+              Lists.map(
+                  arguments,
+                  value ->
+                      value.type().equals(DataType.BOOLEAN)
+                          ? createCast(value, DataType.BIGINT)
+                          : value));
       case "try_url_decode" ->
           Expressions.returnNullOnError(createCall(ScalarFunction.URL_DECODE, arguments));
       case "try_parse_url" ->
@@ -143,6 +163,37 @@ final class FunctionCalls {
     };
   }
 
+  private static Expression createPatternCall(String name, List<Expression> arguments) {
+    Errors.checkArgumentCount(name, arguments, 2, 2);
+    Expression value = arguments.getFirst();
+    if (name.endsWith("char") && value.type().isDatetime()) {
+      return createCall(ScalarFunction.DATE_FORMAT, arguments);
+    }
+    String pattern = requireConstantString(arguments.getLast());
+    if (name.endsWith("char") && value.type().equals(DataType.BINARY)) {
+      return switch (pattern.toLowerCase(Locale.ROOT)) {
+        case "hex" -> createCall(ScalarFunction.HEX, value);
+        case "base64" -> createCall(ScalarFunction.BASE64, value);
+        default -> createCall(ScalarFunction.DECODE, arguments);
+      };
+    }
+    DataType type = new NumberPattern(pattern).getType();
+    if (name.endsWith("char")) {
+      return new Call(
+          ScalarFunction.NUMBER_TO_CHAR,
+          List.of(
+              createImplicitCast(value, Arithmetic.getImplicitDecimalType(value.type())),
+              arguments.getLast()),
+          DataType.VARCHAR);
+    }
+    Expression number =
+        new Call(
+            ScalarFunction.TO_NUMBER,
+            List.of(createImplicitCast(value, DataType.VARCHAR), arguments.getLast()),
+            type);
+    return name.startsWith("try_") ? Expressions.returnNullOnError(number) : number;
+  }
+
   /** {@code function} is NEGATE or ABS. */
   static Expression createSignChange(ScalarFunction function, List<Expression> arguments) {
     return arguments.size() == 1 && Intervals.isInterval(arguments.getFirst())
@@ -170,7 +221,7 @@ final class FunctionCalls {
       return createCheckedCast(value, type);
     }
     Expression cast =
-        Dialect.getCurrent().withAnsi().runInScope(() -> createCheckedCast(value, type));
+        Dialect.getCurrent().withAnsi(true).runInScope(() -> createCheckedCast(value, type));
     return cast instanceof Literal || value.type().equals(type)
         ? cast
         : createTypedCall(

@@ -9,10 +9,12 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.IntervalField;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.IntervalLiteral;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -26,10 +28,19 @@ final class Intervals {
   /** The BIGINT parts of any interval. Only a calendar interval has days. */
   record Parts(Expression months, Expression days, Expression microseconds) {
     Expression toCalendarInterval() {
-      return new Call(
-          ScalarFunction.MAKE_STRUCT,
-          List.of(months, days, microseconds),
-          TypeCoercion.CALENDAR_INTERVAL);
+      List<Expression> parts = List.of(months, days, microseconds);
+      Expression struct =
+          new Call(ScalarFunction.MAKE_STRUCT, parts, TypeCoercion.CALENDAR_INTERVAL);
+      return parts.stream()
+              .allMatch(part -> part instanceof Literal literal && literal.value() != null)
+          ? struct
+          : new Call(
+              ScalarFunction.CASE,
+              List.of(
+                  Expressions.createConjunction(
+                      Lists.map(parts, part -> createCall(ScalarFunction.IS_NOT_NULL, part))),
+                  struct),
+              struct.type());
     }
 
     Parts mapParts(UnaryOperator<Expression> operator) {
@@ -145,7 +156,7 @@ final class Intervals {
 
   private static Expression addField(Expression sum, Expression amount, long length) {
     return Dialect.getCurrent()
-        .withAnsi()
+        .withAnsi(true)
         .runInScope(
             () ->
                 Arithmetic.createOperation(
@@ -161,10 +172,7 @@ final class Intervals {
       throw Errors.createInvalid(interval.type() + " has no field " + field);
     }
     Parts parts = splitParts(interval);
-    Expression amount =
-        field.countsMonths()
-            ? parts.months
-            : addField(parts.microseconds, parts.days, IntervalField.DAY.getLength());
+    Expression amount = field.countsMonths() ? parts.months : parts.microseconds;
     long period =
         switch (field) {
           case YEAR, DAY -> Long.MAX_VALUE;
@@ -178,7 +186,10 @@ final class Intervals {
     return field == IntervalField.SECOND
         ? Expressions.reinterpret(remainder, DataType.decimal(8, 6))
         : createCast(
-            Arithmetic.createIntegerDivision(remainder, createLong(field.getLength())),
+            addField(
+                Arithmetic.createIntegerDivision(remainder, createLong(field.getLength())),
+                field == IntervalField.DAY ? parts.days : ZERO,
+                1),
             period == Long.MAX_VALUE ? DataType.INTEGER : DataType.TINYINT);
   }
 }

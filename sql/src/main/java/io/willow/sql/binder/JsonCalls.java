@@ -16,9 +16,9 @@ import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.parser.TypeParser;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Binds {@code from_json} and {@code to_json}, whose options become constant arguments. */
 final class JsonCalls {
@@ -26,6 +26,9 @@ final class JsonCalls {
       List.of("dateFormat", "timestampFormat", "timestampNTZFormat");
   private static final String TIME_ZONE = "timeZone";
   private static final String IGNORE_NULL_FIELDS = "ignoreNullFields";
+
+  private static final Set<String> OPTIONS =
+      Set.copyOf(Lists.concat(PATTERN_OPTIONS, List.of(TIME_ZONE, IGNORE_NULL_FIELDS)));
 
   /** The options that only state what Willow does anyway. */
   private static final Pattern DEFAULT_OPTION =
@@ -36,7 +39,8 @@ final class JsonCalls {
 
   static Expression createFromJson(List<Expression> arguments, SessionSettings settings) {
     Errors.checkArgumentCount("from_json", arguments, 2, 3);
-    Map<String, String> options = readOptions(arguments.subList(2, arguments.size()));
+    Map<String, String> options =
+        readOptions(arguments.subList(2, arguments.size()), OPTIONS, DEFAULT_OPTION);
     return createJsonCall(
         options,
         ScalarFunction.FROM_JSON,
@@ -49,7 +53,8 @@ final class JsonCalls {
 
   static Expression createToJson(List<Expression> arguments, SessionSettings settings) {
     Errors.checkArgumentCount("to_json", arguments, 1, 2);
-    Map<String, String> options = readOptions(arguments.subList(1, arguments.size()));
+    Map<String, String> options =
+        readOptions(arguments.subList(1, arguments.size()), OPTIONS, DEFAULT_OPTION);
     Expression omitsNullFields =
         new Literal(
             Boolean.valueOf(
@@ -80,8 +85,11 @@ final class JsonCalls {
     return Lists.map(PATTERN_OPTIONS, name -> createString(options.getOrDefault(name, "")));
   }
 
-  /** {@code arguments} is empty or holds one map. */
-  private static Map<String, String> readOptions(List<Expression> arguments) {
+  /**
+   * {@code arguments} is empty or holds one map. Other options than {@code names} must be defaults.
+   */
+  static Map<String, String> readOptions(
+      List<Expression> arguments, Set<String> names, Pattern defaults) {
     Map<String, String> options = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     for (Expression argument : arguments) {
       if (!(argument instanceof Call map && map.function() == ScalarFunction.MAKE_MAP)) {
@@ -94,10 +102,9 @@ final class JsonCalls {
     }
     options.forEach(
         (name, value) -> {
-          if (Stream.concat(PATTERN_OPTIONS.stream(), Stream.of(TIME_ZONE, IGNORE_NULL_FIELDS))
-                  .noneMatch(name::equalsIgnoreCase)
-              && !DEFAULT_OPTION.matcher(name + "=" + value).matches()) {
-            throw Errors.createUnsupported("The JSON option " + name + "=" + value);
+          if (names.stream().noneMatch(name::equalsIgnoreCase)
+              && !defaults.matcher(name + "=" + value).matches()) {
+            throw Errors.createUnsupported("The option " + name + "=" + value);
           }
         });
     return options;

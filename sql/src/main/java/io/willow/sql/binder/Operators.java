@@ -110,7 +110,14 @@ record Operators(ExpressionBinder binder) {
   }
 
   private static Expression createSubscript(List<Expression> operands) {
-    return requireValue(operands.getFirst()).type().kind() == TypeKind.STRUCT
+    DataType type = requireValue(operands.getFirst()).type();
+    if (type.kind() == TypeKind.MAP && !type.keyType().isNested()) {
+      return createCall(
+          ScalarFunction.SUBSCRIPT,
+          operands.getFirst(),
+          FunctionCalls.createImplicitCast(operands.getLast(), type.keyType()));
+    }
+    return type.kind() == TypeKind.STRUCT
         ? NestedValues.createFieldAccess(
             operands.getFirst(), FunctionCalls.requireConstantString(operands.getLast()))
         : createCall(ScalarFunction.SUBSCRIPT, operands);
@@ -143,6 +150,7 @@ record Operators(ExpressionBinder binder) {
   @Nullable Expression bindArithmeticFunction(String name, List<ExpressionNode> operands) {
     return switch (name) {
       case "mod" -> bindArithmetic(ScalarFunction.MODULO, operands);
+      case "div" -> bindNumbers(name, operands, Arithmetic::createIntegerDivision);
       case "pmod" -> bindNumbers(name, operands, Arithmetic::createPositiveModulo);
       case "try_add", "try_subtract", "try_multiply", "try_divide", "try_mod" -> {
         ScalarFunction function =

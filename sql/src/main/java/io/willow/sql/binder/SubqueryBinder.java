@@ -86,7 +86,10 @@ record SubqueryBinder(ExpressionBinder binder) {
     BoundQuery subquery = bindSubquery(call.query());
     List<Expression> comparisons = bindComparisons(call, subquery);
     Expression anyTrue = addMarkJoin(subquery.relation(), comparisons);
-    if (call instanceof Exists || isMembership(call)) {
+    if (call instanceof Exists
+        || (isMembership(call)
+            && !(((Call) comparisons.getFirst()).arguments().getFirst() instanceof Literal literal
+                && literal.value() == null))) {
       return anyTrue;
     }
     return new Call(

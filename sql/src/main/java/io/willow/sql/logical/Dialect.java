@@ -23,6 +23,7 @@ import java.util.function.Supplier;
  * works in the default one.
  *
  * @param timestampType the type that the name TIMESTAMP stands for
+ * @param allowsPrecisionLoss whether a decimal result of over 38 digits gives up fractional digits
  * @param startTime the value of {@code now()}
  */
 public record Dialect(
@@ -30,11 +31,18 @@ public record Dialect(
     String timeZone,
     DataType timestampType,
     boolean usesLegacyPatterns,
+    boolean allowsPrecisionLoss,
     Instant startTime,
     ReadSettings readSettings) {
   private static final Dialect DEFAULT =
       new Dialect(
-          true, EvaluationMode.UTC, DataType.TIMESTAMP, false, Instant.EPOCH, ReadSettings.DEFAULT);
+          true,
+          EvaluationMode.UTC,
+          DataType.TIMESTAMP,
+          false,
+          true,
+          Instant.EPOCH,
+          ReadSettings.DEFAULT);
   private static final ScopedValue<Dialect> CURRENT = ScopedValue.newInstance();
 
   public static Dialect getCurrent() {
@@ -46,16 +54,26 @@ public record Dialect(
     return ScopedValue.where(CURRENT, this).call(action::get);
   }
 
-  /**
-   * Returns the dialect of assignments to columns and of interval fields, which always overflow.
-   */
-  public Dialect withAnsi() {
-    return new Dialect(true, timeZone, timestampType, usesLegacyPatterns, startTime, readSettings);
+  public Dialect withAnsi(boolean isEnabled) {
+    return new Dialect(
+        isEnabled,
+        timeZone,
+        timestampType,
+        usesLegacyPatterns,
+        allowsPrecisionLoss,
+        startTime,
+        readSettings);
   }
 
   public Dialect withTimeZone(String name) {
     return new Dialect(
-        isAnsi, checkTimeZone(name), timestampType, usesLegacyPatterns, startTime, readSettings);
+        isAnsi,
+        checkTimeZone(name),
+        timestampType,
+        usesLegacyPatterns,
+        allowsPrecisionLoss,
+        startTime,
+        readSettings);
   }
 
   /** Returns {@code name} if it is a time zone. */
@@ -75,7 +93,7 @@ public record Dialect(
   /** Returns the default dialect, but with the settings of this one's scans. */
   public Dialect retainReadSettings() {
     return new Dialect(
-        true, EvaluationMode.UTC, DataType.TIMESTAMP, false, startTime, readSettings);
+        true, EvaluationMode.UTC, DataType.TIMESTAMP, false, true, startTime, readSettings);
   }
 
   public LocalDateTime getLocalStartTime() {
@@ -112,7 +130,10 @@ public record Dialect(
             !isAnsi && dependsOnAnsi(call) ? ErrorMode.LEGACY : ErrorMode.ANSI,
             isZoned ? timeZone : EvaluationMode.UTC,
             parsesTimestamps ? (int) getLocalStartTime().toLocalDate().toEpochDay() : 0,
-            usesLegacyPatterns && takesPattern)
+            usesLegacyPatterns
+                && (takesPattern
+                    || function == ScalarFunction.FROM_JSON
+                    || function == ScalarFunction.TO_JSON))
         .configureCall(call);
   }
 

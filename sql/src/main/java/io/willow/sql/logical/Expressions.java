@@ -116,7 +116,7 @@ public final class Expressions {
 
   /** Casts as an assignment to a column does, which fails on an overflow in both ANSI modes. */
   public static Expression createStrictCast(Expression expression, DataType type) {
-    return Dialect.getCurrent().withAnsi().runInScope(() -> createCast(expression, type));
+    return Dialect.getCurrent().withAnsi(true).runInScope(() -> createCast(expression, type));
   }
 
   public static Expression createCast(Expression expression, DataType type) {

@@ -25,6 +25,9 @@ public record SessionSettings(Map<String, String> values) {
 
   static final String TIME_ZONE = "spark.sql.session.timeZone";
   private static final String ANSI = "spark.sql.ansi.enabled";
+  private static final String ALLOW_PRECISION_LOSS =
+      "spark.sql.decimalOperations.allowPrecisionLoss";
+  private static final String SIZE_OF_NULL = "spark.sql.legacy.sizeOfNull";
   private static final String TIMESTAMP_TYPE = "spark.sql.timestampType";
   private static final String TIME_PARSER_POLICY = "spark.sql.legacy.timeParserPolicy";
   private static final String DATETIME_REBASE_MODE = "spark.sql.parquet.datetimeRebaseModeInRead";
@@ -48,7 +51,14 @@ public record SessionSettings(Map<String, String> values) {
   /** The settings that a stored view keeps if they are set. */
   private static final List<String> VIEW_SETTINGS =
       List.of(
-          IGNORE_NULL_FIELDS, MAP_KEY_POLICY, TIME_ZONE, ANSI, TIMESTAMP_TYPE, TIME_PARSER_POLICY);
+          IGNORE_NULL_FIELDS,
+          MAP_KEY_POLICY,
+          TIME_ZONE,
+          ANSI,
+          TIMESTAMP_TYPE,
+          TIME_PARSER_POLICY,
+          ALLOW_PRECISION_LOSS,
+          SIZE_OF_NULL);
 
   private static final List<String> FILE_SETTINGS =
       List.of(
@@ -88,7 +98,6 @@ public record SessionSettings(Map<String, String> values) {
       case "spark.sql.storeAssignmentPolicy" -> "ansi";
       case "spark.sql.parquet.int96AsTimestamp",
           "spark.sql.parquet.inferTimestampNTZ.enabled",
-          "spark.sql.decimalOperations.allowPrecisionLoss",
           "spark.sql.chunkBase64String.enabled",
           "spark.sql.groupByOrdinal",
           "spark.sql.groupByAliases",
@@ -117,10 +126,17 @@ public record SessionSettings(Map<String, String> values) {
           "spark.sql.parser.quotedRegexColumnNames",
           RAW_STRINGS ->
           "false";
-      case QUOTED_IDENTIFIERS, IGNORE_NULL_FIELDS, ANSI, CHAR_AS_STRING -> "true|false";
+      case QUOTED_IDENTIFIERS,
+          IGNORE_NULL_FIELDS,
+          ANSI,
+          ALLOW_PRECISION_LOSS,
+          SIZE_OF_NULL,
+          CHAR_AS_STRING ->
+          "true|false";
+      // Written files state their calendar, so Spark reads the same values in each mode.
       case "spark.sql.parquet.datetimeRebaseModeInWrite",
           "spark.sql.parquet.int96RebaseModeInWrite" ->
-          "corrected|exception";
+          "corrected|exception|legacy";
       case "spark.sql.binaryOutputStyle" -> "";
       case "spark.sql.defaultCatalog" -> "spark_catalog";
       case "spark.sql.sources.default" -> "parquet";
@@ -146,6 +162,7 @@ public record SessionSettings(Map<String, String> values) {
         timeZone,
         getTimestampType(),
         hasValue(TIME_PARSER_POLICY, "legacy"),
+        !hasValue(ALLOW_PRECISION_LOSS, "false"),
         startTime.truncatedTo(ChronoUnit.MILLIS),
         new ReadSettings(
             timeZone, getRebaseMode(DATETIME_REBASE_MODE), getRebaseMode(INT96_REBASE_MODE)));
@@ -154,6 +171,11 @@ public record SessionSettings(Map<String, String> values) {
   private ReadSettings.RebaseMode getRebaseMode(String name) {
     return ReadSettings.RebaseMode.valueOf(
         values.getOrDefault(name, "corrected").toUpperCase(Locale.ROOT));
+  }
+
+  /** Returns whether {@code size(NULL)} is -1. */
+  public boolean hasLegacySizeOfNull() {
+    return hasValue(ANSI, "false") && !hasValue(SIZE_OF_NULL, "false");
   }
 
   DataType getTimestampType() {

@@ -105,7 +105,7 @@ public final class TypeParser {
 
   private DataType readInterval(DataTypeContext tree) {
     if (tree.stop.getType() == INTERVAL) {
-      throw context.createUnsupported(tree, "An interval type without fields");
+      return TypeCoercion.CALENDAR_INTERVAL;
     }
     String startField =
         tree.getText().substring("INTERVAL".length()).toUpperCase(Locale.ROOT).split("TO", -1)[0];

@@ -4,10 +4,12 @@ import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.requireValue;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.plan.EvaluationMode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
@@ -40,6 +42,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns one query into the stages of a job that returns or writes its rows. */
 final class JobPlanner {
+  /** With the value UTC, TIMESTAMP columns are in UTC, because a local time can be ambiguous. */
+  private static final String RESULT_TIME_ZONE = "willow.result.timeZone";
+
   private final PlanningContext context;
   private final ColumnAllocator allocator = new ColumnAllocator();
 
@@ -66,7 +71,16 @@ final class JobPlanner {
   }
 
   JobPlan planResult(BoundQuery query) {
-    Expression row = createCall(ScalarFunction.JSON_ROW, listValues(query));
+    boolean printsUtc = EvaluationMode.UTC.equals(context.getParameters().get(RESULT_TIME_ZONE));
+    Expression row =
+        createCall(
+            ScalarFunction.JSON_ROW,
+            Lists.map(
+                listValues(query),
+                value ->
+                    printsUtc && value.type().equals(DataType.TIMESTAMP)
+                        ? Expressions.reinterpret(value, DataType.TIMESTAMP_NTZ)
+                        : value));
     return planJob(
         query.relation(), List.of(row), query.order(), new StageOutput.Result(), getSchema(query));
   }

@@ -104,7 +104,7 @@ class RandomSparkTest {
   }
 
   private void createTables(Choices choices) throws IOException, SQLException {
-    Map<String, String> settings = createSettings("UTC", true, false);
+    Map<String, String> settings = createSettings("UTC", true, false, false);
     try (DuckDbOracle duckDb = new DuckDbOracle(cluster)) {
       RandomTables.createAll(cluster, duckDb, choices);
     }
@@ -129,7 +129,7 @@ class RandomSparkTest {
   }
 
   private static Map<String, String> createSettings(
-      String zone, boolean isAnsi, boolean prefersNtz) {
+      String zone, boolean isAnsi, boolean prefersNtz, boolean usesLegacyPatterns) {
     return new TreeMap<>(
         Map.of(
             "spark.sql.session.timeZone",
@@ -137,13 +137,19 @@ class RandomSparkTest {
             "spark.sql.ansi.enabled",
             Boolean.toString(isAnsi),
             "spark.sql.timestampType",
-            prefersNtz ? "TIMESTAMP_NTZ" : "TIMESTAMP_LTZ"));
+            prefersNtz ? "TIMESTAMP_NTZ" : "TIMESTAMP_LTZ",
+            "spark.sql.legacy.timeParserPolicy",
+            usesLegacyPatterns ? "LEGACY" : "CORRECTED"));
   }
 
   private Outcome checkSeed(long seed) {
     Choices choices = new Choices(~seed);
     Map<String, String> settings =
-        createSettings(choices.pickOne(ZONES), choices.nextBoolean(50), choices.nextBoolean(10));
+        createSettings(
+            choices.pickOne(ZONES),
+            choices.nextBoolean(50),
+            choices.nextBoolean(10),
+            choices.nextBoolean(15));
     if (choices.nextBoolean(RELATIONAL_PERCENT)) {
       Query query = new QueryGenerator(seed).generateQuery();
       String sql = query.sql().replace("QUANTILE_DISC(", "PERCENTILE_APPROX(");

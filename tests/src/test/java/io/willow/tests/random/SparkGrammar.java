@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -66,7 +67,7 @@ final class SparkGrammar {
         resultTypes.add(type);
       }
     }
-    resultTypes.removeIf(name -> name.equals("generic") || name.equals("aggregate"));
+    resultTypes.removeIf(name -> Set.of("generic", "aggregate", "calendar").contains(name));
   }
 
   /** Returns a query with a unique {@code id} and random values in the other columns. */
@@ -99,9 +100,11 @@ final class SparkGrammar {
     List<SampleColumn> candidates =
         columns.stream().filter(column -> column.type().equals(type)).toList();
     if (candidates.isEmpty()) {
-      // Such a type is a union of other types.
+      // Such a type cannot be stored, or is a union of other types.
       String member = choices.pickOne(templatesByType.get(type));
-      return generate(choices, member.substring(1, member.length() - 1), depth, isConstant);
+      return member.startsWith("{")
+          ? generate(choices, member.substring(1, member.length() - 1), depth, isConstant)
+          : expand(choices, type, 0, false);
     }
     if (depth > 0 && !templatesByType.get(type).isEmpty() && choices.nextBoolean(55)) {
       return expand(choices, type, depth - 1, choices.nextBoolean(10));

@@ -1,0 +1,164 @@
+package io.willow.sql.binder;
+
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createCast;
+import static io.willow.sql.logical.Expressions.createInteger;
+import static io.willow.sql.logical.Expressions.createString;
+import static io.willow.sql.logical.Expressions.requireValue;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.TypeKind;
+import io.willow.plan.EvaluationMode;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Dialect;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.SessionSettings;
+import io.willow.sql.parser.TypeParser;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds {@code from_csv} and {@code to_csv} as an expression per field. */
+final class CsvCalls {
+  private static final Set<String> OPTIONS =
+      Set.of("sep", "delimiter", "nullValue", "dateFormat", "timestampFormat");
+  private static final Pattern DEFAULT_OPTION =
+      Pattern.compile("(?i)mode=permissive|quote=\"|escape=\\\\|header=false");
+
+  private final Map<String, String> options;
+  private final Expression separator;
+
+  private CsvCalls(List<Expression> optionArguments) {
+    options = JsonCalls.readOptions(optionArguments, OPTIONS, DEFAULT_OPTION);
+    String text =
+        options.getOrDefault("sep", options.getOrDefault("delimiter", ",")).replace("\\t", "\t");
+    if (text.isEmpty()) {
+      throw Errors.createInvalid("The CSV separator is empty");
+    }
+    separator = createString(text);
+  }
+
+  static Expression createFromCsv(List<Expression> arguments, SessionSettings settings) {
+    Errors.checkArgumentCount("from_csv", arguments, 2, 3);
+    CsvCalls calls = new CsvCalls(arguments.subList(2, arguments.size()));
+    DataType type =
+        TypeParser.parseSchema(FunctionCalls.requireConstantString(arguments.get(1)), settings);
+    if (type.kind() != TypeKind.STRUCT
+        || type.children().stream()
+            .anyMatch(field -> field.type().isNested() || field.name().equals("_corrupt_record"))) {
+      throw Errors.createUnsupported("from_csv with the schema " + type);
+    }
+    Expression record = FunctionCalls.createImplicitCast(arguments.getFirst(), DataType.VARCHAR);
+    Expression texts =
+        new Call(
+            ScalarFunction.SPLIT_CSV,
+            List.of(record, calls.separator),
+            DataType.array(DataType.VARCHAR));
+    List<Expression> fields =
+        IntStream.range(0, type.children().size())
+            .mapToObj(
+                index ->
+                    calls.parseField(
+                        createCall(ScalarFunction.GET, texts, createInteger(index)),
+                        type.childType(index)))
+            .toList();
+    return createCall(
+        ScalarFunction.NVL2,
+        record,
+        new Call(ScalarFunction.MAKE_STRUCT, fields, type),
+        Expressions.UNTYPED_NULL);
+  }
+
+  /**
+   * A field that is malformed becomes NULL. Unlike in a cast, integers and booleans have one
+   * spelling.
+   */
+  private Expression parseField(Expression field, DataType type) {
+    Expression text =
+        createCall(
+            ScalarFunction.NULLIF,
+            createCall(ScalarFunction.NULLIF, field, createString("")),
+            createString(options.getOrDefault("nullValue", "")));
+    if (type.isInteger() || type.equals(DataType.BOOLEAN)) {
+      text =
+          createCall(
+              ScalarFunction.REGEXP_SUBSTR,
+              text,
+              createString(type.isInteger() ? "^[+-]?\\d+\\z" : "(?i)^(?:true|false)\\z"));
+    } else if (type.isDecimal()) {
+      text =
+          createCall(
+              ScalarFunction.REGEXP_SUBSTR,
+              createCall(ScalarFunction.REPLACE, text, createString(",")),
+              createString("^\\S+\\z"));
+    } else if (findPattern(type) instanceof String pattern) {
+      return Expressions.returnNullOnError(
+          createCall(ScalarFunction.valueOf("TO_" + type.kind()), text, createString(pattern)));
+    }
+    return FunctionCalls.createExplicitCast(text, type, /* isTry= */ true);
+  }
+
+  private @Nullable String findPattern(DataType type) {
+    return type.equals(DataType.DATE)
+        ? options.get("dateFormat")
+        : type.equals(DataType.TIMESTAMP) ? options.get("timestampFormat") : null;
+  }
+
+  static Expression createToCsv(List<Expression> arguments) {
+    Errors.checkArgumentCount("to_csv", arguments, 1, 2);
+    CsvCalls calls = new CsvCalls(arguments.subList(1, arguments.size()));
+    Expression struct = requireValue(arguments.getFirst());
+    NestedValues.requireKind("to_csv", struct, TypeKind.STRUCT);
+    Expression record =
+        createCall(
+            ScalarFunction.CONCAT_WS,
+            Lists.concat(
+                List.of(calls.separator),
+                Lists.map(NestedValues.listFields(struct), calls::formatField)));
+    return createCall(ScalarFunction.NVL2, struct, record, Expressions.UNTYPED_NULL);
+  }
+
+  private Expression formatField(Expression value) {
+    DataType type = value.type();
+    if (type.isNested() || type.equals(DataType.BINARY)) {
+      throw Errors.createUnsupported("to_csv with a field of type " + type);
+    }
+    Expression text;
+    if (type.equals(DataType.TIMESTAMP_NTZ)) {
+      text =
+          Dialect.getCurrent()
+              .withTimeZone(EvaluationMode.UTC)
+              .runInScope(
+                  () ->
+                      createCall(
+                          ScalarFunction.DATE_FORMAT,
+                          value,
+                          createString("yyyy-MM-dd'T'HH:mm:ss.SSS")));
+    } else if (type.isDatetime()) {
+      text =
+          createCall(
+              ScalarFunction.DATE_FORMAT,
+              value,
+              createString(
+                  Objects.toString(
+                      findPattern(type),
+                      type.isTimestamp() ? "yyyy-MM-dd'T'HH:mm:ss.SSSXXXXX" : "yyyy-MM-dd")));
+    } else {
+      text =
+          Dialect.getCurrent()
+              .withAnsi(false)
+              .runInScope(() -> createCast(value, DataType.VARCHAR));
+    }
+    return createCall(
+        ScalarFunction.COALESCE,
+        createCall(ScalarFunction.QUOTE_CSV, text, separator),
+        createString(options.getOrDefault("nullValue", "")));
+  }
+}

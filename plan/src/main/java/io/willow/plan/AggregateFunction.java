@@ -47,6 +47,7 @@ public enum AggregateFunction {
   /** Takes a value and a key. The value breaks ties. */
   MIN_BY("arg_min"),
   MAX_BY("arg_max"),
+  /** Takes the {@code xxhash64} of each value. */
   APPROX_COUNT_DISTINCT,
   /** The values that are not NULL, ordered by the ORDER BY keys and then by value. */
   COLLECT_LIST("array_agg"),

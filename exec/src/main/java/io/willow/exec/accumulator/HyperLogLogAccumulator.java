@@ -10,28 +10,21 @@ import static io.willow.memory.NativeMemory.putShort;
 import io.willow.columnar.Batch;
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
-import io.willow.columnar.Hashing;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Vector;
 import io.willow.memory.Scratch;
-import java.util.stream.IntStream;
 
 /**
- * APPROX_COUNT_DISTINCT by HyperLogLog with 1,024 one-byte registers: a standard error of 3.3%.
- * Registers keep maxima, so the estimate does not depend on the order of the rows.
+ * APPROX_COUNT_DISTINCT with Spark's estimates, whose standard error is 4.6%. The argument is the
+ * {@code xxhash64} of each value. Registers keep maxima, so the estimate does not depend on the
+ * order of the rows.
  *
  * <p>The BINARY intermediate is the registers or, if that is shorter, one 16-bit entry (rank, then
- * 10 bits of register index) per nonzero register.
+ * 9 bits of register index) per nonzero register.
  */
 final class HyperLogLogAccumulator implements Accumulator {
-  private static final int INDEX_BITS = 10;
+  private static final int INDEX_BITS = HyperLogLogEstimator.INDEX_BITS;
   private static final int REGISTER_COUNT = 1 << INDEX_BITS;
-
-  /** By rank, 2^-rank; 0 for an empty register. */
-  private static final double[] RANK_WEIGHTS =
-      IntStream.range(0, Long.SIZE)
-          .mapToDouble(rank -> rank == 0 ? 0 : Math.scalb(1.0, -rank))
-          .toArray();
 
   private final Scratch scratch;
 
@@ -47,12 +40,11 @@ final class HyperLogLogAccumulator implements Accumulator {
   @Override
   public void update(Batch arguments, States states) {
     Batch batch = Arguments.selectNonNull(arguments, scratch);
-    long hashes = scratch.allocate(8L * batch.rowCount());
-    Hashing.hashVector(batch.column(0), batch, hashes, scratch);
+    long hashes = Arguments.toLongs(batch, 0, scratch);
     for (int i = 0; i < batch.rowCount(); i++) {
       long hash = getLong(hashes + 8L * i);
-      int rank = Long.numberOfLeadingZeros(hash | (REGISTER_COUNT - 1)) + 1;
-      raiseRegister(states.getAddress(batch.rowAt(i)) + (hash & (REGISTER_COUNT - 1)), rank);
+      int rank = Long.numberOfLeadingZeros((hash << INDEX_BITS) | (REGISTER_COUNT >> 1)) + 1;
+      raiseRegister(states.getAddress(batch.rowAt(i)) + (hash >>> (Long.SIZE - INDEX_BITS)), rank);
     }
   }
 
@@ -126,34 +118,10 @@ final class HyperLogLogAccumulator implements Accumulator {
   public Vector emitResult(States states, int count) {
     Vector result = Vector.allocate(DataType.BIGINT, count, scratch);
     for (int row = 0; row < count; row++) {
-      putLong(result.valueAddress(row), estimateCardinality(states.getAddress(row)));
+      putLong(
+          result.valueAddress(row),
+          HyperLogLogEstimator.estimateCardinality(states.getAddress(row)));
     }
     return result;
-  }
-
-  /** Ertl's improved raw estimator, which needs no table of bias corrections. */
-  private static long estimateCardinality(long state) {
-    int zeroCount = 0;
-    double sum = 0;
-    for (int index = 0; index < REGISTER_COUNT; index++) {
-      int rank = getByte(state + index);
-      zeroCount += (rank - 1) >>> 31;
-      sum += RANK_WEIGHTS[rank];
-    }
-    if (zeroCount == REGISTER_COUNT) {
-      return 0;
-    }
-    sum += REGISTER_COUNT * computeSigma((double) zeroCount / REGISTER_COUNT);
-    return Math.round(REGISTER_COUNT * (REGISTER_COUNT / (2 * StrictMath.log(2) * sum)));
-  }
-
-  /** Returns x + x^2 + 2 x^4 + 4 x^8 + ... for {@code x} below 1. */
-  private static double computeSigma(double x) {
-    double sigma = x;
-    double weight = 1;
-    for (double power = x * x; power > 0; power *= power, weight *= 2) {
-      sigma += power * weight;
-    }
-    return sigma;
   }
 }

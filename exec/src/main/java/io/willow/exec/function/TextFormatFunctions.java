@@ -32,16 +32,16 @@ final class TextFormatFunctions {
                 pattern.get(call).formatNumber(Decimals.read(call.getType(0), call.getAddress(0))));
       }
       case SPLIT_CSV -> TextFormatFunctions::splitRecord;
-      case QUOTE_CSV ->
-          call -> call.setString(quoteField(call.getString(0).trim(), call.getString(1)));
+      case QUOTE_CSV -> call -> call.setString(quoteField(call.getString(0), call.getString(1)));
       case MAKE_VALID_UTF8 -> call -> call.setString(call.getString(0));
       default -> null;
     };
   }
 
-  private static String quoteField(String field, String separator) {
+  private static String quoteField(String text, String separator) {
+    String field = text.trim();
     if (!field.isEmpty()
-        && !field.contains(separator)
+        && !text.contains(separator)
         && field
             .chars()
             .noneMatch(character -> character == QUOTE || character == '\n' || character == '\r')) {

@@ -48,6 +48,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -152,8 +153,11 @@ class AggregateFunctionsTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 10, 300, 3000, 100_000})
   void approximateDistinctCountIsWithinTenPercent(int count) {
-    Object[] values = IntStream.range(0, 2 * count).map(row -> row / 2).boxed().toArray();
-    assertThat((Long) aggregate(APPROX_COUNT_DISTINCT, INTEGER, values))
+    Object[] values =
+        IntStream.range(0, 2 * count)
+            .mapToObj(row -> new SplittableRandom(row / 2).nextLong())
+            .toArray();
+    assertThat((Long) aggregate(APPROX_COUNT_DISTINCT, DataType.BIGINT, values))
         .isCloseTo(count, withinPercentage(10));
   }
 

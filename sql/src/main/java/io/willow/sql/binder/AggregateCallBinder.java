@@ -290,6 +290,17 @@ final class AggregateCallBinder {
           /* distinct= */ true,
           List.of());
     }
+    if (function == AggregateFunction.APPROX_COUNT_DISTINCT) {
+      values =
+          Lists.map(
+              values,
+              value ->
+                  createCall(
+                      ScalarFunction.NVL2,
+                      value,
+                      createCall(ScalarFunction.XXHASH64, value),
+                      Expressions.UNTYPED_NULL));
+    }
     List<ColumnReference> arguments = new ArrayList<>();
     for (DataType type : function.getParameterTypes(Lists.map(values, Expression::type))) {
       arguments.add(binder.assignColumn(createCast(values.get(arguments.size()), type)));

@@ -30,7 +30,7 @@ final class Comparisons {
       return operand;
     }
     if (isString || (operand.type().equals(DataType.BOOLEAN) && otherType.isNumeric())) {
-      return createCast(operand, otherType.isDecimal() ? DataType.DOUBLE : otherType);
+      return createCast(operand, otherType.scale() > 0 ? DataType.DOUBLE : otherType);
     }
     return operand;
   }

@@ -102,6 +102,11 @@ final class CsvCalls {
       return Expressions.returnNullOnError(
           createCall(ScalarFunction.valueOf("TO_" + type.kind()), text, createString(pattern)));
     }
+    if (type.equals(DataType.TIMESTAMP_NTZ)) {
+      // A local time has no zone after it.
+      text =
+          createCall(ScalarFunction.REGEXP_SUBSTR, text, createString("^[^:]*(:[\\d:.]*\\s*)?\\z"));
+    }
     return FunctionCalls.createExplicitCast(text, type, /* isTry= */ true);
   }
 

@@ -51,12 +51,17 @@ class RandomSparkTest {
   private static final Map<String, Outcome> EXPLANATIONS =
       Map.of(
           // Negating a decimal rounds it to 34 digits.
-          "(\\(- |abs\\().*decimal\\(3[5-8],.*", Outcome.SPARK_BUG,
+          "(\\(- |abs\\().*decimal\\(3[5-8],.*",
+          Outcome.SPARK_BUG,
           // An empty match splits a surrogate pair.
-          "(regexp_\\w+|split)\\(.*(😀.*\\\\s\\*|\\\\s\\*.*😀).*", Outcome.SPARK_BUG,
+          "(regexp_\\w+|split)\\(.*(😀.*\\\\s\\*|\\\\s\\*.*😀).*",
+          Outcome.SPARK_BUG,
+          // Spark skips the implicit cast of the right operand where the left one is NULL.
+          ".* => expected \\[(\\[\\d+, \\w+, null](, )?)+] and got Invalid input for a cast.*",
+          Outcome.EVALUATION_ORDER,
           // A running sum overflows, but the total does not.
           "(try_)?(sum|avg)\\(.* => expected (\\[ARITHMETIC_OVERFLOW|\\[\\d+, \\S+, NULL]).*",
-              Outcome.EVALUATION_ORDER);
+          Outcome.EVALUATION_ORDER);
 
   private enum Outcome {
     SAME_ROWS,

@@ -116,11 +116,11 @@ def measure_frozen_follower(cluster: WillowCluster, arguments: argparse.Namespac
     commands = [("run", script), ("sql", script.read_text()), ("sql", "SELECT 1"), ("job", "list")]
     for command in commands * arguments.repeats:
         result: dict[str, Any] = {"command": " ".join(map(str, command))[:16]}
-        for name, delay_seconds in (("healthy", None), ("frozen_before", 0.0), ("frozen_during", 0.6)):
+        for name, delay_fraction in (("healthy", None), ("frozen_before", 0.0), ("frozen_during", 0.7)):
             with ThreadPoolExecutor() as executor:
                 call = executor.submit(time_command, cluster, command)
-                if delay_seconds is not None:
-                    time.sleep(delay_seconds)
+                if delay_fraction is not None:
+                    time.sleep(delay_fraction * result["healthy"])
                     os.kill(pid, signal.SIGSTOP)
                 try:
                     result[name] = call.result()

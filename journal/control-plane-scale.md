@@ -89,3 +89,40 @@ Two JVM settings made it worse on an 8-core VM, where the last build gave 17 ms 
 One event loop sustains the whole design rate, and 1, 3 and 5 coordinators commit about 2,000 small
 jobs a second alike, with all of them competing for the same 8 cores. The leader therefore keeps the
 first 64 jobs, which orders their tasks exactly and warms up only one planner.
+
+## Measurements with stub workers, before the history and the queues
+
+These figures use real coordinators and 1,000 **stub** workers, which speak the protocol over
+sockets but process no data. Each row is one run unless stated.
+
+```sh
+bin/willow cluster up --dir cluster --workers 0 --coordinators 3 --coordinator-heap 4g --allow-path data
+bin/bench control-plane tasks --cluster cluster --workload data --seconds 100
+```
+
+`data` is the nightly workload at scale 1. Use a new cluster for each run. 25,000 jobs are submitted, of which
+4,000 are admitted at once and 21,000 queue. The task duration sets an offered load of 5,500 starts a second
+with 105,000 tasks running, and every configuration sustains both. *Refill* is the time, seen by the
+worker, from a task's end until its slot has a new task. It covers the 80 s after the first 20 s.
+
+| Machine, shared by all coordinators and stubs | Coordinators | Refill p50, ms | p99 | p99 of the worst 10 s | CPU seconds of the busiest |
+|---|---|---|---|---|---|
+| 16 cores, three runs | 1 | 0.8 to 1.0 | 4.0, 5.6, 6.1 | 15 | 353 to 398 |
+| 16 cores | 3 | 0.9 | 4.3 | 13 | 260 |
+| 16 cores | 5 | 1.0 | 6.4 | 11 | 222 |
+| 8-core VM | 1 | 1.0 | 17 | 28 | 341 |
+
+The p99 target of 10 ms needs free cores. In the 16-core runs the hypervisor took at most 3% of the CPU time. When it
+takes 8 to 14%, the p99 is 9 to 30 ms. Task starts overtake the commands that fan out to all of a job's workers:
+pushes and the job's release.
+
+`bin/bench control-plane commits --jobs 20000` commits small two-stage jobs. On an 8-core VM with
+the default heap, 1, 3 and 5 coordinators reach 1,689, 1,561 and 1,463 commits a second. Repeating it
+on one cluster of three, which keeps 20,000 tables:
+
+| Jobs so far | Live heap, MB | Data directory, MiB | `restart-node`, s |
+|---|---|---|---|
+| 20,000 | 50 | 5 | 2.0 |
+| 40,000 | 54 | 6 | 2.6 |
+| 60,000 | 56 | 6 | 2.2 |
+| 80,000 | 58 | 10 | 2.5 |

@@ -71,7 +71,14 @@ function describeSlowestTask(task) {
   );
 }
 
-function renderStage(stage) {
+function describeHotKey({ id, activity: { hot_key: key } }) {
+  return (
+    key &&
+    createNote(`Hot key from stage ${id}: ${key.text}, in about ${Math.round(100 * key.row_fraction)}% of the rows`)
+  );
+}
+
+function renderStage(stage, stages) {
   const task = stage.activity.slowest_task;
   return createSection(
     `stage-${stage.id}`,
@@ -81,6 +88,7 @@ function renderStage(stage) {
       "div",
       {},
       task && describeSlowestTask(task),
+      ...stages.filter((input) => stage.input_stage_ids.includes(input.id)).map(describeHotKey),
       ...Object.entries(stage.wait_reasons).map(([reason, count]) => createNote(`${count} tasks wait: ${reason}`)),
     ),
     createElement("pre", {}, stage.plan),
@@ -100,6 +108,6 @@ export function renderJob({ status, sql, stages }) {
         isActive(status) && createCancelButton("Cancel job", `jobs/${status.id}`),
       ),
     ),
-    ...stages.map(renderStage),
+    ...stages.map((stage) => renderStage(stage, stages)),
   ];
 }

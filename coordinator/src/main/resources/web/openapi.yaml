@@ -60,7 +60,7 @@ paths:
         default: { $ref: "#/components/responses/Error" }
   /api/v1/runs:
     get:
-      summary: List runs, newest first. Queries are omitted.
+      summary: List the newest runs, preceded by older ones that are unfinished. Queries are omitted.
       parameters:
         - { name: limit, in: query, schema: { type: integer, default: 50, maximum: 1000 } }
         - { name: before_millis, in: query, schema: { type: integer, format: int64 } }

@@ -51,7 +51,7 @@ export function renderRunList(runs, state) {
     createTable(RUN_COLUMNS, runs),
     createNote(
       state.runsBeforeMillis && createStateButton("Newest", "runsBeforeMillis", null),
-      runs.length === RUNS_PER_PAGE && createStateButton("Older", "runsBeforeMillis", runs.at(-1).submitted_at_millis),
+      runs.length >= RUNS_PER_PAGE && createStateButton("Older", "runsBeforeMillis", runs.at(-1).submitted_at_millis),
     ),
   );
 }

@@ -47,8 +47,8 @@ public interface CoordinatorApi {
   void cancelRun(String runId);
 
   /**
-   * Returns at most {@code limit} runs submitted before {@code beforeMillis}, newest first. Queries
-   * are omitted.
+   * Returns the newest {@code limit} runs submitted before {@code beforeMillis}, newest first,
+   * preceded by up to as many older ones that are unfinished. Queries are omitted.
    */
   List<RunSummary> listRuns(int limit, long beforeMillis);
 

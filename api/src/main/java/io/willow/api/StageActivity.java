@@ -6,8 +6,13 @@ import org.jspecify.annotations.Nullable;
  * When a stage ran, and its longest-running task.
  *
  * @param elapsedSeconds from when its inputs were complete to its end, or to now
+ * @param hotKey the key by which much of its output goes to one partition of the next stage
  */
-public record StageActivity(double elapsedSeconds, @Nullable RunningTask slowestTask) {
+public record StageActivity(
+    double elapsedSeconds, @Nullable RunningTask slowestTask, @Nullable FrequentKey hotKey) {
+  /** The values of a key, and a low estimate of its part of the rows. */
+  public record FrequentKey(String text, double rowFraction) {}
+
   /**
    * An unfinished task. {@code usage} is null if its worker has not answered yet.
    *

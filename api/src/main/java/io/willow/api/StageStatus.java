@@ -85,6 +85,15 @@ public record StageStatus(
                 pauseCount));
     if (activity != null) {
       text.append(String.format(Locale.ROOT, "  Elapsed %.2f s%n", activity.elapsedSeconds()));
+      StageActivity.FrequentKey key = activity.hotKey();
+      if (key != null) {
+        text.append(
+            String.format(
+                Locale.ROOT,
+                "  Hot key of the output: %s, in about %.0f%% of the rows%n",
+                key.text(),
+                100 * key.rowFraction()));
+      }
       StageActivity.RunningTask task = activity.slowestTask();
       if (task != null) {
         text.append(

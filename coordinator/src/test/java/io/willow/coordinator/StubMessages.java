@@ -74,6 +74,7 @@ public final class StubMessages {
         blocks,
         new TaskStatistics(
             "", null, 0, 0, 1 << 20, MemoryCurve.ZERO, 100_000_000, 0, 0, 0, 0, 0, 0, 0),
-        coverage);
+        coverage,
+        null);
   }
 }

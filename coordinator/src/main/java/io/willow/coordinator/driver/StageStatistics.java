@@ -1,7 +1,9 @@
 package io.willow.coordinator.driver;
 
+import io.willow.api.StageActivity;
 import io.willow.api.StageUsage;
 import io.willow.memory.MemoryCurve;
+import io.willow.rpc.control.HotKey;
 import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WrittenBlock;
@@ -9,11 +11,20 @@ import io.willow.scheduler.StageProfile;
 import io.willow.scheduler.TaskObservation;
 import io.willow.scheduler.TaskSlice;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Totals over the first successful attempt of each task of a stage. */
 final class StageStatistics {
+  private static final int MAX_HOT_KEYS = 8;
+
+  /** The estimated rows of the keys that were the most frequent in some task. */
+  private final Map<String, Long> hotKeyRowCounts = new HashMap<>();
+
   /** Summed over map tasks, so that the driver's state grows with maps + reducers. */
   long[] partitionBytes = new long[0];
 
@@ -96,7 +107,26 @@ final class StageStatistics {
     maxActiveNanos = Math.max(maxActiveNanos, taskActiveNanos);
     pauseCount += task.pauseCount();
     shrinkCount += task.shrinkCount();
+    if (result.hotKey() instanceof HotKey key) {
+      hotKeyRowCounts.merge(key.text(), key.rowCount(), Long::sum);
+      if (hotKeyRowCounts.size() > MAX_HOT_KEYS) {
+        hotKeyRowCounts.remove(
+            Collections.min(hotKeyRowCounts.entrySet(), Map.Entry.comparingByValue()).getKey());
+      }
+    }
     spilledBytes += task.spilledBytes();
+  }
+
+  /** Returns the most frequent key of the output, if it has a twentieth of the rows. */
+  StageActivity.@Nullable FrequentKey findHotKey() {
+    return hotKeyRowCounts.entrySet().stream()
+        .filter(key -> 20 * key.getValue() >= outputRows)
+        .max(Map.Entry.comparingByValue())
+        .map(
+            key ->
+                new StageActivity.FrequentKey(
+                    key.getKey(), Math.min(1, (double) key.getValue() / Math.max(1, outputRows))))
+        .orElse(null);
   }
 
   StageUsage getUsage(long minimumBytes, List<PreparedStage.Exchange> exchanges) {

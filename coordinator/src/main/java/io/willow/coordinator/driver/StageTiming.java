@@ -95,7 +95,9 @@ final class StageTiming {
         }
       }
     }
-    return stage.getStatus(new StageActivity(getElapsedMillis(stage, nowMillis) / 1e3, slowest));
+    return stage.getStatus(
+        new StageActivity(
+            getElapsedMillis(stage, nowMillis) / 1e3, slowest, stage.statistics.findHotKey()));
   }
 
   /** Returns the largest sum of {@code stageNanos} along a chain of producers and consumers. */

@@ -86,7 +86,7 @@ final class RecentTaskLists {
     Map<String, Integer> reasons = new TreeMap<>(stage.waitReasons());
     reasons.putAll(countWaitReasons(workerIds, jobId).getOrDefault(stage.id(), Map.of()));
     return stage.withLiveState(
-        reasons, new StageActivity(activity.elapsedSeconds(), slowest), total);
+        reasons, new StageActivity(activity.elapsedSeconds(), slowest, activity.hotKey()), total);
   }
 
   private static @Nullable String describeWait(TaskState state) {

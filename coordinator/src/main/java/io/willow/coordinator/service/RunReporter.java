@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 
 /** Reports runs from their replicated records, their jobs' drivers and the history. */
 final class RunReporter {
@@ -77,11 +78,15 @@ final class RunReporter {
   List<RunSummary> listRuns(int requestedLimit, long beforeMillis) {
     int limit = Math.min(requestedLimit, MAX_LISTED_RUNS);
     // The history lags the state by a moment, and has no unfinished runs.
-    List<Run> latest =
+    List<Run> retained =
         access.readLatest(() -> List.copyOf(state.getJobs().getRuns())).stream()
             .filter(run -> !run.spec().isInteractive() && run.submittedAtMillis() < beforeMillis)
             .sorted(Comparator.comparingLong(Run::submittedAtMillis).reversed())
-            .limit(limit)
+            .toList();
+    List<Run> latest =
+        Stream.concat(
+                retained.stream().limit(limit),
+                retained.stream().skip(limit).filter(run -> !run.isFinished()).limit(limit))
             .toList();
     Map<String, RunSummary> summaries = new HashMap<>();
     history.listRuns(limit, beforeMillis).forEach(summary -> summaries.put(summary.id(), summary));
@@ -93,9 +98,13 @@ final class RunReporter {
             .ifPresent(record -> summaries.put(run.spec().id(), record.summary()));
       }
     }
-    return summaries.values().stream()
-        .sorted(Comparator.comparingLong(RunSummary::submittedAtMillis).reversed())
-        .limit(limit)
+    List<RunSummary> sorted =
+        summaries.values().stream()
+            .sorted(Comparator.comparingLong(RunSummary::submittedAtMillis).reversed())
+            .toList();
+    return Stream.concat(
+            sorted.stream().skip(limit).filter(run -> !run.finished()),
+            sorted.stream().limit(limit))
         .toList();
   }
 

@@ -64,7 +64,8 @@ public sealed interface WorkerEvent {
       long maxRowBytes,
       List<WrittenBlock> blocks,
       TaskStatistics statistics,
-      InputCoverage coverage)
+      InputCoverage coverage,
+      @Nullable HotKey hotKey)
       implements TaskEnded {}
 
   record TaskFailed(TaskAttemptId attemptId, TaskFailure failure) implements TaskEnded {}

@@ -31,6 +31,10 @@ import org.openqa.selenium.By;
 class OperatorTasksTest {
   private static final String MARKUP = "<img src=x onerror=alert(1)>";
 
+  /** The window's task for user 777 passes 800,000 rows to an expensive expression. */
+  private static final String STRAGGLER =
+      "CREATE TABLE straggler AS SELECT max(sha2(repeat(CAST(position AS STRING), 100000), 256)) AS result FROM (SELECT row_number() OVER (PARTITION BY if(id % 5 = 0, id, 777) ORDER BY id) AS position FROM range(1000000))";
+
   @AutoClose static TestCluster cluster;
   @AutoClose static Browser browser;
 
@@ -97,10 +101,13 @@ class OperatorTasksTest {
   @Test
   @Order(2)
   void findsAStragglerAndCancelsJobsOfAFullCluster() throws IOException {
-    submitRun("slow", 0, List.of("CREATE TABLE straggler AS " + TestCluster.ENDLESS_QUERY));
+    submitRun("slow", 0, List.of(STRAGGLER));
     openPage(findCoordinator(false), "#job/straggler");
     browser.waitForScript(
         "/Slowest running task: \\d+ on worker-\\d.*CPU (?!0.0 s)/.test(document.body.innerText)");
+    browser.waitForText("main", "Hot key from stage");
+    assertThat(browser.getText("main"))
+        .containsPattern("Hot key from stage \\d: 777, in about [78]\\d% of the rows");
     browser.saveScreenshot("straggler");
     cluster.getClient().cancelRun("slow");
 

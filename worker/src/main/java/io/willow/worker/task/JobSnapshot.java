@@ -61,6 +61,7 @@ record JobSnapshot(List<StageSnapshot> stages, Map<TaskAttemptId, InputRange> un
             success.maxRowBytes(),
             success.blocks(),
             success.statistics(),
-            success.coverage()));
+            success.coverage(),
+            null));
   }
 }

@@ -142,7 +142,8 @@ final class TaskAttempt {
                         result.maxRowBytes(),
                         blocks,
                         statistics,
-                        result.coverage()))
+                        result.coverage(),
+                        result.hotKey()))
             .whenComplete(
                 (event, failure) -> {
                   if (failure == null) {

@@ -1,6 +1,7 @@
 package io.willow.worker.task;
 
 import io.willow.plan.InputCoverage;
+import io.willow.rpc.control.HotKey;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.worker.shuffle.TaskOutput;
 import java.util.List;
@@ -18,16 +19,21 @@ record TaskResult(
     long maxRowBytes,
     @Nullable TaskOutput output,
     CompletableFuture<List<WrittenBlock>> blocks,
-    InputCoverage coverage) {
+    InputCoverage coverage,
+    @Nullable HotKey hotKey) {
   TaskResult(
       long rowCount,
       long maxRowBytes,
       @Nullable TaskOutput output,
       CompletableFuture<List<WrittenBlock>> blocks) {
-    this(rowCount, maxRowBytes, output, blocks, InputCoverage.ALL);
+    this(rowCount, maxRowBytes, output, blocks, InputCoverage.ALL, null);
   }
 
   TaskResult withCoverage(InputCoverage newCoverage) {
-    return new TaskResult(rowCount, maxRowBytes, output, blocks, newCoverage);
+    return new TaskResult(rowCount, maxRowBytes, output, blocks, newCoverage, hotKey);
+  }
+
+  TaskResult withHotKey(@Nullable HotKey newKey) {
+    return new TaskResult(rowCount, maxRowBytes, output, blocks, coverage, newKey);
   }
 }

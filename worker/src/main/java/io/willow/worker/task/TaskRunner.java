@@ -153,16 +153,15 @@ final class TaskRunner implements AutoCloseable {
     List<DataType> types = stage.root().types();
     return switch (stage.output()) {
       case StageOutput.Single _ -> writeShuffle(sources, context, root, types, Partitioner.SINGLE);
-      case StageOutput.Hash hash ->
-          writeShuffle(
-              sources,
-              context,
-              root,
-              types,
-              new HashPartitioner(
-                  hash.keys().stream().mapToInt(Integer::intValue).toArray(),
-                  partitionCount,
-                  context.getScratch()));
+      case StageOutput.Hash hash -> {
+        int[] keyColumns = hash.keys().stream().mapToInt(Integer::intValue).toArray();
+        HotKeySampler sampler =
+            new HotKeySampler(
+                new HashPartitioner(keyColumns, partitionCount, context.getScratch()),
+                keyColumns,
+                context.getScratch());
+        yield writeShuffle(sources, context, root, types, sampler).withHotKey(sampler.findHotKey());
+      }
       case StageOutput.Range range -> writeRanges(sources, context, root, types, range);
       case StageOutput.Result _ ->
           writeOutput(root, new ResultWriter(context.task(), environment.shuffle()));

@@ -141,7 +141,15 @@ final class StubWorker {
             freedSlotNanos.add(System.nanoTime());
             channel.send(
                 new WorkerEvent.TaskSucceeded(
-                    id, 1, sizes, 0, 0, writeBlocks(task), TASK_STATISTICS, InputCoverage.ALL));
+                    id,
+                    1,
+                    sizes,
+                    0,
+                    0,
+                    writeBlocks(task),
+                    TASK_STATISTICS,
+                    InputCoverage.ALL,
+                    null));
           });
     }
   }

@@ -135,6 +135,14 @@ class PlanShapeTest {
   }
 
   @Test
+  void aSortAboveAUnionOfScansSamplesThem() {
+    String union = "SELECT url FROM events UNION ALL SELECT email FROM users ORDER BY 1";
+    assertThat(findNodes(planQuery(union), PlanNode.Scan.class))
+        .filteredOn(PlanNode.Scan::sampled)
+        .hasSize(2);
+  }
+
+  @Test
   void aSortAboveALookupJoinSamplesTheScan() {
     String join = "SELECT url, email FROM events LEFT JOIN users USING (user_id) ORDER BY ";
     assertThat(findNodes(planQuery(join + "url"), PlanNode.Scan.class))

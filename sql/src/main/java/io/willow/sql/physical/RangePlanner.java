@@ -117,11 +117,13 @@ record RangePlanner(FragmentPlanner planner, Relation relation) {
   }
 
   /**
-   * Returns a scan pipeline in which {@code keys} are distributed about as in {@code node}, if
-   * there is one. Poor bounds only unbalance the partitions.
+   * Returns a scan pipeline, or a union of some, in which {@code keys} are distributed about as in
+   * {@code node}, if there is one. Poor bounds only unbalance the partitions.
    */
   private @Nullable Relation findSampledScan(Relation node, Set<ColumnReference> keys) {
-    if (Estimator.isScanPipeline(node)) {
+    if (Estimator.isScanPipeline(node)
+        || (node instanceof Relation.Union
+            && node.inputs().stream().allMatch(Estimator::isScanPipeline))) {
       return node;
     }
     if (node instanceof Project || node instanceof Relation.Window || node instanceof Join) {

@@ -128,16 +128,16 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
     return 0;
   }
 
-  /** With a task limit of 1 MB, each row group of the 128 scans is one map task. */
+  /** With a task limit of 1 MB, each of the 16,384 splits of each range is one map task. */
   private static void measureWideShuffle(WillowClient client) {
     String scans =
-        String.join(" UNION ALL ", Collections.nCopies(128, "SELECT user_id FROM events"));
+        String.join(" UNION ALL ", Collections.nCopies(7, "SELECT id FROM range(2147483648)"));
     String runId =
         submitJobs(
             client,
             0,
             1,
-            "CREATE TABLE w%d AS SELECT max(n) AS n FROM (SELECT count(*) OVER (PARTITION BY user_id) AS n FROM ("
+            "CREATE TABLE w%d AS SELECT max(n) AS n FROM (SELECT count(*) OVER (PARTITION BY id) AS n FROM ("
                 + scans
                 + "))");
     RunReport report;

@@ -2,8 +2,10 @@
 
 import argparse
 import json
+import math
 import os
 import tempfile
+from collections import Counter
 from pathlib import Path
 
 import duckdb
@@ -36,7 +38,14 @@ def main() -> None:
     parser.add_argument("--workers", type=parse_positive_integer, default=2)
     parser.add_argument("--worker-cores", type=parse_positive_integer, default=4)
     parser.add_argument("--file-directory", type=Path, metavar="DIR", help="where to create the files, such as a tmpfs")
+    parser.add_argument("--parts", type=parse_positive_integer, default=1, help="a job reads one of N day ranges")
     arguments = parser.parse_args()
+    day_count = math.ceil(arguments.files / FILES_PER_PARTITION)
+
+    def get_day_range(job_index: int) -> range:
+        part = job_index % arguments.parts
+        return range(day_count * part // arguments.parts, day_count * (part + 1) // arguments.parts)
+
     settings = ClusterSettings(arguments.workers, 256, arguments.worker_cores)
     with (
         tempfile.TemporaryDirectory(prefix="willow-") as directory,
@@ -48,13 +57,18 @@ def main() -> None:
         jobs_directory = Path(directory, "jobs")
         jobs_directory.mkdir()
         for index in range(arguments.jobs):
-            query = f"CREATE TABLE total_{index} AS SELECT sum(id + {index}) AS total FROM events"
+            condition = f"day >= {get_day_range(index).start} AND day < {get_day_range(index).stop}"
+            query = f"CREATE TABLE total_{index} AS SELECT sum(id + {index}) AS total FROM events WHERE {condition}"
             (jobs_directory / f"total_{index}.sql").write_text(query)
         nodes = cluster.list_nodes()
         report = cluster.run_jobs(jobs_directory, timeout_seconds=None)
         totals = " UNION ALL ".join(f"SELECT total FROM total_{index}" for index in range(arguments.jobs))
         actual = sorted(map(int, cluster.run_command("sql", "--format", "csv", totals).stdout.split()[1:]))
-        expected = [arguments.files * sum(range(index, index + ROWS_PER_FILE)) for index in range(arguments.jobs)]
+        file_counts = Counter(index // FILES_PER_PARTITION for index in range(arguments.files))
+        expected = sorted(
+            sum(file_counts[day] for day in get_day_range(index)) * sum(range(index, index + ROWS_PER_FILE))
+            for index in range(arguments.jobs)
+        )
         summary = {
             "seconds": report["seconds"],
             "outputs_match": actual == expected,

@@ -13,23 +13,35 @@ public record SizingOptions(long maxTaskBytes, long poolPercent, Set<Packing> pa
       new SizingOptions(Long.MAX_VALUE, 100, Set.of(Packing.values()));
 
   private static final int MIN_POOL_DIVISOR = 4;
+  private static final double MAX_TASK_CPU_NANOS = 10e9;
   private static final long MIN_TASK_OUTPUT_BYTES = 16 << 20;
 
-  /** {@code inputBytes} of shuffle output are in the pools when the stage's first tasks run. */
-  public StageSizing createSizing(ClusterCapacity capacity, long inputBytes) {
+  /**
+   * Returns the sizing of a stage from the predictions for all of its tasks.
+   *
+   * @param footprintBytes the shuffle data that is in the pools while its tasks run
+   */
+  public StageSizing createSizing(
+      ClusterCapacity capacity,
+      long footprintBytes,
+      long inputBytes,
+      long cpuNanos,
+      long outputBytes) {
     long poolBytes = capacity.poolBytes() * poolPercent / 100;
+    double minTaskCount = Math.max(1, cpuNanos / MAX_TASK_CPU_NANOS);
     if (packing.contains(Packing.SIZE)) {
-      poolBytes = Math.max(poolBytes / MIN_POOL_DIVISOR, poolBytes - 2 * inputBytes);
+      // A task's output can be freed or trimmed only when the task has ended.
+      double maxOutputBytes =
+          Math.max(
+              MIN_TASK_OUTPUT_BYTES,
+              capacity.poolBytes() / capacity.coreCount() / MIN_POOL_DIVISOR);
+      minTaskCount = Math.max(minTaskCount, outputBytes / maxOutputBytes);
+      poolBytes = Math.max(poolBytes / MIN_POOL_DIVISOR, poolBytes - 2 * footprintBytes);
     }
     return new StageSizing(
-        new ClusterCapacity(capacity.workerCount(), capacity.coreCount(), poolBytes), maxTaskBytes);
-  }
-
-  /** A task's output can be freed or trimmed only when the task has ended. */
-  public long getMaxTaskOutputBytes(ClusterCapacity capacity) {
-    return packing.contains(Packing.SIZE)
-        ? Math.max(
-            MIN_TASK_OUTPUT_BYTES, capacity.poolBytes() / capacity.coreCount() / MIN_POOL_DIVISOR)
-        : Long.MAX_VALUE;
+            new ClusterCapacity(capacity.workerCount(), capacity.coreCount(), poolBytes),
+            maxTaskBytes)
+        .withMaxScanTaskBytes(
+            minTaskCount > 1 ? (long) (inputBytes / minTaskCount) : Long.MAX_VALUE);
   }
 }

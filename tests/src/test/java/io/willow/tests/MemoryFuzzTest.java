@@ -74,7 +74,7 @@ class MemoryFuzzTest {
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("willow.fuzz.first-seed", 0);
-    return LongStream.range(firstSeed, firstSeed + Long.getLong("willow.fuzz.seeds", 4));
+    return LongStream.range(firstSeed, firstSeed + Long.getLong("willow.fuzz.seeds", 5));
   }
 
   @ParameterizedTest

@@ -222,8 +222,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
             && canStartTask();
         count++) {
       JobDriver driver = chooseDriver();
-      // A queue below its share does not wait for the memory of others.
-      if (!isChosenByShare() && !memoryAdmission.admitsTask(driver)) {
+      if (!memoryAdmission.admitsTask(driver)) {
         driver =
             runnableDrivers.stream()
                 .limit(getBacklogLimit())

@@ -23,13 +23,10 @@ import io.willow.scheduler.JobQueue;
 import io.willow.scheduler.JobRank;
 import io.willow.scheduler.QueueShares;
 import io.willow.scheduler.ShuffleBudget;
-import io.willow.scheduler.SizingOptions;
-import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.WorkEstimate;
 import io.willow.scheduler.WorkerSlots;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,7 +51,6 @@ public final class JobDriver {
   private static final int MIN_LATE_ADOPTIONS = 8;
 
   private static final int MAX_REPORTED_SQL_LENGTH = 64 << 10;
-  private static final long MAX_TASK_CPU_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private enum Phase {
     PREPARING,
@@ -142,6 +138,14 @@ public final class JobDriver {
     StageGraph graph = requireNonNull(prepared).getGraph();
     return new ShuffleBudget.Claim(
         graph.predictPeakShuffleBytes(), graph.getRemainingWork().cpuNanos());
+  }
+
+  /** Returns how many outputs the stages that have a layout hold, or will. */
+  int countOutputs() {
+    return requireNonNull(prepared).getGraph().getStages().stream()
+        .filter(stage -> stage.isNeeded || stage.getOutputCount() > 0)
+        .mapToInt(stage -> stage.getTasks().size())
+        .sum();
   }
 
   boolean isQuery() {
@@ -346,7 +350,9 @@ public final class JobDriver {
     stage.setLayout(
         new StageLayout(
             assignment.epoch(),
-            current.getGraph().chooseShape(stage, createSizing(stage, capacity))));
+            current
+                .getGraph()
+                .chooseShape(stage, stage.createSizing(context.sizingOptions(), capacity))));
     stage.mayBePushed =
         context
             .pushMergePolicy()
@@ -365,14 +371,6 @@ public final class JobDriver {
         .propose(
             new Command.FixLayout(
                 job.id(), current.job().fingerprint(), stage.plan.id(), stage.getLayout()));
-  }
-
-  private StageSizing createSizing(StageExecution stage, ClusterCapacity capacity) {
-    SizingOptions options = context.sizingOptions();
-    return options
-        .createSizing(capacity, stage.getShuffleFootprint())
-        .withMaxScanTaskBytes(
-            stage.limitScanTaskBytes(MAX_TASK_CPU_NANOS, options.getMaxTaskOutputBytes(capacity)));
   }
 
   private void proposeCommit(Prepared current) {

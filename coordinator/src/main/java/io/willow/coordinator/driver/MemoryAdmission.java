@@ -6,16 +6,24 @@ import io.willow.scheduler.Packing;
 import io.willow.scheduler.ShuffleBudget;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 
-/** Applies the {@link ShuffleBudget} to the first task of each job of this coordinator. */
+/**
+ * Applies the {@link ShuffleBudget}, and a limit on the number of outputs, to the first task of
+ * each job of this coordinator.
+ */
 final class MemoryAdmission {
   /** Summing the claims of all jobs for every task start would take too long. */
   private static final int DRIVERS_PER_CACHE_MILLI = 16;
+
+  /** Gives the entries of outputs about a tenth of a small worker's heap. */
+  private static final int POOL_BYTES_PER_OUTPUT = 12 << 10;
 
   private final ControlContext context;
   private final Collection<JobDriver> drivers;
   private ShuffleBudget budget = new ShuffleBudget(new ClusterCapacity(0, 0, 0), 0);
   private long heldBytes;
+  private long heldOutputCount;
   private long updatedAtMillis = Long.MIN_VALUE / 2;
   private long lastTickMillis;
   private long idleCoreNanos;
@@ -26,23 +34,38 @@ final class MemoryAdmission {
   }
 
   boolean admitsTask(JobDriver driver) {
-    if (driver.isActive()
-        || driver.hasRaisedPriority()
-        || !context.sizingOptions().packing().contains(Packing.ADMIT)) {
+    if (driver.isActive() || isExempt(driver)) {
       return true;
     }
     if (context.loop().getElapsedMillis() - updatedAtMillis
         > drivers.size() / DRIVERS_PER_CACHE_MILLI) {
       updateBudget();
     }
-    return budget.admitsJob(driver.getShuffleClaim(), heldBytes, idleCoreNanos);
+    return fitsHeaps(driver)
+        && (!context.sizingOptions().packing().contains(Packing.ADMIT)
+            || budget.admitsJob(driver.getShuffleClaim(), heldBytes, idleCoreNanos));
+  }
+
+  /**
+   * Every task output has an entry on its worker's heap until its job ends, however small it is.
+   */
+  private boolean fitsHeaps(JobDriver driver) {
+    long maxOutputCount = budget.capacity().poolBytes() / POOL_BYTES_PER_OUTPUT;
+    int outputCount = driver.countOutputs();
+    return heldOutputCount <= maxOutputCount / 2
+        || heldOutputCount + outputCount <= maxOutputCount
+        || outputCount <= budget.capacity().coreCount();
   }
 
   /** A job overtakes one that waits only if it delays that one by little. */
   boolean admitsBackfill(JobDriver driver) {
     return driver.isActive()
-        || driver.hasRaisedPriority()
-        || budget.isSmall(driver.getShuffleClaim());
+        || isExempt(driver)
+        || (budget.isSmall(driver.getShuffleClaim()) && fitsHeaps(driver));
+  }
+
+  private static boolean isExempt(JobDriver driver) {
+    return driver.hasRaisedPriority() || driver.getShare().isNextTaskGuaranteed();
   }
 
   /** Call before each task start. */
@@ -53,6 +76,7 @@ final class MemoryAdmission {
         idleCoreNanos = 0;
       }
       heldBytes += claim.peakBytes();
+      heldOutputCount += driver.countOutputs();
     }
   }
 
@@ -71,14 +95,14 @@ final class MemoryAdmission {
     updatedAtMillis = context.loop().getElapsedMillis();
     ClusterCapacity capacity = context.workers().getCapacity();
     budget = new ShuffleBudget(capacity, context.workers().estimateSpillBytesPerSecond());
-    long ownBytes =
-        drivers.stream()
-            .filter(JobDriver::isActive)
-            .mapToLong(driver -> driver.getShuffleClaim().peakBytes())
-            .sum();
-    // The jobs of other coordinators are assumed to be alike.
-    heldBytes =
-        (long)
-            ((double) ownBytes * context.state().getJobs().getRunningJobCount() / drivers.size());
+    heldBytes = sumActiveJobs(driver -> driver.getShuffleClaim().peakBytes());
+    heldOutputCount = sumActiveJobs(JobDriver::countOutputs);
+  }
+
+  /** The jobs of other coordinators are assumed to be alike. */
+  private long sumActiveJobs(ToLongFunction<JobDriver> measure) {
+    double ownTotal =
+        (double) drivers.stream().filter(JobDriver::isActive).mapToLong(measure).sum();
+    return (long) (ownTotal * context.state().getJobs().getRunningJobCount() / drivers.size());
   }
 }

@@ -11,9 +11,12 @@ import io.willow.plan.InputRange;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.ForwardTarget;
 import io.willow.rpc.control.MapLocations;
+import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.ProfileStore;
+import io.willow.scheduler.SizingOptions;
 import io.willow.scheduler.StageProfile;
+import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
@@ -201,12 +204,13 @@ final class StageExecution {
                 1, (double) meanInputBytes * getSliceCount() / Math.max(1, statistics.inputBytes)));
   }
 
-  /** Returns the input of a scan task that is predicted to take or to write no more than this. */
-  long limitScanTaskBytes(long maxCpuNanos, long maxOutputBytes) {
-    double taskCount =
-        Math.max(
-            (double) work.cpuNanos() / maxCpuNanos, (double) expectedOutputBytes / maxOutputBytes);
-    return (long) (estimatedInputBytes / Math.max(1, taskCount));
+  StageSizing createSizing(SizingOptions options, ClusterCapacity capacity) {
+    return options.createSizing(
+        capacity,
+        getShuffleFootprint(),
+        estimatedInputBytes,
+        work.cpuNanos(),
+        predictOutputBytes());
   }
 
   /** Returns the part of the inputs that tasks have yet to consume. */

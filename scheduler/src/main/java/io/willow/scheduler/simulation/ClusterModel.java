@@ -5,6 +5,10 @@ import io.willow.memory.MemoryPolicy;
 import io.willow.memory.executor.PoolLayout;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.DemandPredictor;
+import io.willow.scheduler.Packing;
+import io.willow.scheduler.ShuffleBudget;
+import io.willow.scheduler.SizingOptions;
+import java.util.Set;
 
 /** The simulated workers and their policy. */
 public record ClusterModel(
@@ -46,6 +50,20 @@ public record ClusterModel(
   ClusterCapacity getCapacity() {
     return new ClusterCapacity(
         workerCount, workerCount * worker.cores(), workerCount * worker.poolBytes());
+  }
+
+  SizingOptions createSizingOptions() {
+    return worker.policy() == MemoryPolicy.ELASTIC
+        ? SizingOptions.DEFAULT
+        : new SizingOptions(Long.MAX_VALUE, 100, Set.of());
+  }
+
+  boolean usesPacking(Packing mechanism) {
+    return createSizingOptions().packing().contains(mechanism);
+  }
+
+  ShuffleBudget createShuffleBudget() {
+    return new ShuffleBudget(getCapacity(), workerCount * bandwidths.disk);
   }
 
   DemandPredictor createPredictor() {

@@ -8,6 +8,8 @@ import io.willow.scheduler.AdmissionQueue;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.JobQueue;
+import io.willow.scheduler.Packing;
+import io.willow.scheduler.ShuffleBudget;
 import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.TaskSlice;
@@ -19,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Admits jobs and places their tasks. Every decision is that of a production class. */
 final class SimulatedCoordinator {
@@ -39,6 +42,11 @@ final class SimulatedCoordinator {
   private int unfinishedTaskCount;
   private long startedTaskCount;
   private long scannedBytes;
+  private long heldBytes;
+  private long idleCoreNanos;
+  private long lastRoundNanos;
+  private int lastTaskCount;
+  private boolean isWaitingForMemory;
 
   SimulatedCoordinator(
       ClusterModel cluster,
@@ -99,9 +107,51 @@ final class SimulatedCoordinator {
       job.choosePartitionCount(createSizing(runningJobCount));
       advanceJob(job);
     }
-    while (!runningJobs.getRunnableJobs().isEmpty() && placement.hasFreeSlot()) {
-      startTask(runningJobs.getNextJob(capacity.coreCount()));
+    idleCoreNanos +=
+        isWaitingForMemory
+            ? Math.max(0, capacity.coreCount() - lastTaskCount)
+                * (clock.getAsLong() - lastRoundNanos)
+            : 0;
+    isWaitingForMemory = false;
+    while (!isWaitingForMemory
+        && !runningJobs.getRunnableJobs().isEmpty()
+        && placement.hasFreeSlot()) {
+      SimulatedJob job = chooseJob();
+      isWaitingForMemory = job == null;
+      if (job != null) {
+        if (!job.hasStarted) {
+          job.hasStarted = true;
+          updateClaim(job);
+        }
+        startTask(job);
+      }
     }
+    lastRoundNanos = clock.getAsLong();
+    lastTaskCount = unfinishedTaskCount;
+  }
+
+  private @Nullable SimulatedJob chooseJob() {
+    SimulatedJob next = runningJobs.getNextJob(capacity.coreCount());
+    ShuffleBudget budget = cluster.createShuffleBudget();
+    if (next.hasStarted
+        || !cluster.usesPacking(Packing.ADMIT)
+        || budget.admitsJob(next.getShuffleClaim(), heldBytes, 0)) {
+      return next;
+    }
+    if (budget.admitsJob(next.getShuffleClaim(), heldBytes, idleCoreNanos)) {
+      idleCoreNanos = 0;
+      return next;
+    }
+    return runningJobs.getRunnableJobs().stream()
+        .filter(job -> job.hasStarted || budget.isSmall(job.getShuffleClaim()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void updateClaim(SimulatedJob job) {
+    long bytes = job.getShuffleClaim().peakBytes();
+    heldBytes += bytes - job.claimedBytes;
+    job.claimedBytes = bytes;
   }
 
   private void startTask(SimulatedJob job) {
@@ -126,6 +176,7 @@ final class SimulatedCoordinator {
           unfinishedTaskCount--;
           placement.removeTask(worker.slots, predicted);
           job.recordFinishedTask(stage, observation);
+          updateClaim(job);
           if (stage.isComplete()) {
             advanceJob(job);
           }

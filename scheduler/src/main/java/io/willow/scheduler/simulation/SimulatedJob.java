@@ -3,6 +3,9 @@ package io.willow.scheduler.simulation;
 import io.willow.scheduler.AdaptiveSlicing;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.JobRank;
+import io.willow.scheduler.Packing;
+import io.willow.scheduler.ShuffleBudget;
+import io.willow.scheduler.SizingOptions;
 import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.TaskObservation;
 import io.willow.scheduler.TaskSlice;
@@ -19,7 +22,11 @@ final class SimulatedJob {
   final JobRank rank;
   final List<SimulatedJob> dependents = new ArrayList<>();
   int unfinishedPredecessorCount;
+  boolean hasStarted;
+  long claimedBytes;
+
   private final JobModel model;
+  private final ClusterModel cluster;
   private final long scanBytes;
   private final List<SimulatedStage> stages = new ArrayList<>();
   private int partitionCount;
@@ -37,6 +44,7 @@ final class SimulatedJob {
       SplittableRandom random) {
     this.index = index;
     this.model = model;
+    this.cluster = cluster;
     unfinishedPredecessorCount = model.predecessorIndexes().size();
     scanBytes =
         model.scale().scaleBytes(model.stages().stream().mapToLong(StageModel::scanBytes).sum());
@@ -88,7 +96,22 @@ final class SimulatedJob {
 
   /** Decides the tasks of {@code stage}, unless it switches to a plan that repeats its inputs. */
   private void startStage(SimulatedStage stage, ClusterCapacity share, int clusterCoreCount) {
-    StageSizing sizing = new StageSizing(share);
+    SizingOptions options = cluster.createSizingOptions();
+    StageSizing sizing =
+        options.createSizing(
+            share,
+            stage.getShuffleFootprint(),
+            stage.history.inputBytes(),
+            stage.history.cpuNanos(),
+            stage.history.outputBytes());
+    if (cluster.usesPacking(Packing.PASSES)
+        && stage.model.scanBytes() > 0
+        && stages.stream().anyMatch(consumer -> consumer.allowsPassesOf(stage))) {
+      stage.passCount =
+          cluster
+              .createShuffleBudget()
+              .choosePassCount(stage.history.outputBytes(), stage.history.cpuNanos());
+    }
     DataScale scale =
         stage.usesFallbackPlan ? new DataScale(model.scale().factor(), 0) : model.scale();
     if (stage.model.hasWindow()
@@ -112,6 +135,16 @@ final class SimulatedJob {
       work = work.append(stage.getRemainingWork());
     }
     return work.addDependents(downstreamBytes, coreCount);
+  }
+
+  ShuffleBudget.Claim getShuffleClaim() {
+    return new ShuffleBudget.Claim(
+        stages.stream()
+            .filter(stage -> !stage.isComplete())
+            .mapToLong(SimulatedStage::getShuffleFootprint)
+            .max()
+            .orElse(0),
+        getRemainingWork(1).cpuNanos());
   }
 
   /** Decides the tasks of each stage whose inputs are complete, and frees consumed output. */

@@ -1,6 +1,8 @@
 package io.willow.scheduler.simulation;
 
 import io.willow.memory.TaskDemand;
+import io.willow.scheduler.AdaptiveSlicing;
+import io.willow.scheduler.Packing;
 import io.willow.scheduler.StageProfile;
 import io.willow.scheduler.TaskObservation;
 import io.willow.scheduler.TaskSlice;
@@ -13,6 +15,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** The progress of one stage of a {@link SimulatedJob}, as its driver sees it. */
 final class SimulatedStage {
@@ -24,6 +27,8 @@ final class SimulatedStage {
 
   /** One evenly partitioned stage stands for the three that split a window. An estimate. */
   private static final double FALLBACK_CPU_FACTOR = 1.6;
+
+  private static final int FREE_STEP_COUNT = 32;
 
   final StageModel model;
 
@@ -39,12 +44,20 @@ final class SimulatedStage {
   StageProfile profile = StageProfile.EMPTY;
   long meanInputBytes;
   boolean usesFallbackPlan;
+
+  /**
+   * How often the tasks run. The model charges all passes to one, which keeps its share of the
+   * output.
+   */
+  int passCount = 1;
+
   private final ClusterModel cluster;
   private final RandomGenerator random;
   private final WorkEstimate predictedWork;
   private final Set<SimulatedWorker> workers = new LinkedHashSet<>();
   private final Queue<TaskSlice> pendingSlices = new ArrayDeque<>();
   private boolean hasLayout;
+  private int freedStepCount;
   private long shuffleInputBytes;
 
   /** That of the previous night, until the stage has its layout. */
@@ -126,6 +139,7 @@ final class SimulatedStage {
         .computeDemand(slice, countSegments(slice), cluster)
         .scaleBy(
             (usesFallbackPlan ? FALLBACK_CPU_FACTOR : 1)
+                * passCount
                 * (1 + CPU_SPREAD * random.nextDouble(-1, 1)),
             1 + model.memorySpread() * random.nextDouble(-1, 1));
   }
@@ -167,7 +181,7 @@ final class SimulatedStage {
     long tableBytes = (long) (model.getSizeRatio(slice) * model.meanTask().tableBytes());
     long replicaBytes = workerCount > 1 ? tableBytes : 0;
     return new TaskWork.Transfers(
-        isScan ? slice.inputBytes() / DECODED_SIZE_FACTOR : 0,
+        isScan ? passCount * slice.inputBytes() / DECODED_SIZE_FACTOR : 0,
         readBytes + tableBytes + replicaBytes,
         fetchedBytes / workerCount * (workerCount - 1) + replicaBytes);
   }
@@ -176,7 +190,45 @@ final class SimulatedStage {
     profile = profile.addTask(observation);
     if (isComplete()) {
       workers.forEach(worker -> worker.closeTables(this));
+    } else if (cluster.usesPacking(Packing.FREE)) {
+      freeConsumedInput();
     }
+  }
+
+  private void freeConsumedInput() {
+    int stepCount = (int) ((long) FREE_STEP_COUNT * profile.taskCount() / taskCount);
+    if (stepCount == freedStepCount) {
+      return;
+    }
+    double keptFraction =
+        (double) (FREE_STEP_COUNT - stepCount) / (FREE_STEP_COUNT - freedStepCount);
+    freedStepCount = stepCount;
+    for (int index = 0; index < producers.size(); index++) {
+      SimulatedStage producer = producers.get(index);
+      if (!isBroadcast(index)) {
+        producer.workers.forEach(worker -> worker.trimOutput(producer, keptFraction));
+      }
+    }
+  }
+
+  /** Returns the larger of the shuffle input that is still to be read and the shuffle output. */
+  long getShuffleFootprint() {
+    long inputBytes =
+        producers.stream().mapToLong(producer -> producer.history.outputBytes()).sum();
+    return Math.max(
+        history.outputBytes(), inputBytes * (taskCount - profile.taskCount()) / taskCount);
+  }
+
+  /** Returns whether this stage's only partitioned input is all of {@code producer}'s keys. */
+  boolean allowsPassesOf(SimulatedStage producer) {
+    return producers.contains(producer)
+        && IntStream.range(0, producers.size())
+            .allMatch(
+                index ->
+                    isBroadcast(index)
+                        || (producers.get(index).equals(producer)
+                            && model.exchanges().get(index) instanceof ExchangeModel.Shuffle shuffle
+                            && shuffle.divisibility() == AdaptiveSlicing.Divisibility.NONE));
   }
 
   /** Prepares a complete stage for running again. */

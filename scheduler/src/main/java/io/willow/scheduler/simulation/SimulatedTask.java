@@ -160,7 +160,9 @@ final class SimulatedTask implements TaskDriver {
         stateBytes += (long) (costs.tableSpillFraction() * work.slice().inputBytes() / PHASE_COUNT);
       }
     }
-    long evictedBytes = worker.storeOutput(work.stage(), outputBytes / PHASE_COUNT);
+    long evictedBytes =
+        work.stage().passCount
+            * worker.storeOutput(work.stage(), outputBytes / PHASE_COUNT / work.stage().passCount);
     long spilledBytes = stateBytes + evictedBytes;
     worker.spilledBytes += spilledBytes;
     long awaitedBytes = 2 * stateBytes + work.transfers().diskBytes() / PHASE_COUNT;

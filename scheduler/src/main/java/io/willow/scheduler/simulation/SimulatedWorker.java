@@ -144,6 +144,12 @@ final class SimulatedWorker {
     return evictedBytes;
   }
 
+  void trimOutput(SimulatedStage stage, double keptFraction) {
+    long freedBytes = (long) (residentOutputs.getOrDefault(stage, 0L) * (1 - keptFraction));
+    residentOutputs.computeIfPresent(stage, (_, bytes) -> bytes - freedBytes);
+    residentOutputBytes -= freedBytes;
+  }
+
   void releaseOutput(SimulatedStage stage) {
     residentOutputBytes -= Objects.requireNonNullElse(residentOutputs.remove(stage), 0L);
   }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class NightSimulationTest {
   private static final long SECOND = 1_000_000_000;
   private static final long MEGABYTE = 1 << 20;
+  private static final long AMPLE_POOL_BYTES = 8_000 * MEGABYTE;
   private static final DataScale TENFOLD = new DataScale(10, Long.MAX_VALUE);
 
   private MemoryPolicy policy = MemoryPolicy.ELASTIC;
@@ -23,6 +24,7 @@ class NightSimulationTest {
   private boolean hasWindow;
   private int workerCount = 2;
   private long poolBytes = 1_100 * MEGABYTE;
+  private long diskBytesPerSecond = 1_000 * MEGABYTE;
   private long networkBytesPerSecond = 1_000 * MEGABYTE;
 
   @Test
@@ -36,17 +38,19 @@ class NightSimulationTest {
 
   @Test
   void fixedCostsOfTheMeasuredTasksAreNotChargedTwice() {
+    poolBytes = AMPLE_POOL_BYTES; // Its tasks have the measured sizes.
     costs = new CostModel(1e8, 1e6, 0, 0, 20, 1, 1, 0, 0);
     assertThat(simulateJob(DataScale.MEASURED).makespanSeconds()).isBetween(74.0, 79.0);
   }
 
   @Test
   void smallPoolGetsSmallerTasksSpillsAndFinishesEveryTask() {
+    poolBytes = AMPLE_POOL_BYTES;
     long largePoolTaskCount = simulateJob(DataScale.MEASURED).taskCount();
     poolBytes = 64 * MEGABYTE;
     SimulationResult result = simulateJob(DataScale.MEASURED);
     assertThat(largePoolTaskCount).isEqualTo(601);
-    assertThat(result.taskCount()).isEqualTo(3_912);
+    assertThat(result.taskCount()).isEqualTo(3_959);
     assertThat(result.spilledBytes()).isGreaterThan(3_800 * MEGABYTE);
   }
 
@@ -155,10 +159,18 @@ class NightSimulationTest {
                 .taskSlots(16)
                 .policy(policy)
                 .build(),
-            new ClusterModel.Bandwidths(1_000 * MEGABYTE, 1_000 * MEGABYTE, networkBytesPerSecond),
+            new ClusterModel.Bandwidths(
+                diskBytesPerSecond, 1_000 * MEGABYTE, networkBytesPerSecond),
             ClusterModel.Prediction.PROFILES,
             costs),
         List.of(jobs),
         1);
+  }
+
+  @Test
+  void slowDisksMakeTheScanRunInPassesThatSpillLess() {
+    long spilledBytes = simulateJob(DataScale.MEASURED).spilledBytes();
+    diskBytesPerSecond = 10 * MEGABYTE;
+    assertThat(simulateJob(DataScale.MEASURED).spilledBytes()).isLessThan(spilledBytes / 2);
   }
 }

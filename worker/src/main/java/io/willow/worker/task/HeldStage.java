@@ -23,7 +23,10 @@ final class HeldStage {
       boolean hasOutput,
       List<WrittenBlock> blocks,
       TaskStatistics statistics,
-      InputCoverage coverage) {}
+      InputCoverage coverage) {
+    /** Encoded, a success takes a fifth of the heap. */
+    static final RecordCodec<Success> CODEC = RecordCodec.of(Success.class);
+  }
 
   /** A {@link WorkerCommand.DefineStage} without its plan. */
   record Definition(long jobId, int stageId, int partitionCount, byte[] driverState) {}
@@ -40,7 +43,8 @@ final class HeldStage {
   /** Attempts whose outcome is still to be reported. */
   final Map<TaskAttemptId, TaskAttempt> unfinishedAttempts = new HashMap<>();
 
-  final Map<TaskAttemptId, Success> succeededAttempts = new HashMap<>();
+  /** The encoded {@link Success} of each output. */
+  final Map<TaskAttemptId, byte[]> succeededAttempts = new HashMap<>();
 
   /** Freed in each output as it arrives. Replaced, never modified. */
   BitSet freedPartitions = new BitSet();

@@ -15,7 +15,7 @@ import java.util.stream.Collectors;
 /** What a worker holds of a job at one instant: the answer to {@link WorkerCommand.AdoptJob}. */
 record JobSnapshot(List<StageSnapshot> stages, Map<TaskAttemptId, InputRange> unfinishedAttempts) {
   record StageSnapshot(
-      HeldStage.Definition definition, Map<TaskAttemptId, HeldStage.Success> succeededAttempts) {}
+      HeldStage.Definition definition, Map<TaskAttemptId, byte[]> succeededAttempts) {}
 
   static JobSnapshot of(HeldJob job) {
     Collection<HeldStage> stages = job.stages.values();
@@ -39,7 +39,9 @@ record JobSnapshot(List<StageSnapshot> stages, Map<TaskAttemptId, InputRange> un
               definition.stageId(),
               definition.partitionCount(),
               definition.driverState()));
-      stage.succeededAttempts.forEach((id, success) -> sendSuccess(driver, id, success, shuffle));
+      stage.succeededAttempts.forEach(
+          (id, success) ->
+              sendSuccess(driver, id, HeldStage.Success.CODEC.decode(success), shuffle));
     }
     driver.send(new WorkerEvent.JobAdopted(command.jobId(), command.epoch(), unfinishedAttempts));
   }

@@ -170,14 +170,15 @@ public final class TaskService {
     } else {
       stage.succeededAttempts.put(
           attempt.getId(),
-          new HeldStage.Success(
-              event.rowCount(),
-              event.encodedBytes(),
-              event.maxRowBytes(),
-              event.partitionSizes().partitionCount() > 0,
-              event.blocks(),
-              event.statistics(),
-              event.coverage().withoutContinuation()));
+          HeldStage.Success.CODEC.encode(
+              new HeldStage.Success(
+                  event.rowCount(),
+                  event.encodedBytes(),
+                  event.maxRowBytes(),
+                  event.partitionSizes().partitionCount() > 0,
+                  event.blocks(),
+                  event.statistics(),
+                  event.coverage().withoutContinuation())));
       if (!stage.freedPartitions.isEmpty()) {
         environment.shuffle().freePartitions(List.of(attempt.getId()), stage.freedPartitions);
       }

@@ -24,6 +24,7 @@ import io.willow.worker.shuffle.block.BlockFormat;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -336,6 +337,21 @@ class ShuffleTest extends ShuffleTestBase {
     TaskFailure.InputLost unreachable = readUntilLost();
     assertThat(unreachable.attempts()).containsExactly(getMapId(1), getMapId(2), getMapId(3));
     assertThat(unreachable.isUnreachable()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void freedPartitionsAreLostAndLeaveTheOthersIntact(int nodeIndex) throws IOException {
+    startNodes(false);
+    Random random = new Random(1);
+    writeRows(nodeIndex, 8, generateRows(random, 60_000), random);
+    var expected = countRows(readPartitions(3, 5));
+    DataNode node = nodes.get(nodeIndex);
+    long pageCount = node.memory.getStatistics().pages().liveCount();
+    node.shuffle.freePartitions(List.of(getMapId(0)), BitSet.valueOf(new long[] {0b1110_0111}));
+    assertThat(node.memory.getStatistics().pages().liveCount()).isLessThan(pageCount);
+    assertThat(readUntilLost().attempts()).containsExactly(getMapId(0));
+    assertThat(countRows(readPartitions(3, 5))).isEqualTo(expected);
   }
 
   @ParameterizedTest

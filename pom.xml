@@ -18,6 +18,7 @@
     <module>rpc</module>
     <module>spi</module>
     <module>connector/hive</module>
+    <module>connector/iceberg</module>
     <module>sql</module>
     <module>scheduler</module>
     <module>worker</module>

@@ -45,6 +45,11 @@
       <version>2.6.260</version>
     </dependency>
     <dependency>
+      <groupId>io.willow</groupId>
+      <artifactId>willow-connector-iceberg</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.eclipse.jetty</groupId>
       <artifactId>jetty-server</artifactId>
       <version>12.1.13</version>

@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>io.willow</groupId>
+      <artifactId>willow-coordinator</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.willow</groupId>
       <artifactId>willow-cli</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -20,6 +20,9 @@ public final class CoordinatorMain {
   private static final java.util.logging.Logger JETTY_LOG =
       java.util.logging.Logger.getLogger("org.eclipse.jetty");
 
+  private static final java.util.logging.Logger ICEBERG_LOG =
+      java.util.logging.Logger.getLogger("org.apache.iceberg");
+
   /** It would log a stack trace every second while a follower is down. */
   private static final java.util.logging.Logger APPENDER_LOG =
       java.util.logging.Logger.getLogger("org.apache.ratis.server.leader.LogAppender");
@@ -50,6 +53,7 @@ public final class CoordinatorMain {
     }
     RATIS_LOG.setLevel(Level.WARNING);
     JETTY_LOG.setLevel(Level.WARNING);
+    ICEBERG_LOG.setLevel(Level.WARNING);
     APPENDER_LOG.setFilter(CoordinatorMain::isAppenderWarningDue);
     NodeConfig config = NodeConfig.load(Path.of(arguments[0]));
     CoordinatorNode node = new CoordinatorNode(config, CoordinatorMain::haltProcess);

@@ -130,7 +130,9 @@ public final class CoordinatorNode implements AutoCloseable {
     files = new FileCatalog(this::openFile);
     preparer =
         new SqlJobPreparer(
-            new Connectors(storage, files), this::runSubquery, PlannerSettings.readConfig(config));
+            new Connectors(storage, files, config.properties()),
+            this::runSubquery,
+            PlannerSettings.readConfig(config));
     RaftBridge bridge = new RaftBridge();
     raft =
         new RaftNode(

@@ -37,6 +37,11 @@ public final class HivePartitions {
         .replace("*", "%2A");
   }
 
+  /** Like {@link #formatValue}, for a table without directories, which keeps the empty string. */
+  public static String formatExactValue(@Nullable Object value) {
+    return "".equals(value) ? "" : formatValue(value);
+  }
+
   /** Returns the text of an object of {@link io.willow.columnar.Values}. */
   public static String formatValue(@Nullable Object value) {
     return switch (value) {

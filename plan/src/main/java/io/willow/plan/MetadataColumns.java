@@ -10,5 +10,11 @@ public final class MetadataColumns {
   /** Distinguishes the rows of one file, in every attempt alike. */
   public static final Field ROW_ID = new Field("$row_id", DataType.BIGINT);
 
+  /** Orders an Iceberg file among the table's commits. */
+  public static final Field SEQUENCE_NUMBER = new Field("$sequence_number", DataType.BIGINT);
+
+  /** Identifies an Iceberg file's partition; empty for a file without one. */
+  public static final Field PARTITION_KEY = new Field("$partition_key", DataType.VARCHAR);
+
   private MetadataColumns() {}
 }

@@ -204,6 +204,10 @@ public enum ScalarFunction {
   CRC32("crc32", "BINARY -> BIGINT"),
   MURMUR3("hash", "ANY... -> INTEGER"),
   XXHASH64("xxhash64", "ANY... -> BIGINT"),
+  /**
+   * Applies a partition transform of Iceberg. Takes the value, the transform's name and its width.
+   */
+  PARTITION_TRANSFORM(""),
   /** Derives a number in [0, 1) from a hash of the arguments. */
   SEEDED_RANDOM("", "ANY... -> DOUBLE"),
   SEEDED_UUID("", "ANY... -> VARCHAR"),

@@ -45,6 +45,20 @@ public record RowScope(Map<String, Range> ranges) {
       return isValid ? new Range(requireNonNull(kind), min, max) : null;
     }
 
+    /**
+     * Returns null unless the values are of one kind and length, which orders them under any type.
+     */
+    public static @Nullable Range enclose(List<String> values) {
+      String first = values.getFirst();
+      return values.stream()
+              .allMatch(
+                  value ->
+                      value.length() == first.length()
+                          && classifyValue(value) == classifyValue(first))
+          ? create(Collections.min(values), Collections.max(values))
+          : null;
+    }
+
     private boolean isPoint() {
       return min != null && min.equals(max);
     }

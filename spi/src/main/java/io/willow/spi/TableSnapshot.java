@@ -42,6 +42,16 @@ public interface TableSnapshot {
 
   ColumnProfile getColumnProfile(Field column);
 
+  /**
+   * Returns tables of deleted keys, which scans do not apply. A row is deleted if one of them has a
+   * row with the same values in all its columns, a greater {@link
+   * io.willow.plan.MetadataColumns#SEQUENCE_NUMBER}, and the same or an empty {@link
+   * io.willow.plan.MetadataColumns#PARTITION_KEY}.
+   */
+  default List<TableSnapshot> listEqualityDeletes() {
+    return List.of();
+  }
+
   /** Returns the table as of an earlier snapshot, for reading. */
   default TableSnapshot getSnapshot(SnapshotSelector selector) {
     throw new WillowException(

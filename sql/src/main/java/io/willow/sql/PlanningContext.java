@@ -37,6 +37,21 @@ public interface PlanningContext {
   /** Returns the run's parameters, over the cluster's default settings. */
   Map<String, String> getParameters();
 
+  /** Returns a table name for each of {@link TableSnapshot#listEqualityDeletes}. */
+  default List<String> listEqualityDeletes(String table) {
+    return List.of();
+  }
+
+  /** Returns the tables of a database in an outside catalog; empty for any other database. */
+  default List<String> listOutsideTables(String database) {
+    return List.of();
+  }
+
+  /** Returns the databases of all outside catalogs. */
+  default List<String> listOutsideDatabases() {
+    return List.of();
+  }
+
   /** Returns the value of {@code now()}, which also seeds random functions. */
   Instant getStartTime();
 

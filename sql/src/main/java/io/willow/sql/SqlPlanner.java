@@ -4,6 +4,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.spi.TableChange;
 import io.willow.sql.parser.ParsedStatement;
+import io.willow.sql.parser.RowScopes;
 import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.statement.StatementPlanner;
@@ -27,7 +28,9 @@ public final class SqlPlanner {
               statement instanceof Statement.CreateView,
               statement instanceof Statement.ChangeTable(_, TableChange.Rename(String name))
                   ? name
-                  : null);
+                  : null,
+              RowScopes.findReadScopes(statement),
+              RowScopes.findWriteScope(statement));
         });
   }
 

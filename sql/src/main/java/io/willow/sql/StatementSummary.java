@@ -1,6 +1,8 @@
 package io.willow.sql;
 
+import io.willow.spi.RowScope;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,13 +12,24 @@ import org.jspecify.annotations.Nullable;
  * @param inputs the names in the statement's text, which may be views; the target of an INSERT is
  *     included only if the query reads it
  * @param newName the name that a renamed table gets
+ * @param readScopes by input; the others are read whole
  */
 public record StatementSummary(
     @Nullable String target,
     List<String> inputs,
     boolean isDrop,
     boolean createsView,
-    @Nullable String newName) {
+    @Nullable String newName,
+    Map<String, RowScope> readScopes,
+    RowScope writeScope) {
+  /**
+   * Returns the summary of a statement that uses whole tables and neither drops, renames nor
+   * defines one.
+   */
+  public static StatementSummary ofTables(@Nullable String target, List<String> inputs) {
+    return new StatementSummary(target, inputs, false, false, null, Map.of(), RowScope.ALL);
+  }
+
   /** The input of a statement that lists the catalog. No table can have this name. */
   public static final String CATALOG_LISTING = "$catalog";
 }

@@ -395,7 +395,10 @@ final class JobExecution {
     if (uncovered == null
         || corruptAttempts.contains(id)
         || !result.blocks().stream()
-            .allMatch(block -> isDurable(block, worker, getEarliestStartMillis(attempt)))
+            .allMatch(
+                block ->
+                    block.externalFile() != null
+                        || isDurable(block, worker, getEarliestStartMillis(attempt)))
         || !checkRowOrder(stage, id, coverage)) {
       freeUnusedOutput(worker, id);
       return;

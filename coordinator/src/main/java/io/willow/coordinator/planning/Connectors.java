@@ -2,7 +2,10 @@ package io.willow.coordinator.planning;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
 import io.willow.connector.hive.HiveConnector;
+import io.willow.connector.iceberg.IcebergConnector;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
@@ -17,6 +20,7 @@ import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import java.time.Instant;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +29,11 @@ public final class Connectors {
   private final SplitPlanner splitPlanner;
   private final HiveConnector hive;
 
-  public Connectors(ExternalStorage storage, FileCatalog files) {
+  private final IcebergConnector iceberg;
+
+  public Connectors(ExternalStorage storage, FileCatalog files, Map<String, String> settings) {
     splitPlanner = new SplitPlanner(files);
+    iceberg = new IcebergConnector(storage, splitPlanner, settings);
     hive = new HiveConnector(storage, files);
   }
 
@@ -48,9 +55,14 @@ public final class Connectors {
     return hive;
   }
 
+  IcebergConnector getIceberg() {
+    return iceberg;
+  }
+
   Connector getConnector(String name) {
     return switch (name) {
       case HiveConnector.NAME -> hive;
+      case IcebergConnector.NAME -> iceberg;
       default -> throw new IllegalArgumentException("Unknown connector " + name);
     };
   }
@@ -59,7 +71,10 @@ public final class Connectors {
   @Nullable TableSnapshot loadTable(
       String name, Map<String, TableVersion> jobSnapshot, JobContext job) {
     TableVersion version = jobSnapshot.get(name);
-    if (version == null || version.definition() instanceof TableDefinition.View) {
+    if (version == null) {
+      return iceberg.isOutsideName(name) ? iceberg.loadTable(name, null, job) : null;
+    }
+    if (version.definition() instanceof TableDefinition.View) {
       return null;
     }
     return version.definition().findRecord() instanceof TableRecord record
@@ -67,7 +82,30 @@ public final class Connectors {
         : new ManagedTable(version, jobSnapshot, splitPlanner);
   }
 
-  Transaction beginCreate(String name, TableSpec spec, boolean mayReplace, JobContext job) {
+  /** {@code replaced} is the name's entry in Willow's catalog. */
+  Transaction beginCreate(
+      String name,
+      TableSpec spec,
+      boolean mayReplace,
+      @Nullable TableVersion replaced,
+      JobContext job) {
+    boolean isOutside = replaced == null && iceberg.isOutsideName(name);
+    if (isOutside && !Set.of("", "parquet", IcebergConnector.NAME).contains(spec.format())) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "Table "
+              + name
+              + " is in an Iceberg catalog, so it cannot have the format "
+              + spec.format());
+    }
+    if (isOutside || spec.format().equals(IcebergConnector.NAME)) {
+      return iceberg.beginCreate(
+          name,
+          spec,
+          mayReplace,
+          replaced == null ? null : replaced.definition().findRecord(),
+          job);
+    }
     return spec.location() != null
         ? hive.beginCreate(name, spec, mayReplace, job)
         : ManagedTable.beginCreate(spec);

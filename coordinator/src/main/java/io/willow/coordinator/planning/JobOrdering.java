@@ -52,8 +52,8 @@ public final class JobOrdering {
     JobSpec.Statement statement;
     long inputBytes;
 
-    /** The target of the preceding statement of the same file. */
-    @Nullable String precedingTarget;
+    /** The preceding statement of the same file. */
+    @Nullable StatementSummary preceding;
 
     long downstreamBytes;
 
@@ -68,13 +68,28 @@ public final class JobOrdering {
       return Objects.requireNonNullElse(summary.target(), sourceName);
     }
 
-    /** Reading the preceding target makes the job wait for that statement, and fail with it. */
-    List<String> listLockedInputs() {
+    /** Reading what the preceding statement writes makes the job wait for it, and fail with it. */
+    JobSpec createSpec() {
       Set<String> inputs = new LinkedHashSet<>(summary.inputs());
-      if (precedingTarget != null && !precedingTarget.equals(summary.target())) {
-        inputs.add(precedingTarget);
+      Map<String, RowScope> readScopes = new HashMap<>(summary.readScopes());
+      if (preceding != null
+          && preceding.target() instanceof String target
+          && !(target.equals(summary.target())
+              && preceding.writeScope().mayOverlap(summary.writeScope()))) {
+        RowScope written = preceding.writeScope();
+        readScopes.put(
+            target,
+            inputs.add(target)
+                ? written
+                : written.merge(readScopes.getOrDefault(target, RowScope.ALL)));
       }
-      return statement instanceof JobSpec.Invalid ? List.of() : List.copyOf(inputs);
+      return new JobSpec(
+          getName(),
+          statement,
+          summary.target(),
+          statement instanceof JobSpec.Invalid ? List.of() : List.copyOf(inputs),
+          downstreamBytes,
+          new JobSpec.Locks(readScopes, summary.writeScope(), summary.newName()));
     }
 
     void addSuccessor(Node successor) {
@@ -122,7 +137,7 @@ public final class JobOrdering {
       Node node = parseNode(source.name(), job, defaultTarget, parameters);
       if (!nodes.isEmpty()) {
         nodes.getLast().addSuccessor(node);
-        node.precedingTarget = nodes.getLast().summary.target();
+        node.preceding = nodes.getLast().summary;
       }
       nodes.add(node);
     }
@@ -141,13 +156,19 @@ public final class JobOrdering {
           new JobSpec.Sql(job.sql()),
           summary.target() != null
               ? summary
-              : new StatementSummary(defaultTarget, summary.inputs(), false, false, null));
+              : new StatementSummary(
+                  defaultTarget,
+                  summary.inputs(),
+                  false,
+                  false,
+                  null,
+                  summary.readScopes(),
+                  RowScope.ALL));
     } catch (WillowException e) {
       return new Node(
           sourceName,
           new JobSpec.Invalid(job.sql(), String.valueOf(e.getMessage())),
-          new StatementSummary(
-              inferTarget(sourceName, job.statement()), List.of(), false, false, null));
+          StatementSummary.ofTables(inferTarget(sourceName, job.statement()), List.of()));
     }
   }
 
@@ -260,7 +281,7 @@ public final class JobOrdering {
   }
 
   public static JobSpec.Locks createLocks(StatementSummary summary) {
-    return new JobSpec.Locks(Map.of(), RowScope.ALL, summary.newName());
+    return new JobSpec.Locks(summary.readScopes(), summary.writeScope(), summary.newName());
   }
 
   /** Returns the ordered jobs. A table that the run creates is assumed as large as its inputs. */
@@ -288,15 +309,7 @@ public final class JobOrdering {
     Map<String, List<String>> viewInputs = new HashMap<>(earlierViewInputs);
     List<JobSpec> specs = new ArrayList<>();
     for (Node node : orderedNodes) {
-      List<String> inputs = List.copyOf(Catalog.expandViews(node.listLockedInputs(), viewInputs));
-      specs.add(
-          new JobSpec(
-              node.getName(),
-              node.statement,
-              node.summary.target(),
-              inputs,
-              node.downstreamBytes,
-              createLocks(node.summary)));
+      specs.add(node.createSpec().expandViews(name -> viewInputs.getOrDefault(name, List.of())));
       if (node.summary.createsView()) {
         viewInputs.put(node.getName(), node.summary.inputs());
       }

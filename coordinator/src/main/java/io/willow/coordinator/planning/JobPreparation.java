@@ -138,9 +138,7 @@ final class JobPreparation {
   }
 
   private PreparedJob prepareDeletion(PlannedStatement.DeletePartitions delete) {
-    if (target != null
-        && target.definition().findRecord() instanceof TableRecord record
-        && record.connector().equals(HiveConnector.NAME)) {
+    if (isDirectoryTable()) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED,
           "TRUNCATE and DROP PARTITION are not supported for a table with a LOCATION, whose files Spark would keep. INSERT OVERWRITE replaces them");
@@ -153,6 +151,12 @@ final class JobPreparation {
     Map<Map<String, String>, String> locations = new LinkedHashMap<>();
     add.locations().forEach((values, location) -> locations.put(normalizeValues(values), location));
     return statements.changeTable(new TableChange.AddPartitions(locations));
+  }
+
+  private boolean isDirectoryTable() {
+    return target != null
+        && target.definition().findRecord() instanceof TableRecord record
+        && record.connector().equals(HiveConnector.NAME);
   }
 
   private String getTargetName() {
@@ -169,7 +173,11 @@ final class JobPreparation {
           text == null
               ? null
               : HivePartitions.parseValue(schema.field(schema.indexOf(column)), text);
-      values.put(HivePartitions.toKey(column), HivePartitions.formatValue(value));
+      values.put(
+          HivePartitions.toKey(column),
+          isDirectoryTable()
+              ? HivePartitions.formatValue(value)
+              : HivePartitions.formatExactValue(value));
     }
     return values;
   }

@@ -24,6 +24,7 @@ import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.optimizer.BroadcastPolicy;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -148,6 +149,28 @@ final class SnapshotContext implements PlanningContext {
         .forEach(
             table -> entries.put(table.name(), table.definition() instanceof TableDefinition.View));
     return entries;
+  }
+
+  @Override
+  public List<String> listEqualityDeletes(String table) {
+    List<String> names = new ArrayList<>();
+    for (TableSnapshot deletes : getTable(table).listEqualityDeletes()) {
+      names.add(table + "$deletes" + names.size());
+      tables.put(names.getLast(), deletes);
+    }
+    return names;
+  }
+
+  @Override
+  public List<String> listOutsideTables(String database) {
+    return connectors.getIceberg().isOutsideName(database)
+        ? connectors.getIceberg().listTables(database)
+        : List.of();
+  }
+
+  @Override
+  public List<String> listOutsideDatabases() {
+    return connectors.getIceberg().listDatabases();
   }
 
   @Override

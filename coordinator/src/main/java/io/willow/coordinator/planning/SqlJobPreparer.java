@@ -96,14 +96,29 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
     return CompletableFuture.supplyAsync(
         () ->
             PlanningHeap.SHARED.callWithinBudget(
-                request.job().spec().describeStatement(),
-                () ->
-                    new JobPreparation(
-                            request,
-                            new SnapshotContext(request, connectors, settings),
-                            query -> runSubquery(request.job(), query))
-                        .prepareJob()),
+                request.job().spec().describeStatement(), () -> planJob(request)),
         action -> executor.execute(new QueuedPreparation(request, action)));
+  }
+
+  private PreparedJob planJob(Request request) {
+    Job job = request.job();
+    try {
+      return new JobPreparation(
+              request,
+              new SnapshotContext(request, connectors, settings),
+              query -> runSubquery(job, query))
+          .prepareJob();
+    } catch (WillowException e) {
+      // An earlier driver's CREATE or ALTER cannot be fenced, and may arrive after its recovery.
+      if (job.execution() instanceof Job.Execution execution
+          && execution.epoch() > 1
+          && job.spec().target() instanceof String target
+          && connectors.getIceberg().isOutsideName(target)
+          && connectors.getIceberg().isCommitted(target, Connectors.createContext(job))) {
+        return TableStatements.NO_EFFECT;
+      }
+      throw e;
+    }
   }
 
   /** Another planner thread takes the place of this one while it waits. */
@@ -146,7 +161,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
                         new Job(
                             0,
                             run.id(),
-                            new JobSpec("", new JobSpec.Sql(sql), null, List.of(), 0),
+                            new JobSpec("", new JobSpec.Sql(sql), "warm", List.of(), 0),
                             null,
                             null,
                             0,

@@ -47,21 +47,30 @@ final class TableStatements {
 
   /** Returns whether {@code name} is a table or a view, without reading its files. */
   boolean hasEntry(String name) {
-    return request.tables().containsKey(name);
+    return request.tables().containsKey(name)
+        || (context.getConnectors().getIceberg().isOutsideName(name)
+            && context.findTable(name) != null);
   }
 
   /** Creates or replaces the target. {@code plan} writes its rows, or is {@link #NO_STAGES}. */
   PreparedJob createTable(JobPlan plan, TableSpec spec) {
     String name = getTargetName();
     return prepareWrite(
-        plan, context.getConnectors().beginCreate(name, spec, hasEntry(name), context.getJob()));
+        plan,
+        context
+            .getConnectors()
+            .beginCreate(name, spec, hasEntry(name), request.tables().get(name), context.getJob()));
   }
 
   /** Drops a table or a view that exists. */
   PreparedJob dropEntry() {
     String name = getTargetName();
-    return requireNonNull(request.tables().get(name)).definition().findRecord()
-            instanceof TableRecord record
+    TableVersion version = request.tables().get(name);
+    if (version == null) {
+      return prepareWrite(
+          NO_STAGES, context.getConnectors().getIceberg().beginDrop(name, context.getJob()));
+    }
+    return version.definition().findRecord() instanceof TableRecord record
         ? prepareWrite(
             NO_STAGES,
             context
@@ -90,6 +99,11 @@ final class TableStatements {
             ErrorCode.TABLE_ALREADY_EXISTS, "Table " + rename.name() + " already exists");
       }
       if (request.tables().containsKey(getTargetName())) {
+        if (context.getConnectors().getIceberg().isOutsideName(rename.name())) {
+          throw new WillowException(
+              ErrorCode.UNSUPPORTED,
+              "Cannot move table " + getTargetName() + " to another catalog as " + rename.name());
+        }
         return PreparedJob.ofChange(new CatalogChange.Rename(rename.name()));
       }
     }

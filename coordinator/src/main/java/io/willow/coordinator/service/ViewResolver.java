@@ -1,6 +1,5 @@
 package io.willow.coordinator.service;
 
-import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
@@ -37,7 +36,8 @@ final class ViewResolver {
 
   /** Returns {@code job} with the names that it may reach through views added to its inputs. */
   JobSpec expandInputs(JobSpec job) {
-    return job.withInputs(Catalog.expandViews(job.inputs(), loadViewInputs(job.inputs())));
+    Map<String, List<String>> viewInputs = loadViewInputs(job.inputs());
+    return job.expandViews(name -> viewInputs.getOrDefault(name, List.of()));
   }
 
   /** Returns what each view that is reachable from {@code names} may read. */

@@ -1,10 +1,11 @@
 package io.willow.coordinator.state;
 
 import io.willow.spi.RowScope;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,8 +75,21 @@ public record JobSpec(
     return name.hashCode();
   }
 
-  public JobSpec withInputs(Collection<String> names) {
-    return new JobSpec(name, statement, target, List.copyOf(names), downstreamBytes, locks);
+  /** Adds the names that the job reaches through views, which it may read whole. */
+  public JobSpec expandViews(Function<String, List<String>> viewInputs) {
+    Map<String, RowScope> scopes = new TreeMap<>(locks.readScopes());
+    scopes
+        .keySet()
+        .removeAll(
+            Catalog.expandViews(
+                inputs.stream().map(viewInputs).flatMap(List::stream).toList(), viewInputs));
+    return new JobSpec(
+        name,
+        statement,
+        target,
+        List.copyOf(Catalog.expandViews(inputs, viewInputs)),
+        downstreamBytes,
+        new Locks(scopes, locks.writeScope(), locks.secondTarget()));
   }
 
   public String describeStatement() {

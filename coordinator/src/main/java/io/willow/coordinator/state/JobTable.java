@@ -186,7 +186,7 @@ public final class JobTable {
     runs.put(spec.id(), run);
     unfinishedRunIds.add(spec.id());
     for (JobSpec job : jobSpecs) {
-      JobSpec expanded = job.withInputs(catalog.expandViews(job.inputs()));
+      JobSpec expanded = job.expandViews(catalog::getViewInputs);
       addJob(new Job(nextJobId++, spec.id(), expanded, null, null, 0, 0));
     }
     listener.onRunSubmitted(run);

@@ -92,6 +92,7 @@ final class Normalizer {
             case TRANSFORM,
                 REDUCE,
                 ARRAYS_ZIP,
+                PARTITION_TRANSFORM,
                 FROM_JSON,
                 TO_JSON,
                 TO_NUMBER,

@@ -58,6 +58,7 @@ final class EncodingFunctions {
                 call.getWriter().truncate(0);
               });
       case SEEDED_UUID -> RowFunction.nullAware(EncodingFunctions::deriveUuid);
+      case PARTITION_TRANSFORM -> PartitionTransforms.create(bound);
       case MURMUR3 -> SparkHash.MURMUR3;
       case XXHASH64 -> SparkHash.XXHASH64;
       case HEX ->

@@ -19,16 +19,15 @@ enum SparkHash implements RowFunction.NullAware {
       int offset = 0;
       while (offset < length) {
         boolean isWholeBlock = offset < (length & ~3);
-        int block =
-            isWholeBlock ? NativeMemory.getInt(data + offset) : NativeMemory.getByte(data + offset);
-        hash ^= Integer.rotateLeft(block * 0xCC9E2D51, 15) * 0x1B873593;
-        hash = Integer.rotateLeft(hash, 13) * 5 + 0xE6546B64;
+        hash =
+            Murmur3.addBlock(
+                hash,
+                isWholeBlock
+                    ? NativeMemory.getInt(data + offset)
+                    : NativeMemory.getByte(data + offset));
         offset += isWholeBlock ? 4 : 1;
       }
-      hash ^= length;
-      hash = (hash ^ (hash >>> 16)) * 0x85EBCA6B;
-      hash = (hash ^ (hash >>> 13)) * 0xC2B2AE35;
-      return hash ^ (hash >>> 16);
+      return Murmur3.finishHash(hash, length);
     }
   },
   XXHASH64 {

@@ -31,6 +31,7 @@ public final class TableWriter {
   private final Schema schema;
   private final int[] partitionColumns;
   private final int[] fileColumns;
+  private final boolean hasDirectories;
   private final RequiredFields requiredFields;
   private Map<String, String> currentPartition = Map.of();
 
@@ -38,6 +39,7 @@ public final class TableWriter {
     this.writer = writer;
     this.fileColumns = fileColumns;
     schema = table.schema();
+    hasDirectories = table.target().omitsPartitionColumns();
     partitionColumns = table.partitionColumns().stream().mapToInt(Integer::intValue).toArray();
     requiredFields = new RequiredFields(schema, table.target().fields());
   }
@@ -98,9 +100,12 @@ public final class TableWriter {
   private Map<String, String> formatPartition(Batch batch, int row) {
     Map<String, String> values = new LinkedHashMap<>();
     for (int column : partitionColumns) {
+      Object value = Values.read(batch.column(column), row);
       values.put(
           HivePartitions.toKey(schema.field(column).name()),
-          HivePartitions.formatValue(Values.read(batch.column(column), row)));
+          hasDirectories
+              ? HivePartitions.formatValue(value)
+              : HivePartitions.formatExactValue(value));
     }
     return values;
   }

@@ -16,7 +16,10 @@ import java.util.stream.Stream;
 
 /** Generates a random value of any type that the protocol uses, from its declaration. */
 final class RandomValues {
+  private static final int MAX_LIST_DEPTH = 6;
+
   private final Random random;
+  private int listDepth;
 
   RandomValues(Random random) {
     this.random = random;
@@ -25,8 +28,11 @@ final class RandomValues {
   Object generateValue(Type type) {
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
+      // The limit ends the recursion of a record that has a list of its own type.
+      int length = random.nextInt(++listDepth > MAX_LIST_DEPTH ? 1 : 4);
       List<Object> elements =
-          Stream.generate(() -> generateValue(arguments[0])).limit(random.nextInt(4)).toList();
+          Stream.generate(() -> generateValue(arguments[0])).limit(length).toList();
+      listDepth--;
       if (generic.getRawType() == List.class) {
         return elements;
       }

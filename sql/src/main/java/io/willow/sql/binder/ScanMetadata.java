@@ -15,6 +15,7 @@ final class ScanMetadata {
     return switch (relation) {
       case Relation.Scan scan -> scan.table().isColumnar();
       case Filter _, Project _ -> isAvailable(relation.inputs().getFirst());
+      case Relation.Join join -> EqualityDeletes.isDeleteJoin(join) && isAvailable(join.left());
       default -> false;
     };
   }
@@ -29,6 +30,10 @@ final class ScanMetadata {
   }
 
   private static Relation addColumn(Relation relation, Field field, ColumnReference column) {
+    if (relation instanceof Relation.Join join) {
+      return new Relation.Join(
+          join.type(), addColumn(join.left(), field, column), join.right(), join.conjuncts());
+    }
     return switch (relation.mapInputs(input -> addColumn(input, field, column))) {
       case Relation.Scan scan -> scan.withColumn(field, column);
       case Project project ->

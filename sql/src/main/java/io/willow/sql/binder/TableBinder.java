@@ -94,7 +94,10 @@ record TableBinder(Environment environment) {
         (CatalogEntry.Table) environment.context().findEntry(name).orElseThrow();
     List<NamedColumn> columns = createColumns(table.schema().fields(), qualifier);
     return ColumnValues.padColumns(
-        new BoundQuery(new Relation.Scan(name, table, listReferences(columns)), columns),
+        new BoundQuery(
+            EqualityDeletes.removeDeletedRows(
+                new Relation.Scan(name, table, listReferences(columns)), environment),
+            columns),
         environment.context().getMetadata(name).properties(),
         environment.allocator());
   }

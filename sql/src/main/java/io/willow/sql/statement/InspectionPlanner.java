@@ -64,12 +64,18 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
             .filter(name -> TableScope.getDatabase(name).equals(listing.database()))
             .sorted()
             .toList();
+    if (listing.kind() == InspectCatalog.Kind.SHOW_TABLES
+        || listing.kind() == InspectCatalog.Kind.DROP_DATABASE) {
+      names = Lists.union(names, context.listOutsideTables(listing.database()));
+    }
     return switch (listing.kind()) {
       case SHOW_DATABASES ->
           createRows(
               List.of("namespace"),
-              Stream.concat(Stream.of(""), context.listEntries().keySet().stream())
-                  .map(name -> TableScope.formatDatabase(TableScope.getDatabase(name)))
+              Stream.concat(
+                      context.listOutsideDatabases().stream(),
+                      Stream.concat(Stream.of(""), context.listEntries().keySet().stream())
+                          .map(name -> TableScope.formatDatabase(TableScope.getDatabase(name))))
                   .filter(name -> matchesPattern(name, listing.pattern()))
                   .distinct()
                   .sorted()

@@ -102,10 +102,26 @@ final class JobPlanner {
           allocator.assignColumn(
               hasRows ? ColumnValues.enforceRules(value, field.name(), rules) : value, casts));
     }
-    List<Integer> partitionIndexes =
-        Lists.map(PartitionField.listIdentityColumns(partitionFields), schema::indexOf);
+    // A partition field that is no column of the table follows them in the row.
+    List<Field> fields = new ArrayList<>(schema.fields());
+    List<Integer> partitionIndexes = new ArrayList<>();
+    Map<ColumnReference, Expression> transforms = new LinkedHashMap<>();
+    for (PartitionField field : partitionFields) {
+      int index =
+          field.transform() == PartitionField.Transform.IDENTITY
+              ? schema.indexOf(field.column())
+              : -1;
+      partitionIndexes.add(index < 0 ? columns.size() : index);
+      if (index < 0) {
+        columns.add(
+            allocator.assignColumn(
+                PartitionValues.createValue(field, schema, columns), transforms));
+        fields.add(new Field(field.toString(), columns.getLast().type()));
+      }
+    }
     List<SortKey> order = query.order();
-    if (partitionIndexes.stream().anyMatch(index -> !findColumns(values.get(index)).isEmpty())) {
+    if (partitionIndexes.stream()
+        .anyMatch(index -> index >= schema.size() || !findColumns(values.get(index)).isEmpty())) {
       // A range sort gives each task few partitions, and the further key splits a large partition.
       order =
           Lists.concat(
@@ -113,10 +129,11 @@ final class JobPlanner {
               order.isEmpty() ? List.of(SortKey.createAscending(columns.getFirst())) : order);
     }
     return planJob(
-        Relation.Project.appendColumns(query.relation(), casts),
+        Relation.Project.appendColumns(
+            Relation.Project.appendColumns(query.relation(), casts), transforms),
         List.copyOf(columns),
         order,
-        new StageOutput.Table(schema, partitionIndexes),
+        new StageOutput.Table(new Schema(fields), partitionIndexes),
         schema);
   }
 

@@ -1,19 +1,28 @@
 package io.willow.tests.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.JobState;
+import io.willow.api.NodeStatus;
 import io.willow.api.RunRequest;
 import io.willow.coordinator.state.JobTable;
 import io.willow.tests.TestCluster;
+import io.willow.tests.iceberg.RestCatalogServer;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -35,25 +44,71 @@ class CommitCrashTest {
           "coordinator.state.JobTable#endJob",
           "worker.store.BlockDirectory#deleteBlock");
 
+  /** The steps of a commit to an outside catalog. */
+  private static final List<String> OUTSIDE_STEPS =
+      List.of(
+          "worker.task.DirectoryOutputFactory#create",
+          "coordinator.driver.ExternalCommit#commitFiles",
+          "coordinator.state.Catalog#setPendingCommit",
+          "connector.iceberg.FencedOperations#addMark",
+          "connector.iceberg.FencedOperations#commit",
+          "connector.iceberg.IcebergTransaction#deleteFilesExcept",
+          "coordinator.driver.JobDriver#proposeEnd");
+
+  /** The steps of a commit to an Iceberg table in Willow's catalog. */
+  private static final List<String> RECORD_STEPS =
+      List.of("coordinator.driver.DriverLog#trySwapRecord", "coordinator.state.Catalog#swapRecord");
+
   /** Committing this twice, or for some partitions only, shows in the versions. */
   private static final String INCREMENT =
-      "SET spark.sql.sources.partitionOverwriteMode=dynamic; INSERT OVERWRITE t SELECT id, version + 1, part FROM t";
+      "INSERT OVERWRITE %1$s SELECT id, version + 1, part FROM %1$s";
+
+  @AutoClose static RestCatalogServer catalog;
 
   @AutoClose static TestCluster cluster;
 
   @BeforeAll
-  static void createTable() {
+  static void createTables() throws IOException {
+    catalog = new RestCatalogServer();
     cluster =
         TestCluster.start(
-            CrashPoint.ENVIRONMENT, "--worker-memory=512m", "--worker-cores=1", "--aot-cache=off");
-    cluster.queryRows(
-        "CREATE TABLE t PARTITIONED BY (part) AS SELECT id, 0 AS version, id % 4 AS part"
-            + " FROM (SELECT explode(sequence(1, 1000)) AS id)");
+            CrashPoint.ENVIRONMENT,
+            "--worker-memory=512m",
+            "--worker-cores=1",
+            "--aot-cache=off",
+            "--set=catalog.lake.uri=" + catalog.getUri(),
+            "--set=spark.sql.sources.partitionOverwriteMode=dynamic");
+    catalog.setWarehouse(cluster.getFilesDirectory().resolve("warehouse").toString());
+    for (String table :
+        List.of(
+            "t",
+            "lake.db.t",
+            "own USING iceberg LOCATION '" + cluster.getFilesDirectory().resolve("own") + "'")) {
+      cluster.queryRows(
+          "CREATE TABLE "
+              + table
+              + " PARTITIONED BY (part) AS SELECT id, 0 AS version, id % 4 AS part"
+              + " FROM (SELECT explode(sequence(1, 1000)) AS id)");
+    }
   }
 
-  static List<CrashPoint> listCrashPoints() {
+  static Stream<Arguments> listCases() {
+    return Stream.of(
+            listCrashPoints(STEPS).stream().map(point -> Arguments.of("t", point)),
+            listCrashPoints(OUTSIDE_STEPS).stream().map(point -> Arguments.of("lake.db.t", point)),
+            listCrashPoints(RECORD_STEPS).stream().map(point -> Arguments.of("own", point)))
+        .flatMap(cases -> cases)
+        .filter(
+            arguments ->
+                arguments
+                    .get()[0]
+                    .toString()
+                    .matches(System.getProperty("willow.crash.tables", ".*")));
+  }
+
+  private static List<CrashPoint> listCrashPoints(List<String> steps) {
     List<CrashPoint> points = new ArrayList<>();
-    for (String step : STEPS) {
+    for (String step : steps) {
       String[] names = ("io.willow." + step).split("#", 2);
       for (int flags = 0; flags < 4; flags++) {
         points.add(new CrashPoint(names[0], names[1], (flags & 1) != 0, (flags & 2) != 0));
@@ -64,16 +119,16 @@ class CommitCrashTest {
           point ->
               point.killsAll()
                   || !point.isAfter()
-                  || !point.methodName().matches("sync|applyChange"));
+                  || !point.methodName().matches("sync|applyChange|commit"));
     }
     return points;
   }
 
   @ParameterizedTest
-  @MethodSource("listCrashPoints")
-  void crashLeavesOldOrNewTableAndJobCommitsOnce(CrashPoint point) throws Exception {
-    int oldVersion = readVersion();
-    FutureTask<?> job = new FutureTask<>(() -> cluster.queryRows(INCREMENT));
+  @MethodSource("listCases")
+  void crashLeavesOldOrNewTableAndJobCommitsOnce(String table, CrashPoint point) throws Exception {
+    int oldVersion = readVersion(table);
+    FutureTask<?> job = new FutureTask<>(() -> cluster.queryRows(INCREMENT.formatted(table)));
 
     point.crashProcesses(cluster.listProcesses(""), () -> Thread.startVirtualThread(job));
     if (point.killsAll()) {
@@ -82,19 +137,53 @@ class CommitCrashTest {
         cluster.runCommand("cluster", "restart-node", id, "--no-wait");
       }
     }
-    assertThat(readVersion()).isIn(oldVersion, oldVersion + 1);
+    assertThat(readVersion(table)).isIn(oldVersion, oldVersion + 1);
 
     cluster.runCommand("cluster", "up");
     job.get();
-    assertThat(readVersion()).isEqualTo(oldVersion + 1);
+    assertThat(readVersion(table)).isEqualTo(oldVersion + 1);
+  }
+
+  @Test
+  void frozenDriversCommitIsRefusedAfterItsSuccessorHasCommitted() throws Exception {
+    int oldVersion = readVersion("lake.db.t");
+    NodeStatus leader =
+        cluster.getClient().getClusterStatus().nodes().stream()
+            .filter(NodeStatus::leader)
+            .findAny()
+            .orElseThrow();
+    CompletableFuture<Supplier<Object>> heldCommit = new CompletableFuture<>();
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    catalog.interceptNextCommit(
+        "t",
+        commit -> {
+          heldCommit.complete(commit);
+          release.join();
+          return commit.get();
+        });
+    String runId = cluster.submitJobs(List.of(INCREMENT.formatted("lake.db.t")));
+    Supplier<Object> oldCommit = heldCommit.get(2, TimeUnit.MINUTES);
+    cluster.runProcess(new ProcessBuilder("kill", "-STOP", Long.toString(leader.pid())));
+    try {
+      assertThat(cluster.awaitRun(runId).jobs()).allMatch(job -> job.state() == JobState.COMMITTED);
+      assertThatThrownBy(oldCommit::get).hasMessageContaining("Requirement failed");
+    } finally {
+      release.complete(true);
+      cluster.runProcess(new ProcessBuilder("kill", "-CONT", Long.toString(leader.pid())));
+    }
+    cluster.runCommand("cluster", "up");
+    cluster.queryRows(INCREMENT.formatted("lake.db.t"));
+    assertThat(readVersion("lake.db.t")).isEqualTo(oldVersion + 2);
   }
 
   @Test
   void retryRepeatsNoCommittedJobWhenCoordinatorsCrash() throws Exception {
-    int oldVersion = readVersion();
+    int oldVersion = readVersion("t");
     List<RunRequest.JobSource> jobs =
         List.of(
-            new RunRequest.JobSource("night", INCREMENT + "; SELECT * FROM gate; " + INCREMENT));
+            new RunRequest.JobSource(
+                "night",
+                (INCREMENT + "; SELECT * FROM gate; " + INCREMENT).formatted("t").formatted("t")));
     RunRequest request = new RunRequest("retried", jobs, 0, 0, Map.of(), "default", 0, 0, true);
     cluster.getClient().submitRun(request);
     cluster.awaitRun("retried");
@@ -111,13 +200,13 @@ class CommitCrashTest {
     assertThat(cluster.awaitRun("retried").jobs())
         .hasSize(3)
         .allMatch(job -> job.state() == JobState.COMMITTED);
-    assertThat(readVersion()).isEqualTo(oldVersion + 2);
+    assertThat(readVersion("t")).isEqualTo(oldVersion + 2);
   }
 
   /** Requires that the table is complete and has one version. */
-  private static int readVersion() {
+  private static int readVersion(String table) {
     List<List<String>> rows =
-        cluster.queryRows("SELECT version, count(*), sum(id) FROM t GROUP BY version");
+        cluster.queryRows("SELECT version, count(*), sum(id) FROM " + table + " GROUP BY version");
     assertThat(rows).hasSize(1);
     assertThat(rows.getFirst()).endsWith("1000", "500500");
     return Integer.parseInt(rows.getFirst().getFirst());

@@ -6,8 +6,8 @@ import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.WrittenBlock;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +21,8 @@ public final class BlockOutputFactory implements OutputFileFactory {
   private final BlockStore store;
   private final Supplier<BlockId> blockIds;
   private final List<WorkerAddress> replicaCandidates;
-  private final List<CompletableFuture<WrittenBlock>> finishedBlocks = new ArrayList<>();
+  private final Deque<CompletableFuture<WrittenBlock>> unsyncedBlocks = new ArrayDeque<>();
+  private final WrittenBlockList syncedBlocks = new WrittenBlockList();
 
   public BlockOutputFactory(
       BlockStore store, Supplier<BlockId> blockIds, List<WorkerAddress> replicaCandidates) {
@@ -32,21 +33,22 @@ public final class BlockOutputFactory implements OutputFileFactory {
 
   @Override
   public OutputFile create(Map<String, String> partitionValues) throws IOException {
-    if (finishedBlocks.size() >= MAX_UNSYNCED_BLOCKS) {
-      BlockingIo.awaitResult(finishedBlocks.get(finishedBlocks.size() - MAX_UNSYNCED_BLOCKS));
+    if (unsyncedBlocks.size() >= MAX_UNSYNCED_BLOCKS) {
+      syncedBlocks.add(BlockingIo.awaitResult(unsyncedBlocks.remove()));
     }
     return new BlockOutputFile(
-        store, blockIds.get(), partitionValues, replicaCandidates, finishedBlocks::add);
+        store, blockIds.get(), partitionValues, replicaCandidates, unsyncedBlocks::add);
   }
 
   /** Returns the finished blocks in creation order, once all their copies are synced. */
   public CompletableFuture<List<WrittenBlock>> collectBlocks() {
-    return CompletableFuture.allOf(finishedBlocks.toArray(CompletableFuture<?>[]::new))
+    return CompletableFuture.allOf(unsyncedBlocks.toArray(CompletableFuture<?>[]::new))
         .thenApply(
-            _ ->
-                finishedBlocks.stream()
-                    .map(CompletableFuture::join)
-                    .sorted(Comparator.comparingInt(block -> block.blockId().fileIndex()))
-                    .toList());
+            _ -> {
+              while (!unsyncedBlocks.isEmpty()) {
+                syncedBlocks.add(unsyncedBlocks.remove().join());
+              }
+              return syncedBlocks;
+            });
   }
 }

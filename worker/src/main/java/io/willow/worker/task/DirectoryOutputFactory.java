@@ -10,9 +10,9 @@ import io.willow.plan.WrittenFile;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WrittenBlock;
+import io.willow.worker.store.WrittenBlockList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -22,7 +22,7 @@ final class DirectoryOutputFactory implements OutputFileFactory {
   private final FileStore storage;
   private final TableTarget.Directory directory;
   private final Supplier<BlockId> blockIds;
-  private final List<WrittenBlock> finishedFiles = new ArrayList<>();
+  private final WrittenBlockList finishedFiles = new WrittenBlockList();
   private List<ColumnMetrics> metrics = List.of();
 
   DirectoryOutputFactory(
@@ -34,7 +34,7 @@ final class DirectoryOutputFactory implements OutputFileFactory {
 
   /** Sets the metrics of the file that is finished next. */
   void setMetrics(List<ColumnMetrics> metrics) {
-    this.metrics = metrics;
+    this.metrics = finishedFiles.isLarge() ? List.of() : metrics;
   }
 
   List<WrittenBlock> getFinishedFiles() {

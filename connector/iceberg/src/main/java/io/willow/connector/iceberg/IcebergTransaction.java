@@ -1,0 +1,87 @@
+package io.willow.connector.iceberg;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.FileStore;
+import io.willow.plan.TableTarget;
+import io.willow.plan.WrittenFile;
+import io.willow.spi.CommitLog;
+import io.willow.spi.ExternalTransaction;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A job's write to an Iceberg table. {@code update} commits the files through the given operations.
+ */
+record IcebergTransaction(
+    TableHandle handle,
+    TableTarget getTarget,
+    Function<CommitLog, TableOperations> opener,
+    BiConsumer<TableOperations, List<WrittenFile>> update)
+    implements ExternalTransaction {
+  private static final Logger LOG = LoggerFactory.getLogger(IcebergTransaction.class);
+
+  /**
+   * The library tries five times in each of these. After them, the driver waits and tries again.
+   */
+  private static final int MAX_CONFLICT_COUNT = 4;
+
+  @Override
+  public void commit(List<WrittenFile> files, CommitLog log) {
+    if (commitWithRetries(handle, () -> update.accept(opener.apply(log), files))) {
+      try {
+        deleteFilesExcept(files);
+      } catch (IOException | UncheckedIOException e) {
+        LOG.warn("Cannot delete the files of abandoned attempts in {}", getTarget.directory(), e);
+      }
+    }
+  }
+
+  /** Returns false if an earlier driver of the job has committed, possibly other files. */
+  static boolean commitWithRetries(TableHandle handle, Runnable update) {
+    for (int conflictCount = 1; ; conflictCount++) {
+      try {
+        update.run();
+        return true;
+      } catch (FencedOperations.AlreadyCommittedException _) {
+        return false;
+      } catch (RuntimeException e) {
+        if (!(e instanceof CommitFailedException) || conflictCount == MAX_CONFLICT_COUNT) {
+          throw IcebergErrors.translate(handle.getName(), e);
+        }
+      }
+    }
+  }
+
+  private void deleteFilesExcept(List<WrittenFile> committed) throws IOException {
+    FileStore store = handle.getIo().getStore();
+    Set<String> names =
+        committed.stream()
+            .map(file -> file.location().substring(file.location().lastIndexOf('/') + 1))
+            .collect(Collectors.toSet());
+    ConcurrentIo.forEach(
+        store
+            .listDirectory(requireNonNull(getTarget.directory()).location())
+            .filter(entry -> !names.contains(entry.getName())),
+        entry -> store.deleteFile(entry.location()));
+  }
+
+  @Override
+  public void deleteWrittenFiles() {
+    try {
+      handle.getIo().getStore().deleteDirectory(requireNonNull(getTarget.directory()).location());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,147 @@
+package io.willow.connector.iceberg;
+
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.BaseTransaction;
+import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.Schema;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.catalog.Catalog;
+import org.apache.iceberg.catalog.Namespace;
+import org.apache.iceberg.catalog.SessionCatalog;
+import org.apache.iceberg.catalog.TableIdentifier;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.NoSuchNamespaceException;
+import org.apache.iceberg.exceptions.NoSuchTableException;
+import org.apache.iceberg.rest.HTTPClient;
+import org.apache.iceberg.rest.RESTSessionCatalog;
+import org.apache.iceberg.rest.RESTUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An outside REST catalog, whose tables are called {@code catalog.namespace.table}. It connects on
+ * first use.
+ */
+final class RestCatalog {
+  private static final Map<String, String> DEFAULT_PROPERTIES =
+      Map.of(
+          "rest.client.connection-timeout-ms",
+          "10000",
+          "rest.client.socket-timeout-ms",
+          "60000",
+          "rest.client.max-retries",
+          "1",
+          "rest-metrics-reporting-enabled",
+          "false");
+
+  private final String name;
+  private final Map<String, String> properties = new HashMap<>(DEFAULT_PROPERTIES);
+  private final StoreFileIo io;
+  private final SessionCatalog.SessionContext session = SessionCatalog.SessionContext.createEmpty();
+  private @Nullable RESTSessionCatalog client;
+
+  RestCatalog(String name, Map<String, String> properties, StoreFileIo io) {
+    this.name = name;
+    this.properties.putAll(properties);
+    this.io = io;
+  }
+
+  private synchronized RESTSessionCatalog getClient() {
+    if (client == null) {
+      RESTSessionCatalog connected =
+          new RESTSessionCatalog(
+              config ->
+                  HTTPClient.builder(config)
+                      .uri(config.get(CatalogProperties.URI))
+                      .withHeaders(RESTUtil.configHeaders(config))
+                      .build(),
+              (_, _) -> io);
+      connected.initialize(name, properties);
+      client = connected;
+    }
+    return client;
+  }
+
+  boolean hasName(String table) {
+    return table.startsWith(name + ".");
+  }
+
+  private TableIdentifier parseName(String table) {
+    TableIdentifier identifier = TableIdentifier.parse(table.substring(name.length() + 1));
+    if (!identifier.hasNamespace()) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "Table " + table + " needs a database, as in " + name + ".db." + identifier.name());
+    }
+    return identifier;
+  }
+
+  /** Returns null if the table does not exist. */
+  @Nullable TableOperations findOperations(String table) {
+    try {
+      return getClient().loadTable(session, parseName(table)) instanceof BaseTable loaded
+          ? loaded.operations()
+          : null;
+    } catch (NoSuchTableException | NoSuchNamespaceException absent) {
+      return null;
+    }
+  }
+
+  /** Returns the names of the tables in {@code database}, which starts with the catalog's name. */
+  List<String> listTables(String database) {
+    Namespace namespace = Namespace.of(database.substring(name.length() + 1).split("\\."));
+    return getClient().listTables(session, namespace).stream()
+        .map(table -> database + "." + table.name())
+        .sorted()
+        .toList();
+  }
+
+  List<String> listDatabases() {
+    return getClient().listNamespaces(session, Namespace.empty()).stream()
+        .map(namespace -> name + "." + namespace)
+        .sorted()
+        .toList();
+  }
+
+  /** Lets the catalog choose the location and the field ids of a table that stays invisible. */
+  BaseTransaction stageTable(
+      String table,
+      Schema schema,
+      PartitionSpec spec,
+      @Nullable String location,
+      Map<String, String> tableProperties) {
+    TableIdentifier identifier = parseName(table);
+    createNamespace(identifier.namespace());
+    Catalog.TableBuilder builder = getClient().buildTable(session, identifier, schema);
+    return (BaseTransaction)
+        builder
+            .withPartitionSpec(spec)
+            .withLocation(location)
+            .withProperties(tableProperties)
+            .createTransaction();
+  }
+
+  private void createNamespace(Namespace namespace) {
+    try {
+      if (!getClient().namespaceExists(session, namespace)) {
+        getClient().createNamespace(session, namespace, new HashMap<>());
+      }
+    } catch (AlreadyExistsException _) {
+      // A concurrent job has created it.
+    }
+  }
+
+  void dropTable(String table) {
+    getClient().dropTable(session, parseName(table));
+  }
+
+  void renameTable(String table, String newName) {
+    createNamespace(parseName(newName).namespace());
+    getClient().renameTable(session, parseName(table), parseName(newName));
+  }
+}

@@ -1,0 +1,306 @@
+package io.willow.connector.iceberg;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.willow.plan.ColumnMetrics;
+import io.willow.plan.TableTarget;
+import io.willow.plan.WrittenFile;
+import io.willow.spi.WriteMode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.apache.iceberg.AppendFiles;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.OverwriteFiles;
+import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.ReplacePartitions;
+import org.apache.iceberg.RewriteFiles;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotUpdate;
+import org.apache.iceberg.StructLike;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableProperties;
+import org.apache.iceberg.Transaction;
+import org.apache.iceberg.UpdateProperties;
+import org.apache.iceberg.expressions.Expression;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.LocationUtil;
+import org.apache.iceberg.util.UnicodeUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adds a job's files to a table as one snapshot. {@code planned} is the table that they were
+ * written for.
+ */
+record SnapshotWriter(TableHandle handle, TableMetadata planned) {
+  private static final int MAX_BOUND_LENGTH = 16;
+
+  /** Small manifests are merged once there are this many. */
+  private static final int MAX_SMALL_MANIFESTS = 100;
+
+  private static final long SMALL_MANIFEST_BYTES = 64 << 10;
+
+  /**
+   * These apply to a commit unless the table sets them. The library's merging rewrites large
+   * manifests again and again; see journal/iceberg.md.
+   */
+  private static final Map<String, String> COMMIT_PROPERTIES =
+      Map.of(
+          TableProperties.MANIFEST_MERGE_ENABLED,
+          "false",
+          TableProperties.MANIFEST_COMPRESSION_LEVEL,
+          "1");
+
+  /** A directory for each job makes its uncommitted files easy to find. */
+  private String getDirectory() {
+    String parent =
+        planned.property(
+            TableProperties.WRITE_DATA_LOCATION,
+            LocationUtil.stripTrailingSlash(planned.location()) + "/data");
+    return LocationUtil.stripTrailingSlash(parent) + "/" + handle.getJob().id();
+  }
+
+  TableTarget getTarget() {
+    IcebergPartitions.checkWritable(planned.spec());
+    String location = StoreFileIo.toLocation(getDirectory());
+    try {
+      handle.getIo().getStore().checkAllowed(location);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new TableTarget(
+        new TableTarget.Directory(location, "", ".parquet", false),
+        false,
+        IcebergTypes.createWriteMappings(planned.schema().columns(), false));
+  }
+
+  void appendFiles(Transaction transaction, List<WrittenFile> written) {
+    runWithCommitProperties(transaction, () -> appendFiles(transaction.newFastAppend(), written));
+  }
+
+  private void appendFiles(AppendFiles append, List<WrittenFile> written) {
+    addFiles(written, append::appendFile);
+    commitUpdate(append);
+  }
+
+  private static void runWithCommitProperties(Transaction transaction, Runnable update) {
+    Map<String, String> added = new HashMap<>(COMMIT_PROPERTIES);
+    added.keySet().removeAll(transaction.table().properties().keySet());
+    UpdateProperties addition = transaction.updateProperties();
+    added.forEach(addition::set);
+    addition.commit();
+    update.run();
+    UpdateProperties removal = transaction.updateProperties();
+    added.keySet().forEach(removal::remove);
+    removal.commit();
+  }
+
+  /** {@code source} has the files that the job read, and {@code readFilter} accepts their rows. */
+  void commitFiles(
+      Table table,
+      WriteMode mode,
+      List<WrittenFile> written,
+      IcebergFiles source,
+      Expression readFilter) {
+    boolean replacesNothing =
+        mode instanceof WriteMode.OverwriteWrittenPartitions
+            || (mode instanceof WriteMode.ReplaceFiles replace && replace.locations().isEmpty());
+    if (written.isEmpty() && replacesNothing) {
+      return;
+    }
+    Transaction transaction = table.newTransaction();
+    runWithCommitProperties(
+        transaction,
+        () -> {
+          if (source.listDataManifests().stream().filter(this::isMergeable).count()
+              >= MAX_SMALL_MANIFESTS) {
+            transaction.rewriteManifests().rewriteIf(this::isMergeable).clusterBy(_ -> "").commit();
+          }
+          addSnapshot(transaction.table(), mode, written, source, readFilter);
+        });
+    transaction.commitTransaction();
+  }
+
+  private boolean isMergeable(ManifestFile manifest) {
+    return manifest.length() < SMALL_MANIFEST_BYTES
+        && manifest.partitionSpecId() == planned.defaultSpecId();
+  }
+
+  private void addSnapshot(
+      Table table,
+      WriteMode mode,
+      List<WrittenFile> written,
+      IcebergFiles source,
+      Expression readFilter) {
+    switch (mode) {
+      case WriteMode.Append _ -> appendFiles(table.newFastAppend(), written);
+      case WriteMode.Overwrite overwrite -> {
+        OverwriteFiles update =
+            table
+                .newOverwrite()
+                .caseSensitive(false)
+                .overwriteByRowFilter(createFilter(overwrite.partitionValues()));
+        addFiles(written, update::addFile);
+        commitUpdate(update);
+      }
+
+      case WriteMode.OverwriteWrittenPartitions _ -> {
+        ReplacePartitions update = table.newReplacePartitions();
+        addFiles(written, update::addFile);
+        commitUpdate(update);
+      }
+      case WriteMode.ReplaceFiles replace when replace.changesRows() ->
+          changeRows(
+              table, findFiles(source, replace.locations(), readFilter), written, readFilter);
+      case WriteMode.ReplaceFiles replace -> {
+        // The old sequence number keeps concurrent equality deletes in effect.
+        Snapshot start = planned.currentSnapshot();
+        RewriteFiles update =
+            table
+                .newRewrite()
+                .validateFromSnapshot(start.snapshotId())
+                .dataSequenceNumber(start.sequenceNumber());
+        findFiles(source, replace.locations(), Expressions.alwaysTrue())
+            .forEach(update::deleteFile);
+        addFiles(written, update::addFile);
+        commitUpdate(update);
+      }
+    }
+  }
+
+  /** Fails, as Spark does, if a concurrent commit has changed rows that the job may have read. */
+  private void changeRows(
+      Table table, List<DataFile> replaced, List<WrittenFile> written, Expression readFilter) {
+
+    OverwriteFiles update =
+        table
+            .newOverwrite()
+            .caseSensitive(false)
+            .conflictDetectionFilter(readFilter)
+            .validateNoConflictingDeletes();
+    if (planned.currentSnapshot() != null) {
+      update.validateFromSnapshot(planned.currentSnapshot().snapshotId());
+    }
+    if (Stream.of(
+            TableProperties.MERGE_ISOLATION_LEVEL,
+            TableProperties.UPDATE_ISOLATION_LEVEL,
+            TableProperties.DELETE_ISOLATION_LEVEL)
+        .anyMatch(property -> !planned.property(property, "").equalsIgnoreCase("snapshot"))) {
+      update.validateNoConflictingData();
+    }
+    replaced.forEach(update::deleteFile);
+    addFiles(written, update::addFile);
+    commitUpdate(update);
+  }
+
+  private static List<DataFile> findFiles(
+      IcebergFiles source, Set<String> locations, Expression filter) {
+    if (locations.isEmpty()) {
+      return List.of();
+    }
+    try (Stream<IcebergFiles.Entry> entries = source.openEntries(filter)) {
+      List<DataFile> found =
+          entries
+              .map(IcebergFiles.Entry::file)
+              .filter(file -> locations.contains(StoreFileIo.toDataFile(file).location()))
+              .toList();
+      if (found.size() < locations.size()) {
+        throw new IllegalStateException(
+            "The snapshot has %d of the %d replaced files"
+                .formatted(found.size(), locations.size()));
+      }
+      return found;
+    }
+  }
+
+  private Expression createFilter(Map<String, String> partitionValues) {
+    Expression filter = Expressions.alwaysTrue();
+    for (Map.Entry<String, String> entry : partitionValues.entrySet()) {
+      Types.NestedField column = planned.schema().caseInsensitiveFindField(entry.getKey());
+      Object value = IcebergTypes.parseValue(column.name(), column.type(), entry.getValue());
+      filter =
+          Expressions.and(
+              filter,
+              value == null
+                  ? Expressions.isNull(column.name())
+                  : Expressions.equal(column.name(), value));
+    }
+    return filter;
+  }
+
+  private void commitUpdate(SnapshotUpdate<?> update) {
+    update.set(FencedOperations.JOB_PROPERTY, handle.getJob().id());
+    update.commit();
+  }
+
+  private void addFiles(List<WrittenFile> written, Consumer<DataFile> target) {
+    String directory = getDirectory();
+    PartitionSpec spec = planned.spec();
+    Map<String, String> values = null;
+    StructLike partition = null;
+    for (WrittenFile file : written) {
+      if (!file.partitionValues().equals(values)) {
+        values = file.partitionValues();
+        partition = IcebergPartitions.parseValues(spec, values);
+      }
+      DataFiles.Builder builder =
+          DataFiles.builder(spec)
+              .withPath(directory + file.location().substring(file.location().lastIndexOf('/')))
+              .withFormat(org.apache.iceberg.FileFormat.PARQUET)
+              .withFileSizeInBytes(file.sizeBytes())
+              .withMetrics(createMetrics(file));
+      target.accept((spec.isPartitioned() ? builder.withPartition(partition) : builder).build());
+    }
+  }
+
+  private Metrics createMetrics(WrittenFile file) {
+    Map<Integer, Long> sizes = new HashMap<>();
+    Map<Integer, Long> valueCounts = new HashMap<>();
+    Map<Integer, Long> nullCounts = new HashMap<>();
+    Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
+    Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
+    for (ColumnMetrics column : file.metrics()) {
+      int id = column.fieldId();
+      sizes.put(id, column.sizeBytes());
+      valueCounts.put(id, file.rowCount());
+      nullCounts.put(id, column.nullCount());
+      Type type = planned.schema().findType(id);
+      lowerBounds.compute(id, (_, _) -> encodeBound(type, column.min(), false));
+      upperBounds.compute(id, (_, _) -> encodeBound(type, column.max(), true));
+    }
+    return new Metrics(
+        file.rowCount(), sizes, valueCounts, nullCounts, null, lowerBounds, upperBounds);
+  }
+
+  private static @Nullable ByteBuffer encodeBound(
+      Type type, @Nullable Object bound, boolean isUpper) {
+    if (bound == null) {
+      return null;
+    }
+    Object value = IcebergTypes.toInternalValue(type, bound);
+    if (value instanceof String text) {
+      if (!Arrays.equals(text.getBytes(UTF_8), (byte[]) bound)) {
+        return null;
+      }
+      value =
+          isUpper
+              ? UnicodeUtil.truncateStringMax(text, MAX_BOUND_LENGTH)
+              : UnicodeUtil.truncateStringMin(text, MAX_BOUND_LENGTH);
+    }
+    return Conversions.toByteBuffer(type, value);
+  }
+}

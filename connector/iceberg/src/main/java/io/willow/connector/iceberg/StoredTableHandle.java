@@ -1,0 +1,94 @@
+package io.willow.connector.iceberg;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.willow.spi.CommitLog;
+import io.willow.spi.JobContext;
+import io.willow.spi.PartitionField;
+import io.willow.spi.TableRecord;
+import io.willow.spi.Transaction;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.iceberg.BaseMetastoreTableOperations;
+import org.apache.iceberg.SnapshotSummary;
+import org.apache.iceberg.TableMetadata;
+import org.apache.iceberg.TableOperations;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.io.FileIO;
+import org.apache.iceberg.util.PropertyUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A table in Willow's own catalog, whose record points to the current metadata file. The log swaps
+ * that pointer atomically and for the job's current driver only, so nothing is ever in doubt.
+ */
+record StoredTableHandle(String getName, JobContext getJob, StoreFileIo getIo)
+    implements TableHandle {
+  static final String METADATA_LOCATION = "metadata_location";
+
+  /** Returns null unless {@code record} is that of an Iceberg table. */
+  static @Nullable String findMetadataLocation(@Nullable TableRecord record) {
+    return record != null && record.connector().equals(IcebergConnector.NAME)
+        ? record.properties().get(METADATA_LOCATION)
+        : null;
+  }
+
+  static TableRecord createRecord(TableMetadata metadata, String metadataLocation) {
+    Map<String, String> summary =
+        metadata.currentSnapshot() == null
+            ? Map.of()
+            : requireNonNullElse(metadata.currentSnapshot().summary(), Map.of());
+    return new TableRecord(
+        IcebergConnector.NAME,
+        IcebergTypes.toSchema(metadata.schema().columns()),
+        IcebergPartitions.listFields(metadata.spec()).stream()
+            .map(PartitionField::toString)
+            .toList(),
+        new TreeMap<>(
+            Map.of(TableRecord.LOCATION, metadata.location(), METADATA_LOCATION, metadataLocation)),
+        PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_RECORDS_PROP, 0),
+        PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_FILE_SIZE_PROP, 0),
+        PropertyUtil.propertyAsLong(summary, SnapshotSummary.TOTAL_DATA_FILES_PROP, 0));
+  }
+
+  @Override
+  public TableOperations openOperations(CommitLog log) {
+    return new BaseMetastoreTableOperations() {
+      private @Nullable TableRecord record;
+
+      @Override
+      protected String tableName() {
+        return getName;
+      }
+
+      @Override
+      public FileIO io() {
+        return getIo;
+      }
+
+      @Override
+      protected void doRefresh() {
+        record = log.readRecord();
+        if (findMetadataLocation(record) instanceof String location) {
+          refreshFromMetadataLocation(location, 0);
+        } else {
+          disableRefresh();
+        }
+      }
+
+      @Override
+      protected void doCommit(@Nullable TableMetadata base, TableMetadata metadata) {
+        String location = writeNewMetadata(metadata, currentVersion() + 1);
+        if (!log.trySwapRecord(record, createRecord(metadata, location))) {
+          getIo.deleteFile(location);
+          throw new CommitFailedException("Another job has changed table %s", getName);
+        }
+      }
+    };
+  }
+
+  @Override
+  public Transaction beginRename(String newName, String tableUuid) {
+    throw new IllegalStateException("Willow's catalog renames its own entries");
+  }
+}

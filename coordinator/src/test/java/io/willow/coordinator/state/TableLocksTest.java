@@ -1,0 +1,135 @@
+package io.willow.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.api.JobState;
+import io.willow.spi.RowScope;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class TableLocksTest {
+  private final List<Long> readyJobIds = new ArrayList<>();
+  private final ClusterState state =
+      new ClusterState(
+          new StateListener() {
+            @Override
+            public void onJobChanged(Job job) {
+              if (job.getState() == JobState.QUEUED) {
+                readyJobIds.add(job.id());
+              }
+            }
+          });
+  private long sequence;
+
+  private static RowScope createDays(String first, String last) {
+    return new RowScope(Map.of("day", RowScope.Range.create(first, last)));
+  }
+
+  private static JobSpec createWriter(int day) {
+    String date = LocalDate.of(2026, 1, 1).plusDays(day).toString();
+    return new JobSpec(
+        "t",
+        new JobSpec.Sql(""),
+        "t",
+        List.of(),
+        0,
+        new JobSpec.Locks(Map.of(), createDays(date, date), null));
+  }
+
+  private static JobSpec createReader(RowScope scope) {
+    return new JobSpec(
+        "reader",
+        new JobSpec.Sql(""),
+        null,
+        List.of("t"),
+        0,
+        new JobSpec.Locks(Map.of("t", scope), RowScope.ALL, null));
+  }
+
+  private void apply(Command command) {
+    state.applyEntry(new LogEntry(1, ++sequence, 0, List.of(command)));
+  }
+
+  private void submitRun(JobSpec... jobs) {
+    apply(
+        new Command.SubmitRun(
+            new RunSpec("run-" + sequence, 0, 0, 0, Map.of(), RunSpec.NO_OWNER), List.of(jobs)));
+  }
+
+  private void runJob(long jobId, JobState outcome) {
+    apply(new Command.AssignDriver(jobId, 1, 1));
+    apply(
+        new Command.EndJob(
+            jobId,
+            1,
+            new JobOutcome(outcome, null, null, JobOutcome.Counters.ZERO),
+            new CatalogChange.None(),
+            List.of()));
+  }
+
+  @Test
+  void backfillsOfDifferentDaysAreReadyTogether() {
+    submitRun(IntStream.range(0, 7).mapToObj(TableLocksTest::createWriter).toArray(JobSpec[]::new));
+    submitRun(
+        createWriter(3),
+        createReader(createDays("2026-01-02", "2026-01-03")),
+        createReader(RowScope.ALL));
+    assertThat(readyJobIds).containsExactly(1L, 2L, 3L, 4L, 5L, 6L, 7L);
+
+    // Waiting jobs are found again after a restart.
+    state.restoreSnapshot(
+        StateCodec.SNAPSHOT.decode(StateCodec.SNAPSHOT.encode(state.createSnapshot())));
+    readyJobIds.clear();
+    runJob(3, JobState.COMMITTED);
+    runJob(4, JobState.COMMITTED);
+    assertThat(readyJobIds).containsExactly(8L);
+    runJob(2, JobState.COMMITTED);
+    assertThat(readyJobIds).containsExactly(8L, 9L);
+    LongStream.of(8, 7, 6, 5, 1).forEach(jobId -> runJob(jobId, JobState.COMMITTED));
+    assertThat(readyJobIds).containsExactly(8L, 9L, 10L);
+  }
+
+  @Test
+  void failedWriteSkipsOnlyTheReadersOfItsPartitions() {
+    submitRun(createWriter(9), createWriter(8));
+    submitRun(
+        createReader(createDays("2026-01-01", "2026-01-01")),
+        createReader(createDays("2026-01-05", null)));
+    runJob(1, JobState.FAILED);
+    assertThat(
+            LongStream.rangeClosed(2, 4)
+                .mapToObj(jobId -> state.getJobs().getJob(jobId).getState()))
+        .containsExactly(JobState.QUEUED, JobState.QUEUED, JobState.SKIPPED);
+  }
+
+  @Test
+  void everyJobOfALongBackfillBecomesReady() {
+    submitRun(
+        IntStream.range(0, 1_000).mapToObj(TableLocksTest::createWriter).toArray(JobSpec[]::new));
+    for (int index = 0; index < 1_000; index++) {
+      assertThat(readyJobIds.size() - index).isGreaterThanOrEqualTo(Math.min(100, 1_000 - index));
+      runJob(readyJobIds.get(index), JobState.COMMITTED);
+    }
+    assertThat(state.getJobs().getUnfinishedJobCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "01, 1, 1, true",
+    "2, 1, 1, false",
+    "9, 10, 20, true",
+    "09, 10, 20, false",
+    "2026-01-01, 2026, 2026, true",
+    "eu, us, us, false"
+  })
+  void valuesThatACastCouldEquateOverlap(String value, String min, String max, boolean expected) {
+    assertThat(createDays(value, value).mayOverlap(createDays(min, max))).isEqualTo(expected);
+  }
+}

@@ -1,0 +1,186 @@
+package io.willow.sql.parser;
+
+import io.willow.columnar.DataType;
+import io.willow.plan.Expression;
+import io.willow.spi.RowScope;
+import io.willow.sql.logical.ConstantFolder;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.Cast;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.Constant;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
+import io.willow.sql.syntax.ExpressionNode.Operation;
+import io.willow.sql.syntax.Node;
+import io.willow.sql.syntax.Operator;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.RelationNode;
+import io.willow.sql.syntax.RelationNode.AliasedRelation;
+import io.willow.sql.syntax.RelationNode.JoinKind;
+import io.willow.sql.syntax.RelationNode.JoinedRelation;
+import io.willow.sql.syntax.RelationNode.TableName;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives from a statement's text which rows it may read and write, so that jobs on different
+ * partitions need not wait for each other. It recognizes the constants of a PARTITION clause, and
+ * comparisons of a column with constants directly above a table. Anything else means all rows.
+ */
+public final class RowScopes {
+  private final Map<String, RowScope> scopes = new TreeMap<>();
+  private final Set<ParsedQuery> visitedViews = new HashSet<>();
+
+  private RowScopes() {}
+
+  public static RowScope findWriteScope(Statement statement) {
+    Map<String, RowScope.Range> ranges = new TreeMap<>();
+    if (statement instanceof Statement.Insert insert) {
+      insert
+          .partitionConstants()
+          .forEach(
+              (column, value) -> {
+                if (formatConstant(ConstantFolder.foldTree(value)) instanceof String text) {
+                  ranges.compute(
+                      column.toLowerCase(Locale.ROOT), (_, _) -> RowScope.Range.create(text, text));
+                }
+              });
+    }
+    return new RowScope(ranges);
+  }
+
+  /** Omits the tables that are read whole. */
+  public static Map<String, RowScope> findReadScopes(Statement statement) {
+    RowScopes collector = new RowScopes();
+    if ((statement instanceof Statement.Insert
+            || statement instanceof Statement.CreateTable
+            || statement instanceof Statement.Select)
+        && statement.query() instanceof ParsedQuery query) {
+      collector.visitNode(query.getRoot(), List.of(), query.getScope());
+    }
+    collector.scopes.values().removeIf(RowScope.ALL::equals);
+    return collector.scopes;
+  }
+
+  /** Only rows of {@code node} that satisfy all {@code conditions} matter. */
+  private void visitNode(Node node, List<ExpressionNode> conditions, TableScope names) {
+    switch (node) {
+      case TableName table -> addTable(table, table.parts().getLast(), conditions, names);
+      case AliasedRelation(_, TableName table, String alias, List<String> columns)
+          when columns.isEmpty() ->
+          addTable(table, alias, conditions, names);
+      case JoinedRelation join when !join.isLateral() -> {
+        // A row without a match is NULL on the other side, which a comparison rejects, too.
+        boolean hidesRight = join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI;
+        boolean preservesRight = join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL;
+        List<ExpressionNode> matchConditions =
+            preservesRight ? List.of() : Stream.ofNullable(join.condition()).toList();
+        visitNode(join.left(), conditions, names);
+        visitNode(
+            join.right(),
+            Lists.concat(hidesRight ? List.of() : conditions, matchConditions),
+            names);
+        Stream.ofNullable(join.condition())
+            .forEach(condition -> visitNode(condition, List.of(), names));
+      }
+      default -> {
+        for (Node child : node.listChildren()) {
+          visitNode(
+              child,
+              node instanceof QueryNode.Select select && child instanceof RelationNode
+                  ? Stream.ofNullable(select.where()).toList()
+                  : List.of(),
+              names);
+        }
+      }
+    }
+  }
+
+  private void addTable(
+      TableName table, String alias, List<ExpressionNode> conditions, TableScope names) {
+    Map<String, RowScope.Range> ranges = new TreeMap<>();
+    conditions.forEach(condition -> addRanges(condition, alias, ranges));
+    scopes.merge(names.resolveName(table.parts()), new RowScope(ranges), RowScope::merge);
+    String writtenName = TableScope.joinName(table.parts());
+    if (names.temporaryViews().get(writtenName) instanceof ParsedQuery view
+        && visitedViews.add(view)) {
+      visitNode(view.getRoot(), List.of(), view.getScope());
+    }
+  }
+
+  private static void addRanges(
+      ExpressionNode condition, String alias, Map<String, RowScope.Range> ranges) {
+    if (!(condition instanceof Operation(_, Operator operator, List<ExpressionNode> operands))) {
+      return;
+    }
+    if (operator == Operator.AND) {
+      operands.forEach(operand -> addRanges(operand, alias, ranges));
+      return;
+    }
+    List<String> values =
+        operands.stream().skip(1).map(RowScopes::formatConstant).filter(Objects::nonNull).toList();
+    if (!(operands.getFirst() instanceof ColumnName(_, List<String> parts))
+        || !(parts.size() == 1 || (parts.size() == 2 && parts.getFirst().equalsIgnoreCase(alias)))
+        || values.isEmpty()
+        || values.size() < operands.size() - 1) {
+      return;
+    }
+    String column = parts.getLast().toLowerCase(Locale.ROOT);
+    RowScope.Range known = ranges.get(column);
+    RowScope.Range range =
+        switch (operator) {
+          case EQUAL, BETWEEN -> RowScope.Range.create(values.getFirst(), values.getLast());
+          case LESS_THAN, LESS_THAN_OR_EQUAL ->
+              RowScope.Range.create(known == null ? null : known.min(), values.getFirst());
+          case GREATER_THAN, GREATER_THAN_OR_EQUAL ->
+              RowScope.Range.create(values.getFirst(), known == null ? null : known.max());
+          case IN -> RowScope.Range.enclose(values);
+          default -> null;
+        };
+    if (range != null) {
+      ranges.put(column, range);
+    }
+  }
+
+  private static @Nullable String formatConstant(ExpressionNode node) {
+    return switch (node) {
+      case Constant constant -> formatConstant(constant.literal());
+      case Cast cast when cast.type().equals(DataType.DATE) -> addDays(cast.value(), 0);
+      case FunctionCall call
+          when call.name().matches("date_add|date_sub")
+              && call.arguments().size() == 2
+              && call.arguments().getLast()
+                  instanceof Constant(_, Expression.Literal(Integer days, _)) ->
+          addDays(
+              call.arguments().getFirst(), call.name().equals("date_add") ? days : -(long) days);
+      default -> null;
+    };
+  }
+
+  private static @Nullable String addDays(ExpressionNode date, long days) {
+    try {
+      return formatConstant(date) instanceof String text
+          ? LocalDate.parse(text).plusDays(days).toString()
+          : null;
+    } catch (DateTimeException _) {
+      return null;
+    }
+  }
+
+  private static @Nullable String formatConstant(Expression expression) {
+    return expression instanceof Expression.Literal(Object value, DataType type)
+            && value != null
+            && (type.isInteger() || type.equals(DataType.VARCHAR) || type.equals(DataType.DATE))
+        ? value.toString()
+        : null;
+  }
+}

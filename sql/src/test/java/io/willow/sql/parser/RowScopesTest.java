@@ -1,0 +1,62 @@
+package io.willow.sql.parser;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.willow.spi.RowScope;
+import io.willow.sql.SqlPlanner;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RowScopesTest {
+  private static final RowScope NINTH =
+      SqlPlanner.summarizeStatement(
+              "INSERT OVERWRITE t PARTITION (Day = '2026-01-09') SELECT 1", Map.of())
+          .writeScope();
+
+  private static boolean readsNinth(String sql) {
+    return SqlPlanner.summarizeStatement(sql, Map.of())
+        .readScopes()
+        .getOrDefault("t", RowScope.ALL)
+        .mayOverlap(NINTH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM t WHERE day = '2026-01-01' AND x > y",
+        "CREATE TABLE u AS SELECT * FROM t AS a WHERE a.DAY BETWEEN date_sub('2026-01-08', 7) AND DATE '2026-01-08'",
+        "INSERT INTO u SELECT * FROM t WHERE day >= '2026-01-01' AND day < '2026-01-05'",
+        "SELECT * FROM t WHERE day IN ('2026-01-02', '2026-01-01') UNION ALL SELECT * FROM t WHERE day = '2026-01-03'",
+        "SELECT * FROM u LEFT JOIN t ON u.k = t.k AND t.day = '2026-01-01'",
+        "WITH c AS (SELECT * FROM t WHERE day > '2026-01-10') SELECT * FROM c",
+        "CREATE TEMPORARY VIEW v AS SELECT * FROM t WHERE day = '2026-01-01'; SELECT * FROM v"
+      })
+  void provesThatOtherDaysAreRead(String sql) {
+    assertThat(readsNinth(sql)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM t WHERE day = '2026-01-09'",
+        "SELECT * FROM t WHERE day = '2026-01-01' OR x = 1",
+        "SELECT * FROM t WHERE NOT day = '2026-01-01'",
+        "SELECT * FROM t WHERE day NOT BETWEEN '2026-01-01' AND '2026-01-02'",
+        "SELECT * FROM t WHERE day NOT IN ('2026-01-01')",
+        "SELECT * FROM t WHERE day = '2026-1-9'",
+        "SELECT * FROM t WHERE day IN ('2026-01-01', x)",
+        "SELECT * FROM t WHERE day = '2026-01-01' AND x IN (SELECT x FROM t)",
+        "SELECT * FROM t AS a (day, x) WHERE day = '2026-01-01'",
+        "SELECT * FROM u JOIN t ON u.k = t.k WHERE u.day = '2026-01-01'",
+        "SELECT * FROM u LEFT ANTI JOIN t ON u.k = t.k WHERE day = '2026-01-01'",
+        "SELECT * FROM t LEFT JOIN u ON t.day = '2026-01-01'",
+        "SELECT * FROM u FULL JOIN t ON t.day = '2026-01-01'",
+        "SELECT * FROM (SELECT x AS day FROM t) WHERE day = '2026-01-01'",
+        "CREATE TEMPORARY VIEW v AS SELECT * FROM t; SELECT * FROM t, v WHERE t.day = '2026-01-01'",
+        "DELETE FROM t WHERE x IN (SELECT x FROM t WHERE day = '2026-01-01')"
+      })
+  void assumesThatAnyOtherReadOverlaps(String sql) {
+    assertThat(readsNinth(sql)).isTrue();
+  }
+}

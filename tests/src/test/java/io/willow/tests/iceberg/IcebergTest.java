@@ -1,0 +1,452 @@
+package io.willow.tests.iceberg;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.api.QueryResult;
+import io.willow.api.RunReport;
+import io.willow.tests.DuckDbOracle;
+import io.willow.tests.TestCluster;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.DeleteFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.FileMetadata;
+import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.Table;
+import org.apache.iceberg.deletes.BaseDVFileWriter;
+import org.apache.iceberg.exceptions.CommitFailedException;
+import org.apache.iceberg.exceptions.ForbiddenException;
+import org.apache.iceberg.io.OutputFileFactory;
+import org.apache.iceberg.types.Conversions;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Iceberg tables on a real cluster. Iceberg's library and DuckDB play the other engine. */
+class IcebergTest {
+  @AutoClose static RestCatalogServer server;
+  @AutoClose static TestCluster cluster;
+  @AutoClose static DuckDbOracle duckDb;
+
+  @BeforeAll
+  static void startServices() throws Exception {
+    server = new RestCatalogServer();
+    cluster =
+        TestCluster.start(
+            "--workers=2",
+            "--coordinators=1",
+            "--worker-memory=256m",
+            "--worker-cores=2",
+            "--set=catalog.lake.uri=" + server.getUri());
+    server.setWarehouse(cluster.getFilesDirectory().resolve("warehouse").toString());
+    duckDb = new DuckDbOracle(cluster);
+  }
+
+  private static void execute(String... statements) {
+    Stream.of(statements).forEach(cluster::queryRows);
+  }
+
+  private static void assertRows(String query, String... expected) {
+    assertThat(cluster.queryRows(query).stream().map(row -> String.join("|", row)))
+        .containsExactlyInAnyOrder(expected);
+  }
+
+  private static List<DataFile> listFiles(Table table) throws IOException {
+    try (var tasks = table.newScan().includeColumnStats().planFiles()) {
+      return StreamSupport.stream(tasks.spliterator(), false).map(FileScanTask::file).toList();
+    }
+  }
+
+  private static long countDataFiles(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      return files.filter(file -> file.toString().endsWith(".parquet")).count();
+    }
+  }
+
+  /** The same statements must give the same rows in every kind of table. */
+  @ParameterizedTest
+  @ValueSource(strings = {"lake.db.changes", "own_changes", "managed_changes"})
+  void changesRowsAndColumnsAndRestoresSnapshots(String table) {
+    String storage =
+        table.startsWith("managed")
+            ? "TBLPROPERTIES ('willow.history.versions' = '20')"
+            : table.startsWith("own")
+                ? "USING iceberg LOCATION '" + cluster.getFilesDirectory().resolve(table) + "'"
+                : "";
+    Consumer<String> run = statement -> execute(statement.replace("$t", table));
+    run.accept(
+        "CREATE TABLE $t (id INT, s STRUCT<a: INT, b: STRING>, v STRING, day DATE) "
+            + storage
+            + " PARTITIONED BY (day)");
+    run.accept(
+        "INSERT INTO $t SELECT id, named_struct('a', id, 'b', 'x'), 'old', DATE '2026-01-01' + CAST(id % 3 AS INT) FROM range(9)");
+    String firstSnapshot =
+        cluster
+            .queryRows("SELECT snapshot_id FROM " + table + ".snapshots WHERE total_records = 9")
+            .getFirst()
+            .getFirst();
+    run.accept("INSERT OVERWRITE $t PARTITION (day = '2026-01-03') VALUES (20, NULL, 'replaced')");
+    run.accept("DELETE FROM $t WHERE id = 3");
+    run.accept("UPDATE $t SET v = 'updated' WHERE s.a = 4");
+    run.accept(
+        """
+        MERGE INTO $t AS t USING (SELECT explode(array(0, 1, 30)) AS id) AS u ON t.id = u.id
+        WHEN MATCHED AND u.id = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET v = 'merged'
+        WHEN NOT MATCHED THEN INSERT (id, v) VALUES (u.id, 'new')""");
+    assertRows(
+        "SELECT id, v, day FROM " + table,
+        "1|merged|2026-01-02",
+        "4|updated|2026-01-02",
+        "6|old|2026-01-01",
+        "7|old|2026-01-02",
+        "20|replaced|2026-01-03",
+        "30|new|null");
+
+    run.accept("ALTER TABLE $t RENAME COLUMN v TO label");
+    run.accept("ALTER TABLE $t ADD COLUMN v BIGINT");
+    run.accept("ALTER TABLE $t ALTER COLUMN id TYPE BIGINT");
+    run.accept("ALTER TABLE $t ADD COLUMN s.c INT");
+    run.accept("ALTER TABLE $t DROP COLUMN s.b");
+    run.accept("ALTER TABLE $t RENAME COLUMN s.a TO b");
+    run.accept(
+        "INSERT INTO $t (id, s, label, v, day) VALUES (5000000000, named_struct('b', 1, 'c', 2), 'wide', 7, DATE '2026-01-01')");
+    assertRows(
+        "SELECT id, s.b, s.c, label, v FROM " + table + " WHERE day = DATE '2026-01-01'",
+        "6|6|null|old|null",
+        "5000000000|1|2|wide|7");
+    run.accept("ALTER TABLE $t DROP COLUMN s.b");
+    assertRows(
+        "SELECT id, to_json(s) FROM " + table + " WHERE id IN (6, 20, 5000000000)",
+        "6|{}",
+        "20|null",
+        "5000000000|{\"c\":2}");
+
+    run.accept("CALL system.rewrite_data_files('$t')");
+    assertRows(
+        "SELECT count(*), count(DISTINCT input_file_name()) FROM "
+            + table
+            + " WHERE day = DATE '2026-01-01'",
+        "2|1");
+    assertRows(
+        "SELECT count(*), max(v), sum(s.a) FROM " + table + " VERSION AS OF " + firstSnapshot,
+        "9|old|36");
+    run.accept("CALL system.rollback_to_snapshot('$t', " + firstSnapshot + ")");
+    run.accept("ALTER TABLE $t RENAME TO $t_renamed");
+    assertRows("SELECT count(*), max(label), max(v) FROM " + table + "_renamed", "9|old|null");
+    run.accept("DROP TABLE $t_renamed");
+    assertThatThrownBy(() -> run.accept("SELECT * FROM $t_renamed"))
+        .hasMessageContaining("does not exist");
+  }
+
+  @Test
+  void partitionValuesAndBoundsAgreeWithIcebergsLibrary() throws IOException {
+    execute(
+        """
+        CREATE TABLE lake.db.transforms PARTITIONED BY (
+          bucket(7, id), bucket(5, s), bucket(3, d), truncate(2, s), truncate(10, id), truncate(50, d), hours(ts), months(day), years(n), days(m), bucket(4, day))
+        AS SELECT id * 37 - 500 AS id, concat('é', id * 1234567) AS s, CAST(id * 1.37 - 9 AS DECIMAL(9, 2)) AS d,
+          timestamp_seconds(id * 99999 - 999999) AS ts, DATE '1969-06-01' + CAST(id * 20 AS INT) AS day,
+          CAST(timestamp_seconds(id * 9999999 - 99999999) AS TIMESTAMP_NTZ) AS n, timestamp_seconds(id * 40000 - 500000) AS m
+        FROM range(30)""");
+    Table table = server.loadTable("transforms");
+    assertThat(listFiles(table)).hasSize(30);
+    for (DataFile file : listFiles(table)) {
+      for (int index = 0; index < table.spec().fields().size(); index++) {
+        var field = table.spec().fields().get(index);
+        var type = table.schema().findType(field.sourceId());
+        Object value = Conversions.fromByteBuffer(type, file.lowerBounds().get(field.sourceId()));
+        assertThat(String.valueOf(file.partition().get(index, Object.class)))
+            .as(field.toString())
+            .isEqualTo(String.valueOf(applyTransform(field.transform(), type, value)));
+      }
+    }
+    assertRows(
+        "SELECT count(*) FROM lake.db.transforms WHERE id IN (-500, 18) OR s = 'é1234567' OR NOT ts < TIMESTAMP '1970-01-22 00:00:00'",
+        "4");
+
+    execute(
+        "ALTER TABLE lake.db.transforms DROP PARTITION FIELD hours(ts)",
+        "INSERT INTO lake.db.transforms (id) VALUES (18)");
+    assertRows("SELECT count(*), count(ts) FROM lake.db.transforms WHERE id = 18", "2|1");
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Object applyTransform(
+      org.apache.iceberg.transforms.Transform<?, ?> transform,
+      org.apache.iceberg.types.Type type,
+      Object value) {
+    return ((org.apache.iceberg.transforms.Transform<Object, Object>) transform)
+        .bind(type)
+        .apply(value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"lake.db.empty_text", "managed_empty_text"})
+  void emptyStringAndNullAreDifferentPartitions(String table) {
+    execute(
+        "CREATE TABLE "
+            + table
+            + " PARTITIONED BY (p) AS SELECT * FROM VALUES (1, ''), (2, NULL) AS t (id, p)",
+        "INSERT OVERWRITE " + table + " PARTITION (p = '') VALUES (3)");
+    assertRows("SELECT id, p FROM " + table, "3|", "2|null");
+    assertThat(cluster.queryRows("SHOW TABLES IN lake.db").stream().map(row -> row.get(1)))
+        .contains("empty_text");
+  }
+
+  @Test
+  void prunesFilesWithoutOpeningThem() throws IOException {
+    execute(
+        "CREATE TABLE lake.db.pruned AS SELECT id FROM range(10)",
+        "INSERT INTO lake.db.pruned SELECT id FROM range(100, 110)");
+    Table table = server.loadTable("pruned");
+    Files.delete(
+        Path.of(
+            listFiles(table).stream()
+                .min(Comparator.comparing(DataFile::dataSequenceNumber))
+                .orElseThrow()
+                .location()));
+    execute("ALTER TABLE lake.db.pruned RENAME COLUMN id TO k");
+    assertRows("SELECT count(*) FROM lake.db.pruned WHERE k >= 105", "5");
+  }
+
+  private static DeleteFile writeDeleteFile(
+      FileMetadata.Builder builder, String query, String fieldIds) throws Exception {
+    Path path = cluster.getFilesDirectory().resolve(UUID.randomUUID() + ".parquet");
+    duckDb.executeSql("COPY (%s) TO '%s' (FIELD_IDS {%s})".formatted(query, path, fieldIds));
+    long rowCount =
+        Long.parseLong(
+            duckDb.queryRows("SELECT count(*) FROM '" + path + "'").getFirst().getFirst());
+    return builder
+        .withPath(path.toString())
+        .withFileSizeInBytes(Files.size(path))
+        .withRecordCount(rowCount)
+        .build();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void appliesPositionDeletesAndDeletionVectors(int formatVersion) throws Exception {
+    String name = "positions_" + formatVersion;
+    execute(
+        "CREATE TABLE lake.db.%s TBLPROPERTIES ('format-version' = '%d') AS SELECT id, CAST(id AS STRING) AS s FROM (SELECT explode(sequence(0, 599999)) AS id)"
+            .formatted(name, formatVersion));
+    Table table = server.loadTable(name);
+    assertThat(listFiles(table)).hasSize(1);
+    DataFile file = listFiles(table).getFirst();
+    // Roaring stores these as array, bitmap and run containers.
+    LongPredicate isDeleted =
+        id ->
+            id % 1000 == 7
+                || (id > 70_000 && id < 130_000 && id % 3 == 0)
+                || (id >= 250_000 && id < 400_000);
+    DeleteFile deletes;
+    if (formatVersion == 2) {
+      deletes =
+          writeDeleteFile(
+              FileMetadata.deleteFileBuilder(table.spec()).ofPositionDeletes(),
+              "SELECT '%s' AS file_path, i AS pos FROM range(600000) t(i) WHERE i %% 1000 = 7 OR (i > 70000 AND i < 130000 AND i %% 3 = 0) OR i BETWEEN 250000 AND 399999 UNION ALL SELECT '/other', 1"
+                  .formatted(file.location()),
+              "file_path: 2147483546, pos: 2147483545");
+    } else {
+      BaseDVFileWriter writer =
+          new BaseDVFileWriter(
+              OutputFileFactory.builderFor(table, 1, 1).format(FileFormat.PUFFIN).build(),
+              _ -> null);
+      try (writer) {
+        LongStream.range(0, 600_000)
+            .filter(isDeleted)
+            .forEach(position -> writer.delete(file.location(), position, table.spec(), null));
+      }
+      deletes = writer.result().deleteFiles().getFirst();
+    }
+    table.newRowDelta().addDeletes(deletes).commit();
+
+    LongSummaryStatistics expected =
+        LongStream.range(0, 600_000).filter(isDeleted.negate()).summaryStatistics();
+    assertRows("SELECT count(*) FROM lake.db." + name, Long.toString(expected.getCount()));
+    assertRows("SELECT count(*) FROM lake.db." + name + " WHERE 1 / (id - 1007) > 0.4", "2");
+    execute("DELETE FROM lake.db." + name + " WHERE id = 0");
+    assertRows(
+        "SELECT count(*), sum(CAST(s AS BIGINT)) FROM lake.db." + name,
+        (expected.getCount() - 1) + "|" + expected.getSum());
+  }
+
+  @Test
+  void appliesEqualityDeletesToEarlierRowsOfTheirPartition() throws Exception {
+    execute(
+        "CREATE TABLE lake.db.equality PARTITIONED BY (p) AS SELECT * FROM VALUES (1, 0), (2, 0), (NULL, 0), (1, 1), (3, 1) AS t (k, p)");
+    Table table = server.loadTable("equality");
+    table
+        .newRowDelta()
+        .addDeletes(
+            writeDeleteFile(
+                FileMetadata.deleteFileBuilder(table.spec())
+                    .ofEqualityDeletes(1)
+                    .withPartition(DataFiles.data(table.spec(), "p=0")),
+                "SELECT unnest([1, NULL, 3]) AS k",
+                "k: 1"))
+        .commit();
+    execute(
+        "INSERT INTO lake.db.equality VALUES (1, 0)",
+        "ALTER TABLE lake.db.equality RENAME COLUMN k TO id");
+    assertRows("SELECT * FROM lake.db.equality", "1|0", "2|0", "1|1", "3|1");
+    execute("UPDATE lake.db.equality SET id = 20 WHERE id = 2");
+    assertRows("SELECT * FROM lake.db.equality", "1|0", "20|0", "1|1", "3|1");
+  }
+
+  @Test
+  void refusesNullInARequiredColumnAndDeletesTheJobsFiles() throws IOException {
+    execute("CREATE TABLE lake.db.required (id BIGINT, a ARRAY<INT>)");
+    Table table = server.loadTable("required");
+    table
+        .updateSchema()
+        .allowIncompatibleChanges()
+        .requireColumn("id")
+        .requireColumn("a.element")
+        .commit();
+    assertThatThrownBy(() -> execute("INSERT INTO lake.db.required VALUES (NULL, NULL)"))
+        .hasMessageContaining("NULL to column id");
+    assertThatThrownBy(() -> execute("INSERT INTO lake.db.required VALUES (1, array(1, NULL))"))
+        .hasMessageContaining("a part of column a");
+
+    server.interceptNextCommit(
+        "required",
+        _ -> {
+          throw new ForbiddenException("read-only");
+        });
+    assertThatThrownBy(() -> execute("INSERT INTO lake.db.required VALUES (1, array(1))"))
+        .hasMessageContaining("read-only");
+    TestCluster.waitUntil(
+        "the files are deleted",
+        () -> Path.of(table.location(), "data").toFile().list().length == 0);
+    assertThat(server.loadTable("required").snapshots()).isEmpty();
+  }
+
+  @Test
+  void lostReplyCommitsOnceEvenIfItsSnapshotHasExpired() {
+    execute("CREATE TABLE lake.db.lost_reply (id INT)");
+    server.interceptNextCommit(
+        "lost_reply",
+        commit -> {
+          var _ = commit.get();
+          Table table = server.loadTable("lost_reply");
+          table.newAppend().commit();
+          table.expireSnapshots().expireOlderThan(Long.MAX_VALUE).commit();
+          throw new IOException("The reply is lost");
+        });
+    execute("INSERT INTO lake.db.lost_reply VALUES (1)");
+    assertRows("SELECT * FROM lake.db.lost_reply", "1");
+  }
+
+  @Test
+  void requestThatArrivesAfterItsRetryIsRefused() {
+    execute("CREATE TABLE lake.db.late_request (id INT)");
+    AtomicReference<Supplier<Object>> lateCommit = new AtomicReference<>();
+    server.interceptNextCommit(
+        "late_request",
+        commit -> {
+          lateCommit.set(commit);
+          throw new IOException("The request is delayed");
+        });
+    execute("INSERT INTO lake.db.late_request VALUES (1)");
+    assertThatThrownBy(lateCommit.get()::get).isInstanceOf(CommitFailedException.class);
+    assertRows("SELECT * FROM lake.db.late_request", "1");
+  }
+
+  @Test
+  void concurrentWritersLoseNothingAndConflictsFail() throws IOException {
+    execute("CREATE TABLE lake.db.concurrent (id INT, day INT) PARTITIONED BY (day)");
+    RunReport report =
+        cluster.runJobs(
+            IntStream.range(0, 7)
+                .mapToObj(
+                    day ->
+                        "INSERT OVERWRITE lake.db.concurrent PARTITION (day = %d) VALUES (%1$d)"
+                            .formatted(day))
+                .toArray(String[]::new));
+    assertThat(report.jobs()).allMatch(job -> job.error() == null);
+    assertRows("SELECT count(*), sum(id) FROM lake.db.concurrent", "7|21");
+
+    Function<Integer, RestCatalogServer.Interceptor> deleteDayFirst =
+        day ->
+            commit -> {
+              server
+                  .loadTable("concurrent")
+                  .newDelete()
+                  .deleteFromRowFilter(org.apache.iceberg.expressions.Expressions.equal("day", day))
+                  .commit();
+              return commit.get();
+            };
+    server.interceptNextCommit("concurrent", deleteDayFirst.apply(1));
+    execute("UPDATE lake.db.concurrent SET id = 100 WHERE day = 0");
+    server.interceptNextCommit("concurrent", deleteDayFirst.apply(2));
+    assertThatThrownBy(() -> execute("UPDATE lake.db.concurrent SET id = 200 WHERE day = 2"))
+        .hasMessageContaining("Missing required files");
+    assertRows("SELECT id FROM lake.db.concurrent", "100", "3", "4", "5", "6");
+  }
+
+  @Test
+  void expiryWaitsForARunningReader() throws Exception {
+    execute("CREATE TABLE lake.db.expiring AS SELECT id FROM range(2000000)");
+    Path location = Path.of(server.loadTable("expiring").location());
+    long oldFileCount = countDataFiles(location);
+    String runId;
+    // The query is running until its result has been read.
+    try (QueryResult reader =
+        cluster.getClient().executeQuery("SELECT id, repeat('x', 50) FROM lake.db.expiring")) {
+      execute("CREATE OR REPLACE TABLE lake.db.expiring AS SELECT 'one' AS name");
+      runId =
+          cluster.submitJobs(
+              List.of(
+                  "CALL lake.system.expire_snapshots('db.expiring', TIMESTAMP '2999-01-01 00:00:00')"));
+      TestCluster.waitUntil(
+          "the snapshot has expired",
+          () ->
+              List.copyOf((Collection<Snapshot>) server.loadTable("expiring").snapshots()).size()
+                  == 1);
+      assertThat(cluster.getClient().getRun(runId, 500).finished()).isFalse();
+      assertThat(countDataFiles(location)).isEqualTo(oldFileCount + 1);
+      reader.rows().transferTo(OutputStream.nullOutputStream());
+    }
+    assertThat(cluster.awaitRun(runId).jobs()).allMatch(job -> job.error() == null);
+    assertThat(countDataFiles(location)).isEqualTo(1);
+    assertRows("SELECT * FROM lake.db.expiring", "one");
+  }
+
+  @Test
+  void compactsSmallAppendsOfAManagedTableInOrder() {
+    execute("CREATE TABLE appended (id INT)");
+    cluster.runJobs(
+        IntStream.range(0, 40)
+            .mapToObj(id -> "INSERT INTO appended VALUES (" + id + ")")
+            .toArray(String[]::new));
+    TestCluster.waitUntil(
+        "the table is compacted", () -> cluster.getClient().getTable("appended").fileCount() < 10);
+    assertThat(
+            cluster.queryRows("SELECT id FROM appended").stream()
+                .map(row -> Integer.valueOf(row.getFirst())))
+        .isEqualTo(IntStream.range(0, 40).boxed().toList());
+  }
+}

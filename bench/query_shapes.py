@@ -1,10 +1,11 @@
 """Write the tables and jobs of query_shapes.sql as a workload for the run scripts."""
 
 import argparse
-import re
 from pathlib import Path
 
 import duckdb
+
+from workload import read_named_queries, write_job_files
 
 WIDE_COLUMN_COUNT = 300
 
@@ -53,13 +54,11 @@ def main() -> None:
     parser.add_argument("--scale", type=float, default=1)
     parser.add_argument("--seed", type=int, default=1)
     arguments = parser.parse_args()
-    for name in ("tables", "jobs"):
-        (arguments.out / name).mkdir(parents=True)
+    (arguments.out / "tables").mkdir(parents=True)
     for name, query in define_tables(arguments.scale, arguments.seed).items():
         layout = "ROW_GROUP_SIZE 2048, ROW_GROUPS_PER_FILE 1" if name == "tiny_files" else "FILE_SIZE_BYTES '64MB'"
         duckdb.execute(f"COPY ({query}) TO ? (FORMAT parquet, {layout})", [str(arguments.out / "tables" / name)])
-    for job in re.finditer(r"CREATE TABLE (\w+)[^;]+", Path(__file__).with_suffix(".sql").read_text()):
-        (arguments.out / "jobs" / f"{job[1]}.sql").write_text(job[0] + "\n")
+    write_job_files(arguments.out / "jobs", read_named_queries(Path(__file__).with_suffix(".sql")))
 
 
 if __name__ == "__main__":

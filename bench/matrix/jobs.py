@@ -1,9 +1,9 @@
-"""One query for each operator, key type and distribution, and queries in the style of H2O and ClickBench."""
+"""One query for each operator, key type and distribution, typical reports, and H2O and ClickBench styles."""
 
 from pathlib import Path
 
 from matrix.tables import DISTRIBUTIONS, KEY_TYPES
-from workload import write_job_files
+from workload import read_named_queries, write_job_files
 
 WIDE_COLUMNS = "id, quantity, score, amount, event_time, note"
 
@@ -105,7 +105,7 @@ def list_queries() -> dict[str, str]:
                     )
     for prefix, texts in (("h2o", H2O_QUERIES), ("click", CLICK_QUERIES)):
         queries |= {f"{prefix}_{index:02d}": text for index, text in enumerate(texts, start=1)}
-    return queries
+    return queries | read_named_queries(Path(__file__).with_name("reports.sql"))
 
 
 def write_jobs(jobs_directory: Path) -> None:

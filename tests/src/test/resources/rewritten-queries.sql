@@ -161,3 +161,6 @@ SELECT count(*) AS n, sum(b.duration) AS total FROM clicks a LEFT JOIN clicks b
   ON a.account_id = b.account_id AND b.click_id BETWEEN a.click_id - 30 AND a.click_id - 1;
 SELECT count(a.click_id) AS n, count(b.account_id) AS m FROM clicks a FULL JOIN accounts b
   ON a.click_id BETWEEN b.account_id * 6 AND b.account_id * 6 + b.tier;
+-- Duplicates are removed before grouping sets multiply them.
+-- plan: Expand.*\s+Aggregate PARTIAL
+SELECT tier, zone_id % 3 AS z, count(DISTINCT zone_id) AS n FROM accounts GROUP BY CUBE (tier, zone_id % 3);

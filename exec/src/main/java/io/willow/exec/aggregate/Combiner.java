@@ -118,6 +118,8 @@ final class Combiner implements Revocable, AutoCloseable {
       policy.freezeIfUnprofitable(reservation.pinnedBytes(), fairShareBytes);
       if (policy.shouldRefill()
           || (isPartial
+              && policy.hasClusteredKeys(reservation.pinnedBytes() - cache.getSizeBytes()))
+          || (isPartial
               && reservation.pinnedBytes()
                   >= Math.min(MAX_PARTIAL_TABLE_BYTES, fairShareBytes / 4 * 3))) {
         flush();

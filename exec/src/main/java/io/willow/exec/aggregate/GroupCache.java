@@ -134,6 +134,10 @@ final class GroupCache implements AutoCloseable {
     return isComplete;
   }
 
+  long getSizeBytes() {
+    return page == null ? 0 : page.sizeBytes();
+  }
+
   /** Forgets all groups and frees the entries. The cache may be used again. */
   @Override
   public void close() {

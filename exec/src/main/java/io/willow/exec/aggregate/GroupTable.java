@@ -180,14 +180,16 @@ final class GroupTable implements AutoCloseable {
     groupLimit = slots.getCount() / 4 * 3;
   }
 
-  /** Loads the cache lines that comparing strings would otherwise miss one at a time. */
+  /**
+   * Loads the cache lines that the longer loops of the comparison would miss nearly one at a time.
+   */
   private void prefetchRows(long rows, int count) {
-    int stringOffset = layout.getFixedBytes() + 40;
+    int lastOffset = layout.getFixedBytes() + (layout.isFixedWidth() ? -1 : 40);
     int keyOffset = layout.getHeaderBytes();
     long sum = 0;
     for (int i = 0; i < count; i++) {
       long row = LongArrays.get(rows, i);
-      sum += getByte(row) + getByte(row + keyOffset) + getByte(row + stringOffset);
+      sum += getByte(row) + getByte(row + keyOffset) + getByte(row + lastOffset);
     }
     prefetchSink = sum;
   }
@@ -338,7 +340,7 @@ final class GroupTable implements AutoCloseable {
     private void verifyCandidates() {
       long rows = selectKeys(candidates, candidateCount).selection();
       CopyKernels.gather(PhysicalType.INT64, groups, rows, candidateCount, addresses);
-      if (!layout.isFixedWidth() && arena.getAllocatedBytes() > CACHED_ROW_BYTES) {
+      if (arena.getAllocatedBytes() > CACHED_ROW_BYTES) {
         prefetchRows(addresses, candidateCount);
       }
       long mismatches = matcher.findMismatches(keys, rows, addresses, candidateCount);

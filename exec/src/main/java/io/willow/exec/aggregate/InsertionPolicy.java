@@ -7,6 +7,9 @@ package io.willow.exec.aggregate;
  * miss, the table is frozen instead: it already holds the hot keys and keeps combining them, and
  * the other rows bypass it without being copied. A frozen table is refilled when its miss rate
  * rises, and periodically, so a change in the data is noticed at a bounded cost.
+ *
+ * <p>If most rows hit, but no more often as the table grows, they repeat only recent keys. The
+ * table is then flushed while it still fits the CPU cache.
  */
 final class InsertionPolicy {
   /** Above this share of rows that find no group, inserting costs more than it saves. */
@@ -31,6 +34,14 @@ final class InsertionPolicy {
   private static final int FROZEN_ROWS_PER_FILLING_ROW = 32;
   private static final int SAMPLING_INTERVAL = 8;
 
+  private static final long CACHED_TABLE_BYTES = 1 << 20;
+  private static final double MAX_CLUSTERED_MISS_RATE = 0.4;
+
+  /** The recent miss rate over the mean since the last flush. Skewed keys stay below 0.9. */
+  private static final double MIN_CLUSTERED_MISS_RATE_RATIO = 0.93;
+
+  private long totalRowCount;
+  private long totalMissCount;
   private double weightedRowCount;
   private double weightedMissCount;
   private double missRateWhenFrozen;
@@ -43,6 +54,8 @@ final class InsertionPolicy {
   }
 
   void recordLookups(int rowCount, int missCount) {
+    totalRowCount += rowCount;
+    totalMissCount += missCount;
     double decay = 1 - rowCount / WINDOW_ROW_COUNT;
     weightedRowCount = weightedRowCount * decay + rowCount;
     weightedMissCount = weightedMissCount * decay + missCount;
@@ -64,6 +77,16 @@ final class InsertionPolicy {
       isFrozen = true;
       missRateWhenFrozen = missRate;
     }
+  }
+
+  /** Returns whether a table of {@code tableBytes} gains nothing from its older groups. */
+  boolean hasClusteredKeys(long tableBytes) {
+    double meanMissRate = (double) totalMissCount / (double) totalRowCount;
+    return tableBytes >= CACHED_TABLE_BYTES
+        && tableBytes < 2 * CACHED_TABLE_BYTES
+        && totalRowCount >= 2 * WINDOW_ROW_COUNT
+        && meanMissRate <= MAX_CLUSTERED_MISS_RATE
+        && getMissRate() >= MIN_CLUSTERED_MISS_RATE_RATIO * meanMissRate;
   }
 
   boolean shouldRefill() {

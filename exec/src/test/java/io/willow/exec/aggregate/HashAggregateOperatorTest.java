@@ -256,6 +256,18 @@ class HashAggregateOperatorTest {
     assertThat(output.size()).isBetween(180_001, 180_300);
   }
 
+  @Test
+  void partialStepForgetsKeysThatRepeatOnlyInRuns() {
+    // Each key has two runs of 4 rows, which only a table of all 50,000 keys would combine.
+    AggregateCase input = createCase(400_000, row -> row / 4L % 50_000);
+    List<List<?>> output =
+        TaskHarness.withBudget(1 << 20, 128 << 20)
+            .call(
+                task ->
+                    SortTestData.collectRows(input.createPartialStep(new OperatorContext(task))));
+    assertThat(output.size()).isBetween(100_000, 100_100);
+  }
+
   /**
    * 4,000 states are 10 times the budget, and need one pass. {@code -Dwillow.groups=1000000} needs
    * 11 GB of disk.

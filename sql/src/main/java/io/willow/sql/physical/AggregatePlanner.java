@@ -18,6 +18,8 @@ import java.util.stream.Stream;
  * Aggregates in place if the input's partitioning allows it, and else on both sides of a shuffle.
  */
 final class AggregatePlanner {
+  private static final int MIN_DEDUPLICATED_PROJECTION_COUNT = 3;
+
   private final FragmentPlanner planner;
   private final Relation input;
   private final List<ColumnReference> keys;
@@ -47,6 +49,12 @@ final class AggregatePlanner {
     List<Integer> keyIndexes = IntStream.range(0, keys.size()).boxed().toList();
     List<AggregateCall> calls = Lists.map(measures, measure -> measure.toCall(layout));
     List<Fragment> branches = planner.planBranches(input, layout);
+    if (calls.isEmpty()) {
+      branches =
+          Lists.map(
+              branches,
+              branch -> branch.withNode(deduplicateBeforeExpand(branch.node()), List.of()));
+    }
     if (branches.size() == 1
         && branches.getFirst().distribution().colocates(keys)
         && !(planner.trigger() == FallbackTrigger.EXPANDING_JOIN
@@ -81,6 +89,26 @@ final class AggregatePlanner {
         new PlanNode.Aggregate(partials.node(), keyIndexes, calls, Step.FINAL),
         outputs,
         partials.distribution());
+  }
+
+  /** Duplicates that a task removes before grouping sets multiply them are looked up only once. */
+  private static PlanNode deduplicateBeforeExpand(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Project _ -> node.mapInputs(AggregatePlanner::deduplicateBeforeExpand);
+      case PlanNode.Expand expand
+          when expand.projections().size() >= MIN_DEDUPLICATED_PROJECTION_COUNT
+              && !expand.input().types().isEmpty()
+              && expand.input().types().stream()
+                  .noneMatch(type -> type.isFloatingPoint() || type.isNested()) ->
+          expand.mapInputs(
+              rows ->
+                  new PlanNode.Aggregate(
+                      rows,
+                      IntStream.range(0, rows.types().size()).boxed().toList(),
+                      List.of(),
+                      Step.PARTIAL));
+      default -> node;
+    };
   }
 
   /**

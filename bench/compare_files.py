@@ -243,7 +243,7 @@ def run_willow(client: RestClient, case: Case, directory: Path) -> tuple[list[st
         else:
             client.execute_sql("; ".join(case.statements))
         header = client.execute_sql(f"{prefix}SELECT * FROM t LIMIT 0", reader=lambda body: json.loads(body.readline()))
-        names = [column["name"] for column in header["columns"]]
+        names = [column["name"] for column in header]
         return names, [sort_rows(client.execute_sql(prefix + query)) for query in build_queries(case, names)]
     except RefusedError as error:
         return str(error)[-300:]

@@ -2,23 +2,22 @@ package io.willow.api;
 
 import static java.util.Objects.requireNonNullElse;
 
-import java.util.UUID;
-
 /**
  * A table to copy out of the cluster.
  *
- * @param id the idempotency key: a repetition succeeds without writing the files again. Random if
- *     it is omitted
+ * @param id the idempotency key: a repetition has the outcome of the first request. Generated if it
+ *     is omitted
  * @param directory an absolute path or an {@code s3://} URI that is new or empty
+ * @param partitioned whether partition columns become {@code name=value} directories
  */
-public record ExportRequest(String id, String name, String directory) {
+public record ExportRequest(String id, String name, String directory, boolean partitioned) {
   public ExportRequest {
-    id = requireNonNullElse(id, UUID.randomUUID().toString());
+    id = requireNonNullElse(id, RunIds.generateId());
     Json.requireField(name, "name");
     Json.requireField(directory, "directory");
   }
 
   public ExportRequest(String name, String directory) {
-    this(UUID.randomUUID().toString(), name, directory);
+    this(RunIds.generateId(), name, directory, false);
   }
 }

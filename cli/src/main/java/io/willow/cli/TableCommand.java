@@ -58,11 +58,17 @@ final class TableCommand {
   void exportTable(
       @Mixin ClusterOption cluster,
       @Parameters(index = "0", paramLabel = "NAME") String name,
-      @Parameters(index = "1", paramLabel = "DIR") String directory)
+      @Parameters(index = "1", paramLabel = "DIR") String directory,
+      @Option(
+              names = "--partitioned",
+              description = "Write a name=value directory for each partition.")
+          boolean isPartitioned)
       throws IOException {
     cluster
         .createClient()
-        .exportTable(new ExportRequest(name, Locations.resolveLocation(directory)));
+        .exportTable(
+            new ExportRequest(
+                RunIds.generateId(), name, Locations.resolveLocation(directory), isPartitioned));
   }
 
   @Command(name = "list", description = "List tables and views.")

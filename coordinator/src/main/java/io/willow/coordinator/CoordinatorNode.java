@@ -232,7 +232,6 @@ public final class CoordinatorNode implements AutoCloseable {
             controlPlane.getState(),
             controlPlane.getProposer(),
             controlPlane.getWorkers(),
-            controlPlane.getLocator(),
             controlPlane.getDrivers(),
             telemetry,
             inspector,

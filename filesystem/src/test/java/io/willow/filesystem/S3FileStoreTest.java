@@ -30,6 +30,8 @@ class S3FileStoreTest {
   private final Queue<Reply> replies = new ConcurrentLinkedQueue<>();
   private final List<HttpExchange> requests = new CopyOnWriteArrayList<>();
   private volatile String entityTag = FILE.version();
+  private final Properties configuration = new Properties();
+  private volatile Runnable requestListener = () -> {};
   private HttpServer server;
   private ExternalStorage storage;
 
@@ -39,7 +41,6 @@ class S3FileStoreTest {
         HttpServer.create(
             new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0, "/", this::sendReply);
     server.start();
-    Properties configuration = new Properties();
     configuration.setProperty("allowed.paths", "s3://bucket/logs");
     configuration.setProperty("s3.endpoint", "http://127.0.0.1:" + server.getAddress().getPort());
     configuration.setProperty("s3.access-key", "test");
@@ -54,6 +55,7 @@ class S3FileStoreTest {
 
   private void sendReply(HttpExchange exchange) throws IOException {
     requests.add(exchange);
+    requestListener.run();
     Reply reply = replies.remove();
     exchange.getResponseHeaders().set("ETag", entityTag);
     exchange.sendResponseHeaders(reply.status, reply.body.length() + (long) reply.missingBytes);
@@ -93,6 +95,24 @@ class S3FileStoreTest {
         .hasMessageContainingAll("ExpiredToken", "s3.session-token")
         .hasMessageNotContaining("hidden")
         .hasNoCause();
+  }
+
+  @Test
+  void repeatsARequestWithRefreshedCredentials() throws IOException {
+    configuration.setProperty("s3.credentials", "process");
+    storage = new ExternalStorage(configuration);
+    storage.offerCredentials(new S3Credentials("a", "s", "old", 1));
+    replies.addAll(List.of(newError(400, "ExpiredToken"), newListing("logs/a", false)));
+    requestListener =
+        () -> {
+          storage.offerCredentials(new S3Credentials("a", "s", "new", 3));
+          storage.offerCredentials(new S3Credentials("a", "s", "of a slower coordinator", 2));
+        };
+
+    assertThat(listFiles("s3://bucket/logs")).containsExactly(FILE);
+    assertThat(requests)
+        .map(request -> request.getRequestHeaders().getFirst("X-Amz-Security-Token"))
+        .containsExactly("old", "new");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.willow.sql.parser.RowScopes;
 import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.statement.StatementPlanner;
+import java.time.Instant;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -46,6 +47,15 @@ public final class SqlPlanner {
               .createDialect(context.getStartTime())
               .runInScope(() -> planner.planStatement(parsed.statement()));
         });
+  }
+
+  /** Returns the session time zone of a statement that {@link #planStatement} accepts. */
+  public static String findTimeZone(String sql, Map<String, String> parameters) {
+    return StatementParser.parseStatement(sql, parameters)
+        .session()
+        .getSettings()
+        .createDialect(Instant.EPOCH)
+        .timeZone();
   }
 
   /** The generated parser recurses on prefix operators and CASE, and has no depth limit. */

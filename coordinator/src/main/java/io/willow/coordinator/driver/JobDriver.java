@@ -589,7 +589,6 @@ public final class JobDriver {
                     new QueryOutput.Part(
                         output.worker().getInfo().address(),
                         output.id(),
-                        output.blocks(),
                         output.startPosition(),
                         output.orderHash()))
             .toList());

@@ -472,7 +472,8 @@ final class JobExecution {
             .map(worker -> worker.getInfo().failureDomain())
             .distinct()
             .count();
-    return domainCount >= context.state().getMembers().getCommitCopyCount();
+    return block.externalFile() != null
+        || domainCount >= context.state().getMembers().getCommitCopyCount();
   }
 
   /**

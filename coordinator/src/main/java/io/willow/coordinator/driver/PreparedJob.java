@@ -2,7 +2,6 @@ package io.willow.coordinator.driver;
 
 import io.willow.columnar.Schema;
 import io.willow.coordinator.state.CatalogChange;
-import io.willow.coordinator.state.TableVersion;
 import io.willow.plan.FallbackTrigger;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,9 +36,6 @@ public record PreparedJob(
 
   /** The output of the last stage. */
   public record Rows(Schema schema) implements Result {}
-
-  /** The files of an export: {@code blocks}, or those that the last stage writes. */
-  public record ExportFiles(Schema schema, List<TableVersion.Block> blocks) implements Result {}
 
   /** The text of an EXPLAIN. */
   public record PlanText(String text) implements Result {}

@@ -2,19 +2,14 @@ package io.willow.coordinator.driver;
 
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
-import io.willow.rpc.control.WrittenBlock;
 import java.io.IOException;
 import java.util.List;
 
 /** The complete result of a query, whose rows are on workers until its job ends. */
 public record QueryOutput(PreparedJob.Result result, List<Part> parts) {
-  /** The output of one task of the last stage: rows, or the temporary files of an export. */
+  /** The output of one task of the last stage. */
   public record Part(
-      WorkerAddress worker,
-      TaskAttemptId attemptId,
-      List<WrittenBlock> blocks,
-      long startPosition,
-      long orderHash) {}
+      WorkerAddress worker, TaskAttemptId attemptId, long startPosition, long orderHash) {}
 
   /**
    * Returns the index of the part that starts where {@code lostPart} of an earlier output did. Its

@@ -14,12 +14,12 @@ import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.format.HivePartitions;
-import io.willow.plan.JobPlan;
 import io.willow.plan.PlanPrinter;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSpec;
 import io.willow.spi.WriteMode;
+import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.SqlPlanner;
 import java.util.LinkedHashMap;
@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -220,26 +221,45 @@ final class JobPreparation {
       return statements.createTable(TableStatements.NO_STAGES, files);
     }
     context.attachFiles(IMPORT_SOURCE, files);
-    return prepareCreate(planCopy(IMPORT_SOURCE));
+    return prepareCreate(planCopy(IMPORT_SOURCE, List.of()));
   }
 
-  /** An attached table or a view is first written to blocks that no commit ever references. */
   private PreparedJob prepareExport(String name) {
     if (!statements.hasEntry(name)) {
       throw createNotFoundError(name);
     }
-    if (request.tables().get(name) instanceof TableVersion table
-        && table.definition() instanceof TableDefinition.Managed stored
-        && stored.fields().isEmpty()) {
-      return PreparedJob.ofResult(
-          new PreparedJob.ExportFiles(stored.schema(), table.streamBlocks().toList()));
-    }
-    JobPlan plan = requireNonNull(planCopy(name).plan());
-    return statements.prepareQuery(plan, new PreparedJob.ExportFiles(plan.schema(), List.of()));
+    Map<String, String> parameters = request.run().parameters();
+    List<String> partitionColumns =
+        parameters.containsKey(JobSpec.Export.PARTITIONED)
+                && context.findEntry(name).orElseThrow() instanceof CatalogEntry.Table table
+            ? table.partitionColumns()
+            : List.of();
+    PlannedStatement.CreateTable copy = planCopy(name, partitionColumns);
+    TableSpec files =
+        new TableSpec(
+            copy.spec().schema(),
+            copy.spec().partitionFields(),
+            "parquet",
+            requireNonNull(parameters.get(JobSpec.Export.DIRECTORY)),
+            Map.of(),
+            true);
+    return statements.prepareWrite(
+        requireNonNull(copy.plan()),
+        context.getConnectors().getHive().beginExport(files, context.getJob()));
   }
 
-  private PlannedStatement.CreateTable planCopy(String table) {
-    String sql = "CREATE TABLE copied AS SELECT * FROM " + TableStatements.quoteName(table);
+  private PlannedStatement.CreateTable planCopy(String table, List<String> partitionColumns) {
+    String partitioning =
+        partitionColumns.isEmpty()
+            ? ""
+            : partitionColumns.stream()
+                .map(TableStatements::quoteName)
+                .collect(Collectors.joining(", ", " PARTITIONED BY (", ")"));
+    String sql =
+        "CREATE TABLE copied"
+            + partitioning
+            + " AS SELECT * FROM "
+            + TableStatements.quoteName(table);
     return (PlannedStatement.CreateTable) SqlPlanner.planStatement(sql, context);
   }
 

@@ -8,8 +8,10 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.SplitList;
+import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.format.SparkValues;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.Expression;
 import io.willow.plan.PlanNode;
@@ -22,9 +24,11 @@ import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlanningContext;
+import io.willow.sql.SqlPlanner;
 import io.willow.sql.optimizer.BroadcastPolicy;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -58,7 +62,14 @@ final class SnapshotContext implements PlanningContext {
     this.request = request;
     this.connectors = connectors;
     this.settings = settings;
-    job = Connectors.createContext(request.job());
+    JobContext identity = Connectors.createContext(request.job());
+    job = new JobContext(identity.id(), identity.startTime(), this::findTimeZone);
+  }
+
+  private ZoneId findTimeZone() {
+    String sql =
+        request.job().spec().statement() instanceof JobSpec.Sql text ? text.text() : "SELECT 1";
+    return SparkValues.parseZone(SqlPlanner.findTimeZone(sql, getParameters()));
   }
 
   long getSizeFactor() {

@@ -156,7 +156,7 @@ final class TableStatements {
     return "`" + name.replace("`", "``") + "`";
   }
 
-  private PreparedJob prepareWrite(JobPlan plan, Transaction transaction) {
+  PreparedJob prepareWrite(JobPlan plan, Transaction transaction) {
     return StagePreparation.prepareJob(plan, context, transaction, new PreparedJob.NoResult());
   }
 

@@ -15,7 +15,7 @@ import java.util.List;
 /** Reads a stored file from any worker that has a copy. */
 public final class BlockFile implements InputFile {
   /** Remembers how far a copy got, so that another replica can continue it. */
-  static final class CountingStream extends OutputStream {
+  private static final class CountingStream extends OutputStream {
     private final OutputStream target;
     private long writtenBytes;
 
@@ -56,7 +56,7 @@ public final class BlockFile implements InputFile {
   }
 
   /** Copies what {@code target} still lacks of the {@code length} bytes at {@code position}. */
-  void copyRange(long position, long length, CountingStream target) {
+  private void copyRange(long position, long length, CountingStream target) {
     List<WorkerAddress> replicas =
         access.callOnLoop(
             () -> {

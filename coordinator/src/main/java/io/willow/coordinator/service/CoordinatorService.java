@@ -21,6 +21,7 @@ import io.willow.api.RunSummary;
 import io.willow.api.SessionState;
 import io.willow.api.TableInfo;
 import io.willow.api.TableSource;
+import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.connector.hive.HiveConnector;
 import io.willow.coordinator.driver.DriverManager;
@@ -28,7 +29,6 @@ import io.willow.coordinator.history.HistoryStore;
 import io.willow.coordinator.history.JobHistory;
 import io.willow.coordinator.history.RunHistory;
 import io.willow.coordinator.history.TimelineHistory;
-import io.willow.coordinator.membership.BlockLocator;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.peer.PeerNetwork;
@@ -42,8 +42,12 @@ import io.willow.filesystem.ExternalStorage;
 import io.willow.format.table.FileCatalog;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.data.DataClient;
+import io.willow.spi.JobContext;
 import io.willow.spi.TableRecord;
+import io.willow.sql.parser.TableScope;
 import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -68,7 +72,6 @@ public final class CoordinatorService implements CoordinatorApi {
   private final TimelineHistory timelines;
   private final ClusterReporter clusterReporter;
   private final QueryRunner queryRunner;
-  private final TableExporter exporter;
 
   public CoordinatorService(
       ClusterReporter clusterReporter,
@@ -77,7 +80,6 @@ public final class CoordinatorService implements CoordinatorApi {
       ClusterState state,
       Proposer proposer,
       WorkerRegistry workers,
-      BlockLocator locator,
       DriverManager drivers,
       WorkerTelemetry telemetry,
       TaskInspector inspector,
@@ -99,9 +101,6 @@ public final class CoordinatorService implements CoordinatorApi {
     timelines = new TimelineHistory(history);
     this.clusterReporter = clusterReporter;
     queryRunner = new QueryRunner(access, state, proposer, drivers, submitter, dataClient);
-    exporter =
-        new TableExporter(
-            access, state, proposer, locator, drivers, submitter, dataClient, storage);
   }
 
   @Override
@@ -217,7 +216,29 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public TableInfo getTable(String name) {
-    return describeTable(findTable(name), List.of());
+    TableVersion table = findTable(name);
+    TableInfo info = describeTable(table, List.of());
+    if (!(table.definition().findRecord() instanceof TableRecord record)
+        || !record.connector().equals(HiveConnector.NAME)) {
+      return info;
+    }
+    try {
+      // Newer files may have added or widened columns.
+      Schema schema =
+          hive.loadTable(name, record, new JobContext("", Instant.now())).getMetadata().schema();
+      return new TableInfo(
+          info.name(),
+          info.kind(),
+          QueryRunner.describeColumns(schema),
+          info.partitionColumns(),
+          info.rowCount(),
+          info.sizeBytes(),
+          info.fileCount(),
+          info.definition(),
+          info.warnings());
+    } catch (UncheckedIOException | WillowException _) {
+      return info;
+    }
   }
 
   private TableVersion findTable(String name) {
@@ -306,6 +327,20 @@ public final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public void exportTable(ExportRequest request) {
-    exporter.exportTable(request);
+    JobSubmitter.checkId(request.id());
+    String name = request.name().toLowerCase(Locale.ROOT);
+    Map<String, String> parameters =
+        new HashMap<>(Map.of(JobSpec.Export.DIRECTORY, request.directory()));
+    if (request.partitioned()) {
+      parameters.put(JobSpec.Export.PARTITIONED, "true");
+    }
+    JobSpec job =
+        new JobSpec(
+            "export " + name,
+            new JobSpec.Export(name),
+            TableScope.formatPathName(request.directory()),
+            List.of(name),
+            0);
+    submitter.executeJob(request.id(), job.describeStatement(), job, parameters);
   }
 }

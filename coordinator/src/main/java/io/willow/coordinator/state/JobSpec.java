@@ -58,8 +58,11 @@ public record JobSpec(
       String path, Map<String, String> options, boolean isImport, boolean replace)
       implements Statement {}
 
-  /** Keeps a snapshot of {@code table} while a coordinator copies its files. */
-  public record Export(String table) implements Statement {}
+  /** Writes {@code table} to a directory, as the parameters of the job's run say. */
+  public record Export(String table) implements Statement {
+    public static final String DIRECTORY = "willow.export.directory";
+    public static final String PARTITIONED = "willow.export.partitioned";
+  }
 
   /** Merges the small files that recent appends have added to the target. */
   public record Compact() implements Statement {}

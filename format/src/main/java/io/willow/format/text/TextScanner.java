@@ -11,12 +11,12 @@ import io.willow.format.InputCursor;
 import io.willow.format.MalformedDataException;
 import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
+import io.willow.format.SparkValues;
 import io.willow.memory.Scratch;
 import io.willow.plan.FileFormat;
 import io.willow.plan.MetadataColumns;
 import io.willow.plan.ScanSplit;
 import java.io.IOException;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +56,11 @@ public final class TextScanner {
       return;
     }
     TextScan scan =
-        new TextScan(format, options, context.columns(), ZoneId.of(context.settings().timeZone()));
+        new TextScan(
+            format,
+            options,
+            context.columns(),
+            SparkValues.parseZone(context.settings().timeZone()).normalized());
     try (TextInput input = text.openRange(start, end)) {
       scanRecords(openRecords(text, input, scan, start == 0), input, filter);
     } catch (MalformedDataException e) {

@@ -57,7 +57,7 @@ public record TableScope(String database, Map<String, ParsedQuery> temporaryView
   }
 
   /** Returns the name by which the jobs that write and read a directory are ordered. */
-  static String formatPathName(String location) {
+  public static String formatPathName(String location) {
     return location.replaceFirst("^file:(//)?", "").replaceFirst("(?<=.)/$", "");
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.tests.DuckDbOracle;
 import io.willow.tests.TestCluster;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -44,5 +45,91 @@ class FilesTest {
 
     assertThat(cluster.queryRows("SELECT * FROM files_orders"))
         .containsExactly(List.of("2026-02-01", "1.5"));
+  }
+
+  /** The expected rows are those of Spark 4.1.2. */
+  @Test
+  void readsDeclaredTextAsSparkDoes() throws IOException {
+    Path csv = writeFile("declared/csv/a.csv", "id|day\n1|31/01/2026\nx|01/02/2026\n3\n");
+    Path json = writeFile("declared/json/a.json", "{\"ID\": 1, \"v\": {\"a\": [1]}}\n{\"v\": \n");
+    Path text = writeFile("declared/text/000000_0", "1\ta,b\tk:2\n2.9\t\\N\n");
+
+    assertThat(
+            cluster.queryRows(
+                """
+                CREATE TABLE files_csv (id INT, day DATE, _corrupt_record STRING) USING csv
+                OPTIONS (header 'true', sep '|', dateFormat 'dd/MM/yyyy') LOCATION '%s';
+                SELECT CAST(struct(*) AS STRING) FROM files_csv ORDER BY id
+                """
+                    .formatted(csv.getParent())))
+        .flatMap(row -> row)
+        .containsExactly(
+            "{null, 2026-02-01, x|01/02/2026}", "{1, 2026-01-31, null}", "{3, null, 3}");
+    assertThat(cluster.queryRows("SELECT to_json(struct(*)) FROM json.`" + json + "` ORDER BY 1"))
+        .flatMap(row -> row)
+        .containsExactly("{\"ID\":1,\"v\":{\"a\":[1]}}", "{\"_corrupt_record\":\"{\\\"v\\\": \"}");
+    assertThat(
+            cluster.queryRows(
+                """
+                CREATE EXTERNAL TABLE files_text (id INT, tags ARRAY<STRING>, counts MAP<STRING, INT>)
+                ROW FORMAT DELIMITED FIELDS TERMINATED BY '\\t' COLLECTION ITEMS TERMINATED BY ','
+                MAP KEYS TERMINATED BY ':' LOCATION '%s';
+                SELECT CAST(struct(*) AS STRING) FROM files_text ORDER BY id
+                """
+                    .formatted(text.getParent())))
+        .flatMap(row -> row)
+        .containsExactly("{1, [a, b], {k -> 2}}", "{2, null, null}");
+  }
+
+  @Test
+  void writesAndReplacesPartitionDirectories() throws IOException {
+    Path directory = cluster.getFilesDirectory().resolve("written");
+    Path other = cluster.getFilesDirectory().resolve("other");
+
+    List<List<String>> rows =
+        cluster.queryRows(
+            """
+            SET TIME ZONE 'Asia/Tokyo';
+            CREATE TABLE files_written USING parquet PARTITIONED BY (hour, city) LOCATION '%s' AS
+            SELECT id, TIMESTAMP '2026-03-01 10:00:00' AS hour, city
+            FROM VALUES (1, 'a/b'), (2, 'Köln'), (3, ''), (4, 'old') AS v (id, city);
+            INSERT OVERWRITE files_written PARTITION (hour = '2026-03-01 10:00:00', city = 'old')
+            SELECT 0 WHERE false;
+            SET spark.sql.sources.partitionOverwriteMode = dynamic;
+            INSERT OVERWRITE files_written VALUES (5, TIMESTAMP '2026-03-01 10:00:00', 'a/b');
+            INSERT INTO files_written VALUES (6, TIMESTAMP '2026-03-01 10:00:00', 'Köln');
+            INSERT OVERWRITE DIRECTORY '%s' USING parquet SELECT 7 AS id;
+            ALTER TABLE files_written ADD PARTITION (hour = '2026-03-01 10:00:00', city = 'x') LOCATION '%2$s';
+            SELECT CAST(struct(id, city) AS STRING) FROM files_written
+            WHERE hour = TIMESTAMP '2026-03-01 01:00:00 UTC' ORDER BY id
+            """
+                .formatted(directory, other));
+
+    assertThat(rows)
+        .flatMap(row -> row)
+        .containsExactly("{2, Köln}", "{3, null}", "{5, a/b}", "{6, Köln}", "{7, x}");
+    assertThat(directory.toFile().list())
+        .containsOnly(".willow", "_SUCCESS", "hour=2026-03-01 10%3A00%3A00");
+    assertThat(directory.resolve("hour=2026-03-01 10%3A00%3A00").toFile().list())
+        .hasSize(3)
+        .contains("city=a%2Fb", "city=__HIVE_DEFAULT_PARTITION__");
+  }
+
+  @Test
+  void exportsPartitionDirectoriesOnRequest() {
+    Path directory = cluster.getFilesDirectory().resolve("partitioned");
+    cluster.queryRows(
+        "CREATE TABLE files_days PARTITIONED BY (day) AS SELECT id, id % 2 AS day FROM range(10)");
+
+    cluster.runCommand("table", "export", "--partitioned", "files_days", directory);
+
+    assertThat(cluster.queryRows("SELECT sum(id) FROM parquet.`" + directory + "/day=1`"))
+        .containsExactly(List.of("25"));
+  }
+
+  private Path writeFile(String name, String text) throws IOException {
+    Path file = cluster.getFilesDirectory().resolve(name);
+    Files.createDirectories(file.getParent());
+    return Files.writeString(file, text);
   }
 }

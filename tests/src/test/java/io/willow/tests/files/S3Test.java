@@ -12,6 +12,7 @@ import io.willow.tests.TestCluster;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Properties;
@@ -39,6 +40,12 @@ class S3Test {
     // SeaweedFS 4.18 can lose a new upload while it removes its empty upload directory
     // (seaweedfs/seaweedfs#10270). An upload that stays pending prevents that removal.
     server.startPendingUpload();
+    // Workers get these keys from the coordinator.
+    Path credentials =
+        Files.writeString(
+            directory.resolve("credentials.json"),
+            "{\"Version\": 1, \"AccessKeyId\": \"%s\", \"SecretAccessKey\": \"%s\"}"
+                .formatted(SeaweedServer.ACCESS_KEY, SeaweedServer.SECRET_KEY));
     cluster =
         TestCluster.start(
             "--workers=2",
@@ -46,8 +53,8 @@ class S3Test {
             "--worker-memory=256m",
             "--allow-path=" + ROOT,
             "--set=s3.endpoint=" + server.getEndpoint(),
-            "--set=s3.access-key=" + SeaweedServer.ACCESS_KEY,
-            "--set=s3.secret-key=" + SeaweedServer.SECRET_KEY);
+            "--set=s3.credentials=process",
+            "--set=s3.credential-process=cat " + credentials);
   }
 
   private static ExternalStorage newStorage(String secretKey) {

@@ -137,16 +137,17 @@ class RecoveryTest {
     Path conflict = Files.createFile(directory.resolve(".willow"));
     ExportRequest request = new ExportRequest("t", directory.toString());
 
-    assertThatThrownBy(() -> cluster.getClient().exportTable(request))
-        .hasMessageContaining("failed");
+    assertThatThrownBy(
+            () -> cluster.getClient().exportTable(new ExportRequest("t", directory.toString())))
+        .hasMessageContaining(".willow");
     Files.delete(conflict);
     assertThat(directory).isEmptyDirectory();
 
     cluster.getClient().exportTable(request);
     // A client repeats a request whose reply it has not received.
     cluster.getClient().exportTable(request);
-    assertThat(directory.toFile().list())
-        .containsOnly(".willow", "part-00000.parquet", "part-00001.parquet");
+    assertThat(cluster.queryRows("SELECT count(*) FROM parquet.`" + directory + "`"))
+        .containsExactly(List.of("" + ROW_COUNT));
     assertThatThrownBy(
             () -> cluster.getClient().exportTable(new ExportRequest("t", directory.toString())))
         .hasMessageContaining("not empty");

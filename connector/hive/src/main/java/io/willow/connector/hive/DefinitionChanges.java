@@ -4,6 +4,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileStore;
 import io.willow.format.FileOptions;
 import io.willow.spi.TableChange;
@@ -16,6 +17,9 @@ import java.util.TreeMap;
 
 /** Applies ALTER TABLE to a directory table. No file changes. */
 final class DefinitionChanges {
+  /** The locations are part of the replicated catalog. */
+  private static final int MAX_PARTITION_LOCATIONS = 10_000;
+
   private DefinitionChanges() {}
 
   static HiveDefinition applyChange(
@@ -24,6 +28,7 @@ final class DefinitionChanges {
       case TableChange.AlterProperties alter -> changeProperties(table, alter);
       case TableChange.AlterColumns alter ->
           changeProperties(addColumns(table, alter.changes()), alter.properties());
+      case TableChange.AddPartitions add -> addPartitions(store, table, add.locations(), zone);
       default -> throw newUnsupportedError();
     };
   }
@@ -52,6 +57,37 @@ final class DefinitionChanges {
         options,
         properties,
         table.partitionLocations());
+  }
+
+  private static HiveDefinition addPartitions(
+      FileStore store, HiveDefinition table, Map<Map<String, String>, String> added, ZoneId zone) {
+    Map<String, String> locations = new TreeMap<>(table.partitionLocations());
+    for (Map.Entry<Map<String, String>, String> partition : added.entrySet()) {
+      if (partition.getKey().size() != table.partitionColumns().size()) {
+        throw new WillowException(
+            ErrorCode.INVALID_QUERY,
+            "A partition needs a value for each of %s, but has %s"
+                .formatted(table.partitionColumns(), partition.getKey()));
+      }
+      String path = PartitionNames.formatPath(table.getPartitionFields(), partition.getKey(), zone);
+      String location = store.normalizeLocation(partition.getValue());
+      var _ = ConcurrentIo.callUnchecked(() -> store.listDirectory(location));
+      locations.put(path, location);
+      locations.remove(path, store.normalizeLocation(table.location() + "/" + path));
+    }
+    if (locations.size() > MAX_PARTITION_LOCATIONS) {
+      throw new WillowException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "At most %,d partitions can be outside their name=value directories"
+              .formatted(MAX_PARTITION_LOCATIONS));
+    }
+    return new HiveDefinition(
+        table.location(),
+        table.schema(),
+        table.partitionColumns(),
+        table.options(),
+        table.properties(),
+        locations);
   }
 
   /** New columns precede the partition columns, as in Spark. */

@@ -21,7 +21,6 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -118,7 +117,7 @@ final class DirectoryWrite implements ExternalTransaction {
         table,
         job,
         Kind.INSERT,
-        written -> listReplacedFiles(store, table, mode, written, ZoneOffset.UTC));
+        written -> listReplacedFiles(store, table, mode, written, table.getPartitionZone(job)));
   }
 
   private static Stream<FileEntry> listReplacedFiles(
@@ -153,12 +152,10 @@ final class DirectoryWrite implements ExternalTransaction {
           };
         };
     for (String path : table.partitionLocations().keySet()) {
-      if (written.contains(path)
-          || (!table.partitionLocations().getOrDefault(path, "").isEmpty()
-              && isReplaced.test(PartitionNames.parsePath(path)))) {
+      if (written.contains(path) || isReplaced.test(PartitionNames.parsePath(path))) {
         throw new WillowException(
             ErrorCode.UNSUPPORTED,
-            "Partition %s was dropped or has its own location. Add it without LOCATION before writing to it"
+            "Partition %s has its own location, which only INSERT OVERWRITE DIRECTORY can write"
                 .formatted(path));
       }
     }
@@ -234,10 +231,11 @@ final class DirectoryWrite implements ExternalTransaction {
     String pattern =
         "part-%0" + digitCount + "d" + (kind == Kind.EXPORT ? "" : "-" + job.id()) + ".parquet";
     List<Field> columns = table.getPartitionFields();
+    ZoneId zone = table.getPartitionZone(job);
     SequencedMap<String, String> paths = new LinkedHashMap<>();
     for (WrittenFile file : files) {
       paths.put(
-          PartitionNames.formatPath(columns, file.partitionValues(), ZoneOffset.UTC)
+          PartitionNames.formatPath(columns, file.partitionValues(), zone)
               + pattern.formatted(paths.size()),
           file.location());
     }

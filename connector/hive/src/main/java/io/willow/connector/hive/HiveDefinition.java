@@ -2,10 +2,15 @@ package io.willow.connector.hive;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.format.FileOptions;
+import io.willow.format.SparkValues;
+import io.willow.spi.JobContext;
 import io.willow.spi.TableRecord;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -18,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param location a file, a directory or a pattern
  * @param options the user's options, and those that inference has decided
  * @param properties the user's properties, as they were given
- * @param partitionLocations by the partition's path, its directory outside {@code location}, or an
- *     empty string for a partition that was dropped
+ * @param partitionLocations by the partition's path, the directory that ADD PARTITION has named
  */
 record HiveDefinition(
     String location,
@@ -88,6 +92,13 @@ record HiveDefinition(
 
   List<Field> getPartitionFields() {
     return partitionColumns.stream().map(name -> schema.field(schema.indexOf(name))).toList();
+  }
+
+  /** Returns the zone in which the names of TIMESTAMP partitions are local times. */
+  ZoneId getPartitionZone(JobContext job) {
+    return getPartitionFields().stream().anyMatch(field -> field.type().equals(DataType.TIMESTAMP))
+        ? options.get("timezone").map(SparkValues::parseZone).orElseGet(job.timeZone())
+        : ZoneOffset.UTC;
   }
 
   /** Returns the columns that the files have. */

@@ -24,11 +24,12 @@ import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
-import java.time.ZoneOffset;
+import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,6 +45,7 @@ final class HiveTable implements TableSnapshot {
   private final FileStore store;
   private final SplitPlanner splitPlanner;
   private final JobContext job;
+  private final ZoneId zone;
   private final HiveDefinition definition;
   private final TableDirectory directory;
   private final long sizeBytes;
@@ -63,9 +65,10 @@ final class HiveTable implements TableSnapshot {
       TableRecord record) {
     this.store = store;
     this.job = job;
+    zone = fixed.getPartitionZone(job);
     this.directory = directory;
     splitPlanner = new SplitPlanner(catalog);
-    PartitionSelector selector = new PartitionSelector(fixed, ZoneOffset.UTC);
+    PartitionSelector selector = new PartitionSelector(fixed, zone);
     TableSample sample =
         new TableSample(
             directory.getWalker(),
@@ -140,18 +143,21 @@ final class HiveTable implements TableSnapshot {
 
   @Override
   public Metadata getMetadata() {
+    Map<String, String> properties = new TreeMap<>(definition.properties());
+    properties.put(TableRecord.LOCATION, definition.location());
+    properties.put("provider", definition.options().getFormat());
     return new Metadata(
         definition.schema(),
         definition.partitionColumns().stream().map(PartitionField::ofColumn).toList(),
         Math.round(sizeBytes * rowsPerByte),
         sizeBytes,
         definition.options().isParquet(),
-        definition.properties());
+        properties);
   }
 
   @Override
   public Stream<ScanSplit> openSplits(ScanRequest request) {
-    PartitionSelector selector = new PartitionSelector(definition, ZoneOffset.UTC);
+    PartitionSelector selector = new PartitionSelector(definition, zone);
     Predicate<List<PartitionNames.Segment>> mayMatch =
         segments -> request.partitionFilter().test(selector.getKnownValues(segments));
     Stream<TableFile> files =
@@ -197,7 +203,7 @@ final class HiveTable implements TableSnapshot {
 
   @Override
   public ColumnProfile getColumnProfile(Field column) {
-    PartitionSelector selector = new PartitionSelector(definition, ZoneOffset.UTC);
+    PartitionSelector selector = new PartitionSelector(definition, zone);
     long rowCount = getMetadata().rowCount();
     try {
       return splitPlanner.profileColumn(
@@ -227,7 +233,7 @@ final class HiveTable implements TableSnapshot {
   @Override
   public Transaction beginChange(TableChange change) {
     return new RecordSwap(
-        DefinitionChanges.applyChange(store, definition, change, ZoneOffset.UTC)
+        DefinitionChanges.applyChange(store, definition, change, zone)
             .toRecord(getMetadata().rowCount(), sizeBytes, fileCount));
   }
 }

@@ -68,7 +68,6 @@ final class PartitionSelector {
   /** Returns the directories that ADD PARTITION has named. */
   Stream<Node> streamAddedPartitions() {
     return partitionLocations.entrySet().stream()
-        .filter(entry -> !entry.getValue().isEmpty())
         .map(
             entry ->
                 Node.ofRoot(
@@ -89,7 +88,7 @@ final class PartitionSelector {
                         || (!isReplaced(node) && mayMatch.test(node.segments()))));
   }
 
-  /** Returns whether {@code node} is a partition that has been dropped or moved elsewhere. */
+  /** Returns whether {@code node} is a partition that ADD PARTITION has moved elsewhere. */
   private boolean isReplaced(Node node) {
     return !partitionLocations.isEmpty()
         && countMatchingSegments(node.segments()) == columns.size()

@@ -1,0 +1,252 @@
+package io.willow.connector.hive;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
+import io.willow.columnar.Schema;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.filesystem.FileStore;
+import io.willow.format.table.FileCatalog;
+import io.willow.plan.WrittenFile;
+import io.willow.spi.CommitLog;
+import io.willow.spi.ExternalTransaction;
+import io.willow.spi.JobContext;
+import io.willow.spi.TableRecord;
+import io.willow.spi.TableSpec;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Interrupts and interleaves commits at each storage call. A file's content is one letter. */
+class DirectoryWriteTest {
+  private static final List<String> OLD = List.of("o", "p", "q");
+  private static final List<String> FIRST = List.of("a", "b", "c", "d");
+  private static final List<String> SECOND = List.of("x", "y");
+  private static final int SEED_COUNT = Integer.getInteger("willow.export.seeds", 30);
+
+  @TempDir Path root;
+
+  /** One driver's view of the replicated log. */
+  private static final class Driver implements CommitLog {
+    volatile boolean isReplaced;
+    volatile Map<String, String> intent;
+
+    @Override
+    public void beginAttempt(String connector, Map<String, String> newIntent) {
+      if (isReplaced) {
+        throw new CancellationException();
+      }
+      intent = newIntent;
+    }
+
+    @Override
+    public void clearAttempt() {}
+
+    @Override
+    public TableRecord readRecord() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean trySwapRecord(TableRecord expected, TableRecord replacement) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void awaitReaders() {}
+  }
+
+  /**
+   * Suspends a job's driver before each of its storage calls in turn, which is also the state that
+   * a kill leaves. Another driver finishes the job, a later job replaces its files, and the first
+   * driver resumes.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitsOnceAndAResumedDriverChangesNothing(boolean isExport) throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    Set<List<String>> outcomes = new HashSet<>();
+    AtomicInteger partialStateCount = new AtomicInteger();
+    AtomicInteger remainingCallCount = new AtomicInteger(-1);
+    for (int callIndex = 0; remainingCallCount.get() < 0; callIndex++) {
+      Path directory = Files.createDirectory(root.resolve("directory-" + callIndex));
+      if (!isExport) {
+        runJob(store, directory, "old", false, OLD, new Driver());
+      }
+      List<String> before = readFiles(directory);
+      AtomicReference<List<String>> expected = new AtomicReference<>(FIRST);
+      Driver oldDriver = new Driver();
+      remainingCallCount.set(callIndex);
+      FileStore suspendingStore =
+          interceptCalls(
+              store,
+              () -> {
+                if (remainingCallCount.getAndDecrement() != 0) {
+                  return;
+                }
+                if (!List.of(before, FIRST).contains(readFiles(directory))) {
+                  assertThat(directory).isDirectoryContaining("glob:**/part-incomplete-*.parquet");
+                  partialStateCount.incrementAndGet();
+                }
+                oldDriver.isReplaced = true;
+                boolean isCommitted =
+                    oldDriver.intent != null
+                        && DirectoryWrite.recoverCommit(store, oldDriver.intent, createJob("job"));
+                if (!isCommitted) {
+                  runJob(store, directory, "job", isExport, SECOND, new Driver());
+                }
+                assertThat(readFiles(directory)).isEqualTo(isCommitted ? FIRST : SECOND);
+                outcomes.add(readFiles(directory));
+                if (!isExport) {
+                  runJob(store, directory, "later", false, OLD, new Driver());
+                }
+                expected.set(readFiles(directory));
+              });
+
+      Throwable failure =
+          Assertions.catchThrowable(
+              () -> runJob(suspendingStore, directory, "job", isExport, FIRST, oldDriver));
+
+      assertThat(failure instanceof AssertionError ? failure : null).isNull();
+      assertThat(readFiles(directory)).as("call %d", callIndex).isEqualTo(expected.get());
+    }
+    assertThat(outcomes).containsOnly(FIRST, SECOND);
+    assertThat(partialStateCount).hasValueGreaterThan(FIRST.size());
+  }
+
+  /** Each seed is one interleaving of the storage calls of two clusters' exports. */
+  @Test
+  void exactlyOneOfTwoSimultaneousExportsSucceeds() throws IOException {
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      Path directory = Files.createDirectory(root.resolve("export-" + seed));
+      Interleaving interleaving = new Interleaving(seed);
+      List<List<String>> acknowledged = new ArrayList<>();
+      Function<List<String>, Runnable> newExport =
+          contents ->
+              () -> {
+                FileStore store =
+                    interceptCalls(ExternalStorage.ofDirectory(root), interleaving::yieldTurn);
+                if (Assertions.catchThrowable(
+                        () ->
+                            runJob(
+                                store,
+                                directory,
+                                contents.getFirst(),
+                                true,
+                                contents,
+                                new Driver()))
+                    == null) {
+                  acknowledged.add(contents);
+                }
+              };
+
+      interleaving.runActions(newExport.apply(FIRST), newExport.apply(SECOND));
+
+      assertThat(acknowledged).as("seed %d", seed).containsExactly(readFiles(directory));
+    }
+  }
+
+  @Test
+  void exportKeepsTheFilesOfOtherWriters() throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    Files.writeString(root.resolve("report.parquet"), "r");
+    assertThatThrownBy(() -> runJob(store, root, "first", true, FIRST, new Driver()))
+        .hasMessageContaining("not empty");
+    assertThat(readFiles(root)).containsExactly("r");
+
+    Files.delete(root.resolve("report.parquet"));
+    runJob(store, root, "second", true, FIRST, new Driver());
+    assertThat(root).isDirectoryContaining("glob:**/part-00003.parquet");
+    assertThat(root.resolve(".willow/staged")).isEmptyDirectory();
+  }
+
+  private static JobContext createJob(String id) {
+    return new JobContext(id, Instant.EPOCH);
+  }
+
+  private static void runJob(
+      FileStore store,
+      Path directory,
+      String id,
+      boolean isExport,
+      List<String> contents,
+      Driver driver)
+      throws IOException {
+    HiveConnector connector = new HiveConnector(store, new FileCatalog(store));
+    TableSpec spec =
+        new TableSpec(
+            Schema.of(new Field("c", DataType.VARCHAR)),
+            List.of(),
+            "parquet",
+            directory.toString(),
+            Map.of(),
+            true);
+    ExternalTransaction transaction =
+        (ExternalTransaction)
+            (isExport
+                ? connector.beginExport(spec, createJob(id))
+                : connector.beginDirectoryWrite(spec, createJob(id)));
+    List<WrittenFile> files = new ArrayList<>();
+    for (String content : contents) {
+      String location = transaction.getTarget().directory().location() + "/" + UUID.randomUUID();
+      store.writeFile(location, new ByteArrayInputStream(content.getBytes(UTF_8)));
+      files.add(new WrittenFile(location, 1, 1, Map.of(), List.of()));
+    }
+    transaction.commit(files, driver);
+  }
+
+  /** Returns the contents of the visible files in name order. */
+  private static List<String> readFiles(Path directory) throws IOException {
+    List<String> contents = new ArrayList<>();
+    try (Stream<Path> files = Files.list(directory)) {
+      for (Path file :
+          files.filter(path -> path.toString().endsWith(".parquet")).sorted().toList()) {
+        contents.add(Files.readString(file));
+      }
+    }
+    return contents;
+  }
+
+  /** Runs one call at a time, so {@code beforeCall} suspends all threads of the store's user. */
+  private static FileStore interceptCalls(FileStore store, Executable beforeCall) {
+    Object lock = new Object();
+    return (FileStore)
+        Proxy.newProxyInstance(
+            FileStore.class.getClassLoader(),
+            new Class<?>[] {FileStore.class},
+            (_, method, arguments) -> {
+              synchronized (lock) {
+                beforeCall.execute();
+                try {
+                  return method.invoke(store, arguments);
+                } catch (InvocationTargetException e) {
+                  throw e.getCause();
+                }
+              }
+            });
+  }
+}

@@ -9,6 +9,9 @@ from collections.abc import Iterator
 from itertools import count
 from pathlib import Path
 
+import duckdb
+
+from duckdb_engine import build_parquet_scan
 from faults.history import Event, History
 from faults.rest_client import RestClient
 from willow_cluster import ClusterClient
@@ -59,8 +62,16 @@ class Downloader:
             shutil.rmtree(directory)
 
 
-def digest_files(directory: Path) -> dict[str, int]:
-    return {path.name: zlib.crc32(path.read_bytes()) for path in directory.glob("[!._]*")}
+def digest_files(directory: Path) -> list[int] | str:
+    """Return the count and an order-dependent hash of the rows that an outside reader sees."""
+    if not any(directory.glob("*.parquet")):
+        return "empty"
+    rows = f"SELECT row_number() OVER () AS position, * FROM {build_parquet_scan(directory)}"
+    try:
+        with duckdb.connect(config={"threads": 1}) as connection:
+            return list(connection.execute(f"SELECT count(*), bit_xor(hash(r)) FROM ({rows}) AS r").fetchall()[0])
+    except duckdb.Error:
+        return "unreadable"
 
 
 def list_coordinator_faults(history: History, operation: Event) -> list[str]:
@@ -87,13 +98,5 @@ def check_downloads(history: History) -> Iterator[str]:
                     yield f"P2: expected the content {events[0]['content']}: {event}"
             elif not list_coordinator_faults(history, event):
                 yield f"P4: the command failed although no coordinator did: {event}"
-            elif event_type == "export" and event["content"] and not is_complete:
-                yield from check_partial_export(event, events[0]["content"])
-
-
-def check_partial_export(event: Event, expected: dict[str, int]) -> Iterator[str]:
-    parts = {name: digest for name, digest in event["content"].items() if not name.startswith("part-incomplete-")}
-    if parts == event["content"]:
-        yield f"P2: a partial export has no marker: {event}"
-    if "part-00000.parquet" in parts and parts != expected:
-        yield f"P2: a partial export has its first file: {event}"
+            elif event_type == "export" and not is_complete and event["content"] not in ("empty", "unreadable"):
+                yield f"P2: a reader sees part of an export: {event}"

@@ -1,6 +1,6 @@
 """Time scans and writes on local files and through s3_server.py, and disturb jobs with throttling and expired keys.
 
-    python s3_scans.py --launcher ../bin/willow --directory DIR [--only narrow,wide] [--duckdb] [--disturb-seconds 120]
+    python s3_scans.py --launcher ../bin/willow --directory DIR [--only narrow,wide] [--disturb-seconds 120]
 
 The first run generates the data in DIR. Each line has the seconds of every repetition, alternating between the two.
 """
@@ -70,9 +70,9 @@ def time_statement(client: RestClient, sql: str) -> tuple[float, Any]:
     return round(time.monotonic() - start_time, 2), rows
 
 
-def time_duckdb(endpoint: str, thread_count: int, table: str, sql: str) -> float:
+def time_duckdb(extension: Path, endpoint: str, thread_count: int, table: str, sql: str) -> float:
     connection = duckdb.connect(config={"threads": thread_count, "autoinstall_known_extensions": False})
-    connection.execute("LOAD httpfs")
+    connection.execute(f"LOAD '{extension}'")
     connection.execute(
         f"CREATE SECRET (TYPE s3, KEY_ID 'a', SECRET 's', ENDPOINT '{endpoint.removeprefix('http://')}',"
         " URL_STYLE 'path', USE_SSL false, REGION 'us-east-1')"
@@ -110,7 +110,7 @@ def main() -> int:
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--worker-cores", type=int, default=3)
     parser.add_argument("--worker-memory-mib", type=int, default=2048)
-    parser.add_argument("--duckdb", action="store_true", help="also time DuckDB, which needs its httpfs extension")
+    parser.add_argument("--duckdb-httpfs", type=Path, help="also time DuckDB, with this file of its httpfs extension")
     parser.add_argument("--disturb-seconds", type=float, default=0)
     arguments = parser.parse_args()
     root = arguments.directory.resolve()
@@ -157,9 +157,12 @@ def main() -> int:
                     "s3": [remote[0] for _, remote in pairs[1:]],
                     "first_s3": pairs[0][1][0],
                 }
-                if arguments.duckdb:
+                if arguments.duckdb_httpfs:
                     thread_count = arguments.workers * arguments.worker_cores
-                    result["duckdb_s3"] = [time_duckdb(endpoint, count, table, sql) for count in (thread_count, 64)]
+                    result["duckdb_s3"] = [
+                        time_duckdb(arguments.duckdb_httpfs, endpoint, count, table, sql)
+                        for count in (thread_count, 64)
+                    ]
                 print(json.dumps(result), flush=True)
             if arguments.disturb_seconds:
                 print(json.dumps(disturb_job(client, root, arguments.disturb_seconds)))

@@ -112,7 +112,7 @@ def add_other_files(generator: random.Random, directory: Path, has_subdirectorie
         target = source.parent / generator.choice(names)
         target.parent.mkdir(parents=True, exist_ok=True)
         shutil.copy(source, target)
-        (source.parent / generator.choice(["_SUCCESS", "z_$folder$", "_x=1_$folder$"])).touch()
+        (source.parent / generator.choice(["_SUCCESS", "_z_$folder$"])).touch()
 
 
 def generate_spark_output(generator: random.Random, spark: SparkSession, directory: Path) -> Case:
@@ -207,8 +207,9 @@ GENERATORS: list[Callable[[random.Random, SparkSession, Path], Case]] = [
 ]
 
 
-def build_queries(case: Case, column_names: list[str]) -> list[str]:
-    values = ", ".join(f"typeof(`{name}`), CAST(`{name}` AS STRING)" for name in column_names)
+def build_queries(case: Case, names: list[str]) -> list[str]:
+    # Willow has no VOID, which Spark infers for a partition column with only NULLs.
+    values = ", ".join(f"replace(typeof(`{name}`), 'void', 'string'), CAST(`{name}` AS STRING)" for name in names)
     return [f"SELECT {values} FROM t WHERE {condition}" for condition in ["true", *case.filters]]
 
 

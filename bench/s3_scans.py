@@ -70,23 +70,6 @@ def time_statement(client: RestClient, sql: str) -> tuple[float, Any]:
     return round(time.monotonic() - start_time, 2), rows
 
 
-def time_duckdb(extension: Path, endpoint: str, thread_count: int, table: str, sql: str) -> float:
-    connection = duckdb.connect(config={"threads": thread_count, "autoinstall_known_extensions": False})
-    connection.execute(f"LOAD '{extension}'")
-    connection.execute(
-        f"CREATE SECRET (TYPE s3, KEY_ID 'a', SECRET 's', ENDPOINT '{endpoint.removeprefix('http://')}',"
-        " URL_STYLE 'path', USE_SSL false, REGION 'us-east-1')"
-    )
-    source = f"'s3://bucket/{table}/*.{'csv.gz' if table == 'gzip' else 'parquet'}'"
-    if "DIRECTORY" in sql:
-        query = sql[sql.index("SELECT") :]
-        sql = f"COPY ({query}) TO 's3://bucket/output/{uuid.uuid4()}' (FORMAT parquet, COMPRESSION zstd,"
-        sql += " PER_THREAD_OUTPUT)"
-    start_time = time.monotonic()
-    connection.execute(sql.format(table=source)).fetchall()
-    return round(time.monotonic() - start_time, 2)
-
-
 def disturb_job(client: RestClient, root: Path, duration_seconds: float) -> dict[str, Any]:
     """Throttle every request from the middle of a job that reads and writes. Its keys expire meanwhile."""
     threading.Timer(0.7, (root / ".slow-down").touch).start()
@@ -110,7 +93,6 @@ def main() -> int:
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--worker-cores", type=int, default=3)
     parser.add_argument("--worker-memory-mib", type=int, default=2048)
-    parser.add_argument("--duckdb-httpfs", type=Path, help="also time DuckDB, with this file of its httpfs extension")
     parser.add_argument("--disturb-seconds", type=float, default=0)
     arguments = parser.parse_args()
     root = arguments.directory.resolve()
@@ -157,12 +139,6 @@ def main() -> int:
                     "s3": [remote[0] for _, remote in pairs[1:]],
                     "first_s3": pairs[0][1][0],
                 }
-                if arguments.duckdb_httpfs:
-                    thread_count = arguments.workers * arguments.worker_cores
-                    result["duckdb_s3"] = [
-                        time_duckdb(arguments.duckdb_httpfs, endpoint, count, table, sql)
-                        for count in (thread_count, 64)
-                    ]
                 print(json.dumps(result), flush=True)
             if arguments.disturb_seconds:
                 print(json.dumps(disturb_job(client, root, arguments.disturb_seconds)))

@@ -472,8 +472,7 @@ final class JobExecution {
             .map(worker -> worker.getInfo().failureDomain())
             .distinct()
             .count();
-    return block.externalFile() != null
-        || domainCount >= context.state().getMembers().getCommitCopyCount();
+    return domainCount >= context.state().getMembers().getCommitCopyCount();
   }
 
   /**

@@ -51,7 +51,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
         schema.size() == 0
             ? declared.partitionFields()
             : declared.partitionFields().stream()
-                .map(field -> resolveField(field, schema, isIceberg))
+                .map(field -> resolveField(field, schema, isIceberg, declared.location() != null))
                 .distinct()
                 .toList();
     // Outside Iceberg, the partition columns become the last columns.
@@ -87,7 +87,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
 
   /** Gives the field its column's spelling. Iceberg validates its own fields further. */
   private static PartitionField resolveField(
-      PartitionField field, Schema schema, boolean isIceberg) {
+      PartitionField field, Schema schema, boolean isIceberg, boolean hasLocation) {
     if (isIceberg && field.column().contains(".") && schema.indexOf(field.column()) < 0) {
       return field;
     }
@@ -96,7 +96,8 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     if (type.isNested()
         || type.isInterval()
         || (field.transform() == PartitionField.Transform.IDENTITY
-            && (type.isFloatingPoint() || type.equals(DataType.BINARY)))) {
+            && ((type.isFloatingPoint() && (isIceberg || !hasLocation))
+                || type.equals(DataType.BINARY)))) {
       throw new WillowException(
           ErrorCode.UNSUPPORTED, "Cannot partition by " + column.name() + " of type " + type);
     }

@@ -29,6 +29,7 @@ final class PartitionNames {
   private static final Pattern ESCAPED_CHARACTER =
       Pattern.compile("[\\x00-\\x1F\\x7F\"#%'*/:=?\\\\{\\[\\]^]");
   private static final Pattern INTEGER = Pattern.compile("[-+]?\\d{1,38}");
+  private static final Pattern SCIENTIFIC_NUMBER = Pattern.compile("[-+]?\\d+\\.?\\d*[eE]\\d\\d?");
   private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
   private static final Pattern TIMESTAMP = Pattern.compile(DATE + " \\d\\d:\\d\\d:\\d\\d(\\.\\d)?");
 
@@ -104,6 +105,10 @@ final class PartitionNames {
               DataType.INTEGER,
               DataType.BIGINT,
               DataType.decimal(new BigDecimal(text).precision(), 0));
+    } else if (SCIENTIFIC_NUMBER.matcher(text).matches() && new BigDecimal(text).scale() <= 0) {
+      BigDecimal value = new BigDecimal(text);
+      int precision = Math.min(value.precision() - value.scale(), DataType.MAX_DECIMAL_PRECISION);
+      candidates = List.of(DataType.decimal(precision, 0), DataType.DOUBLE);
     } else if (DATE.matcher(text).matches()) {
       candidates = List.of(DataType.DATE);
     } else if (TIMESTAMP.matcher(text).matches()) {

@@ -87,6 +87,7 @@ class HiveConnectorTest {
           2025.0                   | 2026                       | DOUBLE
           1                        | 5000000000                 | BIGINT
           99999999999999999999     | 100000000000000000000      | DECIMAL(21,0)
+          1.0E20                   | 7                          | DECIMAL(21,0)
           1.5                      | 5000000000                 | VARCHAR
           2026-03-01 10%3A00%3A00  | 2026-03-02                 | TIMESTAMP
           007                      | __HIVE_DEFAULT_PARTITION__ | INTEGER

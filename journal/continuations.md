@@ -44,7 +44,20 @@ would cost every ordinary join of that shape, so it is a fallback plan, taken wh
 
 ## Result
 
-RESULTS
+`bench/stragglers.py --workers 2 --scale 1` on 8 reserved cores of a busy machine; single runs without history, with
+outputs checked. Busy is the workers' CPU time over the job's time, planning included.
+
+| Job | Seconds | Tasks | Busy |
+|---|---|---|---|
+| `range` | 3.3 | 61 | 85% |
+| `explode` | 5.2 | 26 | 79% |
+| `costly_expression` | 2.2 | 28 | 73% |
+| `hot_key_join` | 20.7 | 860 | 81% |
+| `hot_key_groups` | 14.3 | 78 | 70% |
+| `huge_row_group` | 8.3 | 43 | 73% |
+
+These predate the better prediction of the rate. A job loses about half a second until its first division, or two with
+a switch of plans. The parts of a row group decode the page in which they start, and this file's pages are huge.
 
 ## Not built
 

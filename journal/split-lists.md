@@ -16,7 +16,15 @@ sizing, so one task got all of them, and its splits were outside every budget.
 A cost per file alone is not enough: tasks grow with the table and with a broadcast, and a text split can carry a
 kilobyte of options. So the encoded size has its own limit.
 
-MANY
+`bench/many_files.py` ran on two 256 MB workers and a tmpfs, on a machine with three to four times more threads than cores:
+
+| 48 concurrent jobs, 1,000,000 files | Result | Workers' peak resident size |
+|---|---|---|
+| Each reads a 48th (`--parts 48`) | All correct in 120 s, no retry | 152 MB |
+| Each reads all | Stopped after about 11 minutes, with all 48 planned and 6 committed | 167 MB |
+
+A file costs about 350 microseconds there, so the second run would take five CPU hours. A third of that is thread handoffs,
+because a tmpfs refuses non-blocking reads. The coordinator held 170 MB of live objects with half of the jobs planned.
 
 Such a job has 2,930 tasks, and each output keeps an estimated 400 bytes of heap until the job ends. Jobs of equal rank took
 turns in that run, so a job now waits to start while the started ones have more than one output per 12 KB of pool. A

@@ -280,15 +280,13 @@ public final class JobDriver {
     }
     ClusterCapacity capacity = context.workers().getCapacity().getJobShare(countCompetingJobs());
     for (StageExecution stage : current.getGraph().findStagesWithNewHotKey()) {
-      if (capacity.workerCount() > 0 && trySwitchPlan(current, stage, capacity)) {
+      if (capacity.workerCount() > 0 && trySwitchPlan(current, stage)) {
         break;
       }
     }
     current.getGraph().getStages().forEach(current.execution().getRetention()::startNextPassIfDue);
     for (StageExecution stage : current.getGraph().getStages()) {
-      if (stage.hasIndivisibleStraggler
-          && !stage.isComplete()
-          && trySwitchPlan(current, stage, capacity)) {
+      if (stage.hasIndivisibleStraggler && !stage.isComplete() && trySwitchPlan(current, stage)) {
         break;
       }
     }
@@ -296,7 +294,7 @@ public final class JobDriver {
         capacity.workerCount() == 0 ? List.of() : current.getGraph().findRunnableStages();
     for (StageExecution stage : runnableStages) {
       if (!stage.hasLayout()) {
-        if (trySwitchPlan(current, stage, capacity)) {
+        if (trySwitchPlan(current, stage)) {
           advance(current);
           return;
         }
@@ -329,12 +327,13 @@ public final class JobDriver {
         (int) Math.ceil(queueJobCount / share.getClusterFraction()));
   }
 
-  private boolean trySwitchPlan(Prepared current, StageExecution stage, ClusterCapacity capacity) {
+  private boolean trySwitchPlan(Prepared current, StageExecution stage) {
+    // The decision is final, so a worker that is briefly suspected must not change it.
+    ClusterCapacity capacity = context.workers().getTopology().getMemberCapacity();
+    int jobCoreCount =
+        capacity.getJobShare(context.state().getJobs().getRunningJobCount()).coreCount();
     PreparedJob.Fallback fallback =
-        current
-            .getGraph()
-            .findFallback(stage, capacity.coreCount(), context.workers().getCapacity().coreCount())
-            .orElse(null);
+        current.getGraph().findFallback(stage, jobCoreCount, capacity.coreCount()).orElse(null);
     if (fallback == null || preparation.findRefusal(fallback.stages()) != null) {
       return false;
     }

@@ -35,6 +35,7 @@ public final class WorkerTopology {
   private final Map<String, Integer> groupIndexes = new HashMap<>();
   private final List<List<WorkerSession>> groups = new ArrayList<>();
   private final ClusterCapacity capacity;
+  private final ClusterCapacity memberCapacity;
 
   WorkerTopology(Collection<WorkerInfo> members, List<WorkerSession> activeWorkers) {
     ring = activeWorkers.stream().sorted(RING_ORDER).toList();
@@ -43,8 +44,18 @@ public final class WorkerTopology {
             ring.size(),
             ring.stream().mapToInt(worker -> worker.getInfo().cores()).sum(),
             ring.stream().mapToLong(worker -> worker.getInfo().poolBytes()).sum());
+    memberCapacity =
+        new ClusterCapacity(
+            members.size(),
+            members.stream().mapToInt(WorkerInfo::cores).sum(),
+            members.stream().mapToLong(WorkerInfo::poolBytes).sum());
     assignGroups(members);
     ring.forEach(worker -> getGroup(worker.getId()).add(worker));
+  }
+
+  /** Includes the workers that are down or suspected, most of which return within seconds. */
+  public ClusterCapacity getMemberCapacity() {
+    return memberCapacity;
   }
 
   private void assignGroups(Collection<WorkerInfo> members) {

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /** Holds and serves the outputs of a worker's finished attempts. Thread-safe. */
@@ -34,9 +35,12 @@ public final class ShuffleStore implements AutoCloseable {
   /** Below this size a segment's disk request costs more than writing and reading it again. */
   private static final int MIN_SPILLED_SEGMENT_BYTES = 3 << 10;
 
+  private static final long SPILL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private final String workerId;
   private final MemoryManager memory;
   private final long poolBytes;
+  private volatile long spillLikelyUntilNanos = System.nanoTime();
   private final boolean spansHosts;
   private final DictionaryCache dictionaryCache = new DictionaryCache();
   private final Reservation reservation;
@@ -118,10 +122,17 @@ public final class ShuffleStore implements AutoCloseable {
     return run.hasCachedIndex() ? MIN_SPILLED_SEGMENT_BYTES : memory.pageBytes() / 2;
   }
 
-  /** Returns whether pages are on disk or fill half of the pool. */
+  /**
+   * Returns whether pages fill half of the pool, or have been on disk lately. A packed job starts
+   * on an empty pool, and its first maps must already compress.
+   */
   public boolean isSpillLikely() {
     MemoryStatistics statistics = memory.getStatistics();
-    return statistics.spill().usedBytes() > 0
+    long nowNanos = System.nanoTime();
+    if (statistics.spill().usedBytes() > 0) {
+      spillLikelyUntilNanos = nowNanos + SPILL_MEMORY_NANOS;
+    }
+    return spillLikelyUntilNanos - nowNanos > 0
         || statistics.pages().pinnedBytes() + statistics.pages().unpinnedBytes() > poolBytes / 2;
   }
 

@@ -26,6 +26,8 @@ final class BinnedSum {
 
   private static final int BIN_BITS = 62;
   private static final double BIN_RANGE = 0x1p62;
+  private static final int MANTISSA_BITS = 52;
+  private static final int MAX_BIASED_EXPONENT = 0x7FF;
   private static final int HEADER_OFFSET = 8;
   private static final int HEADER_BITS = 8;
   private static final int BIN_NUMBER_MASK = 0x3F;
@@ -58,14 +60,34 @@ final class BinnedSum {
     return (getHeader(state) & NAN) == 0;
   }
 
+  /** The 53 bits of a value lie in at most two bins. Shifts find them faster than conversions. */
   static void add(long state, int binCount, double value) {
-    double scaled = value * SCALES[getHeader(state)];
-    if (!(Math.abs(scaled) < BIN_RANGE)) {
-      scaled = raiseAndScale(state, binCount, value);
+    long bits = Double.doubleToRawLongBits(value);
+    int exponent = (int) (bits >>> MANTISSA_BITS) & MAX_BIASED_EXPONENT;
+    int header = getHeader(state);
+    // Bit 0 of the mantissa is bit exponent - 1 of all bins, and its top bit is 52 higher.
+    if (exponent + MANTISSA_BITS > BIN_BITS * (header + 1)
+        || header == 0
+        || header > BIN_NUMBER_MASK
+        || exponent == MAX_BIASED_EXPONENT) {
+      if (!raiseForValue(state, binCount, value)) {
+        return;
+      }
+      header = getHeader(state);
     }
-    scaled = addDigit(state + BIN_BYTES, addDigit(state, scaled));
-    if (binCount > 2) {
-      addLowerDigits(state, binCount, scaled);
+    int isNormal = -exponent >>> 31;
+    long mantissa = (bits & ((1L << MANTISSA_BITS) - 1)) | ((long) isNormal << MANTISSA_BITS);
+    int position = exponent - isNormal;
+    int lowerBin = position / BIN_BITS;
+    int shift = position - lowerBin * BIN_BITS;
+    int index = header - lowerBin;
+    long sign = bits >> 63;
+    if (index < binCount) {
+      addDigit(
+          state + (long) BIN_BYTES * index, (mantissa << shift) & ((1L << BIN_BITS) - 1), sign);
+    }
+    if (index > 0 && index <= binCount) {
+      addDigit(state + (long) BIN_BYTES * (index - 1), mantissa >>> (BIN_BITS - shift), sign);
     }
   }
 
@@ -111,30 +133,24 @@ final class BinnedSum {
     return index;
   }
 
-  private static void addLowerDigits(long state, int binCount, double scaled) {
-    for (int index = 2; index < binCount && scaled != 0; index++) {
-      scaled = addDigit(state + (long) BIN_BYTES * index, scaled);
-    }
-  }
-
-  /** Adds the integer part of {@code scaled}, and returns the fraction in units of the next bin. */
-  private static double addDigit(long bin, double scaled) {
-    long digit = (long) scaled;
+  private static void addDigit(long bin, long magnitude, long sign) {
+    long digit = (magnitude ^ sign) - sign;
     addToBin(bin, digit >> 63, digit);
-    return (scaled - (double) digit) * BIN_RANGE;
   }
 
-  /** Handles the first value, a value above the top bin, and infinities. */
-  private static double raiseAndScale(long state, int binCount, double value) {
+  /**
+   * Handles the first value, a value above the top bin, and infinities. Returns whether the sum is
+   * finite.
+   */
+  private static boolean raiseForValue(long state, int binCount, double value) {
     if (!Double.isFinite(value)) {
       int flags = Double.isNaN(value) ? NAN : value > 0 ? POSITIVE_INFINITY : NEGATIVE_INFINITY;
       setHeader(state, getHeader(state) | flags);
     }
-    if (!isFinite(state)) {
-      return 0;
+    if (isFinite(state)) {
+      raiseTopBin(state, binCount, getTopBin(value));
     }
-    raiseTopBin(state, binCount, getTopBin(value));
-    return value * SCALES[getHeader(state)];
+    return isFinite(state);
   }
 
   private static void raiseTopBin(long state, int binCount, int newTopBin) {

@@ -21,6 +21,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Computes an aggregate over few, large window partitions, such as {@code sum(x) OVER ()}, by an
@@ -29,13 +31,24 @@ import java.util.Set;
  */
 record WindowToJoinRewriter(ColumnAllocator allocator, Estimator estimator) {
   private static final double MIN_ROWS_PER_PARTITION = 100_000;
+  private static final double MIN_SCANNED_ROWS = 1_000_000;
+  private static final double MIN_SCANNED_ROWS_PER_PARTITION = 30;
   private static final int MAX_COPIED_NODES = 20;
 
   Relation rewriteWindows(Relation relation) {
-    return rewriteWindow(relation.mapInputs(this::rewriteWindows));
+    return rewriteWindows(
+        relation,
+        streamWindows(relation)
+            .collect(Collectors.groupingBy(Relation.Window::partitionKeys, Collectors.counting())));
   }
 
-  private Relation rewriteWindow(Relation relation) {
+  private Relation rewriteWindows(
+      Relation relation, Map<List<ColumnReference>, Long> countsByKeys) {
+    return rewriteWindow(
+        relation.mapInputs(input -> rewriteWindows(input, countsByKeys)), countsByKeys);
+  }
+
+  private Relation rewriteWindow(Relation relation, Map<List<ColumnReference>, Long> countsByKeys) {
     if (!(relation instanceof Relation.Window window)
         || !(window.call().aggregate() instanceof AggregateCall call)
         || !window.call().frame().equals(WindowCall.WHOLE_PARTITION)
@@ -47,12 +60,19 @@ record WindowToJoinRewriter(ColumnAllocator allocator, Estimator estimator) {
     Measure measure = Measure.fromCall(call, window.operands());
     Relation source = skipTotals(window.input(), findColumns(window.streamExpressions()));
     double rowCount = estimator.estimateRows(window.input());
+    double partitionCount = estimator.estimateDistinctCount(window.input(), window.partitionKeys());
+    // A second scan costs less than a sort that no other call shares, or a distinct count's three.
+    boolean isCheaper =
+        rowCount >= MIN_ROWS_PER_PARTITION * partitionCount
+            || (Estimator.isScanPipeline(source)
+                && (measure.distinct()
+                    || (countsByKeys.getOrDefault(window.partitionKeys(), 0L) == 1
+                        && rowCount >= MIN_SCANNED_ROWS
+                        && rowCount >= MIN_SCANNED_ROWS_PER_PARTITION * partitionCount)));
     if (PercentileRewriter.isPercentile(measure)
         || Optimizer.countNodes(source, 0) > MAX_COPIED_NODES
-        || hasWindow(source)
-        || rowCount
-            < MIN_ROWS_PER_PARTITION
-                * estimator.estimateDistinctCount(window.input(), window.partitionKeys())) {
+        || streamWindows(source).findAny().isPresent()
+        || !isCheaper) {
       return relation;
     }
     Map<ColumnReference, Expression> keys = new LinkedHashMap<>();
@@ -86,8 +106,9 @@ record WindowToJoinRewriter(ColumnAllocator allocator, Estimator estimator) {
         : relation;
   }
 
-  private static boolean hasWindow(Relation relation) {
-    return relation instanceof Relation.Window
-        || relation.inputs().stream().anyMatch(WindowToJoinRewriter::hasWindow);
+  private static Stream<Relation.Window> streamWindows(Relation relation) {
+    return Stream.concat(
+        relation instanceof Relation.Window window ? Stream.of(window) : Stream.empty(),
+        relation.inputs().stream().flatMap(WindowToJoinRewriter::streamWindows));
   }
 }

@@ -49,11 +49,7 @@ final class AggregateCallBinder {
   private final @Nullable ColumnReference filter;
 
   /** The columns whose equal values make up the aggregated rows. */
-  record Groups(List<ColumnReference> keys) {
-    Groups(List<ColumnReference> keys, List<SortKey> order) {
-      this(Lists.union(keys, Lists.map(order, SortKey::column)));
-    }
-  }
+  record Groups(List<ColumnReference> keys) {}
 
   /**
    * {@code groups} is null for grouping sets and moving frames. {@code evaluator} gives the column

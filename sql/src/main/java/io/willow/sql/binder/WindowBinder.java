@@ -72,7 +72,7 @@ final class WindowBinder {
     Function function = findFunction(syntax.name());
     AggregateCallBinder.Groups groups =
         frame.equals(WindowCall.WHOLE_PARTITION)
-            ? new AggregateCallBinder.Groups(partitionKeys, List.of())
+            ? new AggregateCallBinder.Groups(partitionKeys)
             : null;
     Expression result =
         function == Function.AGGREGATE

@@ -1,5 +1,6 @@
 package io.willow.coordinator;
 
+import io.willow.coordinator.driver.DriverContext;
 import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.JobProgress;
@@ -14,7 +15,6 @@ import io.willow.coordinator.membership.WorkerChannel;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.BackgroundQueue;
-import io.willow.coordinator.runtime.ControlContext;
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.runtime.ReplicatedLog;
@@ -126,7 +126,7 @@ public final class ControlPlane {
     reachability = new WorkerReachability(self.sessionId(), loop, state, proposer, workers);
     drivers =
         new DriverManager(
-            new ControlContext(
+            new DriverContext(
                 self.sessionId(),
                 loop,
                 background,

@@ -1,5 +1,6 @@
 package io.willow.coordinator;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.willow.rpc.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,6 +35,8 @@ public final class CoordinatorMain {
   private static final int COLLECTION_INTERVAL_SECONDS = 30;
 
   private static final long APPENDER_WARNING_INTERVAL_MILLIS = 60_000;
+
+  @GuardedBy("CoordinatorMain.class")
   private static long nextAppenderWarningMillis;
 
   private CoordinatorMain() {}

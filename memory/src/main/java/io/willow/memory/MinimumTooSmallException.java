@@ -2,7 +2,7 @@ package io.willow.memory;
 
 /**
  * A row is wider than the task's minimum reservation allows. The task must not hold memory while it
- * waits for more, so it ends with this exception and its submitter resubmits it with the same age
+ * waits for more, so it ends with this exception and its submitter resubmits it with the same rank
  * and a larger minimum.
  */
 public final class MinimumTooSmallException extends RuntimeException {

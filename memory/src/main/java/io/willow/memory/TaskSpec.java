@@ -4,8 +4,8 @@ package io.willow.memory;
  * What admission needs to know about a task.
  *
  * @param name identifies the task in statistics and errors
- * @param age the task's rank: lower is older and has priority for admission, cores and memory; ties
- *     go to the earlier submission. A resubmitted task keeps its value
+ * @param rank lower is older and has priority for admission, cores and memory; ties go to the
+ *     earlier submission. A resubmitted task keeps its value
  * @param minimumBytes the sum of the minimums of the reservations that are open at the same time
  * @param privateScratchBytes 0 to use the executor's scratch regions; otherwise the capacity of a
  *     scratch of the task's own, rounded up to a page size and added to the minimum
@@ -15,7 +15,7 @@ package io.willow.memory;
  */
 public record TaskSpec(
     String name,
-    long age,
+    long rank,
     long minimumBytes,
     long privateScratchBytes,
     TaskDemand demand,
@@ -30,18 +30,22 @@ public record TaskSpec(
 
   /** Creates a task whose heap is negligible. */
   public TaskSpec(
-      String name, long age, long minimumBytes, long privateScratchBytes, TaskDemand demand) {
-    this(name, age, minimumBytes, privateScratchBytes, demand, 0);
+      String name, long rank, long minimumBytes, long privateScratchBytes, TaskDemand demand) {
+    this(name, rank, minimumBytes, privateScratchBytes, demand, 0);
   }
 
   /** Creates a task whose only prediction is its peak reservation, or 0 if that is unknown. */
   public TaskSpec(
-      String name, long age, long minimumBytes, long privateScratchBytes, long predictedPeakBytes) {
-    this(name, age, minimumBytes, privateScratchBytes, new TaskDemand(0, predictedPeakBytes));
+      String name,
+      long rank,
+      long minimumBytes,
+      long privateScratchBytes,
+      long predictedPeakBytes) {
+    this(name, rank, minimumBytes, privateScratchBytes, new TaskDemand(0, predictedPeakBytes));
   }
 
   public TaskSpec withHeapShare(double share) {
-    return new TaskSpec(name, age, minimumBytes, privateScratchBytes, demand, share);
+    return new TaskSpec(name, rank, minimumBytes, privateScratchBytes, demand, share);
   }
 
   public long predictedPeakBytes() {

@@ -37,10 +37,10 @@ class TaskExecutorTest extends ManagerTestBase {
     startManager(newConfig().cores(4).usefulShareBytes(10 << 20));
     CompletableFuture<Boolean> release = new CompletableFuture<>();
     List<TaskHandle<Long>> handles = new ArrayList<>();
-    for (int age = 0; age < 3; age++) {
+    for (int rank = 0; rank < 3; rank++) {
       handles.add(
           manager.submit(
-              new TaskSpec("large", age, PAGE_BYTES, 0, 16 << 20),
+              new TaskSpec("large", rank, PAGE_BYTES, 0, 16 << 20),
               task -> {
                 task.awaitUninterruptibly(release);
                 return task.getFairShareBytes();
@@ -97,9 +97,9 @@ class TaskExecutorTest extends ManagerTestBase {
     startHolder();
     List<Integer> startOrder = new CopyOnWriteArrayList<>();
     List<TaskHandle<Boolean>> handles = new ArrayList<>();
-    for (int age : List.of(3, 1, 2)) {
+    for (int rank : List.of(3, 1, 2)) {
       handles.add(
-          manager.submit(new TaskSpec("task", age, PAGE_BYTES, 0, 0), _ -> startOrder.add(age)));
+          manager.submit(new TaskSpec("task", rank, PAGE_BYTES, 0, 0), _ -> startOrder.add(rank)));
     }
     assertThat(manager.listTasks().subList(1, 4))
         .allMatch(task -> task.state() == TaskState.QUEUED && task.grantedBytes() == 0);

@@ -19,7 +19,7 @@ public record JobRank(long runMillis, long millis) {
    * Returns the rank of a task on its worker. A skewed task precedes the other tasks of its run,
    * since its stage lasts as long as it does.
    */
-  public long getTaskAge(long inputBytes, long meanInputBytes) {
+  public long getTaskRank(long inputBytes, long meanInputBytes) {
     return inputBytes > SKEWED_TASK_FACTOR * meanInputBytes ? runMillis : millis;
   }
 

@@ -2,8 +2,9 @@ package io.willow.coordinator.driver;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.runtime.EventLoop;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WorkerEvent;
 import java.util.HashMap;
@@ -31,7 +32,8 @@ final class CrashIsolation {
 
   private record Suspect(int stageId, int taskIndex) {}
 
-  private final ControlContext context;
+  private final EventLoop loop;
+  private final WorkerRegistry workers;
   private final StageGraph graph;
   private final Map<Task, Losses> lossesByTask = new HashMap<>();
   private final Map<StageExecution, Losses> delayedStages = new HashMap<>();
@@ -42,14 +44,15 @@ final class CrashIsolation {
    */
   private final Set<StageExecution> suspectStages = new HashSet<>();
 
-  CrashIsolation(ControlContext context, StageGraph graph) {
-    this.context = context;
+  CrashIsolation(EventLoop loop, WorkerRegistry workers, StageGraph graph) {
+    this.loop = loop;
+    this.workers = workers;
     this.graph = graph;
   }
 
   /** Call before the attempts on {@code worker} are removed. {@code onDelayEnd} may run later. */
   void onWorkerUnavailable(WorkerSession worker, Runnable onDelayEnd) {
-    long nowMillis = context.loop().getElapsedMillis();
+    long nowMillis = loop.getElapsedMillis();
     for (StageExecution stage : graph.getStages()) {
       for (Task task : stage.getTasks()) {
         if (worker.isClosed()
@@ -63,7 +66,7 @@ final class CrashIsolation {
           losses.lastLossMillis = nowMillis;
           if (computeDelayMillis(losses) > 0) {
             delayedStages.put(stage, losses);
-            context.loop().schedule(computeDelayMillis(losses), onDelayEnd);
+            loop.schedule(computeDelayMillis(losses), onDelayEnd);
           }
         }
       }
@@ -72,7 +75,7 @@ final class CrashIsolation {
 
   /** One loss is an ordinary failure. Each further one quadruples the wait for a crash report. */
   private long computeDelayMillis(Losses losses) {
-    losses.workerIdsByDomain.values().removeIf(context.workers()::isAvailable);
+    losses.workerIdsByDomain.values().removeIf(workers::isAvailable);
     int lossCount = losses.workerIdsByDomain.size();
     return lossCount < 2
         ? 0
@@ -110,7 +113,7 @@ final class CrashIsolation {
   boolean mayStartTask(StageExecution stage) {
     Losses losses = delayedStages.get(stage);
     if (losses != null
-        && context.loop().getElapsedMillis() < losses.lastLossMillis + computeDelayMillis(losses)) {
+        && loop.getElapsedMillis() < losses.lastLossMillis + computeDelayMillis(losses)) {
       return false;
     }
     return !suspectStages.contains(stage)

@@ -1,7 +1,9 @@
 package io.willow.coordinator.driver;
 
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.rpc.control.WorkerEvent;
 import java.util.Collection;
 import java.util.Comparator;
@@ -33,7 +35,9 @@ final class DiskPressurePolicy {
 
   private record Suspension(long neededBytes, long retryAtMillis, long endedJobCount) {}
 
-  private final ControlContext context;
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final WorkerRegistry workers;
   private final Collection<JobDriver> drivers;
   private final NavigableMap<JobDriver, Suspension> suspended =
       new TreeMap<>(DriverManager.RANK_ORDER);
@@ -41,16 +45,19 @@ final class DiskPressurePolicy {
   private long lastDecisionMillis;
   private long lastUnblockedMillis;
 
-  DiskPressurePolicy(ControlContext context, Collection<JobDriver> drivers) {
-    this.context = context;
+  DiskPressurePolicy(
+      EventLoop loop, ClusterState state, WorkerRegistry workers, Collection<JobDriver> drivers) {
+    this.loop = loop;
+    this.state = state;
+    this.workers = workers;
     this.drivers = drivers;
-    lastDecisionMillis = context.loop().getElapsedMillis() - SETTLE_MILLIS;
-    lastUnblockedMillis = context.loop().getElapsedMillis();
+    lastDecisionMillis = loop.getElapsedMillis() - SETTLE_MILLIS;
+    lastUnblockedMillis = loop.getElapsedMillis();
   }
 
   /** {@code failureCount} is how often the task that met the full disk has failed. */
   void onDiskFull(int failureCount) {
-    long nowMillis = context.loop().getElapsedMillis();
+    long nowMillis = loop.getElapsedMillis();
     JobDriver victim =
         drivers.stream()
             .filter(JobDriver::isActive)
@@ -75,7 +82,7 @@ final class DiskPressurePolicy {
 
   /** A write without a replica target never starts, so its wait stands for repeated failures. */
   void resolveBlockedWrites() {
-    long nowMillis = context.loop().getElapsedMillis();
+    long nowMillis = loop.getElapsedMillis();
     if (drivers.stream().noneMatch(JobDriver::isWaitingForDiskSpace)) {
       lastUnblockedMillis = nowMillis;
     } else if (nowMillis - lastUnblockedMillis >= SETTLE_MILLIS) {
@@ -88,7 +95,7 @@ final class DiskPressurePolicy {
     if (suspended.isEmpty()) {
       return;
     }
-    long nowMillis = context.loop().getElapsedMillis();
+    long nowMillis = loop.getElapsedMillis();
     long freeBytes = sumOverWorkers(DiskPressurePolicy::getFreeBytes);
     suspended.forEach(
         (driver, suspension) -> driver.setWaitReason(describeShortfall(suspension, freeBytes)));
@@ -113,9 +120,7 @@ final class DiskPressurePolicy {
   }
 
   private long countEndedJobs() {
-    return context.state().getJobs().getNextJobId()
-        - 1
-        - context.state().getJobs().getUnfinishedJobCount();
+    return state.getJobs().getNextJobId() - 1 - state.getJobs().getUnfinishedJobCount();
   }
 
   private static String describeShortfall(Suspension suspension, long freeBytes) {
@@ -131,7 +136,7 @@ final class DiskPressurePolicy {
   }
 
   private boolean isOldest(JobDriver driver) {
-    return context.state().getJobs().isOldestRunningJob(driver.getJobId());
+    return state.getJobs().isOldestRunningJob(driver.getJobId());
   }
 
   private boolean isMostlyFree() {
@@ -143,7 +148,7 @@ final class DiskPressurePolicy {
   }
 
   private long sumOverWorkers(ToLongFunction<WorkerEvent.Heartbeat> measure) {
-    return context.workers().listAvailable().stream()
+    return workers.listAvailable().stream()
         .map(WorkerSession::getHeartbeat)
         .filter(Objects::nonNull)
         .mapToLong(measure)

@@ -3,7 +3,9 @@ package io.willow.coordinator.driver;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.WillowException;
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.PendingCommit;
@@ -22,12 +24,16 @@ import org.jspecify.annotations.Nullable;
 public final class DriverLog {
   private static final long READER_POLL_MILLIS = 100;
 
-  private final ControlContext context;
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final Proposer proposer;
   private final Job job;
   private final long epoch;
 
-  DriverLog(ControlContext context, Job job) {
-    this.context = context;
+  DriverLog(EventLoop loop, ClusterState state, Proposer proposer, Job job) {
+    this.loop = loop;
+    this.state = state;
+    this.proposer = proposer;
     this.job = job;
     epoch = requireNonNull(job.execution()).epoch();
   }
@@ -45,8 +51,7 @@ public final class DriverLog {
   public CompletableFuture<Optional<TableRecord>> readRecord() {
     return propose(
         new Command.Barrier(),
-        () ->
-            Optional.ofNullable(job.spec().target()).map(context.state().getCatalog()::findRecord));
+        () -> Optional.ofNullable(job.spec().target()).map(state.getCatalog()::findRecord));
   }
 
   public CompletableFuture<Boolean> trySwapRecord(
@@ -58,12 +63,12 @@ public final class DriverLog {
 
   /** Completes once every other job that is running now and uses the target has ended. */
   public CompletableFuture<Boolean> awaitReaders() {
-    return propose(new Command.Barrier(), () -> context.state().getJobs().listRunningJobs())
+    return propose(new Command.Barrier(), () -> state.getJobs().listRunningJobs())
         .thenCompose(
             runningJobs -> {
               CompletableFuture<Boolean> result = new CompletableFuture<>();
               List<Job> readers = runningJobs.stream().filter(this::usesTarget).toList();
-              context.loop().execute(() -> pollReaders(readers, result));
+              loop.execute(() -> pollReaders(readers, result));
               return result;
             });
   }
@@ -79,21 +84,21 @@ public final class DriverLog {
     if (readers.stream()
         .allMatch(
             reader ->
-                context.state().getJobs().hasEnded(reader.id())
-                    || context.state().getCatalog().findPendingCommit(reader.id()) != null)) {
+                state.getJobs().hasEnded(reader.id())
+                    || state.getCatalog().findPendingCommit(reader.id()) != null)) {
       result.complete(true);
     } else {
-      context.loop().schedule(READER_POLL_MILLIS, () -> pollReaders(readers, result));
+      loop.schedule(READER_POLL_MILLIS, () -> pollReaders(readers, result));
     }
   }
 
   /** Confined to the event loop, like {@link #isCurrentDriver}. */
   @Nullable PendingCommit findPendingCommit() {
-    return context.state().getCatalog().findPendingCommit(job.id());
+    return state.getCatalog().findPendingCommit(job.id());
   }
 
   boolean isCurrentDriver() {
-    return context.state().getJobs().findJob(job.id()) instanceof Job current
+    return state.getJobs().findJob(job.id()) instanceof Job current
         && current.execution() instanceof Job.Execution execution
         && execution.epoch() == epoch;
   }
@@ -108,16 +113,14 @@ public final class DriverLog {
             result.cancel(false);
           }
         };
-    context
-        .loop()
-        .execute(
-            () -> {
-              try {
-                context.proposer().propose(command, onApplied);
-              } catch (WillowException e) {
-                result.completeExceptionally(e);
-              }
-            });
+    loop.execute(
+        () -> {
+          try {
+            proposer.propose(command, onApplied);
+          } catch (WillowException e) {
+            result.completeExceptionally(e);
+          }
+        });
     return result;
   }
 }

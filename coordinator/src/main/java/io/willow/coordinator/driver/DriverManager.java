@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.CoalescedAction;
-import io.willow.coordinator.runtime.ControlContext;
 import io.willow.coordinator.state.Job;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerEvent;
@@ -46,7 +45,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
   /** Bridges the time until the history has a job's stages. */
   private static final int MAX_ENDED_JOB_STATISTICS = 512;
 
-  private final ControlContext context;
+  private final DriverContext context;
   private final JobPreparer preparer;
   private final Runnable queryListener;
   private final Consumer<JobProgress> endListener;
@@ -71,7 +70,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   /** {@code queryListener} runs after each change of the driver of a query. */
   public DriverManager(
-      ControlContext context,
+      DriverContext context,
       JobPreparer preparer,
       Runnable queryListener,
       Consumer<JobProgress> endListener) {
@@ -81,8 +80,16 @@ public final class DriverManager implements WorkerRegistry.Listener {
     this.queryListener = queryListener;
     preparationRound = new CoalescedAction(context.loop(), this::prepareDeferredJobs);
     placementRound = new CoalescedAction(context.loop(), this::startTasks);
-    diskPressure = new DiskPressurePolicy(context, drivers.values());
-    memoryAdmission = new MemoryAdmission(context, drivers.values());
+    diskPressure =
+        new DiskPressurePolicy(
+            context.loop(), context.state(), context.workers(), drivers.values());
+    memoryAdmission =
+        new MemoryAdmission(
+            context.loop(),
+            context.state(),
+            context.workers(),
+            context.sizingOptions(),
+            drivers.values());
   }
 
   public @Nullable JobDriver findDriver(long jobId) {

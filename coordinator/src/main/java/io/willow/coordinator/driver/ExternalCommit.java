@@ -1,6 +1,8 @@
 package io.willow.coordinator.driver;
 
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.rpc.control.WrittenBlock;
@@ -23,7 +25,7 @@ final class ExternalCommit {
   /** With growing delays, a commit outlasts about five minutes of I/O errors. */
   private static final int MAX_ATTEMPTS = 25;
 
-  private final ControlContext context;
+  private final EventLoop loop;
   private final JobPreparer preparer;
   private final Job job;
   private final DriverLog log;
@@ -33,17 +35,19 @@ final class ExternalCommit {
   private long retryMillis = MIN_RETRY_MILLIS;
 
   ExternalCommit(
-      ControlContext context,
+      EventLoop loop,
+      ClusterState state,
+      Proposer proposer,
       JobPreparer preparer,
       Job job,
       Consumer<String> waitListener,
       Runnable onCommitted) {
-    this.context = context;
+    this.loop = loop;
     this.preparer = preparer;
     this.job = job;
     this.waitListener = waitListener;
     this.onCommitted = onCommitted;
-    log = new DriverLog(context, job);
+    log = new DriverLog(loop, state, proposer, job);
   }
 
   void commitFiles(Committer committer, List<WrittenBlock> files, Consumer<Throwable> onFailure) {
@@ -87,7 +91,7 @@ final class ExternalCommit {
 
   private void scheduleRetry(Throwable failure, Runnable action) {
     waitListener.accept("Retrying the commit after: " + failure.getMessage());
-    context.loop().schedule(retryMillis, () -> runIfCurrentDriver(action));
+    loop.schedule(retryMillis, () -> runIfCurrentDriver(action));
     retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
   }
 
@@ -99,8 +103,8 @@ final class ExternalCommit {
               Runnable action =
                   failure == null
                       ? () -> onSuccess.accept(result)
-                      : () -> onFailure.accept(JobPreparation.unwrapFailure(failure));
-              context.loop().execute(() -> runIfCurrentDriver(action));
+                      : () -> onFailure.accept(PreparationAttempts.unwrapFailure(failure));
+              loop.execute(() -> runIfCurrentDriver(action));
             });
   }
 

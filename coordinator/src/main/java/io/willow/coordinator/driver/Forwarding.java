@@ -1,9 +1,10 @@
 package io.willow.coordinator.driver;
 
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.coordinator.runtime.ControlContext;
 import io.willow.rpc.control.ForwardTarget;
 import io.willow.scheduler.AdaptiveSlicing;
+import io.willow.scheduler.PushMergePolicy;
 import io.willow.scheduler.TaskSlice;
 import java.util.List;
 import java.util.NavigableMap;
@@ -26,40 +27,40 @@ final class Forwarding {
 
   private static final long MIN_ESTIMATED_BUILD_BYTES = 256L << 20;
 
-  private final ControlContext context;
+  private final WorkerRegistry workers;
+  private final PushMergePolicy pushMergePolicy;
   private final long jobId;
 
   /** Shared by all stages of the job, which have one partition count. */
   private final NavigableMap<Integer, ForwardTarget> targetsByFirstPartition = new TreeMap<>();
 
-  Forwarding(ControlContext context, long jobId) {
+  Forwarding(WorkerRegistry workers, PushMergePolicy pushMergePolicy, long jobId) {
+    this.workers = workers;
+    this.pushMergePolicy = pushMergePolicy;
     this.jobId = jobId;
-    this.context = context;
   }
 
   /** Returns the targets of a stage that has just got its layout, or none. */
   List<ForwardTarget> chooseTargets(StageExecution stage) {
-    List<WorkerSession> workers = context.workers().getTopology().getRing();
+    List<WorkerSession> ring = workers.getTopology().getRing();
     if (stage.mayBePushed
         || stage.plan.output() != PreparedStage.Output.PARTITIONED
         || !stage.consumers.stream().allMatch(consumer -> readsByPartition(consumer, stage))
-        || !context
-            .pushMergePolicy()
-            .shouldForward(
-                stage.getLayout().shape(),
-                context.workers().getCapacity(),
-                () ->
-                    workers.stream()
-                        .map(worker -> worker.getInfo().address().host())
-                        .distinct()
-                        .count())) {
+        || !pushMergePolicy.shouldForward(
+            stage.getLayout().shape(),
+            workers.getCapacity(),
+            () ->
+                ring.stream()
+                    .map(worker -> worker.getInfo().address().host())
+                    .distinct()
+                    .count())) {
       return List.of();
     }
     if (targetsByFirstPartition.isEmpty()) {
-      dividePartitions(stage.getPartitionCount(), workers);
+      dividePartitions(stage.getPartitionCount(), ring);
     }
     LOG.info(
-        "Job {}: stage {} forwards its output to {} workers",
+        "Job {}: stage {} forwards its output to {} ring",
         jobId,
         stage.plan.id(),
         targetsByFirstPartition.size());

@@ -1,8 +1,9 @@
 package io.willow.coordinator.driver;
 
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.membership.WorkerTopology;
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.memory.TaskDemand;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.WorkerSlots;
@@ -22,35 +23,36 @@ final class JobAffinity {
   /** Some seconds of work, which bounds the delay that affinity can cause a job. */
   private static final long MAX_SCAN_BYTES_PER_CORE = 256L << 20;
 
-  private final ControlContext context;
+  private final ClusterState state;
+  private final WorkerRegistry workers;
   private final long scanBytes;
   private final int priority;
   private @Nullable String firstWorkerId;
 
-  JobAffinity(ControlContext context, long scanBytes, int priority) {
-    this.context = context;
+  JobAffinity(ClusterState state, WorkerRegistry workers, long scanBytes, int priority) {
+    this.state = state;
+    this.workers = workers;
     this.scanBytes = scanBytes;
     this.priority = priority;
   }
 
   private boolean isEnabled() {
-    int groupCount = context.workers().getTopology().getGroupCount();
+    int groupCount = workers.getTopology().getGroupCount();
     return groupCount > 1
         && priority <= 0
-        && context.state().getJobs().getRunningJobCount() >= MIN_JOBS_PER_GROUP * groupCount
-        && scanBytes
-            <= MAX_SCAN_BYTES_PER_CORE * context.workers().getCapacity().coreCount() / groupCount;
+        && state.getJobs().getRunningJobCount() >= MIN_JOBS_PER_GROUP * groupCount
+        && scanBytes <= MAX_SCAN_BYTES_PER_CORE * workers.getCapacity().coreCount() / groupCount;
   }
 
   /** Returns about how many workers a wide stage of the job would use. */
   int getWorkerCount() {
-    return context.workers().getCapacity().workerCount()
-        / (isEnabled() ? context.workers().getTopology().getGroupCount() : 1);
+    return workers.getCapacity().workerCount()
+        / (isEnabled() ? workers.getTopology().getGroupCount() : 1);
   }
 
   /** Returns false if the job prefers another group than that of {@code worker}. */
   boolean acceptsWorker(WorkerSlots worker) {
-    WorkerTopology topology = context.workers().getTopology();
+    WorkerTopology topology = workers.getTopology();
     return firstWorkerId == null
         || !isEnabled()
         || topology.getGroupIndex(worker.getWorkerId()) == topology.getGroupIndex(firstWorkerId);
@@ -59,7 +61,7 @@ final class JobAffinity {
   /** Like {@link TaskPlacement#chooseWorker}; {@code inputWorkers} store the task's input. */
   @Nullable WorkerSlots chooseWorker(
       TaskDemand demand, List<WorkerSlots> inputWorkers, Predicate<WorkerSlots> eligible) {
-    TaskPlacement placement = context.workers().getPlacement();
+    TaskPlacement placement = workers.getPlacement();
     WorkerSlots anyWorker = placement.chooseWorker(demand, inputWorkers, eligible);
     if (anyWorker == null) {
       return null;
@@ -72,7 +74,7 @@ final class JobAffinity {
       return anyWorker;
     }
     List<WorkerSlots> group = new ArrayList<>();
-    for (WorkerSession worker : context.workers().getTopology().getGroup(firstWorkerId)) {
+    for (WorkerSession worker : workers.getTopology().getGroup(firstWorkerId)) {
       group.add(worker.getSlots());
     }
     WorkerSlots groupWorker = TaskPlacement.chooseWorkerAmong(demand, group, eligible);

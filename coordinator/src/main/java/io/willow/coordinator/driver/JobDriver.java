@@ -7,7 +7,6 @@ import io.willow.api.StageStatus;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.coordinator.runtime.ControlContext;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
@@ -68,8 +67,8 @@ public final class JobDriver {
     }
   }
 
-  private final ControlContext context;
-  private final JobPreparation preparation;
+  private final DriverContext context;
+  private final PreparationAttempts preparation;
   private final ExternalCommit externalCommit;
   private final Consumer<JobDriver> changeListener;
   private final Job job;
@@ -84,21 +83,27 @@ public final class JobDriver {
   private JobRank rank = new JobRank(0, 0);
 
   JobDriver(
-      ControlContext context,
+      DriverContext context,
       JobPreparer preparer,
       Job job,
       QueueShares.Share<JobDriver> share,
       Consumer<JobDriver> changeListener) {
     this.share = share;
     this.context = context;
-    preparation = new JobPreparation(context, preparer, job);
+    preparation = new PreparationAttempts(context.loop(), context.state(), preparer, job);
     this.job = job;
     this.changeListener = changeListener;
     assignment = requireNonNull(job.execution());
     run = context.state().getJobs().getRun(job);
     externalCommit =
         new ExternalCommit(
-            context, preparer, job, this::setWaitReason, () -> endCommit(this::proposeCommitted));
+            context.loop(),
+            context.state(),
+            context.proposer(),
+            preparer,
+            job,
+            this::setWaitReason,
+            () -> endCommit(this::proposeCommitted));
   }
 
   long getJobId() {
@@ -161,7 +166,7 @@ public final class JobDriver {
   }
 
   private void onPreparationFailed(Throwable failure) {
-    JobPreparation.Retry retry = preparation.chooseRetry(failure);
+    PreparationAttempts.Retry retry = preparation.chooseRetry(failure);
     if (retry == null) {
       failJob(failure);
       return;
@@ -195,7 +200,8 @@ public final class JobDriver {
             rank,
             share,
             graph,
-            new JobAffinity(context, graph.getScanBytes(), run.spec().priority()),
+            new JobAffinity(
+                context.state(), context.workers(), graph.getScanBytes(), run.spec().priority()),
             () -> applyEvent(() -> {}));
     prepared = new Prepared(preparedJob, execution, new RetryPolicy(context.workers(), execution));
     phase = Phase.ADOPTING;
@@ -432,7 +438,10 @@ public final class JobDriver {
     } else if (failure instanceof UncheckedIOException) {
       outcome =
           new JobOutcome(
-              JobState.FAILED, null, JobPreparation.describeReadFailure(failure), getCounters());
+              JobState.FAILED,
+              null,
+              PreparationAttempts.describeReadFailure(failure),
+              getCounters());
     } else {
       LOG.error("Job {} failed", job.id(), failure);
       outcome = new JobOutcome(JobState.FAILED, null, "Internal error: " + failure, getCounters());

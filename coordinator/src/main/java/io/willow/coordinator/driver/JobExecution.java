@@ -3,7 +3,6 @@ package io.willow.coordinator.driver;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.coordinator.runtime.ControlContext;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.memory.TaskDemand;
 import io.willow.plan.InputCoverage;
@@ -54,7 +53,7 @@ final class JobExecution {
       "A commit needs two copies, but no worker in a second failure domain is up with free"
           + " disk space";
 
-  private final ControlContext context;
+  private final DriverContext context;
   private final long jobId;
   private final long epoch;
   private final long firstAttemptNumber;
@@ -81,7 +80,7 @@ final class JobExecution {
   private long speculativeTaskCount;
 
   JobExecution(
-      ControlContext context,
+      DriverContext context,
       long jobId,
       long epoch,
       JobRank rank,
@@ -100,13 +99,14 @@ final class JobExecution {
     this.affinity = affinity;
     this.changeListener = changeListener;
     links = new WorkerLinks(jobId, epoch);
-    merges = new PushMerges(context, links, jobId, firstAttemptNumber);
-    taskInputs = new TaskInputs(context);
-    forwarding = new Forwarding(context, jobId);
-    locality = new TaskLocality(context, taskInputs, forwarding);
-    isolation = new CrashIsolation(context, graph);
-    division = new TaskDivision(context, graph, links);
-    retention = new ShuffleRetention(context, links, this::releaseStage);
+    merges = new PushMerges(context.pushMergePolicy(), links, jobId, firstAttemptNumber);
+    taskInputs = new TaskInputs(context.workers(), context.locator());
+    forwarding = new Forwarding(context.workers(), context.pushMergePolicy(), jobId);
+    locality = new TaskLocality(context.state(), context.workers(), taskInputs, forwarding);
+    isolation = new CrashIsolation(context.loop(), context.workers(), graph);
+    division = new TaskDivision(context.loop(), context.state(), context.workers(), graph, links);
+    retention =
+        new ShuffleRetention(context.workers(), context.sizingOptions(), links, this::releaseStage);
     placement = context.workers().getPlacement();
   }
 
@@ -276,7 +276,7 @@ final class JobExecution {
             new TaskResources(
                 share.isNextTaskGuaranteed()
                     ? QueueShares.GUARANTEED_TASK_RANK
-                    : rank.getTaskAge(task.slice.inputBytes(), stage.getMeanInputBytes()),
+                    : rank.getTaskRank(task.slice.inputBytes(), stage.getMeanInputBytes()),
                 maxRowBytes,
                 demand,
                 isolation.mustIsolate(stage, task)),

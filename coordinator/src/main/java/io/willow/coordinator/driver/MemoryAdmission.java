@@ -1,9 +1,12 @@
 package io.willow.coordinator.driver;
 
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.Packing;
 import io.willow.scheduler.ShuffleBudget;
+import io.willow.scheduler.SizingOptions;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
@@ -19,7 +22,10 @@ final class MemoryAdmission {
   /** Gives the entries of outputs about a tenth of a small worker's heap. */
   private static final int POOL_BYTES_PER_OUTPUT = 12 << 10;
 
-  private final ControlContext context;
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final WorkerRegistry workers;
+  private final SizingOptions sizingOptions;
   private final Collection<JobDriver> drivers;
   private ShuffleBudget budget = new ShuffleBudget(new ClusterCapacity(0, 0, 0), 0);
   private long heldBytes;
@@ -28,8 +34,16 @@ final class MemoryAdmission {
   private long lastTickMillis;
   private long idleCoreNanos;
 
-  MemoryAdmission(ControlContext context, Collection<JobDriver> drivers) {
-    this.context = context;
+  MemoryAdmission(
+      EventLoop loop,
+      ClusterState state,
+      WorkerRegistry workers,
+      SizingOptions sizingOptions,
+      Collection<JobDriver> drivers) {
+    this.loop = loop;
+    this.state = state;
+    this.workers = workers;
+    this.sizingOptions = sizingOptions;
     this.drivers = drivers;
   }
 
@@ -37,12 +51,11 @@ final class MemoryAdmission {
     if (driver.isActive() || isExempt(driver)) {
       return true;
     }
-    if (context.loop().getElapsedMillis() - updatedAtMillis
-        > drivers.size() / DRIVERS_PER_CACHE_MILLI) {
+    if (loop.getElapsedMillis() - updatedAtMillis > drivers.size() / DRIVERS_PER_CACHE_MILLI) {
       updateBudget();
     }
     return fitsHeaps(driver)
-        && (!context.sizingOptions().packing().contains(Packing.ADMIT)
+        && (!sizingOptions.packing().contains(Packing.ADMIT)
             || budget.admitsJob(driver.getShuffleClaim(), heldBytes, idleCoreNanos));
   }
 
@@ -82,7 +95,7 @@ final class MemoryAdmission {
 
   /** {@code idleCoreCount} cores have been idle while a job waits for memory. */
   void onTick(int idleCoreCount) {
-    long nowMillis = context.loop().getElapsedMillis();
+    long nowMillis = loop.getElapsedMillis();
     idleCoreNanos =
         idleCoreCount == 0
             ? idleCoreNanos / 2
@@ -92,9 +105,9 @@ final class MemoryAdmission {
   }
 
   private void updateBudget() {
-    updatedAtMillis = context.loop().getElapsedMillis();
-    ClusterCapacity capacity = context.workers().getCapacity();
-    budget = new ShuffleBudget(capacity, context.workers().estimateSpillBytesPerSecond());
+    updatedAtMillis = loop.getElapsedMillis();
+    ClusterCapacity capacity = workers.getCapacity();
+    budget = new ShuffleBudget(capacity, workers.estimateSpillBytesPerSecond());
     heldBytes = sumActiveJobs(driver -> driver.getShuffleClaim().peakBytes());
     heldOutputCount = sumActiveJobs(JobDriver::countOutputs);
   }
@@ -103,6 +116,6 @@ final class MemoryAdmission {
   private long sumActiveJobs(ToLongFunction<JobDriver> measure) {
     double ownTotal =
         (double) drivers.stream().filter(JobDriver::isActive).mapToLong(measure).sum();
-    return (long) (ownTotal * context.state().getJobs().getRunningJobCount() / drivers.size());
+    return (long) (ownTotal * state.getJobs().getRunningJobCount() / drivers.size());
   }
 }

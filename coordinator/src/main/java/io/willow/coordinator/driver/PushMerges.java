@@ -3,11 +3,11 @@ package io.willow.coordinator.driver;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.coordinator.runtime.ControlContext;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.MergeTarget;
 import io.willow.rpc.control.TaskInput;
 import io.willow.rpc.control.WorkerEvent;
+import io.willow.scheduler.PushMergePolicy;
 import io.willow.scheduler.TaskSlice;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -58,15 +58,16 @@ final class PushMerges {
     }
   }
 
-  private final ControlContext context;
+  private final PushMergePolicy pushMergePolicy;
   private final WorkerLinks links;
   private final long jobId;
   private final Map<Integer, Exchange> exchangesByStageId = new LinkedHashMap<>();
   private final Map<TaskAttemptId, Merge> merges = new LinkedHashMap<>();
   private long nextAttemptNumber;
 
-  PushMerges(ControlContext context, WorkerLinks links, long jobId, long firstAttemptNumber) {
-    this.context = context;
+  PushMerges(
+      PushMergePolicy pushMergePolicy, WorkerLinks links, long jobId, long firstAttemptNumber) {
+    this.pushMergePolicy = pushMergePolicy;
     this.links = links;
     this.jobId = jobId;
     nextAttemptNumber = firstAttemptNumber;
@@ -95,12 +96,10 @@ final class PushMerges {
     }
     List<WorkerSession> workers = List.copyOf(exchange.sources.keySet());
     List<TaskSlice.Partitions> ranges =
-        context
-            .pushMergePolicy()
-            .chooseRanges(
-                workers.size(),
-                producer.statistics.partitionBytes,
-                consumer.getLayout().shape().tasks());
+        pushMergePolicy.chooseRanges(
+            workers.size(),
+            producer.statistics.partitionBytes,
+            consumer.getLayout().shape().tasks());
     for (int index = 0; index < ranges.size(); index++) {
       // A source has the stage's definition, so releasing the stage frees its merges too.
       WorkerSession worker = workers.get(index % workers.size());

@@ -1,10 +1,11 @@
 package io.willow.coordinator.driver;
 
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.scheduler.AdaptiveSlicing;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.Packing;
 import io.willow.scheduler.ShuffleBudget;
+import io.willow.scheduler.SizingOptions;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Set;
@@ -29,19 +30,24 @@ final class ShuffleRetention {
    */
   private static final double MIN_FREED_POOL_FRACTION = 0.1;
 
-  private final ControlContext context;
+  private final WorkerRegistry workers;
+  private final SizingOptions sizingOptions;
   private final WorkerLinks links;
   private final Consumer<StageExecution> stageReleaser;
 
   ShuffleRetention(
-      ControlContext context, WorkerLinks links, Consumer<StageExecution> stageReleaser) {
-    this.context = context;
+      WorkerRegistry workers,
+      SizingOptions sizingOptions,
+      WorkerLinks links,
+      Consumer<StageExecution> stageReleaser) {
+    this.workers = workers;
+    this.sizingOptions = sizingOptions;
     this.links = links;
     this.stageReleaser = stageReleaser;
   }
 
   void onTaskFinished(StageExecution stage, Task task) {
-    Set<Packing> packing = context.sizingOptions().packing();
+    Set<Packing> packing = sizingOptions.packing();
     if (stage.isComplete()) {
       stage.producers.stream().filter(this::isConsumed).forEach(stageReleaser);
       return;
@@ -62,14 +68,14 @@ final class ShuffleRetention {
   }
 
   private boolean isWorthFreeing(StageExecution stage) {
-    ClusterCapacity capacity = context.workers().getCapacity();
+    ClusterCapacity capacity = workers.getCapacity();
     return stage.statistics.outputBytes > capacity.poolBytes() * RETAINED_POOL_FRACTION
         && stage.statistics.profile.cpuNanos() < MAX_RECOMPUTE_NANOS * capacity.coreCount();
   }
 
   /** The state of the remaining readers then displaces no input that is still to be read. */
   private void freeConsumedPartitions(StageExecution consumer, Task finishedTask) {
-    long minBytes = (long) (context.workers().getCapacity().poolBytes() * MIN_FREED_POOL_FRACTION);
+    long minBytes = (long) (workers.getCapacity().poolBytes() * MIN_FREED_POOL_FRACTION);
     List<StageExecution> producers =
         consumer.listExclusiveProducers().stream()
             .filter(
@@ -91,12 +97,12 @@ final class ShuffleRetention {
   /** The first pass assumes equal partitions, and measures all of them. */
   private void planPasses(StageExecution stage) {
     long outputBytes = stage.predictOutputBytes();
-    ClusterCapacity capacity = context.workers().getCapacity();
+    ClusterCapacity capacity = workers.getCapacity();
     if (outputBytes <= new ShuffleBudget(capacity, 0).getBudgetBytes() || !allowsPasses(stage)) {
       return;
     }
     int passCount =
-        new ShuffleBudget(capacity, context.workers().estimateSpillBytesPerSecond())
+        new ShuffleBudget(capacity, workers.estimateSpillBytesPerSecond())
             .choosePassCount(outputBytes, stage.predictCpuNanos());
     if (passCount > 1) {
       keepPartitions(stage, 0, Math.ceilDiv(stage.getPartitionCount(), passCount));

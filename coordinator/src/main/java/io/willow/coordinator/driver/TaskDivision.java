@@ -1,6 +1,8 @@
 package io.willow.coordinator.driver;
 
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.plan.InputCoverage;
 import io.willow.plan.InputRange;
 import io.willow.rpc.TaskAttemptId;
@@ -37,15 +39,24 @@ final class TaskDivision {
   private static final long MIN_BYTES_PER_MILLI = 10_000;
   private static final int MIN_FALLBACK_IDLE_CORES = 3;
 
-  private final ControlContext context;
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final WorkerRegistry workers;
   private final StageGraph graph;
   private final WorkerLinks links;
 
   /** How many attempts were last asked to end, and so share the idle cores. */
   private int lastRequestCount = 1;
 
-  TaskDivision(ControlContext context, StageGraph graph, WorkerLinks links) {
-    this.context = context;
+  TaskDivision(
+      EventLoop loop,
+      ClusterState state,
+      WorkerRegistry workers,
+      StageGraph graph,
+      WorkerLinks links) {
+    this.loop = loop;
+    this.state = state;
+    this.workers = workers;
     this.graph = graph;
     this.links = links;
   }
@@ -100,12 +111,9 @@ final class TaskDivision {
     List<Long> offered = coverage.cutPositions();
     long usefulCount =
         Math.max(
-            (long) PARTS_PER_IDLE_CORE
-                * context.workers().getPlacement().countIdleCores()
-                / lastRequestCount,
+            (long) PARTS_PER_IDLE_CORE * workers.getPlacement().countIdleCores() / lastRequestCount,
             Math.min(
-                coverage.remainingNanos() / MAX_PART_NANOS + 1,
-                context.workers().getCapacity().coreCount()));
+                coverage.remainingNanos() / MAX_PART_NANOS + 1, workers.getCapacity().coreCount()));
     int partCount = (int) Math.min(offered.size() + 1, Math.max(2, usefulCount));
     return IntStream.range(1, partCount)
         .mapToObj(part -> offered.get((int) ((offered.size() + 1L) * part / partCount) - 1))
@@ -114,7 +122,7 @@ final class TaskDivision {
 
   /** Asks at most {@code maxCount} attempts to end early, and returns how many it asked. */
   int divideStragglers(int maxCount) {
-    long nowMillis = context.loop().getElapsedMillis();
+    long nowMillis = loop.getElapsedMillis();
     int requestCount = 0;
     for (StageExecution stage : graph.getStages()) {
       if (requestCount == maxCount || !stage.isDivisible || stage.isComplete()) {
@@ -146,7 +154,7 @@ final class TaskDivision {
   }
 
   private long getMinAttemptMillis(StageExecution stage) {
-    if (stage.getSliceCount() < context.workers().getCapacity().coreCount()) {
+    if (stage.getSliceCount() < workers.getCapacity().coreCount()) {
       return MIN_ATTEMPT_MILLIS;
     }
     long meanMillis =
@@ -161,7 +169,7 @@ final class TaskDivision {
         .filter(stage -> stage.isDivisible && !stage.isComplete())
         .flatMap(stage -> stage.getTasks().stream())
         .flatMap(task -> task.attempts.stream())
-        .filter(attempt -> context.state().getMembers().isDraining(attempt.worker().getId()))
+        .filter(attempt -> state.getMembers().isDraining(attempt.worker().getId()))
         .forEach(attempt -> links.endAttemptEarly(attempt, 0));
   }
 }

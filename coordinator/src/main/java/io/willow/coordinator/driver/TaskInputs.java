@@ -2,7 +2,8 @@ package io.willow.coordinator.driver;
 
 import static java.util.Objects.requireNonNull;
 
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.membership.BlockLocator;
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.format.table.FileCatalog;
 import io.willow.plan.ScanSplit;
 import io.willow.rpc.BlockId;
@@ -20,10 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Translates a task's slice into the input of each leaf of its stage. */
 final class TaskInputs {
-  private final ControlContext context;
+  private final WorkerRegistry workers;
+  private final BlockLocator locator;
 
-  TaskInputs(ControlContext context) {
-    this.context = context;
+  TaskInputs(WorkerRegistry workers, BlockLocator locator) {
+    this.workers = workers;
+    this.locator = locator;
   }
 
   Map<Integer, TaskInput> createInputs(StageExecution stage, TaskSlice slice) {
@@ -127,7 +130,7 @@ final class TaskInputs {
     for (ScanSplit split : splits) {
       BlockId blockId = BlockId.parseLocation(split.file().location());
       if (blockId != null) {
-        replicas.computeIfAbsent(blockId, context.locator()::locateBlock);
+        replicas.computeIfAbsent(blockId, locator::locateBlock);
       }
     }
     return replicas;
@@ -171,7 +174,7 @@ final class TaskInputs {
       }
     }
     return replicas.stream()
-        .map(address -> requireNonNull(context.workers().findAvailable(address.id())).getSlots())
+        .map(address -> requireNonNull(workers.findAvailable(address.id())).getSlots())
         .toList();
   }
 

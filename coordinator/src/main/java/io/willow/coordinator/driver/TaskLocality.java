@@ -1,6 +1,7 @@
 package io.willow.coordinator.driver;
 
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.WorkerSlots;
 import java.util.HashMap;
@@ -16,13 +17,16 @@ final class TaskLocality {
 
   record Choice(Task task, WorkerSlots worker) {}
 
-  private final ControlContext context;
+  private final ClusterState state;
+  private final WorkerRegistry workers;
   private final TaskInputs inputs;
   private final Forwarding forwarding;
   private final Map<StageExecution, LocalTasks> localTasks = new HashMap<>();
 
-  TaskLocality(ControlContext context, TaskInputs inputs, Forwarding forwarding) {
-    this.context = context;
+  TaskLocality(
+      ClusterState state, WorkerRegistry workers, TaskInputs inputs, Forwarding forwarding) {
+    this.state = state;
+    this.workers = workers;
     this.inputs = inputs;
     this.forwarding = forwarding;
   }
@@ -32,7 +36,7 @@ final class TaskLocality {
    * null if the next task in order should be placed instead.
    */
   @Nullable Choice chooseTask(StageExecution stage, Supplier<@Nullable WorkerSlots> workerChooser) {
-    ClusterCapacity capacity = context.workers().getCapacity();
+    ClusterCapacity capacity = workers.getCapacity();
     // Two workers both hold every table file. A task that runs again holds up its readers.
     if ((capacity.workerCount() <= 2 && !Forwarding.hasForwardedInput(stage))
         || stage.getTasks().size() < capacity.coreCount()
@@ -53,12 +57,12 @@ final class TaskLocality {
    */
   boolean shouldHoldBack(StageExecution stage, int runningAttemptCount) {
     LocalTasks tasks = localTasks.get(stage);
-    int coreCount = context.workers().getCapacity().coreCount();
+    int coreCount = workers.getCapacity().coreCount();
     return tasks != null
         && tasks.hasHolders()
         && runningAttemptCount >= LAST_ATTEMPTS_PER_CORE * coreCount
         && stage.getPendingTasks().size() < LAST_TASKS_PER_CORE * coreCount
-        && context.state().getJobs().getRunningJobCount() == 1;
+        && state.getJobs().getRunningJobCount() == 1;
   }
 
   private List<String> findHolders(StageExecution stage, Task task) {

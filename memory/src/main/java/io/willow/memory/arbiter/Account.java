@@ -7,7 +7,7 @@ package io.willow.memory.arbiter;
 public class Account implements Comparable<Account> {
   private static final long NO_LIMIT = Long.MAX_VALUE;
 
-  final long age;
+  final long rank;
   final long sequence;
 
   /** Called, under the lock, when a revocation is requested or a pending request is decided. */
@@ -38,8 +38,8 @@ public class Account implements Comparable<Account> {
 
   long pendingDeadlineNanos;
 
-  Account(long age, long sequence, long minimumBytes, double weight) {
-    this.age = age;
+  Account(long rank, long sequence, long minimumBytes, double weight) {
+    this.rank = rank;
     this.sequence = sequence;
     this.minimumBytes = minimumBytes;
     this.weight = weight;
@@ -90,6 +90,8 @@ public class Account implements Comparable<Account> {
   /** Orders accounts oldest first. */
   @Override
   public final int compareTo(Account other) {
-    return age != other.age ? Long.compare(age, other.age) : Long.compare(sequence, other.sequence);
+    return rank != other.rank
+        ? Long.compare(rank, other.rank)
+        : Long.compare(sequence, other.sequence);
   }
 }

@@ -51,7 +51,7 @@ public final class ScheduledTask extends Account {
 
   ScheduledTask(TaskSpec spec, long sequence, long minimumBytes, TaskDriver driver, long nowNanos) {
     super(
-        spec.age(),
+        spec.rank(),
         sequence,
         minimumBytes,
         spec.demand().spillSlowdown() / TaskDemand.DEFAULT_SPILL_SLOWDOWN);

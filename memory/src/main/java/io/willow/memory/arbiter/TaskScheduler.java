@@ -351,7 +351,7 @@ public final class TaskScheduler {
 
   /**
    * Prefers an urgent task, one with precedence, the longest wait of {@code overdueNanos} or more,
-   * and then age.
+   * and then rank.
    */
   private @Nullable ScheduledTask selectRunnableTask(long overdueNanos) {
     ScheduledTask selected = null;

@@ -12,7 +12,7 @@ import java.util.List;
 final class TaskSet extends AbstractList<ScheduledTask> {
   private final List<ScheduledTask> tasks = new ArrayList<>();
 
-  /** The age and the sequence number of each task, so that a search loads no task from memory. */
+  /** The rank and the sequence number of each task, so that a search loads no task from memory. */
   private long[] keys = new long[16];
 
   @Override
@@ -31,8 +31,8 @@ final class TaskSet extends AbstractList<ScheduledTask> {
     int high = tasks.size();
     while (low < high) {
       int middle = (low + high) >>> 1;
-      long age = keys[2 * middle];
-      if (age < task.age || (age == task.age && keys[2 * middle + 1] < task.sequence)) {
+      long rank = keys[2 * middle];
+      if (rank < task.rank || (rank == task.rank && keys[2 * middle + 1] < task.sequence)) {
         low = middle + 1;
       } else {
         high = middle;
@@ -47,7 +47,7 @@ final class TaskSet extends AbstractList<ScheduledTask> {
     }
     int index = countOlderTasks(task);
     System.arraycopy(keys, 2 * index, keys, 2 * index + 2, 2 * (tasks.size() - index));
-    keys[2 * index] = task.age;
+    keys[2 * index] = task.rank;
     keys[2 * index + 1] = task.sequence;
     tasks.add(index, task);
   }

@@ -11,7 +11,7 @@ final class TaskTable {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
   /** Ages that differ by less are of one priority class, within which tasks do not preempt. */
-  private static final long PREEMPTION_AGE_GAP = 300_000;
+  private static final long PREEMPTION_RANK_GAP = 300_000;
 
   /** Heap shares are summed as multiples of this, so that no rounding error accumulates. */
   private static final double HEAP_UNIT = 0x1p-40;
@@ -79,7 +79,7 @@ final class TaskTable {
   boolean outranksRunningTask(ScheduledTask task) {
     TaskSet running = getTasks(TaskState.RUNNING);
     return !running.isEmpty()
-        && running.getLast().spec.age() - task.spec.age() > PREEMPTION_AGE_GAP;
+        && running.getLast().spec.rank() - task.spec.rank() > PREEMPTION_RANK_GAP;
   }
 
   void transition(ScheduledTask task, TaskState newState) {

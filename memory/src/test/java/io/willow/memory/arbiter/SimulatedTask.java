@@ -46,7 +46,7 @@ final class SimulatedTask implements TaskDriver {
   private BooleanSupplier waitCondition;
 
   SimulatedTask(
-      Simulation simulation, Behavior behavior, long age, long minimumBytes, long[] demands) {
+      Simulation simulation, Behavior behavior, long rank, long minimumBytes, long[] demands) {
     this.simulation = simulation;
     this.scheduler = simulation.scheduler;
     this.random = simulation.random;
@@ -60,7 +60,7 @@ final class SimulatedTask implements TaskDriver {
         scheduler.createTask(
             new TaskSpec(
                 "task-" + simulation.allTasks.size(),
-                age,
+                rank,
                 minimumBytes,
                 0,
                 new TaskDemand(1_000 * predictedBytes, predictedBytes)),
@@ -171,7 +171,7 @@ final class SimulatedTask implements TaskDriver {
       finish();
       simulation.submit(
           behavior,
-          scheduled.spec.age(),
+          scheduled.spec.rank(),
           random.nextLong(scheduler.getMaxMinimumBytes()) + 1,
           Arrays.copyOfRange(demands, batchIndex, demands.length));
     }

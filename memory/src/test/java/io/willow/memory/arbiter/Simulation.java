@@ -42,8 +42,8 @@ final class Simulation {
   }
 
   SimulatedTask submit(
-      SimulatedTask.Behavior behavior, long age, long minimumBytes, long... demands) {
-    SimulatedTask task = new SimulatedTask(this, behavior, age, minimumBytes, demands);
+      SimulatedTask.Behavior behavior, long rank, long minimumBytes, long... demands) {
+    SimulatedTask task = new SimulatedTask(this, behavior, rank, minimumBytes, demands);
     allTasks.add(task);
     liveTasks.add(task);
     scheduler.submit(task.scheduled);

@@ -168,9 +168,9 @@ final class SimulatedCoordinator {
     unfinishedTaskCount++;
     startedTaskCount++;
     scannedBytes += work.isScan() ? slice.inputBytes() : 0;
-    long age = job.rank.getTaskAge(slice.inputBytes(), stage.meanInputBytes);
+    long rank = job.rank.getTaskRank(slice.inputBytes(), stage.meanInputBytes);
     worker.startTask(
-        new TaskSpec(job.getName(), age, stage.model.minimumBytes(), 0, predicted),
+        new TaskSpec(job.getName(), rank, stage.model.minimumBytes(), 0, predicted),
         work,
         observation -> {
           unfinishedTaskCount--;

@@ -1,5 +1,6 @@
 package io.willow.worker.task;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.willow.exec.OperatorContext;
 import io.willow.memory.MemoryManager;
 import io.willow.memory.Page;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt on this worker. If a row is too wide for its minimum, the attempt releases all memory
- * and runs again with its age and a larger minimum, which its driver does not notice. If that
+ * and runs again with its rank and a larger minimum, which its driver does not notice. If that
  * exceeds the pool, its operators run one after another. Thread-safe.
  */
 final class TaskAttempt {
@@ -29,8 +30,10 @@ final class TaskAttempt {
   private final TaskEnvironment environment;
   private final CompletableFuture<WorkerEvent.TaskSucceeded> outcome = new CompletableFuture<>();
 
-  // Guarded by this.
+  @GuardedBy("this")
   private @Nullable TaskHandle<TaskResult> handle;
+
+  @GuardedBy("this")
   private boolean isCancelled;
 
   private volatile @Nullable TaskRunner startedRunner;
@@ -106,7 +109,7 @@ final class TaskAttempt {
   private TaskSpec createSpec(TaskRunner runner, long minimumBytes, long privateScratchBytes) {
     return new TaskSpec(
         getId().toString(),
-        resources.age(),
+        resources.rank(),
         minimumBytes,
         privateScratchBytes,
         resources.demand(),

@@ -1,5 +1,6 @@
 package io.willow.worker.task;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.willow.memory.TaskStatistics;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.MapLocations;
@@ -39,10 +40,16 @@ public final class TaskService {
   private final PushSender pushSender;
   private final OutputForwarder forwarder;
 
-  // Guarded by this.
+  @GuardedBy("this")
   private final Map<Long, HeldJob> jobs = new HashMap<>();
+
+  @GuardedBy("this")
   private final LinkedHashMap<Long, Long> endedJobEpochs = new LinkedHashMap<>();
+
+  @GuardedBy("this")
   private final Set<TaskAttempt> runningAttempts = new LinkedHashSet<>();
+
+  @GuardedBy("this")
   private final Map<HeldStage, Long> idleSinceNanos = new HashMap<>();
 
   public TaskService(TaskEnvironment environment, CrashRecorder crashes) {
@@ -112,6 +119,7 @@ public final class TaskService {
   }
 
   /** Makes {@code sender} the job's driver, or returns null if its epoch is fenced. */
+  @GuardedBy("this")
   private @Nullable HeldJob claimJob(WorkerCommand.JobCommand command, EventSink sender) {
     if (command.epoch() < endedJobEpochs.getOrDefault(command.jobId(), Long.MIN_VALUE)) {
       return null;
@@ -124,6 +132,7 @@ public final class TaskService {
     return job;
   }
 
+  @GuardedBy("this")
   private void startAttempt(HeldJob job, TaskAssignment assignment, List<Runnable> blockingSteps) {
     TaskAttemptId id = assignment.attemptId();
     HeldStage stage = job.stages.get(id.stageId());
@@ -218,6 +227,7 @@ public final class TaskService {
     }
   }
 
+  @GuardedBy("this")
   private void endJob(HeldJob job, WorkerCommand.EndJob command, List<Runnable> blockingSteps) {
     List.copyOf(job.stages.keySet()).forEach(stageId -> releaseStage(job, stageId, blockingSteps));
     environment.shuffle().pushMerger().removeMerges(id -> id.jobId() == command.jobId());

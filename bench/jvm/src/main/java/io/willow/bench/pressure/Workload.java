@@ -34,10 +34,10 @@ enum Workload {
     this.inputFactor = inputFactor;
   }
 
-  TaskSpec createSpec(MemoryManager manager, long age) {
+  TaskSpec createSpec(MemoryManager manager, long rank) {
     MemoryMinimums minimums =
         new MemoryMinimums(manager.pageBytes(), MemoryMinimums.DEFAULT_MAX_ROW_BYTES);
-    return new TaskSpec(name(), age, minimums.getTreeBytes(createPlan(), _ -> List.of()), 0, 0);
+    return new TaskSpec(name(), rank, minimums.getTreeBytes(createPlan(), _ -> List.of()), 0, 0);
   }
 
   /** Runs the plan, checks its output, and returns the operators' input bytes. */

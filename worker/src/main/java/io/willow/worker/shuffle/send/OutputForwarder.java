@@ -1,5 +1,6 @@
 package io.willow.worker.shuffle.send;
 
+import com.google.errorprone.annotations.concurrent.GuardedBy;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.ForwardTarget;
 import io.willow.rpc.control.WorkerCommand;
@@ -65,9 +66,13 @@ public final class OutputForwarder {
   private final ShuffleStore store;
   private final ConnectionPool connections;
 
-  // Guarded by this.
+  @GuardedBy("this")
   private final Map<StageKey, ForwardedStage> stages = new HashMap<>();
+
+  @GuardedBy("this")
   private final ArrayDeque<PendingOutput> pendingOutputs = new ArrayDeque<>();
+
+  @GuardedBy("this")
   private int senderCount;
 
   public OutputForwarder(ShuffleStore store, ConnectionPool connections) {

@@ -2,7 +2,8 @@ package io.willow.coordinator.driver;
 
 import static java.util.Objects.requireNonNull;
 
-import io.willow.coordinator.runtime.ControlContext;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.Run;
@@ -21,7 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one job off the event loop, and decides whether planning is retried or the job refused. */
-final class JobPreparation {
+final class PreparationAttempts {
   private static final long RETRY_MILLIS = 500;
 
   /** With growing delays, planning outlasts I/O errors of external storage for half a minute. */
@@ -29,13 +30,15 @@ final class JobPreparation {
 
   record Retry(String waitReason, long delayMillis) {}
 
-  private final ControlContext context;
+  private final EventLoop loop;
+  private final ClusterState state;
   private final JobPreparer preparer;
   private final Job job;
   private int readFailureCount;
 
-  JobPreparation(ControlContext context, JobPreparer preparer, Job job) {
-    this.context = context;
+  PreparationAttempts(EventLoop loop, ClusterState state, JobPreparer preparer, Job job) {
+    this.loop = loop;
+    this.state = state;
     this.preparer = preparer;
     this.job = job;
   }
@@ -45,18 +48,12 @@ final class JobPreparation {
     Map<String, TableVersion> tables = new TreeMap<>();
     requireNonNull(job.execution())
         .snapshot()
-        .forEach(
-            (name, versionId) ->
-                tables.put(name, context.state().getCatalog().getVersion(versionId)));
+        .forEach((name, versionId) -> tables.put(name, state.getCatalog().getVersion(versionId)));
     if (job.spec().inputs().contains(StatementSummary.CATALOG_LISTING)) {
-      context
-          .state()
-          .getCatalog()
-          .listTables()
-          .forEach(table -> tables.putIfAbsent(table.name(), table));
+      state.getCatalog().listTables().forEach(table -> tables.putIfAbsent(table.name(), table));
     }
-    Run run = context.state().getJobs().getRun(job);
-    Members members = context.state().getMembers();
+    Run run = state.getJobs().getRun(job);
+    Members members = state.getMembers();
     long minPoolBytes =
         members.getWorkers().stream().mapToLong(worker -> worker.poolBytes()).min().orElse(0);
     var _ =
@@ -67,9 +64,9 @@ final class JobPreparation {
             .whenComplete(
                 (result, failure) -> {
                   if (failure == null) {
-                    context.loop().execute(() -> onSuccess.accept(result));
+                    loop.execute(() -> onSuccess.accept(result));
                   } else {
-                    context.loop().execute(() -> onFailure.accept(unwrapFailure(failure)));
+                    loop.execute(() -> onFailure.accept(unwrapFailure(failure)));
                   }
                 });
   }
@@ -95,7 +92,7 @@ final class JobPreparation {
 
   /** Returns why no worker can run the job, or null if one can. */
   @Nullable String findRefusal(List<PreparedStage> stages) {
-    Collection<WorkerInfo> workers = context.state().getMembers().getWorkers();
+    Collection<WorkerInfo> workers = state.getMembers().getWorkers();
     for (PreparedStage stage : stages) {
       if (!workers.isEmpty() && workers.stream().noneMatch(stage::fitsWorker)) {
         WorkerInfo largest =

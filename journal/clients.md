@@ -26,3 +26,20 @@ Parsing bytes directly was a mistake: it refused strings with invalid UTF-8, whi
 reads through a decoder that replaces them.
 
 C2 had been off to shorten start-up. By itself it cut the old client's CPU time for 1 million rows from 8.0 to 4.5 s.
+
+## A frozen coordinator
+
+`run` took 38 s when the first listed coordinator was frozen: a 30 s timeout for the submission, then a 5 s one for each new client. Shorter timeouts would fail slow requests, so the client asks a
+different question: it probes `/health/live`, starting the next coordinator's probe after 250 ms, and sends the request to the first that answers. While it waits, one probe that is unanswered for 1.5 s
+moves the request, but only if another coordinator answers. That limit doubles with each move, so an overloaded cluster still finishes.
+
+## Jetty instead of the JDK's server
+
+The JDK's HTTPS server resolves each client's name, with no option against it. With lookups blocked (the hosts file replaced by a pipe) every command failed with a read timeout. It also hides the
+socket, so a query's client could not be seen to leave. Heartbeat bytes would have revealed that, but only after status 200, and errors would have moved into the body. Jetty does no lookup and
+lets a timer read the connection. `cluster up` took 2.1 to 2.2 s before and 2.3 to 2.5 s after; `willow sql "SELECT 1"` 438 to 486 ms before and 448 to 458 ms after (three alternating runs, busy machine, all changes of that day together).
+
+## JDBC sessions and times
+
+The client keeps the session as text and prefixes it to each script, so it survives a failover and the cluster stores nothing. String parameters travel as named parameters, because escaping depends on a session setting.
+Instants are sent in UTC: in the session's zone, 01:30 on the night that clocks go back is two instants.

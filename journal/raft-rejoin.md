@@ -80,3 +80,11 @@ four runs; a soak and one ordinary start found two more cases.
 Two guesses did not explain the stalls, but are hazards and were fixed too. The leader kept the match index
 of an erased follower. And Ratis acknowledges, without appending it, a request that has the first index of
 a pending one, so appends are now serialized. A follower that lags without progress for 10 s loses its jobs.
+
+## Directory syncs
+
+Ratis 3.3.1 calls `force` only on files (`BufferedWriteChannel`, `FileUtils.newOutputStreamForceAtClose`). It creates and renames log segments, and renames `raft-meta`, snapshots and their digests into place,
+without syncing a directory. So besides entries and snapshots, a vote could be lost. The state machine's `flush` hook runs before Ratis advances its flushed index, and votes pass through our own transport, so no fork is needed.
+
+Syncing the directory at every flush went with a log round trip of 7.6 to 8.1 ms, against 6.4 to 7.5 ms in the previous release (three alternating runs on a busy machine; the HTTP server changed too). It is now skipped
+while the directory's modification time is the one already synced, and was 2 s old then. The test checks the syncs with Flight Recorder events; no power was cut.

@@ -46,6 +46,12 @@ public final class HistoryStore implements AutoCloseable {
   private static final int TARGET_FILL_PERCENT = 70;
   private static final int COMPACTION_BYTES_PER_COMMIT = 1 << 20;
 
+  /**
+   * Freed space is reused after this time, by when the commit that freed it must be durable. The
+   * default of 45 s relies on the kernel's write-back, and lets a burst triple the file.
+   */
+  private static final int RETENTION_MILLIS = 2_000;
+
   /** The keys and page headers of an entry in both maps of its table. */
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
@@ -121,6 +127,9 @@ public final class HistoryStore implements AutoCloseable {
   @GuardedBy("this")
   private @Nullable MVStore store;
 
+  /** Used only by the thread that commits. */
+  private long syncedAtMillis;
+
   public HistoryStore(Path file, Limits limits, LongSupplier wallClock) {
     this.file = file;
     this.limits = limits;
@@ -193,7 +202,7 @@ public final class HistoryStore implements AutoCloseable {
     return listValues(table, key, key, 1, type).stream().findFirst();
   }
 
-  /** Applies the limits, and writes the changes to the file without syncing it. */
+  /** Applies the limits, and writes the changes to the file. A power loss may undo the latest. */
   void commitChanges() {
     long oldestSequence =
         (wallClock.getAsLong() - limits.maxAge.toMillis()) * SEQUENCES_PER_MILLISECOND;
@@ -209,6 +218,10 @@ public final class HistoryStore implements AutoCloseable {
             }
           }
           if (open.hasUnsavedChanges()) {
+            if (wallClock.getAsLong() - syncedAtMillis > RETENTION_MILLIS / 2) {
+              open.sync();
+              syncedAtMillis = wallClock.getAsLong();
+            }
             open.compact(TARGET_FILL_PERCENT, COMPACTION_BYTES_PER_COMMIT);
             open.commit();
           }
@@ -226,6 +239,7 @@ public final class HistoryStore implements AutoCloseable {
                 .autoCommitDisabled()
                 .autoCommitBufferSize(0)
                 .open();
+        store.setRetentionTime(RETENTION_MILLIS);
       }
       action.accept(store);
     } catch (RuntimeException e) {

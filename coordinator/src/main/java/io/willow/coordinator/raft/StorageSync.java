@@ -4,17 +4,27 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.storage.RaftStorageDirectory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the names of Ratis's files durable. Ratis syncs the content of log segments, votes and
  * snapshots, but never a directory, so a power loss could undo their creation or renaming.
  */
 final class StorageSync {
+  /** A change within this time of the previous one may leave the modification time as it is. */
+  private static final Duration TIMESTAMP_GRANULARITY = Duration.ofSeconds(2);
+
   private final Path rootDirectory;
   private final Path groupDirectory;
+
+  /** The modification time of the log directory in a state that is known to be durable. */
+  private volatile @Nullable Instant syncedVersion;
 
   /** The layout is that of Ratis's {@code RaftStorageDirectory}. */
   StorageSync(Path rootDirectory, RaftGroupId groupId) {
@@ -30,9 +40,17 @@ final class StorageSync {
     syncPath(requireNonNull(rootDirectory.getParent()));
   }
 
-  /** Covers log segments and the file that holds the term and the vote. */
+  /**
+   * Covers log segments and the file that holds the term and the vote. Most calls find no change.
+   */
   void syncLogDirectory() throws IOException {
-    syncPath(groupDirectory.resolve(RaftStorageDirectory.CURRENT_DIR_NAME));
+    Path directory = groupDirectory.resolve(RaftStorageDirectory.CURRENT_DIR_NAME);
+    Instant settledBefore = Instant.now().minus(TIMESTAMP_GRANULARITY);
+    Instant version = Files.getLastModifiedTime(directory).toInstant();
+    if (!version.equals(syncedVersion)) {
+      syncPath(directory);
+      syncedVersion = version.isBefore(settledBefore) ? version : null;
+    }
   }
 
   /**

@@ -290,9 +290,9 @@ class RaftNodeTest {
     assertThat(names)
         .containsPattern(" raft-meta.tmp .*current ")
         .containsPattern(" snapshot\\S+md5.tmp .*sm ");
-    assertThat(names.split(" current").length)
-        .as("one sync for each of 20 log flushes")
-        .isGreaterThan(20);
+    assertThat(names)
+        .as("a sync before the flush of a new segment")
+        .contains(" current log_inprogress_");
   }
 
   private List<Path> findFiles(String diskName, String pattern) throws IOException {

@@ -1,0 +1,37 @@
+# Weighted queues
+
+## Problem
+
+A 2.6 s job took 30 s behind another team's 16 jobs. It waited in four places: the leader's job limit, the planning backlog, the
+task slots, and the workers, which run the lowest rank first. Ordering the slots fairly fixes only the third.
+
+## Options
+
+Only the last was built. The others were rejected by reasoning about the worker's scheduler, not by measurement.
+
+| Option | Why not |
+|---|---|
+| Divide the slots by weight, and run tasks first-in first-out on workers | A core share then follows slots times task length, and every stage of a small job waits a whole slot queue |
+| Virtual finish times as task ranks | Tasks that were placed before the contention have ranks on another scale. Whichever side is later starves, and holds memory |
+| Every queue runs its share as preempting tasks | Those fill all cores, so the first queue's tasks that wait on workers never start, and its stages stall |
+| The queue of the lowest-ranked job fills the slots | A small job ranks first, so it would be the one to wait for slots |
+| **The queue that came first fills the slots; each other runs its share as preempting tasks** | Chosen. Only one queue ever has tasks waiting on workers, so none are overtaken for long. One queue behaves as before |
+
+The preemption is the one that raised priorities already had. The incumbent changes only when it leaves cores idle, because it then has no waiting tasks.
+A job's stages are also sized for its queue's share; they used to be sized for one of 129 equal parts.
+
+## Measurements
+
+`bench/operations.py queues --job tenant_reach_h0` and `throughput`, telemetry workload at scale 1, 2 workers x 4 cores x 2 GB on 8 reserved cores of a busy machine.
+
+| Round | Alone, s | Behind the night, same queue | Other queue | Ratio to the mean alone |
+|---|---|---|---|---|
+| 1 | 3.16, 2.93 | 23.8 | 6.75, 5.52 | 2.2, 1.8 |
+| 2 | 2.60, 2.47 | 20.7 | 5.05, 5.95 | 2.0, 2.3 |
+
+Half of the cores make 2.0 the best possible for a job that can use all of them. The night and both jobs together took 28.7 and 25.3 s in one queue, and 23.7 and 23.3 s in two;
+the first figures include the second job running alone after the night. Two full nights took 43.8 s in one queue and 41.4 s in two (one run each).
+
+## Limits
+
+With three queues, what one leaves goes to the incumbent, not to both others. A later queue's task that waits for I/O counts against its share.

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.JobState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 /** Column declarations, ALTER TABLE, history, SHOW and DESCRIBE on a cluster. */
@@ -144,6 +147,41 @@ class TableDefinitionTest {
     assertThat(queryText("TABLE versioned")).isEqualTo("[[1]]");
     queryText("CALL system.expire_snapshots('versioned', now() + INTERVAL 1 DAY, 2)");
     assertRefused("SELECT * FROM versioned VERSION AS OF " + firstVersion, "no snapshot");
+  }
+
+  @Test
+  void expressionsWithoutAnAliasHaveSparksNames() {
+    queryText("CREATE TABLE unnamed AS SELECT count(*), sum(id + 1.5), -max(id) FROM range(2)");
+
+    assertThat(queryText("SELECT `count(1)`, `sum((id + 1.5))`, `(- max(id))` FROM unnamed")).isEqualTo("[[2, 4.0, -1]]");
+    assertThat(queryText("SELECT `1_max(id)` FROM range(3) PIVOT (count(*), max(id) FOR id IN (1))")).isEqualTo("[[1]]");
+  }
+
+  @Test
+  void tableCommentIsNotTheCommentOptionOfCsv() throws IOException {
+    Path directory = Files.createDirectories(cluster.getFilesDirectory().resolve("commented"));
+    Files.writeString(directory.resolve("a.csv"), "#a\nb\n");
+
+    assertThat(
+            queryText(
+                """
+                CREATE TABLE commented (s STRING) USING csv COMMENT '#' LOCATION '%s';
+                ALTER TABLE commented SET TBLPROPERTIES ('comment' = 'two rows');
+                SELECT s FROM commented ORDER BY s
+                """
+                    .formatted(directory)))
+        .isEqualTo("[[#a], [b]]");
+    assertThat(queryText("DESCRIBE EXTENDED commented")).contains("[Comment, two rows, ]");
+  }
+
+  @Test
+  void directoryIsOverwrittenAndThenRead() {
+    String script =
+        "INSERT OVERWRITE DIRECTORY '%1$s' USING parquet SELECT * FROM range(%2$d); SELECT count(*) FROM parquet.`%1$s`";
+    Path directory = cluster.getFilesDirectory().resolve("Overwritten");
+
+    assertThat(queryText(script.formatted(directory, 5))).isEqualTo("[[5]]");
+    assertThat(queryText(script.formatted(directory, 2))).isEqualTo("[[2]]");
   }
 
   @Test

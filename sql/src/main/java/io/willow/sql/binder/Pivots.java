@@ -69,7 +69,7 @@ final class Pivots {
         String suffix =
             aggregate instanceof Alias alias
                 ? alias.names().getFirst()
-                : Integer.toString(outputs.size());
+                : binder.environment.getSettings().namesColumnsByPosition() ? Integer.toString(outputs.size()) : ExpressionNames.formatExpression(aggregate);
         outputs.add(
             new NamedColumn(
                 "",

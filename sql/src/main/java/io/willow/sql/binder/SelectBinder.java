@@ -1,5 +1,6 @@
 package io.willow.sql.binder;
 
+import java.util.Objects;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.sql.logical.Expressions;
@@ -124,20 +125,11 @@ final class SelectBinder {
     return List.of(new NamedColumn("", deriveName(item), binder.bindExpression(value)));
   }
 
-  /** Returns an empty string for an item without a name. */
-  private static String deriveName(ExpressionNode item) {
-    return switch (item) {
-      case Alias alias -> alias.names().getFirst();
-      case ColumnName name -> name.parts().getLast();
-      case FieldAccess access -> access.field();
-      case Cast cast -> deriveName(cast.value());
-      case FunctionCall call when TimeWindows.isTimeWindow(call) -> call.name();
-      case FunctionCall call
-          when call.arguments().size() == 1
-              && call.name().matches("date|timestamp|string|(big)?int|double") ->
-          deriveName(call.arguments().getFirst());
-      default -> "";
-    };
+  /** Returns an empty string for an item that is named after its position. */
+  private String deriveName(ExpressionNode item) {
+    return binder.environment.getSettings().namesColumnsByPosition()
+        ? Objects.toString(ExpressionNames.findOwnName(item), "")
+        : ExpressionNames.deriveName(item);
   }
 
   private void applyFilter(@Nullable ExpressionNode condition) {

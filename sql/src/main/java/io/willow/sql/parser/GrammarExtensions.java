@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes the syntax that Willow accepts beyond Spark out of a statement's tokens, and keeps each
  * piece under the token that precedes it: QUALIFY, ANY or ALL before a subquery, ORDER BY among a
- * function's arguments, a window that extends another, Iceberg's PARTITION FIELD, and the ANALYZE
+ * function's arguments, a window that extends another, Iceberg's PARTITION FIELD and WRITE ORDERED, and the ANALYZE
  * of EXPLAIN. It is applied only to a statement that Spark's grammar rejects, so it cannot change
  * the meaning of Spark SQL.
  */
@@ -60,6 +60,10 @@ final class GrammarExtensions {
         remaining.add(token);
       } else if (token.getType() == ANALYZE && getType(tokens, index - 1) == EXPLAIN) {
         remaining.add(changeType(token, EXTENDED));
+      } else if (isWriteOrder(tokens, index)) {
+        // Willow chooses the layout of its files, so a statement without effect stands in.
+        end = tokens.size();
+        Stream.of(RECOVER, PARTITIONS).forEach(type -> remaining.add(changeType(token, type)));
       } else if (isPartitionField(tokens, index)) {
         end = tokens.size();
         addPiece(
@@ -110,6 +114,13 @@ final class GrammarExtensions {
         && getType(tokens, index + 1) == PARTITION
         && getType(tokens, index + 2) == IDENTIFIER
         && tokens.get(index + 2).getText().equalsIgnoreCase("field");
+  }
+
+  private static boolean isWriteOrder(List<Token> tokens, int index) {
+    return getType(tokens, 0) == ALTER
+        && tokens.get(index).getText().equalsIgnoreCase("write")
+        && index + 1 < tokens.size()
+        && tokens.get(index + 1).getText().matches("(?i)(un)?ordered|locally|distributed");
   }
 
   private static boolean isQualify(List<Token> tokens, int index) {

@@ -1,5 +1,6 @@
 package io.willow.sql.parser;
 
+import static io.willow.sql.syntax.ColumnRules.TABLE_COMMENT;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
 import io.willow.columnar.Field;
@@ -68,6 +69,9 @@ final class TableClauses {
         clauses.location = clauses.properties.remove(key);
       }
     }
+    if (clauses.format.equals("iceberg") && clauses.properties.remove(TABLE_COMMENT) instanceof String comment) {
+      clauses.properties.put("comment", comment);
+    }
     if (!FORMATS.contains(clauses.format)) {
       throw context.createUnsupported(statement, "The table format " + clauses.format);
     }
@@ -123,7 +127,7 @@ final class TableClauses {
       case RowFormatDelimitedContext delimiters -> readDelimiters(delimiters);
       case LocationSpecContext clause -> location = constants.readString(clause.stringLit());
       case CommentSpecContext comment ->
-          properties.put("comment", constants.readString(comment.stringLit()));
+          properties.put(TABLE_COMMENT, constants.readString(comment.stringLit()));
       case PropertyContext _, ExpressionPropertyContext _ -> readProperty(tree);
       case StorageHandlerContext _ -> throw context.createUnsupported(tree, "STORED BY");
       case CollationSpecContext _ -> throw context.createUnsupported(tree, "A collation");
@@ -210,7 +214,11 @@ final class TableClauses {
       throw context.createInvalid(tree, "The property " + key + " is reserved");
     }
     ParserRuleContext value = tree.getRuleContext(ParserRuleContext.class, 1);
-    properties.put(key, value == null ? "" : readText(value));
+    boolean isTableComment =
+        key.equalsIgnoreCase("comment")
+            && tree instanceof PropertyContext
+            && tree.getParent().getParent().getToken(TBLPROPERTIES, 0) != null;
+    properties.put(isTableComment ? TABLE_COMMENT : key, value == null ? "" : readText(value));
   }
 
   private String readText(ParserRuleContext tree) {

@@ -213,7 +213,7 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
     rows.add(
         List.of("Statistics", table.sizeBytes() + " bytes, " + table.rowCount() + " rows", ""));
     for (String key : List.of("Comment", "Location", "Provider")) {
-      if (table.properties().get(key.toLowerCase(Locale.ROOT)) instanceof String value) {
+      if (findClause(table, key) instanceof String value) {
         rows.add(List.of(key, value, ""));
       }
     }
@@ -242,7 +242,7 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
               + formatList(Lists.map(table.partitionFields(), PartitionField::toString)));
     }
     for (String key : List.of("comment", "location")) {
-      if (properties.get(key) instanceof String value) {
+      if (findClause(table, key) instanceof String value) {
         lines.add(key.toUpperCase(Locale.ROOT) + " " + quoteString(value));
       }
     }
@@ -254,6 +254,11 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
       lines.add("TBLPROPERTIES" + formatList(entries));
     }
     return String.join("\n", lines);
+  }
+
+  /** Returns the property that the clause COMMENT, LOCATION or USING sets. */
+  private static @Nullable String findClause(TableSnapshot.Metadata table, String name) {
+    return table.properties().get(name.equalsIgnoreCase("comment") ? ColumnRules.TABLE_COMMENT : name.toLowerCase(Locale.ROOT));
   }
 
   private static String formatColumn(TableSnapshot.Metadata table, Field column) {
@@ -289,7 +294,7 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
         .removeIf(
             key ->
                 key.startsWith(ColumnRules.PROPERTY_PREFIX)
-                    || key.matches("comment|location|provider"));
+                    || key.equals(ColumnRules.TABLE_COMMENT) || key.matches("location|provider"));
     return properties;
   }
 

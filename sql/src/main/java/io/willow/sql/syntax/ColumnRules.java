@@ -17,6 +17,9 @@ public record ColumnRules(
     @Nullable String comment) {
   public static final String PROPERTY_PREFIX = "willow.column.";
 
+  /** Outside Iceberg, the property {@code comment} is the CSV option that marks comment lines. */
+  public static final String TABLE_COMMENT = "willow.comment";
+
   /** The length of a CHAR, which {@code isPadded}, or of a VARCHAR. */
   public record StringLength(int characterCount, boolean isPadded) {
     private static StringLength parseType(String type) {

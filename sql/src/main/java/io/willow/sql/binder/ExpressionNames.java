@@ -1,0 +1,236 @@
+package io.willow.sql.binder;
+
+import java.util.Map;
+import java.util.regex.Pattern;
+import io.willow.sql.syntax.ExpressionNode.Alias;
+import io.willow.sql.syntax.ExpressionNode.AnyComparison;
+import java.util.ArrayList;
+import io.willow.sql.syntax.ExpressionNode.Assignment;
+import io.willow.sql.syntax.ExpressionNode.Case;
+import io.willow.sql.syntax.ExpressionNode.Cast;
+import io.willow.sql.syntax.ExpressionNode.ColumnName;
+import io.willow.sql.syntax.ExpressionNode.Constant;
+import io.willow.columnar.DataType;
+import io.willow.sql.syntax.ExpressionNode.Exists;
+import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.ExpressionNode.FieldAccess;
+import io.willow.sql.syntax.WindowDefinition.FrameBound;
+import io.willow.sql.syntax.WindowDefinition.FrameClause;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
+import io.willow.sql.syntax.ExpressionNode.GroupingSets;
+import io.willow.sql.syntax.ExpressionNode.IntervalConstant;
+import io.willow.sql.syntax.ExpressionNode.Lambda;
+import java.util.List;
+import io.willow.sql.logical.Lists;
+import java.util.Locale;
+import io.willow.sql.syntax.ExpressionNode.MetadataColumn;
+import org.jspecify.annotations.Nullable;
+import io.willow.sql.syntax.ExpressionNode.Operation;
+import io.willow.sql.syntax.Operator;
+import io.willow.sql.syntax.ExpressionNode.Over;
+import io.willow.sql.syntax.WindowDefinition.Reference;
+import io.willow.sql.syntax.ExpressionNode.Row;
+import io.willow.sql.syntax.ExpressionNode.ScalarSubquery;
+import io.willow.sql.syntax.Span;
+import io.willow.sql.syntax.WindowDefinition.Specification;
+import io.willow.sql.syntax.ExpressionNode.Star;
+import io.willow.sql.parser.TypeParser;
+import io.willow.sql.syntax.WindowDefinition;
+import static java.util.stream.Collectors.joining;
+
+import java.math.BigDecimal;
+import java.util.HexFormat;
+
+/** Names a column that has no alias after its expression, as Spark does. */
+final class ExpressionNames {
+  /** Bounds the name of a long IN list or CASE. */
+  private static final int MAX_NAME_LENGTH = 1_000;
+
+  private static final Pattern UPPER_CASE_FUNCTION =
+      Pattern.compile("a?(sin|cos|tan)h?|ceil|floor|sqrt|exp|log\\d*|pow(er)?|(dense_|percent_)?rank");
+
+  /** By name and argument count. */
+  private static final Map<String, String> DEFAULT_ARGUMENTS =
+      Map.of("round/1", ", 0", "bround/1", ", 0", "split/2", ", -1");
+
+  private ExpressionNames() {}
+
+  static String deriveName(ExpressionNode item) {
+    return findOwnName(item) instanceof String name ? name : formatExpression(item);
+  }
+
+  /** Returns an alias, or the name of a column or field that is at most cast. */
+  static @Nullable String findOwnName(ExpressionNode item) {
+    return switch (item) {
+      case Alias alias -> alias.names().getFirst();
+      case ColumnName name -> name.parts().getLast();
+      case Cast cast -> findOwnName(cast.value());
+      case FieldAccess access -> access.field();
+      case FunctionCall call when TimeWindows.isTimeWindow(call) -> call.name();
+      case FunctionCall call when isCastFunction(call) -> findOwnName(call.arguments().getFirst());
+      default -> null;
+    };
+  }
+
+  private static boolean isCastFunction(FunctionCall call) {
+    return call.arguments().size() == 1
+        && call.name().matches("date|timestamp|string|(tiny|small|big)?int|float|double|boolean|binary|decimal");
+  }
+
+  static String formatExpression(ExpressionNode node) {
+    String text =
+        switch (node) {
+          case Constant constant -> formatValue(constant.literal().value());
+          case ColumnName name -> name.parts().getLast();
+          case Alias alias -> formatExpression(alias.value()) + " AS " + alias.names().getFirst();
+          case FieldAccess access -> formatExpression(access.value()) + "." + access.field();
+          case Cast(Span span, Constant value, DataType type, _) when span.equals(value.span()) ->
+              formatType(type) + " '" + formatExpression(value) + "'";
+          case Cast cast ->
+              "%sCAST(%s AS %s)".formatted(cast.isTry() ? "TRY_" : "", formatExpression(cast.value()), formatType(cast.type()));
+          case IntervalConstant interval ->
+              interval.firstUnit() == null
+                  ? "INTERVAL " + interval.text().toUpperCase(Locale.ROOT).replaceFirst("^(\\S+) (\\w+?)S?$", "'$1' $2")
+                  : "INTERVAL '%s' %s TO %s".formatted(interval.text(), interval.firstUnit(), interval.lastUnit());
+          case Operation operation -> formatOperation(operation);
+          case Case branches -> formatCase(branches);
+          case FunctionCall call -> formatCall(call);
+          case Over over -> formatCall(over.call()) + " OVER " + formatWindow(over);
+          case Row row -> "struct(" + formatList(row.fields()) + ")";
+          case Star _ -> "*";
+          case Lambda _ -> "lambdafunction()";
+          case ScalarSubquery _ -> "scalarsubquery()";
+          case Exists _ -> "exists()";
+          case AnyComparison any -> "(" + formatExpression(any.value()) + " IN (listquery()))";
+          case GroupingSets _, Assignment _, MetadataColumn _ -> "";
+        };
+    return text.length() > MAX_NAME_LENGTH ? text.substring(0, MAX_NAME_LENGTH) : text;
+  }
+
+  private static String formatValue(@Nullable Object value) {
+    return switch (value) {
+      case null -> "NULL";
+      case byte[] bytes -> "X'" + HexFormat.of().withUpperCase().formatHex(bytes) + "'";
+      case BigDecimal decimal -> decimal.toPlainString();
+      default -> value.toString();
+    };
+  }
+
+  private static String formatType(DataType type) {
+    return TypeParser.formatType(type).toUpperCase(Locale.ROOT);
+  }
+
+  private static String formatList(List<ExpressionNode> nodes) {
+    return String.join(", ", Lists.map(nodes, ExpressionNames::formatExpression));
+  }
+
+  private static String formatCall(FunctionCall call) {
+    if (isCastFunction(call)) {
+      return formatExpression(call.arguments().getFirst());
+    }
+    // The parser gives trim its side as a first argument.
+    List<ExpressionNode> arguments =
+        call.name().equals("trim") ? call.arguments().subList(1, call.arguments().size()) : call.arguments();
+    String list = formatList(arguments);
+    if (call.name().equals("if")) {
+      return "(IF(" + list + "))";
+    }
+    return (UPPER_CASE_FUNCTION.matcher(call.name()).matches() ? call.name().toUpperCase(Locale.ROOT) : call.name())
+        + (call.distinct() ? "(DISTINCT " : "(")
+        + (call.name().equals("count") && list.equals("*") ? "1" : list)
+        + DEFAULT_ARGUMENTS.getOrDefault(call.name() + "/" + arguments.size(), "") + ")"
+        + (call.filter() == null ? "" : " FILTER (WHERE " + formatExpression(call.filter()) + ")");
+  }
+
+  private static String formatWindow(Over over) {
+    WindowDefinition definition = over.window();
+    if (!(definition instanceof Specification window)) {
+      return ((Reference) definition).name();
+    }
+    List<String> clauses = new ArrayList<>();
+    if (!window.partitionKeys().isEmpty()) {
+      clauses.add("PARTITION BY " + formatList(window.partitionKeys()));
+    }
+    if (!window.order().isEmpty()) {
+      clauses.add(
+          window.order().stream()
+              .map(item -> formatExpression(item.key()) + (item.descending() ? " DESC" : " ASC") + (item.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"))
+              .collect(joining(", ", "ORDER BY ", "")));
+    }
+    clauses.add(
+        window.frame() instanceof FrameClause frame
+            ? "%s BETWEEN %s AND %s".formatted(frame.rows() ? "ROWS" : "RANGE", formatBound(frame.start()), formatBound(frame.end()))
+            : window.order().isEmpty()
+                ? "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
+                : (over.call().name().matches("row_number|.*rank|ntile") ? "ROWS" : "RANGE") + " BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW");
+    return "(" + String.join(" ", clauses) + ")";
+  }
+
+  private static String formatBound(FrameBound bound) {
+    return (bound.offset() == null ? "" : formatExpression(bound.offset()) + " ") + bound.kind().name().replace('_', ' ');
+  }
+
+  private static String formatCase(Case node) {
+    String operand = node.operand() == null ? null : formatExpression(node.operand());
+    StringBuilder text = new StringBuilder("CASE");
+    for (int index = 0; index < node.conditions().size(); index++) {
+      String condition = formatExpression(node.conditions().get(index));
+      text.append(" WHEN ")
+          .append(operand == null ? condition : "(" + operand + " = " + condition + ")")
+          .append(" THEN ")
+          .append(formatExpression(node.results().get(index)));
+    }
+    // The parser supplies a missing ELSE at the position of the whole CASE.
+    boolean hasElse = !node.otherwise().span().equals(node.span());
+    return text + (hasElse ? " ELSE " + formatExpression(node.otherwise()) : "") + " END";
+  }
+
+  private static String formatOperation(Operation node) {
+    List<String> operands = Lists.map(node.operands(), ExpressionNames::formatExpression);
+    String first = operands.getFirst();
+    String rest = String.join(", ", operands.subList(1, operands.size()));
+    if (node.operator() == Operator.AND || node.operator() == Operator.OR) {
+      return operands.stream().limit(MAX_NAME_LENGTH).reduce((left, right) -> "(" + left + " " + node.operator() + " " + right + ")").orElseThrow();
+    }
+    return getTemplate(node.operator()).formatted(first, rest);
+  }
+
+  /** Returns a format for the first operand and the list of the others. */
+  private static String getTemplate(Operator operator) {
+    return switch (operator) {
+      case NOT -> "(NOT %s)";
+      case IS_NULL -> "(%s IS NULL)";
+      case IS_NOT_NULL -> "(%s IS NOT NULL)";
+      case IS_TRUE -> "(%s <=> true)";
+      case IS_FALSE -> "(%s <=> false)";
+      case EQUAL -> "(%s = %s)";
+      case NOT_EQUAL -> "(NOT (%s = %s))";
+      case LESS_THAN -> "(%s < %s)";
+      case LESS_THAN_OR_EQUAL -> "(%s <= %s)";
+      case GREATER_THAN -> "(%s > %s)";
+      case GREATER_THAN_OR_EQUAL -> "(%s >= %s)";
+      case IS_DISTINCT_FROM -> "(NOT (%s <=> %s))";
+      case IS_NOT_DISTINCT_FROM -> "(%s <=> %s)";
+      case IN -> "(%s IN (%s))";
+      case LIKE -> "%s LIKE %s";
+      case RLIKE -> "RLIKE(%s, %s)";
+      case ADD -> "(%s + %s)";
+      case SUBTRACT -> "(%s - %s)";
+      case MULTIPLY -> "(%s * %s)";
+      case DIVIDE -> "(%s / %s)";
+      case MODULO -> "(%s %% %s)";
+      case INTEGER_DIVIDE -> "(%s div %s)";
+      case NEGATE -> "(- %s)";
+      case UNARY_PLUS -> "(+ %s)";
+      case BITWISE_NOT -> "~%s";
+      case BITWISE_AND -> "(%s & %s)";
+      case BITWISE_OR -> "(%s | %s)";
+      case BITWISE_XOR -> "(%s ^ %s)";
+      case SHIFT_LEFT -> "(%s << %s)";
+      case SHIFT_RIGHT -> "(%s >> %s)";
+      case SHIFT_RIGHT_UNSIGNED -> "(%s >>> %s)";
+      case SUBSCRIPT -> "%s[%s]";
+      default -> operator.name().toLowerCase(Locale.ROOT) + "(%s, %s)";
+    };
+  }
+}

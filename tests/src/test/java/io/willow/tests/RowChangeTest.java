@@ -85,6 +85,19 @@ class RowChangeTest {
   }
 
   @Test
+  void mergeOfASmallSourceWritesEachInsertedRowOnceAndKeepsOneFilePerPartition() {
+    queryText(
+        """
+        CREATE TABLE wide_rows PARTITIONED BY (day) AS SELECT id, 1 AS amount, id % 4 AS day FROM range(100000);
+        MERGE INTO wide_rows t USING (SELECT id * 1001 AS id, 2 AS amount, 4 + id % 2 AS day FROM range(200)) s
+        ON t.id = s.id WHEN MATCHED THEN UPDATE SET amount = s.amount WHEN NOT MATCHED THEN INSERT *
+        """);
+
+    assertThat(queryText("SELECT count(*), sum(amount), count(DISTINCT input_file_name()) FROM wide_rows"))
+        .isEqualTo("[[100100, 100300, 6]]");
+  }
+
+  @Test
   void mergeChangesRowsWithoutASourceRow() {
     createTable("synchronized_rows");
 

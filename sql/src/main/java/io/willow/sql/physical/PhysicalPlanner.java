@@ -35,6 +35,7 @@ public final class PhysicalPlanner {
   private final List<Expression> values;
   private final List<SortKey> order;
   private final StageOutput output;
+  private final @Nullable InPlaceRewrite rewrite;
   private StageBuilder stages = new StageBuilder();
 
   /** Sends {@code values}, which are expressions over the relation, to {@code output} in order. */
@@ -43,12 +44,14 @@ public final class PhysicalPlanner {
       Estimator estimator,
       List<Expression> values,
       List<SortKey> order,
-      StageOutput output) {
+      StageOutput output,
+      @Nullable InPlaceRewrite rewrite) {
     this.allocator = allocator;
     this.estimator = estimator;
     this.values = values;
     this.order = order;
     this.output = output;
+    this.rewrite = rewrite;
   }
 
   public JobPlan planJob(Relation relation, Schema schema) {
@@ -98,6 +101,9 @@ public final class PhysicalPlanner {
   private List<Stage> planOutput(FragmentPlanner planner, Relation relation) {
     Set<ColumnReference> required =
         findColumns(Stream.concat(values.stream(), order.stream().map(SortKey::column)));
+    if (rewrite != null && rewrite.tryPlanRows(planner, relation, required, order) instanceof Fragment rows) {
+      return finishPlan(rows);
+    }
     Fragment fragment =
         relation instanceof Relation.Limit limit
             ? planner.planLimit(
@@ -119,9 +125,13 @@ public final class PhysicalPlanner {
                   : new RangePlanner(planner, relation).partitionByRange(fragment, order))
               .addSort(order);
     }
+    return finishPlan(fragment);
+  }
+
+  private List<Stage> finishPlan(Fragment fragment) {
     return stages.finishPlan(
         fragment.addProjection(
-            Lists.map(values, value -> planner.allocator().createColumn(value.type())), values),
+            Lists.map(values, value -> allocator.createColumn(value.type())), values),
         output);
   }
 }

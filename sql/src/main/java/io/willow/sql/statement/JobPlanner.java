@@ -1,5 +1,6 @@
 package io.willow.sql.statement;
 
+import io.willow.sql.physical.InPlaceRewrite;
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.requireValue;
@@ -48,7 +49,14 @@ final class JobPlanner {
   private final PlanningContext context;
   private final ColumnAllocator allocator = new ColumnAllocator();
 
+  private final @Nullable InPlaceRewrite rewrite;
+
   JobPlanner(PlanningContext context) {
+    this(context, null);
+  }
+
+  JobPlanner(PlanningContext context, @Nullable InPlaceRewrite rewrite) {
+    this.rewrite = rewrite;
     this.context = context;
   }
 
@@ -152,7 +160,7 @@ final class JobPlanner {
         .retainReadSettings()
         .runInScope(
             () ->
-                new PhysicalPlanner(allocator, estimator, values, order, output)
+                new PhysicalPlanner(allocator, estimator, values, order, output, rewrite)
                     .planJob(
                         new Optimizer(allocator, estimator)
                             .optimize(relation, findColumns(values.stream())),

@@ -1,5 +1,6 @@
 package io.willow.sql.statement;
 
+import io.willow.sql.physical.InPlaceRewrite;
 import static io.willow.sql.logical.Expressions.createLong;
 import static io.willow.sql.logical.Expressions.createString;
 import static java.util.Objects.requireNonNull;
@@ -69,7 +70,7 @@ final class RowChangePlanner {
   }
 
   PlannedStatement planChange() {
-    if (change.matched().isEmpty() && change.notMatchedBySource().isEmpty()) {
+    if (isInsertOnly()) {
       return new PlannedStatement.Insert(planRows(change.target()), /* overwrite= */ false, null);
     }
     // Reports the errors of the second query before the first one runs.
@@ -81,8 +82,14 @@ final class RowChangePlanner {
         affectedFiles -> dialect.runInScope(() -> planRows(affectedFiles)));
   }
 
+  private boolean isInsertOnly() {
+    return change.matched().isEmpty() && change.notMatchedBySource().isEmpty();
+  }
+
   private JobPlan planRows(String affectedFiles) {
-    JobPlanner planner = new JobPlanner(context);
+    int scanBranchCount = change.notMatchedBySource().isEmpty() ? 1 : 2;
+    boolean keepsPartitions = !isInsertOnly() && !clauses.changesPartitions();
+    JobPlanner planner = new JobPlanner(context, keepsPartitions ? new InPlaceRewrite(affectedFiles, scanBranchCount) : null);
     BoundQuery rows = planner.bindQuery(createRowQuery(affectedFiles));
     return planner.planWrite(rows, JobPlanner.listValues(rows), table);
   }

@@ -43,6 +43,17 @@ record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Spa
         span, Operator.OR, Lists.map(clauses, clause -> createCondition(clause, null)));
   }
 
+  /** Returns whether an UPDATE may move a row to another partition. */
+  boolean changesPartitions() {
+    return Lists.concat(change.matched(), change.notMatchedBySource()).stream()
+        .flatMap(clause -> resolveAssignments(clause).stream())
+        .map(item -> item.path().getFirst())
+        .anyMatch(
+            column ->
+                table.partitionFields().stream()
+                    .anyMatch(field -> field.column().equalsIgnoreCase(column) || field.column().split("\\.")[0].equalsIgnoreCase(column)));
+  }
+
   /** Updates or deletes the rows of {@code input} for which {@code guard}, if any, is true. */
   QueryNode changeRows(
       RelationNode input, List<RowClause> clauses, @Nullable ExpressionNode guard) {

@@ -34,6 +34,7 @@ busy throughout (load 13 to 100 on 32 cores), and each line is one run.
 | Spark 4.1.2, Iceberg merge-on-read | Reserved | 18.7, 14.4, 13.9, 11.2 |
 | Willow, managed table, ordinary write | Shared | 12.4, 9.0, 8.9, 8.1 |
 | Willow, managed table, in place | Shared | 4.1, 2.8, 3.0, 3.4 |
+| The same | Reserved | 3.1, 2.3, 2.2, 2.2 |
 
 The ordinary write shuffled all rows twice: once because a union of a scan and a shuffled branch
 repartitions both, and once for the range sort that clusters partitions. Neither is needed for rows

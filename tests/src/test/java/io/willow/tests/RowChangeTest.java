@@ -93,7 +93,9 @@ class RowChangeTest {
         ON t.id = s.id WHEN MATCHED THEN UPDATE SET amount = s.amount WHEN NOT MATCHED THEN INSERT *
         """);
 
-    assertThat(queryText("SELECT count(*), sum(amount), count(DISTINCT input_file_name()) FROM wide_rows"))
+    assertThat(
+            queryText(
+                "SELECT count(*), sum(amount), count(DISTINCT input_file_name()) FROM wide_rows"))
         .isEqualTo("[[100100, 100300, 6]]");
   }
 

@@ -138,7 +138,9 @@ class TableDefinitionTest {
         .isEqualTo("[[1]]");
     assertThat(queryText("SELECT v.n FROM versioned VERSION AS OF " + firstVersion + " v"))
         .isEqualTo("[[1]]");
-    assertThat(queryText("SELECT sum(n) FROM versioned TIMESTAMP AS OF '2999-01-01 00:00:00'"))
+    assertThat(
+            queryText(
+                "SET TIME ZONE 'Asia/Tokyo'; SELECT sum(n) FROM versioned TIMESTAMP AS OF '2999-01-01 00:00:00'"))
         .isEqualTo("[[6]]");
     queryText(
         "CALL system.rollback_to_snapshot(table => 'versioned', snapshot_id => "
@@ -153,8 +155,11 @@ class TableDefinitionTest {
   void expressionsWithoutAnAliasHaveSparksNames() {
     queryText("CREATE TABLE unnamed AS SELECT count(*), sum(id + 1.5), -max(id) FROM range(2)");
 
-    assertThat(queryText("SELECT `count(1)`, `sum((id + 1.5))`, `(- max(id))` FROM unnamed")).isEqualTo("[[2, 4.0, -1]]");
-    assertThat(queryText("SELECT `1_max(id)` FROM range(3) PIVOT (count(*), max(id) FOR id IN (1))")).isEqualTo("[[1]]");
+    assertThat(queryText("SELECT `count(1)`, `sum((id + 1.5))`, `(- max(id))` FROM unnamed"))
+        .isEqualTo("[[2, 4.0, -1]]");
+    assertThat(
+            queryText("SELECT `1_max(id)` FROM range(3) PIVOT (count(*), max(id) FOR id IN (1))"))
+        .isEqualTo("[[1]]");
   }
 
   @Test

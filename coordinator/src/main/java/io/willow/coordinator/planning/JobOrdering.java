@@ -174,7 +174,7 @@ public final class JobOrdering {
 
   private static final Pattern TARGET =
       Pattern.compile(
-          "(?i)\\b(?:table|view|into|overwrite)\\s+(?:table\\s+)?(?:if\\s+(?:not\\s+)?exists\\s+)?((?:`[^`]*+`|[\\p{L}\\w.\"])++)");
+          "(?i)\\b(?:table|view|into|overwrite|update|delete\\s+from)\\s+(?:table\\s+)?(?:if\\s+(?:not\\s+)?exists\\s+)?((?:`[^`]*+`|[\\p{L}\\w.\"])++)");
 
   /** Finds the target of a statement that does not parse, so that its dependents are skipped. */
   private static String inferTarget(String sourceName, String statement) {

@@ -1,45 +1,45 @@
 package io.willow.sql.binder;
 
-import java.util.Map;
-import java.util.regex.Pattern;
+import static java.util.stream.Collectors.joining;
+
+import io.willow.columnar.DataType;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.TypeParser;
+import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
 import io.willow.sql.syntax.ExpressionNode.AnyComparison;
-import java.util.ArrayList;
 import io.willow.sql.syntax.ExpressionNode.Assignment;
 import io.willow.sql.syntax.ExpressionNode.Case;
 import io.willow.sql.syntax.ExpressionNode.Cast;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
 import io.willow.sql.syntax.ExpressionNode.Constant;
-import io.willow.columnar.DataType;
 import io.willow.sql.syntax.ExpressionNode.Exists;
-import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.FieldAccess;
-import io.willow.sql.syntax.WindowDefinition.FrameBound;
-import io.willow.sql.syntax.WindowDefinition.FrameClause;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.GroupingSets;
 import io.willow.sql.syntax.ExpressionNode.IntervalConstant;
 import io.willow.sql.syntax.ExpressionNode.Lambda;
-import java.util.List;
-import io.willow.sql.logical.Lists;
-import java.util.Locale;
 import io.willow.sql.syntax.ExpressionNode.MetadataColumn;
-import org.jspecify.annotations.Nullable;
 import io.willow.sql.syntax.ExpressionNode.Operation;
-import io.willow.sql.syntax.Operator;
 import io.willow.sql.syntax.ExpressionNode.Over;
-import io.willow.sql.syntax.WindowDefinition.Reference;
 import io.willow.sql.syntax.ExpressionNode.Row;
 import io.willow.sql.syntax.ExpressionNode.ScalarSubquery;
-import io.willow.sql.syntax.Span;
-import io.willow.sql.syntax.WindowDefinition.Specification;
 import io.willow.sql.syntax.ExpressionNode.Star;
-import io.willow.sql.parser.TypeParser;
+import io.willow.sql.syntax.Operator;
+import io.willow.sql.syntax.Span;
 import io.willow.sql.syntax.WindowDefinition;
-import static java.util.stream.Collectors.joining;
-
+import io.willow.sql.syntax.WindowDefinition.FrameBound;
+import io.willow.sql.syntax.WindowDefinition.FrameClause;
+import io.willow.sql.syntax.WindowDefinition.Reference;
+import io.willow.sql.syntax.WindowDefinition.Specification;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Names a column that has no alias after its expression, as Spark does. */
 final class ExpressionNames {
@@ -47,7 +47,8 @@ final class ExpressionNames {
   private static final int MAX_NAME_LENGTH = 1_000;
 
   private static final Pattern UPPER_CASE_FUNCTION =
-      Pattern.compile("a?(sin|cos|tan)h?|ceil|floor|sqrt|exp|log\\d*|pow(er)?|(dense_|percent_)?rank");
+      Pattern.compile(
+          "a?(sin|cos|tan)h?|ceil|floor|sqrt|exp|log\\d*|pow(er)?|(dense_|percent_)?rank");
 
   /** By name and argument count. */
   private static final Map<String, String> DEFAULT_ARGUMENTS =
@@ -74,7 +75,9 @@ final class ExpressionNames {
 
   private static boolean isCastFunction(FunctionCall call) {
     return call.arguments().size() == 1
-        && call.name().matches("date|timestamp|string|(tiny|small|big)?int|float|double|boolean|binary|decimal");
+        && call.name()
+            .matches(
+                "date|timestamp|string|(tiny|small|big)?int|float|double|boolean|binary|decimal");
   }
 
   static String formatExpression(ExpressionNode node) {
@@ -87,11 +90,20 @@ final class ExpressionNames {
           case Cast(Span span, Constant value, DataType type, _) when span.equals(value.span()) ->
               formatType(type) + " '" + formatExpression(value) + "'";
           case Cast cast ->
-              "%sCAST(%s AS %s)".formatted(cast.isTry() ? "TRY_" : "", formatExpression(cast.value()), formatType(cast.type()));
+              "%sCAST(%s AS %s)"
+                  .formatted(
+                      cast.isTry() ? "TRY_" : "",
+                      formatExpression(cast.value()),
+                      formatType(cast.type()));
           case IntervalConstant interval ->
               interval.firstUnit() == null
-                  ? "INTERVAL " + interval.text().toUpperCase(Locale.ROOT).replaceFirst("^(\\S+) (\\w+?)S?$", "'$1' $2")
-                  : "INTERVAL '%s' %s TO %s".formatted(interval.text(), interval.firstUnit(), interval.lastUnit());
+                  ? "INTERVAL "
+                      + interval
+                          .text()
+                          .toUpperCase(Locale.ROOT)
+                          .replaceFirst("^(\\S+) (\\w+?)S?$", "'$1' $2")
+                  : "INTERVAL '%s' %s TO %s"
+                      .formatted(interval.text(), interval.firstUnit(), interval.lastUnit());
           case Operation operation -> formatOperation(operation);
           case Case branches -> formatCase(branches);
           case FunctionCall call -> formatCall(call);
@@ -130,15 +142,20 @@ final class ExpressionNames {
     }
     // The parser gives trim its side as a first argument.
     List<ExpressionNode> arguments =
-        call.name().equals("trim") ? call.arguments().subList(1, call.arguments().size()) : call.arguments();
+        call.name().equals("trim")
+            ? call.arguments().subList(1, call.arguments().size())
+            : call.arguments();
     String list = formatList(arguments);
     if (call.name().equals("if")) {
       return "(IF(" + list + "))";
     }
-    return (UPPER_CASE_FUNCTION.matcher(call.name()).matches() ? call.name().toUpperCase(Locale.ROOT) : call.name())
+    return (UPPER_CASE_FUNCTION.matcher(call.name()).matches()
+            ? call.name().toUpperCase(Locale.ROOT)
+            : call.name())
         + (call.distinct() ? "(DISTINCT " : "(")
         + (call.name().equals("count") && list.equals("*") ? "1" : list)
-        + DEFAULT_ARGUMENTS.getOrDefault(call.name() + "/" + arguments.size(), "") + ")"
+        + DEFAULT_ARGUMENTS.getOrDefault(call.name() + "/" + arguments.size(), "")
+        + ")"
         + (call.filter() == null ? "" : " FILTER (WHERE " + formatExpression(call.filter()) + ")");
   }
 
@@ -154,20 +171,30 @@ final class ExpressionNames {
     if (!window.order().isEmpty()) {
       clauses.add(
           window.order().stream()
-              .map(item -> formatExpression(item.key()) + (item.descending() ? " DESC" : " ASC") + (item.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"))
+              .map(
+                  item ->
+                      formatExpression(item.key())
+                          + (item.descending() ? " DESC" : " ASC")
+                          + (item.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"))
               .collect(joining(", ", "ORDER BY ", "")));
     }
     clauses.add(
         window.frame() instanceof FrameClause frame
-            ? "%s BETWEEN %s AND %s".formatted(frame.rows() ? "ROWS" : "RANGE", formatBound(frame.start()), formatBound(frame.end()))
+            ? "%s BETWEEN %s AND %s"
+                .formatted(
+                    frame.rows() ? "ROWS" : "RANGE",
+                    formatBound(frame.start()),
+                    formatBound(frame.end()))
             : window.order().isEmpty()
                 ? "ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING"
-                : (over.call().name().matches("row_number|.*rank|ntile") ? "ROWS" : "RANGE") + " BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW");
+                : (over.call().name().matches("row_number|.*rank|ntile") ? "ROWS" : "RANGE")
+                    + " BETWEEN UNBOUNDED PRECEDING AND CURRENT ROW");
     return "(" + String.join(" ", clauses) + ")";
   }
 
   private static String formatBound(FrameBound bound) {
-    return (bound.offset() == null ? "" : formatExpression(bound.offset()) + " ") + bound.kind().name().replace('_', ' ');
+    return (bound.offset() == null ? "" : formatExpression(bound.offset()) + " ")
+        + bound.kind().name().replace('_', ' ');
   }
 
   private static String formatCase(Case node) {
@@ -190,7 +217,10 @@ final class ExpressionNames {
     String first = operands.getFirst();
     String rest = String.join(", ", operands.subList(1, operands.size()));
     if (node.operator() == Operator.AND || node.operator() == Operator.OR) {
-      return operands.stream().limit(MAX_NAME_LENGTH).reduce((left, right) -> "(" + left + " " + node.operator() + " " + right + ")").orElseThrow();
+      return operands.stream()
+          .limit(MAX_NAME_LENGTH)
+          .reduce((left, right) -> "(" + left + " " + node.operator() + " " + right + ")")
+          .orElseThrow();
     }
     return getTemplate(node.operator()).formatted(first, rest);
   }

@@ -69,7 +69,9 @@ final class Pivots {
         String suffix =
             aggregate instanceof Alias alias
                 ? alias.names().getFirst()
-                : binder.environment.getSettings().namesColumnsByPosition() ? Integer.toString(outputs.size()) : ExpressionNames.formatExpression(aggregate);
+                : binder.environment.getSettings().isInFirstReleaseView()
+                    ? Integer.toString(outputs.size())
+                    : ExpressionNames.formatExpression(aggregate);
         outputs.add(
             new NamedColumn(
                 "",

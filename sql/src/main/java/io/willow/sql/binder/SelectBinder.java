@@ -1,6 +1,5 @@
 package io.willow.sql.binder;
 
-import java.util.Objects;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.sql.logical.Expressions;
@@ -10,9 +9,6 @@ import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.SortKey;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
-import io.willow.sql.syntax.ExpressionNode.Cast;
-import io.willow.sql.syntax.ExpressionNode.ColumnName;
-import io.willow.sql.syntax.ExpressionNode.FieldAccess;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.Operation;
 import io.willow.sql.syntax.ExpressionNode.Star;
@@ -25,6 +21,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +124,7 @@ final class SelectBinder {
 
   /** Returns an empty string for an item that is named after its position. */
   private String deriveName(ExpressionNode item) {
-    return binder.environment.getSettings().namesColumnsByPosition()
+    return binder.environment.getSettings().isInFirstReleaseView()
         ? Objects.toString(ExpressionNames.findOwnName(item), "")
         : ExpressionNames.deriveName(item);
   }

@@ -42,7 +42,10 @@ record TableBinder(Environment environment) {
     if (scope.temporaryViews().get(writtenName) instanceof ParsedQuery view) {
       return bindView("temporary." + writtenName, view).applyAlias(writtenName, List.of());
     }
-    String name = scope.resolveName(table.parts());
+    String name =
+        environment.getSettings().isInFirstReleaseView() && table.parts().size() > 1
+            ? writtenName
+            : scope.resolveName(table.parts());
     if (TableScope.findFiles(table.parts()) instanceof TableSpec files) {
       return bindFiles(files);
     }

@@ -36,7 +36,7 @@ public record SessionSettings(Map<String, String> values) {
   private static final String QUOTED_IDENTIFIERS = "spark.sql.ansi.doubleQuotedIdentifiers";
   private static final String RAW_STRINGS = "spark.sql.parser.escapedStringLiterals";
   private static final String CHAR_AS_STRING = "spark.sql.legacy.charVarcharAsString";
-  private static final String POSITIONAL_NAMES = "willow.positionalColumnNames";
+  private static final String FIRST_RELEASE_VIEW = "willow.firstReleaseView";
   private static final String MAP_KEY_POLICY = "spark.sql.mapKeyDedupPolicy";
   private static final String IGNORE_NULL_FIELDS = "spark.sql.jsonGenerator.ignoreNullFields";
 
@@ -47,7 +47,7 @@ public record SessionSettings(Map<String, String> values) {
   private static final String LENIENT = "lenient";
 
   static final Map<String, String> STORED_VIEW_DEFAULTS =
-      Map.of(QUOTED_IDENTIFIERS, LENIENT, RAW_STRINGS, LENIENT, POSITIONAL_NAMES, "true");
+      Map.of(QUOTED_IDENTIFIERS, LENIENT, RAW_STRINGS, LENIENT, FIRST_RELEASE_VIEW, "true");
 
   /** The settings that a stored view keeps if they are set. */
   private static final List<String> VIEW_SETTINGS =
@@ -212,9 +212,12 @@ public record SessionSettings(Map<String, String> values) {
     return hasValue(QUOTED_IDENTIFIERS, LENIENT);
   }
 
-  /** Returns whether an expression without an alias is named {@code _c0}, {@code _c1} and so on. */
-  public boolean namesColumnsByPosition() {
-    return hasValue(POSITIONAL_NAMES, "true");
+  /**
+   * Returns whether the text is a view that version 0.1 stored. There, an expression without an
+   * alias is named like {@code _c0}, and {@code default.t} is another table than {@code t}.
+   */
+  public boolean isInFirstReleaseView() {
+    return hasValue(FIRST_RELEASE_VIEW, "true");
   }
 
   boolean keepsUnknownEscapes() {
@@ -223,8 +226,8 @@ public record SessionSettings(Map<String, String> values) {
 
   /** Returns the statements with which a stored view's text keeps its meaning in later jobs. */
   String formatViewPrefix() {
-    return "SET %s=%s; SET %s=false; SET %s=%s; "
-            .formatted(QUOTED_IDENTIFIERS, doubleQuotesAreNames(), RAW_STRINGS, POSITIONAL_NAMES, namesColumnsByPosition())
+    return "SET %s=%s; SET %s=false; SET %s=false; "
+            .formatted(QUOTED_IDENTIFIERS, doubleQuotesAreNames(), RAW_STRINGS, FIRST_RELEASE_VIEW)
         + VIEW_SETTINGS.stream()
             .filter(values::containsKey)
             .map(name -> "SET " + name + "=" + values.get(name) + "; ")

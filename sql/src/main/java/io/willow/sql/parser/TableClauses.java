@@ -69,7 +69,8 @@ final class TableClauses {
         clauses.location = clauses.properties.remove(key);
       }
     }
-    if (clauses.format.equals("iceberg") && clauses.properties.remove(TABLE_COMMENT) instanceof String comment) {
+    if (clauses.format.equals("iceberg")
+        && clauses.properties.remove(TABLE_COMMENT) instanceof String comment) {
       clauses.properties.put("comment", comment);
     }
     if (!FORMATS.contains(clauses.format)) {

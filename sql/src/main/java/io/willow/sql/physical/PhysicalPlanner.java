@@ -101,7 +101,8 @@ public final class PhysicalPlanner {
   private List<Stage> planOutput(FragmentPlanner planner, Relation relation) {
     Set<ColumnReference> required =
         findColumns(Stream.concat(values.stream(), order.stream().map(SortKey::column)));
-    if (rewrite != null && rewrite.tryPlanRows(planner, relation, required, order) instanceof Fragment rows) {
+    if (rewrite != null
+        && rewrite.tryPlanRows(planner, relation, required, order) instanceof Fragment rows) {
       return finishPlan(rows);
     }
     Fragment fragment =

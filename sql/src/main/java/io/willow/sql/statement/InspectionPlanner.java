@@ -258,7 +258,12 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
 
   /** Returns the property that the clause COMMENT, LOCATION or USING sets. */
   private static @Nullable String findClause(TableSnapshot.Metadata table, String name) {
-    return table.properties().get(name.equalsIgnoreCase("comment") ? ColumnRules.TABLE_COMMENT : name.toLowerCase(Locale.ROOT));
+    return table
+        .properties()
+        .get(
+            name.equalsIgnoreCase("comment")
+                ? ColumnRules.TABLE_COMMENT
+                : name.toLowerCase(Locale.ROOT));
   }
 
   private static String formatColumn(TableSnapshot.Metadata table, Field column) {
@@ -294,7 +299,8 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
         .removeIf(
             key ->
                 key.startsWith(ColumnRules.PROPERTY_PREFIX)
-                    || key.equals(ColumnRules.TABLE_COMMENT) || key.matches("location|provider"));
+                    || key.equals(ColumnRules.TABLE_COMMENT)
+                    || key.matches("location|provider"));
     return properties;
   }
 

@@ -1,6 +1,5 @@
 package io.willow.sql.statement;
 
-import io.willow.sql.physical.InPlaceRewrite;
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.requireValue;
@@ -33,6 +32,7 @@ import io.willow.sql.logical.SortKey;
 import io.willow.sql.optimizer.Estimator;
 import io.willow.sql.optimizer.Optimizer;
 import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.physical.InPlaceRewrite;
 import io.willow.sql.physical.PhysicalPlanner;
 import io.willow.sql.syntax.ColumnRules;
 import java.util.ArrayList;

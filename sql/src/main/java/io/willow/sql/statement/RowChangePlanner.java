@@ -1,6 +1,5 @@
 package io.willow.sql.statement;
 
-import io.willow.sql.physical.InPlaceRewrite;
 import static io.willow.sql.logical.Expressions.createLong;
 import static io.willow.sql.logical.Expressions.createString;
 import static java.util.Objects.requireNonNull;
@@ -19,6 +18,7 @@ import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.Statement.MergeSource;
 import io.willow.sql.parser.Statement.RowClause;
 import io.willow.sql.parser.TableScope;
+import io.willow.sql.physical.InPlaceRewrite;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
 import io.willow.sql.syntax.ExpressionNode.Case;
@@ -89,7 +89,9 @@ final class RowChangePlanner {
   private JobPlan planRows(String affectedFiles) {
     int scanBranchCount = change.notMatchedBySource().isEmpty() ? 1 : 2;
     boolean keepsPartitions = !isInsertOnly() && !clauses.changesPartitions();
-    JobPlanner planner = new JobPlanner(context, keepsPartitions ? new InPlaceRewrite(affectedFiles, scanBranchCount) : null);
+    JobPlanner planner =
+        new JobPlanner(
+            context, keepsPartitions ? new InPlaceRewrite(affectedFiles, scanBranchCount) : null);
     BoundQuery rows = planner.bindQuery(createRowQuery(affectedFiles));
     return planner.planWrite(rows, JobPlanner.listValues(rows), table);
   }

@@ -51,7 +51,10 @@ record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Spa
         .anyMatch(
             column ->
                 table.partitionFields().stream()
-                    .anyMatch(field -> field.column().equalsIgnoreCase(column) || field.column().split("\\.")[0].equalsIgnoreCase(column)));
+                    .anyMatch(
+                        field ->
+                            field.column().equalsIgnoreCase(column)
+                                || field.column().split("\\.")[0].equalsIgnoreCase(column)));
   }
 
   /** Updates or deletes the rows of {@code input} for which {@code guard}, if any, is true. */

@@ -95,6 +95,26 @@ class StatementParserTest {
   }
 
   @Test
+  void viewOfTheFirstReleaseKeepsItsColumnAndTableNames() {
+    TestCatalog catalog =
+        new TestCatalog() {
+          @Override
+          public Optional<CatalogEntry> findEntry(String name) {
+            return switch (name) {
+              case "v" ->
+                  Optional.of(
+                      new CatalogEntry.View("SELECT _c0 + 1 FROM (SELECT -tier FROM default.t)"));
+              case "default.t" -> super.findEntry("users");
+              default -> Optional.empty();
+            };
+          }
+        };
+    PlannedStatement.Query query =
+        (PlannedStatement.Query) SqlPlanner.planStatement("TABLE v", catalog);
+    assertThat(query.plan().schema().names()).containsExactly("_c0");
+  }
+
+  @Test
   void viewKeepsTheColumnsOfItsStar() {
     PlannedStatement.CreateView view =
         (PlannedStatement.CreateView)

@@ -51,13 +51,22 @@ class RandomStatementTest {
   @Test
   void rowsMatchSpark() throws IOException {
     try (TestCluster newCluster =
-            TestCluster.start("--coordinators=1", "--coordinator-heap=1g", "--workers=2", "--worker-cores=2", "--worker-memory=512m");
+            TestCluster.start(
+                "--coordinators=1",
+                "--coordinator-heap=1g",
+                "--workers=2",
+                "--worker-cores=2",
+                "--worker-memory=512m");
         SparkOracle newSpark =
-            new SparkOracle(System.getProperty("willow.spark.python"), CLIENT_COUNT, newCluster.getFilesDirectory().getParent());
+            new SparkOracle(
+                System.getProperty("willow.spark.python"),
+                CLIENT_COUNT,
+                newCluster.getFilesDirectory().getParent());
         ExecutorService clients = Executors.newFixedThreadPool(CLIENT_COUNT)) {
       cluster = newCluster;
       spark = newSpark;
-      LongStream.range(FIRST_SEED, FIRST_SEED + SEQUENCE_COUNT).forEach(seed -> clients.execute(() -> checkSequence(seed)));
+      LongStream.range(FIRST_SEED, FIRST_SEED + SEQUENCE_COUNT)
+          .forEach(seed -> clients.execute(() -> checkSequence(seed)));
     }
     System.out.println("Outcomes: " + new TreeMap<>(counts));
     assertThat(counts).doesNotContainKey(Outcome.DIFFERENT);
@@ -75,14 +84,19 @@ class RandomStatementTest {
                 "spark.sql.catalog.lake", "org.apache.iceberg.spark.SparkCatalog",
                 "spark.sql.catalog.lake.cache-enabled", "false",
                 "spark.sql.catalog.lake.type", "hadoop",
-                "spark.sql.catalog.lake.warehouse", cluster.getFilesDirectory().resolve("spark").toString()));
+                "spark.sql.catalog.lake.warehouse",
+                    cluster.getFilesDirectory().resolve("spark").toString()));
     settings.put(OVERWRITE_MODE, choices.pickOne(List.of("static", "dynamic")));
     assertThat(runInSpark(settings, generator.generateCreate("iceberg")).error()).isNull();
     String location = " LOCATION '" + cluster.getFilesDirectory().resolve(table) + "'";
-    List<String> history = new ArrayList<>(List.of(generator.generateCreate(format) + (format.equals("iceberg") ? location : "")));
+    List<String> history =
+        new ArrayList<>(
+            List.of(generator.generateCreate(format) + (format.equals("iceberg") ? location : "")));
     cluster.queryRows(history.getFirst());
     Outcome outcome = Outcome.SAME_ROWS;
-    while (history.size() <= SEQUENCE_LENGTH && outcome != Outcome.DIFFERENT && outcome != Outcome.SPARK_DUPLICATES_ROWS) {
+    while (history.size() <= SEQUENCE_LENGTH
+        && outcome != Outcome.DIFFERENT
+        && outcome != Outcome.SPARK_DUPLICATES_ROWS) {
       history.add(generator.generateStatement());
       outcome = checkStatement(settings, history, generator.generateCheck());
       counts.merge(outcome, 1, Integer::sum);
@@ -99,13 +113,17 @@ class RandomStatementTest {
     }
     String error = null;
     try {
-      cluster.queryRows("SET " + OVERWRITE_MODE + "=" + settings.get(OVERWRITE_MODE) + ";" + statement);
+      cluster.queryRows(
+          "SET " + OVERWRITE_MODE + "=" + settings.get(OVERWRITE_MODE) + ";" + statement);
     } catch (ApiException failure) {
       error = failure.getMessage();
     }
     List<String> expectedRows = sortRows(runInSpark(settings, check).rows());
     List<String> rows = sortRows(cluster.queryRows(check));
-    boolean endsAlike = error == null ? sparkError == null : sparkError != null && error.contains("MERGE_CARDINALITY_VIOLATION");
+    boolean endsAlike =
+        error == null
+            ? sparkError == null
+            : sparkError != null && error.contains("MERGE_CARDINALITY_VIOLATION");
     if (endsAlike && rows.equals(expectedRows)) {
       return error == null ? Outcome.SAME_ROWS : Outcome.BOTH_FAIL;
     }
@@ -118,7 +136,12 @@ class RandomStatementTest {
     }
     System.out.printf(
         "Difference in mode %s after%n%s%nSpark: %s %s%nWillow: %s %s%n",
-        settings.get(OVERWRITE_MODE), String.join(";\n", history), sparkError, expectedRows, error, rows);
+        settings.get(OVERWRITE_MODE),
+        String.join(";\n", history),
+        sparkError,
+        expectedRows,
+        error,
+        rows);
     return Outcome.DIFFERENT;
   }
 

@@ -30,7 +30,8 @@ final class StatementGenerator {
 
   String generateCreate(String format) {
     return "CREATE TABLE %s (k INT, s STRING, n STRUCT<a: INT, b: STRING>, x0 INT, p INT) USING %s %s"
-        .formatted(table, format, partitioning.isEmpty() ? "" : "PARTITIONED BY (" + partitioning + ")");
+        .formatted(
+            table, format, partitioning.isEmpty() ? "" : "PARTITIONED BY (" + partitioning + ")");
   }
 
   /** Returns a query with one text for each row of the table. */
@@ -44,7 +45,12 @@ final class StatementGenerator {
       case 3 -> "INSERT OVERWRITE " + table + " BY NAME " + generateRows();
       case 4, 5 -> "DELETE FROM " + table + " t WHERE " + generateFilter();
       case 6, 7 ->
-          "UPDATE " + table + " t SET " + generateAssignments(List.of("t")) + " WHERE " + generateFilter();
+          "UPDATE "
+              + table
+              + " t SET "
+              + generateAssignments(List.of("t"))
+              + " WHERE "
+              + generateFilter();
       case 8, 9 -> generateAlter();
       default -> generateMerge();
     };
@@ -75,7 +81,8 @@ final class StatementGenerator {
       case "n" ->
           choices.nextBoolean(20)
               ? "CAST(NULL AS STRUCT<a: INT, b: STRING>)"
-              : "named_struct('a', %s, 'b', %s)".formatted(generateConstant("k"), generateConstant("s"));
+              : "named_struct('a', %s, 'b', %s)"
+                  .formatted(generateConstant("k"), generateConstant("s"));
       default ->
           choices.nextBoolean(12)
               ? "CAST(NULL AS INT)"
@@ -87,16 +94,26 @@ final class StatementGenerator {
     String column =
         choices.pickOne(aliases)
             + "."
-            + choices.pickOne(Stream.concat(Stream.of("k", "p", "n.a"), extraColumns.stream()).toList());
-    return choices.pickOne(List.of(column, column, column + " + 1", column + " % 3", generateConstant("k")));
+            + choices.pickOne(
+                Stream.concat(Stream.of("k", "p", "n.a"), extraColumns.stream()).toList());
+    return choices.pickOne(
+        List.of(column, column, column + " + 1", column + " % 3", generateConstant("k")));
   }
 
   private String generateCondition(List<String> aliases) {
     return switch (choices.nextInt(0, 5)) {
-      case 0 -> "(" + generateCondition(aliases) + choices.pickOne(List.of(" AND ", " OR ")) + generateCondition(aliases) + ")";
+      case 0 ->
+          "("
+              + generateCondition(aliases)
+              + choices.pickOne(List.of(" AND ", " OR "))
+              + generateCondition(aliases)
+              + ")";
       case 1 -> choices.pickOne(aliases) + ".s <=> " + generateConstant("s");
       case 2 -> choices.pickOne(aliases) + ".p = " + choices.nextInt(0, 2);
-      default -> generateNumber(aliases) + choices.pickOne(List.of(" < ", " = ", " <> ")) + generateNumber(aliases);
+      default ->
+          generateNumber(aliases)
+              + choices.pickOne(List.of(" < ", " = ", " <> "))
+              + generateNumber(aliases);
     };
   }
 
@@ -116,12 +133,17 @@ final class StatementGenerator {
         assignments.add(
             switch (column) {
               case "s" -> "s = " + choices.pickOne(aliases) + ".n.b";
-              case "n" -> choices.nextBoolean(50) ? "t.n.a = " + generateNumber(aliases) : "n = " + generateConstant("n");
+              case "n" ->
+                  choices.nextBoolean(50)
+                      ? "t.n.a = " + generateNumber(aliases)
+                      : "n = " + generateConstant("n");
               default -> column + " = " + generateNumber(aliases);
             });
       }
     }
-    return assignments.isEmpty() ? "k = " + generateNumber(aliases) : String.join(", ", assignments);
+    return assignments.isEmpty()
+        ? "k = " + generateNumber(aliases)
+        : String.join(", ", assignments);
   }
 
   private String generateMerge() {
@@ -131,22 +153,35 @@ final class StatementGenerator {
         generateClauses(
                 "MATCHED",
                 both,
-                () -> choices.pickOne(List.of("DELETE", "UPDATE SET *", "UPDATE SET " + generateAssignments(both))))
+                () ->
+                    choices.pickOne(
+                        List.of(
+                            "DELETE", "UPDATE SET *", "UPDATE SET " + generateAssignments(both))))
             + generateClauses(
                 "NOT MATCHED",
                 List.of("u"),
-                () -> choices.pickOne(List.of("INSERT *", "INSERT (k, p) VALUES (k, " + generateNumber(List.of("u")) + ")")))
+                () ->
+                    choices.pickOne(
+                        List.of(
+                            "INSERT *",
+                            "INSERT (k, p) VALUES (k, " + generateNumber(List.of("u")) + ")")))
             + (choices.nextBoolean(50)
                 ? ""
                 : generateClauses(
                     "NOT MATCHED BY SOURCE",
                     List.of("t"),
-                    () -> choices.pickOne(List.of("DELETE", "UPDATE SET " + generateAssignments(List.of("t"))))));
+                    () ->
+                        choices.pickOne(
+                            List.of("DELETE", "UPDATE SET " + generateAssignments(List.of("t"))))));
     return "MERGE INTO %s t USING (%s) u ON %s%s"
         .formatted(
             table,
             rows,
-            choices.pickOne(List.of("t.k = u.k", "t.k <=> u.k AND t.p = u.p", "t.k = u.k AND " + generateCondition(both))),
+            choices.pickOne(
+                List.of(
+                    "t.k = u.k",
+                    "t.k <=> u.k AND t.p = u.p",
+                    "t.k = u.k AND " + generateCondition(both))),
             clauses.isEmpty() ? " WHEN MATCHED THEN DELETE" : clauses);
   }
 
@@ -155,7 +190,9 @@ final class StatementGenerator {
     for (int remaining = choices.nextInt(0, 2); remaining > 0; remaining--) {
       boolean hasCondition = remaining > 1 || choices.nextBoolean(40);
       clauses.append(
-          " WHEN %s%s THEN %s".formatted(kind, hasCondition ? " AND " + generateCondition(aliases) : "", action.get()));
+          " WHEN %s%s THEN %s"
+              .formatted(
+                  kind, hasCondition ? " AND " + generateCondition(aliases) : "", action.get()));
     }
     return clauses.toString();
   }
@@ -166,8 +203,13 @@ final class StatementGenerator {
     if (extraColumns.remove(name)) {
       return "ALTER TABLE " + table + " DROP COLUMN " + name;
     }
-    String oldName = extraColumns.isEmpty() || choices.nextBoolean(50) ? null : extraColumns.removeFirst();
+    String oldName =
+        extraColumns.isEmpty() || choices.nextBoolean(50) ? null : extraColumns.removeFirst();
     extraColumns.add(name);
-    return "ALTER TABLE " + table + (oldName == null ? " ADD COLUMN " + name + " INT" : " RENAME COLUMN " + oldName + " TO " + name);
+    return "ALTER TABLE "
+        + table
+        + (oldName == null
+            ? " ADD COLUMN " + name + " INT"
+            : " RENAME COLUMN " + oldName + " TO " + name);
   }
 }

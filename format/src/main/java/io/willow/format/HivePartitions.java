@@ -37,7 +37,7 @@ public final class HivePartitions {
         .replace("*", "%2A");
   }
 
-  /** Like {@link #formatValue}, for a table without directories, which keeps the empty string. */
+  /** Like {@link #formatValue}, for an Iceberg table, which keeps the empty string. */
   public static String formatExactValue(@Nullable Object value) {
     return "".equals(value) ? "" : formatValue(value);
   }

@@ -177,6 +177,7 @@ final class JobPreparation {
       values.put(
           HivePartitions.toKey(column),
           isDirectoryTable()
+                  || (target != null && target.definition() instanceof TableDefinition.Managed)
               ? HivePartitions.formatValue(value)
               : HivePartitions.formatExactValue(value));
     }

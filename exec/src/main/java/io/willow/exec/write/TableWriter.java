@@ -31,7 +31,10 @@ public final class TableWriter {
   private final Schema schema;
   private final int[] partitionColumns;
   private final int[] fileColumns;
-  private final boolean hasDirectories;
+
+  /** Iceberg tells the empty string from NULL. Spark's other tables do not. */
+  private final boolean keepsEmptyString;
+
   private final RequiredFields requiredFields;
   private Map<String, String> currentPartition = Map.of();
 
@@ -39,7 +42,8 @@ public final class TableWriter {
     this.writer = writer;
     this.fileColumns = fileColumns;
     schema = table.schema();
-    hasDirectories = table.target().omitsPartitionColumns();
+    keepsEmptyString =
+        table.target().directory() != null && !table.target().omitsPartitionColumns();
     partitionColumns = table.partitionColumns().stream().mapToInt(Integer::intValue).toArray();
     requiredFields = new RequiredFields(schema, table.target().fields());
   }
@@ -103,9 +107,9 @@ public final class TableWriter {
       Object value = Values.read(batch.column(column), row);
       values.put(
           HivePartitions.toKey(schema.field(column).name()),
-          hasDirectories
-              ? HivePartitions.formatValue(value)
-              : HivePartitions.formatExactValue(value));
+          keepsEmptyString
+              ? HivePartitions.formatExactValue(value)
+              : HivePartitions.formatValue(value));
     }
     return values;
   }

@@ -115,6 +115,20 @@ class FilesTest {
         .contains("city=a%2Fb", "city=__HIVE_DEFAULT_PARTITION__");
   }
 
+  /** The expected rows are those of Spark 4.1.2. */
+  @Test
+  void storesAnEmptyPartitionValueAsNull() {
+    assertThat(
+            cluster.queryRows(
+                """
+                CREATE TABLE files_empty PARTITIONED BY (p) AS SELECT * FROM VALUES (1, ''), (2, NULL) AS v (id, p);
+                SET spark.sql.sources.partitionOverwriteMode = dynamic;
+                INSERT OVERWRITE files_empty VALUES (3, '');
+                SELECT CAST(struct(*) AS STRING) FROM files_empty
+                """))
+        .containsExactly(List.of("{3, null}"));
+  }
+
   @Test
   void exportsPartitionDirectoriesOnRequest() {
     Path directory = cluster.getFilesDirectory().resolve("partitioned");

@@ -202,9 +202,9 @@ class IcebergTest {
         .apply(value);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"lake.db.empty_text", "managed_empty_text"})
-  void emptyStringAndNullAreDifferentPartitions(String table) {
+  @Test
+  void emptyStringAndNullAreDifferentPartitions() {
+    String table = "lake.db.empty_text";
     execute(
         "CREATE TABLE "
             + table

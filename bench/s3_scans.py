@@ -9,7 +9,6 @@ import argparse
 import json
 import shutil
 import sys
-import threading
 import time
 import uuid
 from pathlib import Path
@@ -17,7 +16,7 @@ from typing import Any
 
 import duckdb
 
-from faults.history import History
+from faults.history import History, wait_until
 from faults.rest_client import RestClient
 from s3_server import ServerSettings, run_server
 from willow_cluster import ClusterSettings, WillowCluster
@@ -72,11 +71,13 @@ def time_statement(client: RestClient, sql: str) -> tuple[float, Any]:
 
 def disturb_job(client: RestClient, root: Path, duration_seconds: float) -> dict[str, Any]:
     """Throttle every request from the middle of a job that reads and writes. Its keys expire meanwhile."""
-    threading.Timer(0.7, (root / ".slow-down").touch).start()
-    threading.Timer(0.7 + duration_seconds, (root / ".slow-down").unlink).start()
     sql = "CREATE TABLE disturbed USING parquet LOCATION 's3://bucket/output/disturbed' AS SELECT * FROM s3_narrow"
     run_id = str(uuid.uuid4())
     client.send_request("runs", {"id": run_id, "jobs": [{"name": "disturbed", "sql": sql}]})
+    wait_until(lambda: any(path.is_dir() for path in (root / ".uploads").iterdir()), "the first multipart upload", 120)
+    (root / ".slow-down").touch()
+    time.sleep(duration_seconds)
+    (root / ".slow-down").unlink()
     report = client.wait_for_run(run_id)
     query = select_sums(NARROW_COLUMNS)
     is_equal = client.execute_sql(query.format(table="disturbed")) == client.execute_sql(query.format(table="narrow"))
@@ -99,7 +100,7 @@ def main() -> int:
     bucket = root / "bucket"
     if not bucket.exists():
         generate_tables(bucket, arguments.seed)
-    for path in (root / "cluster", bucket / "output"):
+    for path in (root / "cluster", root / ".uploads", bucket / "output"):
         shutil.rmtree(path, ignore_errors=True)
     (root / "credentials.sh").write_text(CREDENTIAL_SCRIPT)
     with run_server(ServerSettings(root)) as endpoint:

@@ -95,3 +95,13 @@ FROM facts WINDOW w AS (PARTITION BY long_key ORDER BY id);
 CREATE TABLE buffered_window AS
 SELECT id, RANK() OVER w AS n, SUM(id) OVER (w ROWS BETWEEN 5 PRECEDING AND 1 FOLLOWING) AS total
 FROM facts WINDOW w AS (PARTITION BY int_key ORDER BY time_value);
+
+CREATE TABLE moving_statistics AS
+SELECT id, STDDEV(double_value) OVER w AS deviation, MEDIAN(double_value) OVER w AS middle
+FROM facts WHERE id < 60000 WINDOW w AS (PARTITION BY flag ORDER BY id ROWS 2000 PRECEDING);
+
+CREATE TABLE collected AS SELECT long_key, COLLECT_LIST(int_value) AS items FROM facts WHERE id < 60000 GROUP BY long_key;
+
+CREATE TABLE band_joined AS
+SELECT COUNT(*) AS n, SUM(b.int_value) AS total FROM (SELECT * FROM facts WHERE id < 60000) a
+FULL JOIN (SELECT * FROM facts WHERE id < 60000) b ON b.id BETWEEN a.id + a.int_key % 5 AND a.id + 3;

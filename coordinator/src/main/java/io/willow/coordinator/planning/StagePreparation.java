@@ -59,7 +59,8 @@ final class StagePreparation {
                         entry.getKey(),
                         (entry.getKey() == FallbackTrigger.LARGE_BROADCAST
                                 ? context.getBroadcastPolicy().getMaxHarmlessBytes()
-                                : AdaptiveSlicing.MIN_FALLBACK_BYTES)
+                                : AdaptiveSlicing.MIN_FALLBACK_BYTES
+                                    / plan.estimateWindowCostFactor())
                             / context.getSizeFactor(),
                         entry.getValue().stream().map(prepareOnce).toList()))
             .toList();

@@ -112,11 +112,16 @@ class StatementGenerator:
 
 
 class Checker:
-    def __init__(self, willow: WillowCluster, spark: Any, pyiceberg: "subprocess.Popen[str]") -> None:
+    def __init__(self, willow: WillowCluster, spark: Any, pyiceberg_command: list[str]) -> None:
         self.willow = willow
         self.spark = spark
-        self.pyiceberg = pyiceberg
+        self.pyiceberg_command = pyiceberg_command
+        self.pyiceberg = self.start_pyiceberg()
         self.counts: Counter[str] = Counter()
+
+    def start_pyiceberg(self) -> "subprocess.Popen[str]":
+        """The process exits when this one closes its input."""
+        return subprocess.Popen(self.pyiceberg_command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
     def call_pyiceberg(self, **request: object) -> list[str]:
         assert self.pyiceberg.stdin is not None and self.pyiceberg.stdout is not None
@@ -141,7 +146,14 @@ class Checker:
         ):
             actual = Counter(tuple(row) for row in rows)
             assert actual == expected, f"{engine}, {row_filter}: extra {actual - expected}, missing {expected - actual}"
-        shared_rows, reference_rows = (self.call_pyiceberg(table=t, filter=row_filter) for t in (shared, reference))
+        try:
+            reference_rows = self.call_pyiceberg(table=reference, filter=row_filter)
+        except json.JSONDecodeError:
+            # pyarrow aborts on some tables with a map column. Willow never wrote to this one.
+            self.counts["pyiceberg failures on the reference"] += 1
+            self.pyiceberg = self.start_pyiceberg()
+            return
+        shared_rows = self.call_pyiceberg(table=shared, filter=row_filter)
         assert shared_rows == reference_rows and len(shared_rows) == expected.total(), f"pyiceberg, {row_filter}"
         self.counts["compared rows"] += expected.total()
 
@@ -184,14 +196,9 @@ def main() -> None:
         start_catalog(directory / "warehouse") as uri,
         create_cluster(directory, uri, 256, 1) as willow,
         start_spark(uri, arguments.runtime_jar, settings) as spark,
-        subprocess.Popen(
-            [arguments.pyiceberg_python, "-P", Path(__file__).with_name("pyiceberg_client.py"), uri],
-            stdin=subprocess.PIPE,
-            stdout=subprocess.PIPE,
-            text=True,
-        ) as pyiceberg,
     ):
-        checker = Checker(willow, spark, pyiceberg)
+        client = str(Path(__file__).with_name("pyiceberg_client.py"))
+        checker = Checker(willow, spark, [str(arguments.pyiceberg_python), "-P", client, uri])
         for seed in range(arguments.first_seed, arguments.first_seed + arguments.seeds):
             checker.check_sequence(seed, arguments.statements)
     print(json.dumps(checker.counts, sort_keys=True))

@@ -64,6 +64,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -367,8 +368,9 @@ public final class CoordinatorNode implements AutoCloseable {
     }
 
     @Override
-    public byte[] createSnapshot() {
-      return StateCodec.SNAPSHOT.encode(loop.call(controlPlane.getState()::createSnapshot));
+    public Supplier<byte[]> captureSnapshot() {
+      ClusterState.Snapshot snapshot = loop.call(controlPlane.getState()::createSnapshot);
+      return () -> StateCodec.SNAPSHOT.encode(snapshot);
     }
 
     @Override

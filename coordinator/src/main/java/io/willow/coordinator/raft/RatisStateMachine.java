@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -12,6 +13,7 @@ import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachineStorage;
@@ -22,16 +24,23 @@ import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.apache.ratis.util.AtomicFileOutputStream;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
 
 /** Passes committed entries to a {@link LogConsumer} and stores its checksummed snapshots. */
 final class RatisStateMachine extends BaseStateMachine {
   private static final long MIN_LOG_BYTES_PER_SNAPSHOT = 256 << 10;
+
+  /** No entry is applied during {@link #takeSnapshot}, so a longer encoding continues beside it. */
+  private static final long MAX_ENCODING_WAIT_MILLIS = 100;
+
+  private record PendingSnapshot(TermIndex position, CompletableFuture<byte[]> content) {}
 
   private final SimpleStateMachineStorage storage = new SimpleStateMachineStorage();
   private final LogConsumer consumer;
   private final StorageSync sync;
   private final Runnable commitListener;
   private final Runnable snapshotRequester;
+  private volatile @Nullable PendingSnapshot pendingSnapshot;
   private long snapshotBytes;
   private long bytesSinceSnapshot;
 
@@ -65,6 +74,7 @@ final class RatisStateMachine extends BaseStateMachine {
   }
 
   private void loadSnapshot() throws IOException {
+    pendingSnapshot = null;
     SingleFileSnapshotInfo snapshot = storage.loadLatestSnapshot();
     if (snapshot == null) {
       return;
@@ -113,9 +123,14 @@ final class RatisStateMachine extends BaseStateMachine {
 
   @Override
   public long takeSnapshot() throws IOException {
-    TermIndex position = getLastAppliedTermIndex();
+    PendingSnapshot pending = pendingSnapshot == null ? startSnapshot() : pendingSnapshot;
+    if (!pending.content().isDone()) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    pendingSnapshot = null;
+    TermIndex position = pending.position();
     File file = storage.getSnapshotFile(position.getTerm(), position.getIndex());
-    byte[] snapshot = consumer.createSnapshot();
+    byte[] snapshot = pending.content().join();
     snapshotBytes = snapshot.length;
     bytesSinceSnapshot = 0;
     try (OutputStream output = new AtomicFileOutputStream(file)) {
@@ -126,6 +141,24 @@ final class RatisStateMachine extends BaseStateMachine {
     sync.syncSnapshot(file.toPath());
     storage.updateLatestSnapshot(new SingleFileSnapshotInfo(info, position));
     return position.getIndex();
+  }
+
+  private PendingSnapshot startSnapshot() {
+    PendingSnapshot pending =
+        new PendingSnapshot(
+            getLastAppliedTermIndex(),
+            CompletableFuture.supplyAsync(
+                consumer.captureSnapshot(),
+                Thread.ofPlatform().name("snapshot-encoder").daemon()::start));
+    pendingSnapshot = pending;
+    if (!pending
+        .content()
+        .handle((_, _) -> true)
+        .completeOnTimeout(false, MAX_ENCODING_WAIT_MILLIS, TimeUnit.MILLISECONDS)
+        .join()) {
+      var _ = pending.content().whenComplete((_, _) -> snapshotRequester.run());
+    }
+    return pending;
   }
 
   @Override

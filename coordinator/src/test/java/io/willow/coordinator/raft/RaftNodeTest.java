@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import jdk.jfr.Recording;
@@ -49,8 +51,12 @@ class RaftNodeTest {
     }
 
     @Override
-    public byte[] createSnapshot() {
-      return String.join("\n", values).getBytes(StandardCharsets.UTF_8);
+    public Supplier<byte[]> captureSnapshot() {
+      String text = String.join("\n", values);
+      return () -> {
+        encodingPermit.join();
+        return text.getBytes(StandardCharsets.UTF_8);
+      };
     }
 
     @Override
@@ -71,6 +77,8 @@ class RaftNodeTest {
   private volatile Predicate<RaftRequest> isBlockedFromIsolated = _ -> false;
   private final Set<String> startedIds = new HashSet<>();
   private RaftNode.StartMode restartMode = RaftNode.StartMode.REJOIN;
+  private volatile CompletableFuture<Boolean> encodingPermit =
+      CompletableFuture.completedFuture(true);
   private volatile Runnable beforeRestore = () -> {};
   private volatile RaftRequest lastSnapshotRequest;
   private volatile String isolatedId = "";
@@ -159,6 +167,27 @@ class RaftNodeTest {
       Thread.sleep(5);
     }
     assertThat(findFiles("", "a-corrupt-.*")).as("quarantined logs after recovery").hasSize(1);
+  }
+
+  @Test
+  void entriesAreAppliedWhileASnapshotIsEncoded() throws Exception {
+    encodingPermit = new CompletableFuture<>();
+    startAllMembers();
+    for (int index = 0; index < 20; index++) {
+      commitValue("value-" + index, 100_000);
+    }
+    assertThat(findFiles("a", "snapshot\\..*")).isEmpty();
+    encodingPermit.complete(true);
+    Path snapshots = findFiles("a", "sm").getFirst();
+    Instant deadline = Instant.now().plusSeconds(60);
+    while (Stream.of(snapshots.toFile().list()).noneMatch(name -> name.endsWith(".md5"))) {
+      assertThat(Instant.now()).as("the time without a snapshot").isBefore(deadline);
+      Thread.sleep(20);
+    }
+    stopMembers();
+    startAllMembers();
+    commitValue("after-restart", 0);
+    assertThat(members.values()).allMatch(member -> member.state().values.size() == 21);
   }
 
   @Test

@@ -67,6 +67,20 @@ class S3Test {
   }
 
   @Test
+  void changesAnIcebergTable() {
+    cluster.queryRows(
+"""
+CREATE TABLE ice USING iceberg PARTITIONED BY (bucket(3, id)) LOCATION '%s/ice' AS SELECT id FROM range(1000);
+DELETE FROM ice WHERE id %% 2 = 1;
+CALL system.expire_snapshots('ice', TIMESTAMP '2999-01-01 00:00:00')"""
+            .formatted(ROOT));
+    assertThat(
+            cluster.queryRows(
+                "SELECT count(*), sum(id), (SELECT count(*) FROM ice.snapshots) FROM ice"))
+        .containsExactly(List.of("500", "249500", "1"));
+  }
+
+  @Test
   void exportsAttachesAndImports() throws Exception {
     try (DuckDbOracle oracle = new DuckDbOracle(cluster)) {
       oracle.createTable("source", "SELECT i, sha256(i::VARCHAR) AS s FROM range(400000) t(i)");

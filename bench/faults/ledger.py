@@ -13,11 +13,13 @@ from bisect import bisect_left
 from collections.abc import Iterator
 from functools import partial
 from itertools import accumulate
+from pathlib import Path
 
 from faults.history import Event, History
 from faults.rest_client import RefusedError, RestClient
 
 JOB_HISTORY_LENGTH = 25_000  # No report may expire before this many jobs have finished.
+TABLE_NAMES = {"managed": "ledger", "iceberg": "lake.db.ledger", "directory": "ledger_files"}
 WRITER_COUNT = 3
 REPLACE_INTERVAL = 4
 BATCH_SOURCE = "FROM events WHERE event_id % 500 = 0"
@@ -27,27 +29,30 @@ def build_batch_query(writer: int, version: int) -> str:
     return f"SELECT {writer} AS writer, {version} AS batch, event_id {BATCH_SOURCE}"
 
 
-def build_statement(writer: int, version: int) -> str:
+def build_statement(table: str, writer: int, version: int) -> str:
     batch = build_batch_query(writer, version)
     if version % REPLACE_INTERVAL == 0:
-        return f"CREATE OR REPLACE TABLE ledger AS SELECT * FROM ledger WHERE writer <> {writer} UNION ALL {batch}"
-    return f"INSERT INTO ledger {batch}"
+        prefix = "CREATE OR REPLACE TABLE ledger AS" if table == "ledger" else f"INSERT OVERWRITE {table}"
+        return f"{prefix} SELECT * FROM {table} WHERE writer <> {writer} UNION ALL {batch}"
+    return f"INSERT INTO {table} {batch}"
 
 
 class Ledger:
-    def __init__(self, client: RestClient, history: History, stop_event: threading.Event) -> None:
+    def __init__(self, client: RestClient, history: History, stop_event: threading.Event, kind: str) -> None:
+        self.table = TABLE_NAMES[kind]
         self.client = client
         self.history = history
         self.stop_event = stop_event
 
-    def create_table(self) -> None:
+    def create_table(self, directory: Path) -> None:
         [totals] = self.client.execute_sql(f"SELECT count(*), sum(event_id) {BATCH_SOURCE}")
         self.history.record_event("batch", totals=totals)
         batches = " UNION ALL ".join(build_batch_query(writer, 0) for writer in range(WRITER_COUNT))
-        self.client.execute_sql(f"CREATE TABLE ledger AS {batches}")
+        storage = f"USING parquet LOCATION '{directory}'" if self.table == TABLE_NAMES["directory"] else ""
+        self.client.execute_sql(f"CREATE TABLE {self.table} {storage} AS {batches}")
 
     def submit_version(self, writer: int, version: int) -> None:
-        request_id, sql = f"ledger-{writer}-{version}", build_statement(writer, version)
+        request_id, sql = f"ledger-{writer}-{version}", build_statement(self.table, writer, version)
         if writer == 0:
             self.client.execute_sql(sql, request_id)
             return
@@ -88,7 +93,7 @@ class Ledger:
 
     def read_table(self) -> None:
         start_time = time.time()
-        rows = self.client.execute_sql("SELECT writer, batch, count(*), sum(event_id) FROM ledger GROUP BY 1, 2")
+        rows = self.client.execute_sql(f"SELECT writer, batch, count(*), sum(event_id) FROM {self.table} GROUP BY 1, 2")
         self.history.record_event("read", start_time=start_time, rows=sorted(rows))
 
     def run_reader(self) -> None:

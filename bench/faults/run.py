@@ -8,6 +8,8 @@ import sys
 import threading
 from collections import Counter
 from collections.abc import Callable
+from contextlib import ExitStack
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -16,7 +18,7 @@ from faults.deployment import LAUNCHER, Deployment
 from faults.downloads import Downloader, check_downloads
 from faults.history import History, wait_until
 from faults.injector import TARGETS, FaultInjector
-from faults.ledger import WRITER_COUNT, Ledger, check_ledger
+from faults.ledger import TABLE_NAMES, WRITER_COUNT, Ledger, check_ledger
 from faults.network import Network
 from faults.nightly_client import NightlyClient, check_rounds
 from faults.ports import PortChecker
@@ -25,6 +27,7 @@ from faults.resources import check_resources, count_checksum_failures, sample_re
 from faults.rest_client import RestClient
 from faults.scripts import check_scripts, run_scripts
 from faults.small_queries import run_small_queries
+from lake.services import start_catalog
 from willow_cluster import ClusterClient, ClusterSettings
 
 READER_COUNT = 2
@@ -50,6 +53,9 @@ def parse_arguments() -> argparse.Namespace:
         "--kinds", nargs="+", help="the kinds of fault to draw; by default all except drain and freeze-result"
     )
     parser.add_argument("--targets", nargs="+", choices=sorted(set(TARGETS)), default=TARGETS)
+    parser.add_argument(
+        "--ledger", choices=TABLE_NAMES, default="managed", help="the kind of table that concurrent writers share"
+    )
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--worker-memory-mib", type=int, default=256)
     parser.add_argument("--worker-cores", type=int, default=2)
@@ -75,8 +81,8 @@ def run_clients(
     nightly = NightlyClient(cluster, client, arguments.workload, arguments.out / "exports", arguments.cluster is None)
     undisturbed_round, _ = nightly.run_round()
     nightly.record_outputs(undisturbed_round)
-    ledger = Ledger(client, history, stop_event)
-    ledger.create_table()
+    ledger = Ledger(client, history, stop_event, arguments.ledger)
+    ledger.create_table(arguments.out / "exports" / "ledger")
     downloader = Downloader(cluster, client, arguments.out / "exports" if arguments.cluster is None else None)
 
     actions: list[Callable[[], None]] = [ledger.run_reader] * READER_COUNT
@@ -100,7 +106,11 @@ def run_clients(
 def run_on_local_cluster(arguments: argparse.Namespace, settings: ClusterSettings, history: History) -> None:
     network = Network() if arguments.namespaces else None
     allowed_paths = [arguments.workload, arguments.out / "exports"]
-    with Deployment(arguments.out, settings, allowed_paths, network) as deployment:
+    with ExitStack() as services:
+        if arguments.ledger == "iceberg":
+            uri = services.enter_context(start_catalog(arguments.out / "exports" / "warehouse"))
+            settings = replace(settings, extra_options=(*settings.extra_options, f"--set=catalog.lake.uri={uri}"))
+        deployment = services.enter_context(Deployment(arguments.out, settings, allowed_paths, network))
         if arguments.soak_minutes:
             deployment.exempt_half_from_restarts()
         client = RestClient(deployment.cluster.directory, history)

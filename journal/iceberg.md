@@ -70,5 +70,7 @@ turns it off for its own commit, inside the transaction so that the table's prop
 versions 2 and 3, with Spark in both write modes. pyarrow aborts on some tables with a map column, including those that
 Willow never wrote; the script counts those steps and skips only pyiceberg's comparison.
 
+`faults.run --ledger iceberg` (seed 5, 12 faults, 139 commits, 270 reads) found no violation.
+
 Faults that the cluster tests found: the driver waited for two replicas of files outside the cluster and restarted their
 tasks forever, and Hive's rule that an empty string is the NULL partition must not apply here.

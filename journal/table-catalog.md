@@ -45,12 +45,17 @@ unknown too, so `'01'` overlaps `1`, and digit strings are ordered only at equal
 afterwards would be exact, but needs every earlier job's output.
 
 A job compares itself with at most 128 earlier ones, which keeps a run of 10,000 backfills linear.
+In `bench/lake/measure_tables.py`, the last of seven backfills started after 0.02 s and the first ended after 1.6 s.
 
 ## Compaction
 
 The leader submits a job when a partition ends with 32 appends below 8 MB each. Only a tail is rewritten, which keeps the
 row order. Counting small *files* instead would rewrite a large append of many small files again and again. Its failure
 skips no other job.
+
+10,000 appends of 100 rows in one run (366 s, load 90) were compacted once, after the last of them, to 21 files. They then
+scanned in a median of 125 ms against 104 ms for the same rows written once (15 alternating runs; maxima 541 and 160 ms).
+The scan before compaction was not measured. A table whose queue of writers never empties is never compacted.
 
 ## Tags
 

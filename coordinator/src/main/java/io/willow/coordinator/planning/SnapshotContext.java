@@ -156,9 +156,13 @@ final class SnapshotContext implements PlanningContext {
     Map<String, Boolean> entries = new HashMap<>();
     request
         .tables()
-        .values()
         .forEach(
-            table -> entries.put(table.name(), table.definition() instanceof TableDefinition.View));
+            (name, table) -> {
+              // The other keys are those of earlier versions, which may have an earlier name.
+              if (name.equals(table.name())) {
+                entries.put(name, table.definition() instanceof TableDefinition.View);
+              }
+            });
     return entries;
   }
 

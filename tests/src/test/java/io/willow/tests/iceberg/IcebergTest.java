@@ -155,6 +155,8 @@ class IcebergTest {
     run.accept("CALL system.rollback_to_snapshot('$t', " + firstSnapshot + ")");
     run.accept("ALTER TABLE $t RENAME TO $t_renamed");
     assertRows("SELECT count(*), max(label), max(v) FROM " + table + "_renamed", "9|old|null");
+    assertThat(cluster.queryRows("SHOW TABLES").stream().map(row -> row.get(1)))
+        .doesNotContain(table);
     run.accept("DROP TABLE $t_renamed");
     assertThatThrownBy(() -> run.accept("SELECT * FROM $t_renamed"))
         .hasMessageContaining("does not exist");
@@ -229,6 +231,27 @@ class IcebergTest {
                 .location()));
     execute("ALTER TABLE lake.db.pruned RENAME COLUMN id TO k");
     assertRows("SELECT count(*) FROM lake.db.pruned WHERE k >= 105", "5");
+  }
+
+  @Test
+  void mergesSmallManifestsWithoutChangingTheTablesProperties() throws IOException {
+    execute("CREATE TABLE lake.db.manifests AS SELECT 1 AS id");
+    Table table = server.loadTable("manifests");
+    DataFile file = listFiles(table).getFirst();
+    var appends = table.newTransaction();
+    for (int index = 0; index < 100; index++) {
+      Path copy = Files.copy(Path.of(file.location()), Path.of(file.location() + index));
+      appends
+          .newFastAppend()
+          .appendFile(DataFiles.builder(table.spec()).copy(file).withPath(copy.toString()).build())
+          .commit();
+    }
+    appends.commitTransaction();
+    execute("INSERT INTO lake.db.manifests VALUES (1000)");
+    assertRows("SELECT count(*), sum(id) FROM lake.db.manifests", "102|1101");
+    table.refresh();
+    assertThat(table.currentSnapshot().allManifests(table.io())).hasSize(2);
+    assertThat(table.properties().keySet()).noneMatch(key -> key.contains("manifest"));
   }
 
   private static DeleteFile writeDeleteFile(

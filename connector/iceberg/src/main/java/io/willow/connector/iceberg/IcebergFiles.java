@@ -85,6 +85,9 @@ record IcebergFiles(Table table, @Nullable Snapshot snapshot, org.apache.iceberg
    * Returns the files that may have rows which match {@code filter}. The caller closes the stream.
    */
   Stream<Entry> openEntries(Expression filter) {
+    // An earlier snapshot may call a column otherwise, so only the current schema is filtered by
+    // name.
+    Expression boundFilter = schema.sameSchema(table.schema()) ? filter : Expressions.alwaysTrue();
     if (!listDeleteManifests().isEmpty()) {
       // Only the library's scan matches delete files to data files. Its order varies.
       TableScan scan = table.newScan();
@@ -96,12 +99,10 @@ record IcebergFiles(Table table, @Nullable Snapshot snapshot, org.apache.iceberg
               ? scan
               : scan.useSnapshot(snapshotId);
       return IcebergErrors.openStream(
-              table.name(), scan.caseSensitive(false).ignoreResiduals().filter(filter).planFiles())
+              table.name(),
+              scan.caseSensitive(false).ignoreResiduals().filter(boundFilter).planFiles())
           .map(task -> new Entry(task.file(), task.deletes()));
     }
-    // An earlier snapshot may call a column otherwise, so only the current schema is filtered by
-    // name.
-    Expression boundFilter = schema.sameSchema(table.schema()) ? filter : Expressions.alwaysTrue();
     Map<Integer, ManifestEvaluator> evaluators = new HashMap<>();
     return listDataManifests().stream()
         .filter(

@@ -29,6 +29,8 @@ def main() -> None:
         SparkSession.builder.master("local[1]")
         .config("spark.ui.enabled", "false")
         .config("spark.driver.extraJavaOptions", "-XX:+UseSerialGC -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=512m")
+        # Outside ANSI mode, Spark keeps its old bug that makes a constant NULL IN an empty set unknown.
+        .config("spark.sql.legacy.nullInEmptyListBehavior", "false")
         .config("spark.sql.shuffle.partitions", 1)
         .config("spark.sql.adaptive.enabled", "false")
         .config("spark.sql.codegen.wholeStage", "false")

@@ -101,11 +101,18 @@ class RandomSparkTest {
       spark = newSpark;
       createTables(new Choices(~(FIRST_SEED / 1_000_000)));
       LongStream.range(FIRST_SEED, FIRST_SEED + QUERY_COUNT)
-          .forEach(seed -> clients.execute(() -> counts.merge(checkSeed(seed), 1, Integer::sum)));
+          .forEach(seed -> clients.execute(() -> recordOutcome(seed, checkSeed(seed))));
     }
     System.out.println("Outcomes: " + new TreeMap<>(counts));
     assertThat(counts).doesNotContainKey(Outcome.DIFFERENT);
     assertThat(counts.values().stream().mapToInt(count -> count).sum()).isEqualTo(QUERY_COUNT);
+  }
+
+  private void recordOutcome(long seed, Outcome outcome) {
+    counts.merge(outcome, 1, Integer::sum);
+    if (seed % 1000 == 999) {
+      System.out.println("Up to seed " + seed + ": " + new TreeMap<>(counts));
+    }
   }
 
   private void createTables(Choices choices) throws IOException, SQLException {

@@ -2,6 +2,7 @@ package io.willow.columnar;
 
 import java.time.Instant;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
 import java.util.regex.Pattern;
@@ -18,6 +19,7 @@ public final class ZoneConverter {
 
   private final ZoneId zone;
   private final ZoneRules rules;
+  private final boolean isUtc;
 
   // The range of epoch seconds, between two transitions, of the last lookup.
   private long startSecond;
@@ -28,6 +30,7 @@ public final class ZoneConverter {
   public ZoneConverter(String name) {
     zone = parseZone(name);
     rules = zone.getRules();
+    isUtc = rules.equals(ZoneOffset.UTC.getRules());
   }
 
   public static ZoneId parseZone(String name) {
@@ -49,6 +52,10 @@ public final class ZoneConverter {
   }
 
   public long toLocal(long utcMicros) {
+    return isUtc ? utcMicros : addOffset(utcMicros);
+  }
+
+  private long addOffset(long utcMicros) {
     long second = Math.floorDiv(utcMicros, MICROS_PER_SECOND);
     if (second < startSecond || second >= endSecond) {
       loadRange(second);
@@ -58,6 +65,10 @@ public final class ZoneConverter {
 
   /** In a gap or an overlap, the offset before the transition applies. */
   public long toUtc(long localMicros) {
+    return isUtc ? localMicros : subtractOffset(localMicros);
+  }
+
+  private long subtractOffset(long localMicros) {
     long second = Math.floorDiv(localMicros, MICROS_PER_SECOND);
     long offset = offsetSeconds;
     if (second - MAX_SHIFT_SECONDS < startSecond || second + MAX_SHIFT_SECONDS >= endSecond) {
@@ -71,6 +82,9 @@ public final class ZoneConverter {
 
   /** Converts {@code localMicros}, in an overlap with the offset of {@code originalUtcMicros}. */
   public long toUtc(long localMicros, long originalUtcMicros) {
+    if (isUtc) {
+      return localMicros;
+    }
     long offset = toLocal(originalUtcMicros) - originalUtcMicros;
     long sameOffset = Math.subtractExact(localMicros, offset);
     return toLocal(sameOffset) == localMicros ? sameOffset : toUtc(localMicros);

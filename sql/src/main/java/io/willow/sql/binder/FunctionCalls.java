@@ -252,6 +252,14 @@ final class FunctionCalls {
 
   static Expression createCheckedCast(Expression value, DataType type) {
     TypeCoercion.checkCast(value.type(), type, Dialect.getCurrent().isAnsi());
+    if (value.type().isInterval() && type.isInteger()) {
+      // The loop of integer division is faster than the general cast.
+      return Expressions.createStrictCast(
+          Arithmetic.createIntegerDivision(
+              Intervals.getAmount(value),
+              Expressions.createLong(value.type().endField().getLength())),
+          type);
+    }
     return createCast(value, type);
   }
 

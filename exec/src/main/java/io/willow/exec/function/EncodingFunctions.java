@@ -140,6 +140,12 @@ final class EncodingFunctions {
   }
 
   private static void transferBase64(Invocation call, boolean encodes) {
+    if (!encodes && call.getLength(0) <= Invocation.MAX_SMALL_VALUE_BYTES) {
+      // Unlike the stream, this rejects data after the padding.
+      call.getWriter().writeBytes(Base64.getMimeDecoder().decode(call.getBytes(0)));
+      call.setWritten();
+      return;
+    }
     InputStream source = new OffHeapInput(call.getData(0), call.getLength(0));
     OutputStream target = new OffHeapOutput(call.getWriter());
     try (OutputStream output = encodes ? Base64.getMimeEncoder().wrap(target) : target) {

@@ -41,7 +41,7 @@ final class TextFormatFunctions {
   private static String quoteField(String text, String separator) {
     String field = text.trim();
     if (!field.isEmpty()
-        && !text.contains(separator)
+        && !text.stripLeading().contains(separator)
         && field
             .chars()
             .noneMatch(character -> character == QUOTE || character == '\n' || character == '\r')) {

@@ -154,7 +154,10 @@ final class CsvCalls {
               createString(
                   Objects.toString(
                       findPattern(type),
-                      type.isTimestamp() ? "yyyy-MM-dd'T'HH:mm:ss.SSSXXXXX" : "yyyy-MM-dd")));
+                      type.isTimestamp()
+                          ? "yyyy-MM-dd'T'HH:mm:ss.SSS"
+                              + (Dialect.getCurrent().usesLegacyPatterns() ? "XXX" : "XXXXX")
+                          : "yyyy-MM-dd")));
     } else {
       text =
           Dialect.getCurrent()

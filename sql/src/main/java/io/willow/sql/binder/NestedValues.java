@@ -14,6 +14,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
+import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode;
@@ -143,6 +144,9 @@ final class NestedValues {
   }
 
   static Expression getField(Expression value, int index) {
+    if (value.type().childType(index).equals(TypeCoercion.NULL_TYPE)) {
+      return Expressions.UNTYPED_NULL;
+    }
     Expression struct = requireValue(value);
     return new Call(
         ScalarFunction.GET_FIELD,

@@ -60,3 +60,28 @@ results and recursion, while time windows hardly occur. So the choice is a judgm
 | A session time zone | Refused: with one timestamp type, `TIMESTAMP_NTZ` columns would shift too |
 | Interval results | Refused with a remedy: they need a stored type |
 | `MERGE`, `UPDATE`, `DELETE` | Refused, as on Spark's Parquet tables |
+
+Lookarounds, ANSI mode off, time zones and interval results were [built later](session-semantics.md).
+
+## Third pass, with time zones and ANSI mode off
+
+The files ran in Los Angeles time and with their own settings, which adds `nonansi/` and `timestampNTZ/`. Files
+about UDFs, collations, VARIANT, sketches and similar features were left out. The pass preceded the number
+patterns, the CSV functions and CHAR padding, and was not repeated.
+
+| Same | Both fail | Different | After a refused setup statement | Refused | Only Spark fails |
+|---|---|---|---|---|---|
+| 7,489 | 2,508 | 115 | 31 | 1,186 | 347 |
+
+| Count | Cause of the difference | Now |
+|---|---|---|
+| 41 | Test-only output settings for binary values and intervals, masked digits, Java 17's floats | Not a result |
+| 13 | Settings that turn old bugs of Spark's on | Not a result of the defaults |
+| 13 | The last digit of a variance or correlation | Left to chance |
+| 21 | `LIMIT` without an order, ties of `mode`, `rand(seed)`, and the correlated `ORDER BY` that Spark drops | Left to chance, or Spark's bug |
+| 9 | `CHAR(n)` | Padded |
+| 9 | The test prints map entries sorted | Not a result |
+| 9 | The rest: `a + b` beside `b + a`, `try_avg` of intervals whose sum overflows, invalid UTF-8, tables that a refused statement should have filled | The first is fixed |
+
+The counts by cause are approximate. Of the 46 earlier differences, those of `CHAR`, the total row, `IN`,
+`date - date`, `typeof`, `a + b` and `*` in a view are fixed; invalid UTF-8 remains.

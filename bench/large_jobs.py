@@ -7,7 +7,6 @@ events itself, so no host stores more than its share. `run` measures CPU, networ
 import argparse
 import json
 import os
-import shutil
 import sys
 import tempfile
 import time
@@ -182,10 +181,10 @@ def run_job(cluster: ClusterClient, directory: Path, name: str, query: str) -> d
 
 def export_sample(cluster: ClusterClient, directory: Path, table: str, sample_modulus: int) -> str:
     """Return DuckDB's expression for the rows of the sampled users."""
-    query_rows(cluster, f"CREATE OR REPLACE TABLE sample AS SELECT * FROM {table} WHERE user_id % {sample_modulus} = 1")
-    shutil.rmtree(directory / table, ignore_errors=True)
-    cluster.export_table("sample", directory / table)
-    return f"read_parquet('{directory / table}/*.parquet')"
+    path = directory / f"{table}.csv"
+    query = f"SELECT * FROM {table} WHERE user_id % {sample_modulus} = 1"
+    path.write_text(cluster.run_command("sql", "--format", "csv", query).stdout)
+    return f"read_csv('{path}', header = true)"
 
 
 def check_output(

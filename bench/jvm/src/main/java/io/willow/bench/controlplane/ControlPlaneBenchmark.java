@@ -149,7 +149,7 @@ public final class ControlPlaneBenchmark implements Callable<Integer> {
             "state", Json.formatEnum(report.jobs().getFirst().state()),
             "seconds", report.seconds(),
             "task_counts",
-                client.getJob("job0").stages().stream().map(StageStatus::taskCount).toList()));
+                client.getJob("w0").stages().stream().map(StageStatus::taskCount).toList()));
   }
 
   private void measureTaskStarts(WillowClient client, StubFleet fleet) throws InterruptedException {

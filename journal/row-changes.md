@@ -35,6 +35,7 @@ busy throughout (load 13 to 100 on 32 cores), and each line is one run.
 | Willow, managed table, ordinary write | Shared | 12.4, 9.0, 8.9, 8.1 |
 | Willow, managed table, in place | Shared | 4.1, 2.8, 3.0, 3.4 |
 | The same | Reserved | 3.1, 2.3, 2.2, 2.2 |
+| Willow, Iceberg table, in place | Reserved | 3.5, 2.6, 2.3, 2.1 |
 
 The ordinary write shuffled all rows twice: once because a union of a scan and a shuffled branch
 repartitions both, and once for the range sort that clusters partitions. Neither is needed for rows
@@ -57,7 +58,8 @@ ordinary write remains.
   rows come from an anti join of their own.
 - The random test found one difference in its first 159 statements, twice, and it is Spark's: with
   `BY SOURCE` clauses but no `WHEN MATCHED`, Spark skips the cardinality check and writes an unchanged
-  row once per matching source row.
+  row once per matching source row. A further 360 statements on managed and Iceberg tables, after the
+  in-place rewrite, showed none: 352 gave equal rows, and 8 failed the cardinality check in both.
 
 ## Column rules and real DDL
 
@@ -68,3 +70,7 @@ because a failed write is a refusal and an ignored constraint is silent.
 Running the DDL of Wikimedia's `analytics-refinery` showed that a table's `COMMENT` reached the CSV option
 `comment`, as both were one property map. That refused most of the tables, and a comment of one character
 would have dropped rows. No test of ours had both a comment and a location.
+
+After that fix, 115 of its 179 `CREATE TABLE` statements ran, with variables and locations replaced. Of
+the rest, 60 declare Avro files, which Willow cannot read. Its other statements were only parsed and
+checked up to their first missing table: 288 got that far, and 48 register Java functions or jars.

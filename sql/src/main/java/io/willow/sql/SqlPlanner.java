@@ -1,12 +1,16 @@
 package io.willow.sql;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.plan.JobPlan;
 import io.willow.spi.TableChange;
 import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.parser.RowScopes;
 import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.StatementParser;
+import io.willow.sql.parser.TableScope;
 import io.willow.sql.statement.StatementPlanner;
 import java.time.Instant;
 import java.util.Map;
@@ -56,6 +60,14 @@ public final class SqlPlanner {
         .getSettings()
         .createDialect(Instant.EPOCH)
         .timeZone();
+  }
+
+  /** Plans the rewriting of some files of {@code target}, which make up the table {@code files}. */
+  public static JobPlan planCompaction(String target, String files, PlanningContext context) {
+    ParsedStatement parsed =
+        StatementParser.parseStatement("TABLE " + TableScope.quoteName(files), Map.of());
+    return new StatementPlanner(context, parsed.session())
+        .planCopy(target, requireNonNull(parsed.statement().query()));
   }
 
   /** The generated parser recurses on prefix operators and CASE, and has no depth limit. */

@@ -51,6 +51,21 @@ class TableDefinitionTest {
   }
 
   @Test
+  void emptyPartitionValueIsNull() {
+    assertThat(
+            queryText(
+                """
+                SET spark.sql.sources.partitionOverwriteMode=dynamic;
+                CREATE TABLE regions PARTITIONED BY (region) AS SELECT 1 AS n, '' AS region;
+                INSERT INTO regions VALUES (2, NULL), (3, 'eu');
+                INSERT OVERWRITE regions VALUES (4, '');
+                SELECT * FROM regions ORDER BY n
+                """))
+        .isEqualTo("[[3, eu], [4, null]]");
+    assertRefused("INSERT INTO regions PARTITION (region = '') VALUES (5)", "empty string");
+  }
+
+  @Test
   void alteredColumnsKeepTheirRulesAndAViewKeepsItsColumns() {
     queryText(
         """

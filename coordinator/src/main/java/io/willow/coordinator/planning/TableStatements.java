@@ -16,7 +16,6 @@ import io.willow.spi.TableRecord;
 import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
-import io.willow.sql.PlannedStatement;
 import io.willow.sql.SqlPlanner;
 import java.util.List;
 import java.util.Map;
@@ -142,13 +141,9 @@ final class TableStatements {
     if (locations.isEmpty()) {
       return NO_EFFECT;
     }
-    String sql =
-        "INSERT INTO "
-            + quoteName(getTargetName())
-            + " SELECT * FROM "
-            + quoteName(context.selectFiles(getTargetName(), locations));
     return writeRows(
-        ((PlannedStatement.Insert) SqlPlanner.planStatement(sql, context)).plan(),
+        SqlPlanner.planCompaction(
+            getTargetName(), context.selectFiles(getTargetName(), locations), context),
         new WriteMode.ReplaceFiles(locations, false));
   }
 

@@ -76,7 +76,10 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
         spec.hasQuery()
             ? planner.planWrite(
                 query,
-                Lists.map(indexes, JobPlanner.listValues(query)::get),
+                InsertPlanner.replaceEmptyPartitions(
+                    Lists.map(indexes, JobPlanner.listValues(query)::get),
+                    spec.schema(),
+                    isIceberg ? List.of() : partitionFields),
                 spec.schema(),
                 partitionFields,
                 properties)

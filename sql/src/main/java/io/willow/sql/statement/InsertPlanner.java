@@ -1,11 +1,17 @@
 package io.willow.sql.statement;
 
+import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createString;
+
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Literal;
+import io.willow.plan.ScalarFunction;
+import io.willow.spi.PartitionField;
 import io.willow.spi.TableSnapshot;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.PlanningContext;
@@ -28,6 +34,7 @@ import io.willow.sql.syntax.Operator;
 import io.willow.sql.syntax.QueryNode.InlineTable;
 import io.willow.sql.syntax.QueryNode.Select;
 import io.willow.sql.syntax.Span;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,11 +58,31 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
             JobPlanner.listValues(query),
             column -> bindDefault(column, table.properties(), context, session));
     Map<String, @Nullable String> constants = mapping.formatConstants();
+    if (!"iceberg".equals(table.properties().get("provider"))) {
+      if (constants.containsValue("")) {
+        throw new WillowException(
+            ErrorCode.INVALID_QUERY, "A partition constant cannot be the empty string");
+      }
+      row = replaceEmptyPartitions(row, table.schema(), table.partitionFields());
+    }
     boolean isStatic =
         constants.size() == table.partitionFields().size()
             || (insert.overwrite() && overwritesStatically(insert.target(), table));
     return new PlannedStatement.Insert(
         planner.planWrite(query, row, table), insert.overwrite(), isStatic ? constants : null);
+  }
+
+  /** Outside Iceberg, Spark stores an empty partition value as NULL. */
+  static List<Expression> replaceEmptyPartitions(
+      List<Expression> row, Schema schema, List<PartitionField> partitionFields) {
+    List<Expression> values = new ArrayList<>(row);
+    for (String column : PartitionField.listIdentityColumns(partitionFields)) {
+      int index = schema.indexOf(column);
+      if (schema.field(index).type().equals(DataType.VARCHAR)) {
+        values.set(index, createCall(ScalarFunction.NULLIF, values.get(index), createString("")));
+      }
+    }
+    return values;
   }
 
   /** Either default would silently delete or keep rows that some users expect the reverse of. */

@@ -2,8 +2,10 @@ package io.willow.sql.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.plan.JobPlan;
 import io.willow.sql.PlannedStatement;
 import io.willow.sql.PlanningContext;
+import io.willow.sql.binder.BoundQuery;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.Statement;
 
@@ -32,6 +34,13 @@ public record StatementPlanner(PlanningContext context, ParsedQuery session) {
       case Statement.InspectCatalog listing -> planQuery(inspections.createQuery(listing));
       case Statement.InspectTable description -> planQuery(inspections.createQuery(description));
     };
+  }
+
+  /** Writes the rows of {@code query}, which come from the table {@code target}, back unchanged. */
+  public JobPlan planCopy(String target, ParsedQuery query) {
+    JobPlanner planner = new JobPlanner(context);
+    BoundQuery rows = planner.bindQuery(query);
+    return planner.planWrite(rows, JobPlanner.listValues(rows), context.getMetadata(target));
   }
 
   private PlannedStatement.Query planQuery(ParsedQuery query) {

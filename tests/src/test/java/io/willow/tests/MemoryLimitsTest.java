@@ -105,7 +105,7 @@ class MemoryLimitsTest {
   @CsvSource(
       delimiter = ';',
       value = {
-        "SELECT DISTINCT s, upper(s) AS u, repeat(s, 4) AS r FROM large_values; row size limit",
+        "SELECT DISTINCT s, upper(s) AS u, repeat(s, 12) AS r FROM large_values; row size limit",
         "SELECT regexp_like(repeat(s, 4), 'a+x') AS r FROM large_values; An argument exceeds",
         "SELECT regexp_like(c0, repeat('a{1000}', 500)) AS r FROM many_columns; repetitions"
             + " expanded"

@@ -13,7 +13,7 @@ from willow_cluster import ClusterSettings, WillowCluster
 
 TABLE_QUERIES = {
     "few_rows": "SELECT range AS id, {scale} * 40000 + range AS n FROM range(1200)",
-    "words": "SELECT range AS id, 'w' || (range % 1000) AS word FROM range({scale} * 30000)",
+    "words": "SELECT range AS id, 'word-' || (range % 1000) AS word FROM range({scale} * 30000)",
     "visits": "SELECT if(range % 50 = 0, 7, range) AS k, range AS amount FROM range({scale} * 3000000)",
     "clicks": "SELECT if(range % 75 = 0, 7, range) AS k, range % 1009 AS price FROM range(3000000)",
     "row_group": "SELECT range AS id, 'user-' || (range % 100003) AS name FROM range({scale} * 40000000)",
@@ -30,7 +30,10 @@ JOBS = {
         " LATERAL VIEW explode(sequence(1, n)) AS x",
         "SELECT sum(32 + x % 7) FROM (SELECT unnest(range(1, n + 1)) AS x FROM few_rows)",
     ),
-    "costly_expression": ("SELECT max(md5(repeat(word || CAST(id AS STRING), 20000))) AS v FROM words", None),
+    "costly_expression": (
+        "SELECT max(md5(repeat(word, 40000))) AS v FROM words",
+        "SELECT max(md5(repeat(word, 40000))) FROM (SELECT DISTINCT word FROM words)",
+    ),
     "hot_key_join": (
         "SELECT sum(amount % (price + 1)) AS v FROM visits JOIN clicks USING (k)",
         f"SELECT sum(amount % (price + 1) * n) FROM {PAIRS}",
@@ -83,7 +86,8 @@ def main() -> None:
         for table, query in TABLE_QUERIES.items():
             path = f"{directory}/{table}.parquet"
             duckdb.sql(query.format(scale=arguments.scale)).write_parquet(path, row_group_size=1 << 30)
-            duckdb.read_parquet(path).create_view(table)
+            # A table has many row groups, so DuckDB computes the expected results in parallel.
+            duckdb.read_parquet(path).create(table)
             cluster.run_command("table", "attach", table, path)
         for name in arguments.jobs:
             print(json.dumps(measure_job(cluster, name, arguments.scale)), flush=True)

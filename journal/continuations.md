@@ -49,15 +49,16 @@ outputs checked. Busy is the workers' CPU time over the job's time, planning inc
 
 | Job | Seconds | Tasks | Busy |
 |---|---|---|---|
-| `range` | 3.3 | 61 | 85% |
-| `explode` | 5.2 | 26 | 79% |
-| `costly_expression` | 2.2 | 28 | 73% |
-| `hot_key_join` | 20.7 | 860 | 81% |
-| `hot_key_groups` | 14.3 | 78 | 70% |
-| `huge_row_group` | 8.3 | 43 | 73% |
+| `range` (scale 2) | 4.3 | 121 | 85% |
+| `explode` (scale 2) | 10.3 | 34 | 81% |
+| `costly_expression` | 4.3 | 29 | 80% |
+| `hot_key_join` | 8.2 | 45 | 72% |
+| `hot_key_groups` | 11.7 | 67 | 66% |
+| `huge_row_group` | 7.2 | 34 | 70% |
 
-These predate the better prediction of the rate. A job loses about half a second until its first division, or two with
-a switch of plans. The parts of a row group decode the page in which they start, and this file's pages are huge.
+The last three miss the target of 80%. Before the better prediction of the rate, `hot_key_join` had 81%, but took 20.7 s
+and 860 tasks. A job loses about half a second until its first division, or two with a switch of plans.
+The parts of a row group decode the page in which they start, and this file's pages are huge.
 
 ## Not built
 

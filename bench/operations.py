@@ -189,6 +189,7 @@ def main() -> None:
     parser.add_argument("--worker-cores", type=int, default=4)
     parser.add_argument("--worker-memory-mib", type=int, default=2048)
     arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Stops the cluster after a timeout too.
     settings = ClusterSettings(arguments.workers, arguments.worker_memory_mib, arguments.worker_cores)
     allowed_paths = [arguments.workload] if arguments.workload else []
     with (

@@ -33,6 +33,17 @@ C2 had been off to shorten start-up. By itself it cut the old client's CPU time 
 different question: it probes `/health/live`, starting the next coordinator's probe after 250 ms, and sends the request to the first that answers. While it waits, one probe that is unanswered for 1.5 s
 moves the request, but only if another coordinator answers. That limit doubles with each move, so an overloaded cluster still finishes.
 
+`bench/operations.py frozen-follower`, two rounds on 8 reserved cores. The first listed coordinator is a follower. Seconds:
+
+| Command | Healthy | Frozen before it | Frozen at 70% of it |
+|---|---|---|---|
+| `run` | 1.89, 1.17 | 1.80, 1.42 | 1.27, 2.78 |
+| `sql` that writes | 1.20, 1.03 | 1.36, 1.35 | 2.70, 2.28 |
+| `sql "SELECT 1"` | 0.57, 0.46 | 0.73, 0.70 | 0.47, 0.38 |
+| `job list` | 0.47, 0.42 | 0.68, 0.67 | 0.67, 0.66 |
+
+A query or export whose own coordinator freezes also loses the work that it had done, because that coordinator drives it.
+
 ## Jetty instead of the JDK's server
 
 The JDK's HTTPS server resolves each client's name, with no option against it. With lookups blocked (the hosts file replaced by a pipe) every command failed with a read timeout. It also hides the

@@ -25,8 +25,11 @@ Replaying the previous night's progress curve was considered and not built: a fi
 | telemetry | 1 | 42.0 | 0.65 | 0.74 | 0.95 |
 | telemetry | 2 | 21.1 | 1.15 | 1.09 | 1.02 |
 | telemetry | 3 | 14.9 | 0.80 | 0.92 | 0.98 |
+| TPC-H | 1 | 21.1 | 1.09 | 0.94 | 1.20 |
+| TPC-H | 2 | 17.6 | 0.98 | 0.92 | 0.96 |
+| TPC-H | 3 | 15.2 | 1.15 | 1.01 | 0.98 |
 
-First nights are early, presumably because small jobs run first and unstarted jobs are assumed to be like them.
+Two of the first nights are early, presumably because small jobs run first and unstarted jobs are assumed to be like them.
 
 ## The previous night
 
@@ -39,7 +42,7 @@ One file per job would be 1.8 million files a month, and the log must stay small
 records from its own replica. Stages are known only to the driver, which sends them to its peers; a coordinator that missed them asks on demand.
 
 With `history.max-bytes` at 40 MB and 1,300 runs a second the file reached 124 MB: MVStore keeps freed space for 45 s, because it does not sync. The store now syncs
-every second while it changes and reuses space after 2 s.
+every second while it changes and reuses space after 2 s. The same test, at 700 runs a second on a busier machine, kept the file at 20 to 25 MB.
 
 ## Spill of other runs
 

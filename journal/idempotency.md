@@ -18,8 +18,8 @@ got status 409 only afterwards. Now the first statement that writes takes the id
 A collision refuses a new id, about once in 400,000 years at that rate. At the cap new ids are refused, because forgetting one could commit twice. Ids that clients
 generate start with `auto-` and have a list of their own. Finished runs have three budgets, so that queries cannot displace a run that may be retried.
 
-With 140,000 one-job runs, the live heap was 53.6, 58.6, 62.1 and 57.1 MB after each 35,000, and 54.6, 58.1, 61.2 and 64.5 MB in a second run; the difference is in byte arrays,
-probably Ratis's cached segments. The first id was still refused. Of the three histories in [soak.md](soak.md#what-grows-on-a-coordinator), worker usage moved to disk and ids became hashes.
+With 140,000 one-job runs, the live heap was 53.6, 58.6, 62.1 and 57.1 MB after each 35,000, and 54.6, 58.1, 61.2 and 64.5 MB in a second run, and 58.3 to 67.1 MB in a third. The rise is in byte arrays,
+probably Ratis's cached segments, since the first run's fell when its log shrank; no longer run has confirmed that. The first id was still refused. Of the three histories in [soak.md](soak.md#what-grows-on-a-coordinator), worker usage moved to disk and ids became hashes.
 Stage profiles are unchanged: at most 250,000, about 60 MB by estimate.
 
 ## Retries

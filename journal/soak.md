@@ -40,4 +40,4 @@ The histogram forced one full collection in the last quarter of that run. These 
 
 By estimated entry sizes they hold about 12 MB, close to the growth. That is not proved by removing them. The workload
 repeats a few dozen statements, so 13,691 profiles are too many; table names that differ in each round are the suspect.
-Expired ids could be hashes in an array of fixed size, which changes the snapshot format. Neither has been tried.
+Expired ids could be hashes in an array of fixed size, which changes the snapshot format. Ids have since become hashes: see [idempotency.md](idempotency.md#keeping-ids).

@@ -10,12 +10,14 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.willow.api.ClusterStatus;
 import io.willow.api.CoordinatorApi;
 import io.willow.api.DiskStatus;
+import io.willow.api.JobStatus;
 import io.willow.api.Json;
 import io.willow.api.NodeStatus;
 import io.willow.api.WorkerLoad;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
@@ -26,8 +28,11 @@ final class Metrics {
 
   static void sendMetrics(HttpCall call, CoordinatorApi api) throws IOException {
     ClusterStatus status = api.getClusterStatus();
+    // Listing jobs needs a quorum, and the state of the nodes matters most without one.
+    List<JobStatus> jobs =
+        status.underReplicatedFileCount() == null ? List.of() : api.listJobs(Integer.MAX_VALUE);
     Map<Labels, Long> jobCounts =
-        api.listJobs(Integer.MAX_VALUE).stream()
+        jobs.stream()
             .collect(
                 Collectors.groupingBy(
                     job -> Labels.of("state", Json.formatEnum(job.state())),

@@ -15,6 +15,7 @@ import io.willow.coordinator.state.JobTable;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Reports jobs from their replicated records, their drivers and the history. */
 final class JobReporter {
@@ -66,7 +67,10 @@ final class JobReporter {
     }
     long jobId = view.job().id();
     boolean hasEnded = view.job().outcome() != null;
-    Optional<JobDetail> stored = hasEnded ? history.findJob(jobId) : Optional.empty();
+    // A catalog that was restored from a backup assigns job ids again.
+    Predicate<JobDetail> isSameJob = detail -> detail.status().runId().equals(view.job().runId());
+    Optional<JobDetail> stored =
+        hasEnded ? history.findJob(jobId).filter(isSameJob) : Optional.empty();
     if (stored.isPresent()) {
       return stored.get();
     }
@@ -79,7 +83,7 @@ final class JobReporter {
           inspector.addWorkerState(progress));
     }
     return (hasEnded && view.job().startedAtMillis() > 0
-            ? findStoredJob(jobId)
+            ? findStoredJob(jobId).filter(isSameJob)
             : Optional.<JobDetail>empty())
         .orElseGet(() -> createDetail(view, collector.createStatus(Map.of()), List.of()));
   }

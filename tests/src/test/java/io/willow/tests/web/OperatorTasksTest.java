@@ -177,6 +177,12 @@ class OperatorTasksTest {
         .forEach(node -> cluster.sendSignal("KILL", node.pid()));
     browser.waitForText("#banner", "no leader");
     browser.waitForText("#banner", "s old");
+    assertThat(
+            browser.driver.executeScript(
+                "return fetch('/metrics').then(response => response.text())"))
+        .asString()
+        .contains("willow_node_up")
+        .doesNotContainPattern("(?m)^willow_under_replicated_files");
 
     cluster.runCommand("cluster", "down");
     cluster.runCommand("cluster", "up");

@@ -28,8 +28,10 @@ A job's stages are also sized for its queue's share; they used to be sized for o
 |---|---|---|---|---|
 | 1 | 3.16, 2.93 | 23.8 | 6.75, 5.52 | 2.2, 1.8 |
 | 2 | 2.60, 2.47 | 20.7 | 5.05, 5.95 | 2.0, 2.3 |
+| 3, with admission by memory | 3.03, 2.55 | 17.8 | 6.06, 5.48 | 2.2, 2.0 |
+| 4, likewise | 2.55, 2.62 | 17.1 | 3.68, 5.69 | 1.4, 2.2 |
 
-Half of the cores make 2.0 the best possible for a job that can use all of them. The night and both jobs together took 28.7 and 25.3 s in one queue, and 23.7 and 23.3 s in two;
+Half of the cores give 2.0 for a job that can use all of them. The night and both jobs together took 28.7, 25.3, 22.3 and 20.7 s in one queue, and 23.7, 23.3, 22.5 and 21.2 s in two;
 the first figures include the second job running alone after the night. Two full nights took 43.8 s in one queue and 41.4 s in two (one run each).
 
 ## Limits

@@ -1,0 +1,62 @@
+# Quadratic joins, windows and wide aggregations
+
+## Problem
+
+Some ordinary queries took 10 to 2,000 times DuckDB's time: a distinct count over a hot partition, band joins with a hot key,
+`FULL JOIN ... BETWEEN`, two inequalities, moving aggregates over long frames, and many medians.
+
+## Range joins
+
+| Option | Assessment |
+|---|---|
+| Extend the planner's bins to joins with keys | Parallel, but copies each range up to five times and reads it twice, also for keys with three rows. Statistics do not show a hot key. No answer to two inequalities |
+| IEJoin | Its permutation and bitmap are read at random, so it does not spill |
+| Sort both inputs; a tree of minimums over one | Chosen. Bands, intervals, overlaps and two inequalities are all one dominance query |
+
+A batch of queries descends the tree together, so a page is read once per batch. The operator chooses between this and the
+hash join from the second moment of 512 hash buckets, at the cost of one copy of a build input that is not a broadcast.
+
+## Frames
+
+- The two stacks called an accumulator once per row. Now a batch updates only the shortest back and front that hold each row,
+  and a state-to-state `combine` chains them. That also replaced the logarithmic path for short frames.
+- The moving percentile read its frame again after every 1,024 ranks of drift: quadratic on a trend. Two heaps do not spill.
+  Now two sorts give each row a position, and a cursor follows a bitmap of positions.
+- A distinct count links each row to the previous and next row of its value, with the same two sorts.
+- A variance was finished in `BigInteger`. It now uses 106 bits, unless over 40 of them cancel.
+- Splitting a double into bins by shifts instead of conversions: `corr` of 10 million rows, 1.76 to 1.03 CPU seconds.
+- A window total of 100 rows per partition as a join: 1.11 to 0.89 CPU seconds.
+
+## Wide aggregations
+
+Fifty medians stacked fifty sorts that each carried all columns. As rows of a slot and a value they share one: 8.75 to 0.38 s.
+A projection of 3,000 arguments fit only tens of rows in a batch. Computing eight at a time, together with sums in registers
+(the two were not timed apart): 6.1 to 1.7 s.
+
+## Results
+
+`bench/generate.py cliffs`, `bench/time_queries.py`; 8 reserved cores of a busy machine, medians of 3 or 7 alternating runs
+from a cold start. The earlier figures of these queries are from other data, so they are not repeated here.
+
+| Query | Willow, s | DuckDB 2.0.1, s |
+|---|---|---|
+| Distinct count over a partition, 1 million rows | 0.17 | 0.06 |
+| Running and moving distinct count, 3 million rows | 0.72, 1.25 | 2.57, 3.27 |
+| `FULL JOIN ... BETWEEN`; two inequalities; 30,000 rows | 0.08 to 0.25; 0.11 | 0.04; 0.04 |
+| Range join to a subquery over `range` | 0.24 | 0.18 |
+| Running median; `max_by` over 5,000 rows | 1.34; 0.51 | 2.37; 0.35 |
+| `stddev`; `covar_pop` over 5,000 rows, unsplit | 1.19; 1.81 | 0.40; 0.39 |
+| 50 medians, without and with keys | 0.38, 0.74 | 0.29, 0.28 |
+| 300 distinct counts; 3,000 sums; three percentiles | 1.83; 1.71; 0.60 | 4.55; 2.19; 0.33 |
+
+The small joins are near the fixed cost of a job. The variances were bound by the hot partition's one task, so their fallback
+now splits a partition of an eighth of the usual size. With 1,000 rows, 3,000 sums take 0.8 s, nearly all of it in the coordinator, mostly
+parsing and binding.
+
+## What did not pay
+
+In the window jobs of the nightly and telemetry workloads, no window or accumulator method has over about 2% of the samples. The
+time is in zstd, the sort and the shuffle, so those jobs were left alone.
+
+Not divided among tasks: RANGE frames with an offset, whose boundary rows have no bound, and running percentiles and distinct
+counts, whose state is the whole prefix.

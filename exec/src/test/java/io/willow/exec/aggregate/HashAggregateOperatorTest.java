@@ -101,12 +101,13 @@ class HashAggregateOperatorTest {
   @Test
   void everyFunctionGivesIdenticalBitsInAnyOrderAndAtAnyBudget() {
     Random random = new Random(1);
-    List<DataType> types = List.of(BIGINT, DOUBLE, DOUBLE, VARCHAR, BOOLEAN, INTEGER);
+    List<DataType> types = List.of(BIGINT, DOUBLE, DOUBLE, VARCHAR, BOOLEAN, INTEGER, BIGINT);
     List<List<?>> rows = new ArrayList<>();
     for (int row = 0; row < 3000; row++) {
       double real = random.nextGaussian() * Math.pow(10, random.nextInt(60) - 30);
       String text = row % 9 == 0 ? null : "a long prefix " + random.nextInt(20);
-      rows.add(Arrays.asList(row % 400L, real, random.nextDouble(), text, real > 0, row));
+      long hash = row * 0x9E3779B97F4A7C15L;
+      rows.add(Arrays.asList(row % 400L, real, random.nextDouble(), text, real > 0, row, hash));
     }
     List<AggregateFunction> functions = new ArrayList<>(List.of(AggregateFunction.values()));
     functions.removeIf(
@@ -119,6 +120,7 @@ class HashAggregateOperatorTest {
             case BIT_AND, BIT_OR, BIT_XOR -> new int[] {5};
             case MAX, FIRST, COLLECT_SET, STRING_AGG -> new int[] {3};
             case MIN_BY, MAX_BY -> new int[] {3, 4};
+            case APPROX_COUNT_DISTINCT -> new int[] {6};
             case COVAR_POP, COVAR_SAMP, CORR, PERCENTILE, PERCENTILE_APPROX -> new int[] {1, 2};
             default -> new int[] {1};
           };

@@ -1,0 +1,43 @@
+# Random queries against a real Spark
+
+## Problem
+
+`RandomQueryTest` compares with DuckDB, so it can use only SQL on which the two agree. That excludes all that
+this work was about: implicit casts, time zones, ANSI mode off, intervals and nested values.
+
+## Method
+
+`RandomSparkTest` gives each seed a random time zone, ANSI mode, timestamp type and parser policy. About one seed
+in twelve is a relational query of the existing generator. The others are one expression from the templates of
+`spark-grammar.txt`, over 2 to 20 rows of edge values, and compare its type and its text. Spark writes the file
+that Willow reads. The templates are model-written.
+
+| Choice | Why |
+|---|---|
+| One expression over few rows | In ANSI mode one bad row fails a query, and two errors prove little. 7% of the queries fail in both engines |
+| Spark reads a local relation | It evaluates the expression in its optimizer and starts no job, so batching was not needed: about 1,400 queries a minute on 4 processes of a busy machine. It also means that expressions meet Spark's interpreter, not its generated code |
+| A difference is retried on each operand | The report names the innermost expression and its input row, and an operand that fails in both engines explains a query that fails in one |
+
+## Runs
+
+| Queries | Differences | Found |
+|---|---|---|
+| 2,500 | 28 | `timestampadd(HOUR)` is a duration, although `+ INTERVAL 24 HOURS` is a day; `bin` of the least long; a zone in a literal under `timestampType` |
+| 6,000 | 19 | `pmod` with a negative divisor; `overlay` from the end; integer / string; an unknown `IN` |
+| 7,000, with 90 more templates | 82 | A decimal cast to an interval was taken for a widening, because the interval's fields are stored as its precision; TIMESTAMP - TIMESTAMP_NTZ in a gap; whitespace in number patterns; `asinh` |
+| 8,000 | 7 | Outside ANSI mode, a string is compared as DOUBLE with a decimal only if that has a scale |
+| 17,000 | 7 | An untyped NULL field; `unbase64` after the padding; two details of `to_csv` |
+| The same seeds, after those fixes | 0 in the first 12,000 | |
+
+Most of the wrong guesses came from remembering Spark 3's source. The grammar also changed three times to avoid
+what is no difference of Willow's: pattern letters whose text depends on Spark's JDK, years outside 1 to 9999
+under the legacy parser, and a NULL threshold of `levenshtein`, which Spark's interpreter takes for 0.
+
+## Explained differences
+
+| Outcome | Cause |
+|---|---|
+| `EVALUATION_ORDER` | One engine skips an operand that fails in both, or Spark's running sum overflows and the total does not |
+| `SPARK_BUG` | Negating a decimal rounds it to 34 digits; an empty match splits a surrogate pair; an internal error |
+| `INVALID_IN_SPARK` | Spark's analyzer refuses the query, so nothing is compared |
+| Not counted | -0.0 and 0.0 compare as equal, because nested values keep only 0.0. The oracle turns off Spark's old bug for NULL in an empty `IN` |

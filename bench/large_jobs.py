@@ -183,6 +183,9 @@ def export_sample(cluster: ClusterClient, directory: Path, table: str, sample_mo
     """Return DuckDB's expression for the rows of the sampled users."""
     path = directory / f"{table}.csv"
     query = f"SELECT * FROM {table} WHERE user_id % {sample_modulus} = 1"
+    if table == "events":
+        # A result of thousands of tasks is slow to read. A sort combines it.
+        query += " ORDER BY event_id"
     path.write_text(cluster.run_command("sql", "--format", "csv", query).stdout)
     return f"read_csv('{path}', header = true)"
 

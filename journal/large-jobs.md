@@ -60,6 +60,7 @@ On the one-host night the shuffle's share of the CPU time went from 17% to 15%, 
 - On 1,000 workers of 256 MB the join takes 59 s once warm, as it did before (58 s), and 5 s on 25 large workers. Their shuffles are
   pushed, and so have none of the new encodings.
 - 10% to 15% of the reducers run away from their forwarded input, on the faster hosts, and fetch it again.
+- A query for 200,000 rows from 2,900 scan tasks took 55 s, and 4 s with an `ORDER BY`. The cost is probably in reading each task's result.
 - A lost host's table output is computed again, even where the other replica survives.
 - With stub workers, a job with shuffles of 114,688 x 114,519 tasks commits in 86 s, with under 1 GB of live heap. But a stage is
   laid out on the event loop, which takes 0.3 to 0.8 s at that size, and collections of the default heap pause it for up to 0.1 s.

@@ -29,6 +29,10 @@ known when a task starts, so names cannot be dense, and each file needs a token 
 as objects and copied by the server, 64 at a time. That costs the copy time of the largest file per 64 files. Iceberg
 tables have no such step.
 
+**Readers.** The fault harness found that an overwrite deleted files under a running query. It now waits for the jobs
+that use the table. Keeping replaced files under `.willow` would also protect queries that start during the wait, but
+every open would need a second location, and something would have to expire them.
+
 **Remaining window.** A replaced file is deleted only if it still has its recorded version. Locally the check and the
 deletion are two calls. To lose a file, a driver must freeze between them while someone creates the same name again.
 Only exports reuse names, and only in an emptied directory.

@@ -256,6 +256,12 @@ final class DirectoryWrite implements ExternalTransaction {
             .collect(Collectors.toSet());
     Map<String, String> intent =
         new TreeMap<>(Map.of(LOCATION, table.location(), KIND, kind.name()));
+    if (replacedFiles.list(partitions).findAny().isPresent()) {
+      // Running jobs may have listed these files. The attempt keeps other writers from waiting here
+      // for this one.
+      commitLog.beginAttempt(HiveConnector.NAME, intent);
+      commitLog.awaitReaders();
+    }
     long version;
     List<DataFile> removed;
     do {

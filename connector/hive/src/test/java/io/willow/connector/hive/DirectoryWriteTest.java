@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileStore;
 import io.willow.format.table.FileCatalog;
@@ -52,6 +53,7 @@ class DirectoryWriteTest {
 
   /** One driver's view of the replicated log. */
   private static final class Driver implements CommitLog {
+    Runnable runningReader = () -> {};
     volatile boolean isReplaced;
     volatile Map<String, String> intent;
 
@@ -77,7 +79,9 @@ class DirectoryWriteTest {
     }
 
     @Override
-    public void awaitReaders() {}
+    public void awaitReaders() {
+      runningReader.run();
+    }
   }
 
   /**
@@ -168,6 +172,21 @@ class DirectoryWriteTest {
 
       assertThat(acknowledged).as("seed %d", seed).containsExactly(readFiles(directory));
     }
+  }
+
+  @Test
+  void replacesFilesOnlyAfterRunningReadersHaveEnded() throws IOException {
+    FileStore store = ExternalStorage.ofDirectory(root);
+    runJob(store, root, "old", false, OLD, new Driver());
+    List<String> readContents = new ArrayList<>();
+    Driver driver = new Driver();
+    driver.runningReader =
+        () -> readContents.addAll(ConcurrentIo.callUnchecked(() -> readFiles(root)));
+
+    runJob(store, root, "new", false, FIRST, driver);
+
+    assertThat(readContents).isEqualTo(OLD);
+    assertThat(readFiles(root)).isEqualTo(FIRST);
   }
 
   @Test

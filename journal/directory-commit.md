@@ -30,7 +30,7 @@ as objects and copied by the server, 64 at a time. That costs the copy time of t
 tables have no such step.
 
 **Readers.** The fault harness found that an overwrite deleted files under a running query. It now waits for the jobs
-that use the table. Keeping replaced files under `.willow` would also protect queries that start during the wait, but
+that use the table, and a `SELECT` that starts during the wait is repeated. Keeping replaced files under `.willow` would spare that, but
 every open would need a second location, and something would have to expire them.
 
 **Remaining window.** A replaced file is deleted only if it still has its recorded version. Locally the check and the

@@ -9,6 +9,7 @@ import io.willow.api.RunIds;
 import io.willow.api.SessionState;
 import io.willow.api.StageStatus;
 import io.willow.columnar.DataType;
+import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.DriverManager;
@@ -34,6 +35,8 @@ import java.util.stream.Collectors;
 
 /** Runs single statements and exports, and streams their results from the workers. */
 final class QueryRunner {
+  /** A query does not queue behind writers, so an overwrite may delete the files that it reads. */
+  private static final int MAX_SELECT_ATTEMPTS = 5;
 
   private final ControlAccess access;
   private final ClusterState state;
@@ -125,6 +128,10 @@ final class QueryRunner {
   }
 
   private QueryResult executeSelect(QueryRequest request, JobSpec job) {
+    return executeSelect(request, job, 1);
+  }
+
+  private QueryResult executeSelect(QueryRequest request, JobSpec job, int attempt) {
     QuerySession session =
         new QuerySession(
             access,
@@ -154,11 +161,16 @@ final class QueryRunner {
               : session.getStages().stream()
                   .map(StageStatus::formatText)
                   .collect(Collectors.joining("\n")));
+    } catch (ApiException e) {
+      if (attempt == MAX_SELECT_ATTEMPTS || !session.hasFailedWith(ErrorCode.FILE_CHANGED)) {
+        throw e;
+      }
     } finally {
       if (!isStreaming) {
         session.close();
       }
     }
+    return executeSelect(request, job, attempt + 1);
   }
 
   private static QueryResult createTextResult(String text) {

@@ -3,6 +3,7 @@ package io.willow.coordinator.service;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.StageStatus;
+import io.willow.columnar.ErrorCode;
 import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.JobDriver;
 import io.willow.coordinator.driver.QueryOutput;
@@ -50,6 +51,13 @@ final class QuerySession implements AutoCloseable {
           }
           return findDriver().map(JobDriver::findQueryOutput);
         });
+  }
+
+  boolean hasFailedWith(ErrorCode code) {
+    return access.callOnLoop(
+        () ->
+            state.getJobs().getJob(jobId).outcome() instanceof JobOutcome outcome
+                && outcome.errorCode() == code);
   }
 
   private Optional<JobDriver> findDriver() {

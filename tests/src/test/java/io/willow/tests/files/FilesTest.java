@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Users' files through the command line, on 256 MB workers. */
@@ -127,6 +128,28 @@ class FilesTest {
                 SELECT CAST(struct(*) AS STRING) FROM files_empty
                 """))
         .containsExactly(List.of("{3, null}"));
+  }
+
+  @Test
+  void queriesSeeOneVersionWhileADirectoryIsOverwritten() {
+    String rows = "SELECT id, id % 100 AS p FROM range(1000)";
+    cluster.queryRows(
+        "CREATE TABLE files_busy USING parquet PARTITIONED BY (p) LOCATION '%s' AS %s"
+            .formatted(cluster.getFilesDirectory().resolve("busy"), rows));
+    String overwrite = "INSERT OVERWRITE files_busy " + rows + ";";
+
+    CompletableFuture<?> writes =
+        CompletableFuture.runAsync(
+            () ->
+                cluster.queryRows(
+                    "SET spark.sql.sources.partitionOverwriteMode = static;"
+                        + overwrite.repeat(2)));
+
+    while (!writes.isDone()) {
+      assertThat(cluster.queryRows("SELECT count(id) FROM files_busy"))
+          .containsExactly(List.of("1000"));
+    }
+    writes.join();
   }
 
   @Test

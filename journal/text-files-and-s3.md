@@ -35,3 +35,38 @@ programs did: four written by Spark and the rest model-written.
 
 Choosing the escapes from Spark's file names was rejected: Spark can also write doubled quotes. The check
 for merged rows applies only to tabs, because `1,"hello\nworld, bye"` is an ordinary comma-separated record.
+
+## Prefetching, uploads and credentials
+
+With 50 ms to the first byte and 90 MB/s per connection, a scan had one request in flight: 280 MB/s for 8 columns, 35 MB/s
+for 100, and 503 s for 3,000 tiny files.
+
+A task now requests the footers of its next 64 splits, plans the chunks that they name, joins neighbors, and keeps a
+window of half its fair share in flight, up to 64 MB. Large chunks are requested in the order in which a scan that reads
+all columns side by side needs them. The window is revocable, and a read that it lacks is a request of its own, so no
+minimum grew. A file of up to 512 KB is one request.
+
+Measured with `bench/s3_scans.py` on 8 reserved cores of a busy machine, which the Python server shares with two workers
+of 3 cores and 2 GB. Three alternating runs after a warm-up, in seconds:
+
+| Job | Local | S3 | Ratio of medians |
+|---|---|---|---|
+| 8 columns, 1,149 MB | 0.96, 1.27, 1.17 | 2.05, 1.88, 1.83 | 1.6 |
+| 100 columns, 897 MB | 0.79, 0.84, 0.76 | 1.44, 1.34, 1.34 | 1.7 |
+| gzip CSV, 123 MB | 1.70, 1.49, 1.79 | 1.94, 2.05, 2.16 | 1.2 |
+| 3,000 tiny files | 0.47, 0.42, 0.47 | 1.83, 1.98, 1.86 | 4.0 |
+| Filter and write half of the first | 1.57, 1.67, 1.63 | 4.83, 4.77, 4.67 | 2.9 |
+
+The target of 1.5 is met for gzip only, and that of 5 s for tiny files. The scans add 0.4 to 0.7 s. A query that reads 5 of
+the 100 columns takes 0.53 s against 0.09 s, so most of that is fixed: about six requests in sequence to find the
+directory, its logs and its files, and then a footer and the first chunks. Sending the planner's requests at once is the
+next step. The write was not profiled; its commit adds some twenty requests in sequence and the server's copy of each
+file. DuckDB was not compared: it refused the unsigned build of its S3 extension that was at hand.
+
+**The client.** The lightweight library needs each body as an array, which is 8 MB of a small worker's heap per part.
+Requests now use `HttpURLConnection` with the AWS SDK's signer. Parts go through a temporary file, because a retry needs
+their bytes again and a part of 5 MB exceeds a task's minimum.
+
+**Throttling.** On two 256 MB workers, a copy of 1,149 MB met 120 s of SlowDown from its first upload on, with keys that
+expire every 20 s. It committed the right sums after 144 s without a task retry. It also spilled 763 MB, which was not
+investigated. A planner thread that is throttled stays occupied meanwhile.

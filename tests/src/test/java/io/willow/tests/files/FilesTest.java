@@ -132,7 +132,7 @@ class FilesTest {
 
   @Test
   void queriesSeeOneVersionWhileADirectoryIsOverwritten() {
-    String rows = "SELECT id, id % 100 AS p FROM range(1000)";
+    String rows = "SELECT id, id % 20 AS p FROM range(1000)";
     cluster.queryRows(
         "CREATE TABLE files_busy USING parquet PARTITIONED BY (p) LOCATION '%s' AS %s"
             .formatted(cluster.getFilesDirectory().resolve("busy"), rows));

@@ -11,6 +11,7 @@ import io.willow.filesystem.FileStore;
 import io.willow.plan.DataFile;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -56,6 +57,14 @@ final class DirectoryLog {
     this.store = store;
     this.directory = directory;
     logDirectory = directory + "/" + DIRECTORY_NAME + "/log";
+  }
+
+  /** Throws an error, upon which the job is planned again, if {@code file} is a commit's marker. */
+  static void rejectMarker(FileEntry file) {
+    if (file.getName().startsWith(MARKER_PREFIX)) {
+      throw new UncheckedIOException(
+          new IOException(file.location() + " marks a write that is running or was interrupted"));
+    }
   }
 
   /** Returns the parent of the staging directories, which are named by commit id. */

@@ -194,6 +194,7 @@ final class HiveTable implements TableSnapshot {
 
   /** The row count is an estimate, and at least 1, so that the file is read. */
   private TableFile toTableFile(Node file, PartitionSelector selector) {
+    DirectoryLog.rejectMarker(file.entry());
     return new TableFile(
         file.entry().toDataFile(),
         FileFormat.PARQUET,

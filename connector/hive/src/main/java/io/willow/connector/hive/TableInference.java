@@ -91,6 +91,7 @@ final class TableInference {
           location
               + " has no data files to infer columns from; declare them with CREATE TABLE, or set option recursiveFileLookup=true for files in subdirectories");
     }
+    sample.getFiles().forEach(file -> DirectoryLog.rejectMarker(file.entry()));
     InferredSchema inferred =
         catalog.inferSchema(sample.getDataFiles(), sample.hasAllFiles(), layout.options());
     long sampledBytes = sample.getDataFiles().stream().mapToLong(DataFile::length).sum();

@@ -2,6 +2,8 @@ package io.willow.cli.launcher;
 
 import java.io.IOException;
 import java.net.BindException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayDeque;
@@ -9,6 +11,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -20,6 +24,12 @@ import java.util.stream.IntStream;
 final class PortAllocator {
   private static final String RANGE_VARIABLE = "WILLOW_PORT_RANGE";
   private static final Pattern RANGE = Pattern.compile("(\\d{1,5})-(\\d{1,5})");
+
+  /**
+   * A node binds its port only after its JVM has started. Until this process exits, the UDP port of
+   * the same number keeps other launchers from choosing it.
+   */
+  private static final Queue<DatagramSocket> CLAIMS = new ConcurrentLinkedQueue<>();
 
   private final String range = System.getenv().getOrDefault(RANGE_VARIABLE, "10000-15999");
   private final Deque<Integer> candidates;
@@ -46,16 +56,17 @@ final class PortAllocator {
   int allocatePort() throws IOException {
     while (!candidates.isEmpty()) {
       int port = candidates.remove();
-      if (isFree(port)) {
+      if (tryClaim(port)) {
         return port;
       }
     }
     throw new IOException("no port in " + range + " is free; set " + RANGE_VARIABLE);
   }
 
-  private static boolean isFree(int port) throws IOException {
+  private static boolean tryClaim(int port) throws IOException {
     try (Socket socket = new Socket()) {
       socket.bind(new InetSocketAddress(port));
+      CLAIMS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
       return true;
     } catch (BindException inUse) {
       return false;

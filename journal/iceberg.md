@@ -62,13 +62,20 @@ The two changes were not measured apart; the stacks of the first run were all in
 was that merging touches only small manifests: every bin without the newest manifest is merged on each commit. Willow now
 turns it off for its own commit, inside the transaction so that the table's properties stay, and merges manifests below
 64 KB itself once there are 100. In the second run, replacing one day took a median of 2.5 s and planning one 0.6 s
-(maximum 1.6 s), with 60 MB of heap.
+(maximum 1.6 s), with 60 MB of heap. No event loop turn took more than 5 ms of CPU, but one lasted 4.9 s while the table was
+filled, for a cause that was not found.
 
 ## Checks with other engines
 
 `bench/lake/check_iceberg.py` lets Willow, Spark 4.1.2 (Iceberg 1.12.0) and pyiceberg take turns on one table, in format
 versions 2 and 3, with Spark in both write modes. pyarrow aborts on some tables with a map column, including those that
-Willow never wrote; the script counts those steps and skips only pyiceberg's comparison.
+Willow never wrote; the script counts those steps and skips only pyiceberg's comparison. Seeds 0 to 4 and 100 to 111, about 330
+statements, showed no difference; pyarrow aborted five times.
+
+`CommitCrashTest` with `-Dwillow.crash.all` passes its 36 Iceberg cases: nine steps, before and after, one node or all. In the
+first run, the ninth case hung with the leader's event loop stopped. All replicas reach that breakpoint, so the debugger
+probably left it suspended; there is no thread dump to prove it. The test now resumes such threads before it detaches, and
+the 28 cases from that one on passed.
 
 `faults.run --ledger iceberg` (seed 5, 12 faults, 139 commits, 270 reads) found no violation.
 

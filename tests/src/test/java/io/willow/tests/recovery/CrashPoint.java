@@ -73,9 +73,16 @@ record CrashPoint(String className, String methodName, boolean isAfter, boolean 
 
   private static void detachDebugger(VirtualMachine machine) {
     try {
+      // Other replicas reach the same breakpoint. None may do so during dispose.
+      machine.eventRequestManager().deleteAllBreakpoints();
+      for (EventSet events; (events = machine.eventQueue().remove(200)) != null; ) {
+        events.resume();
+      }
       machine.dispose();
     } catch (VMDisconnectedException _) {
       // The process was killed.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
   }
 

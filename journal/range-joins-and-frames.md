@@ -42,15 +42,17 @@ from a cold start. The earlier figures of these queries are from other data, so 
 |---|---|---|
 | Distinct count over a partition, 1 million rows | 0.17 | 0.06 |
 | Running and moving distinct count, 3 million rows | 0.72, 1.25 | 2.57, 3.27 |
-| `FULL JOIN ... BETWEEN`; two inequalities; 30,000 rows | 0.08 to 0.25; 0.11 | 0.04; 0.04 |
+| Band self-join of a hot key, 100,000 rows | 0.22 | 10.17 |
+| `FULL JOIN ... BETWEEN`; two inequalities; 30,000 rows | 0.08 to 0.62; 0.11 | 0.04; 0.04 |
 | Range join to a subquery over `range` | 0.24 | 0.18 |
 | Running median; `max_by` over 5,000 rows | 1.34; 0.51 | 2.37; 0.35 |
 | `stddev`; `covar_pop` over 5,000 rows, unsplit | 1.19; 1.81 | 0.40; 0.39 |
 | 50 medians, without and with keys | 0.38, 0.74 | 0.29, 0.28 |
 | 300 distinct counts; 3,000 sums; three percentiles | 1.83; 1.71; 0.60 | 4.55; 2.19; 0.33 |
 
-The small joins are near the fixed cost of a job. The variances were bound by the hot partition's one task, so their fallback
-now splits a partition of an eighth of the usual size. With 1,000 rows, 3,000 sums take 0.8 s, nearly all of it in the coordinator, mostly
+The small joins are near the fixed cost of a job. The variances are bound by the hot partition's one task. An eighth of
+the fallback's size threshold for them gained nothing (1.31 and 2.12 s) and was removed; in the one run that we inspected, the plan
+did not appear to switch. With 1,000 rows, 3,000 sums take 0.8 s, nearly all of it in the coordinator, mostly
 parsing and binding.
 
 ## What did not pay

@@ -59,8 +59,7 @@ final class StagePreparation {
                         entry.getKey(),
                         (entry.getKey() == FallbackTrigger.LARGE_BROADCAST
                                 ? context.getBroadcastPolicy().getMaxHarmlessBytes()
-                                : AdaptiveSlicing.MIN_FALLBACK_BYTES
-                                    / plan.estimateWindowCostFactor())
+                                : AdaptiveSlicing.MIN_FALLBACK_BYTES)
                             / context.getSizeFactor(),
                         entry.getValue().stream().map(prepareOnce).toList()))
             .toList();

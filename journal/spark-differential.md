@@ -27,13 +27,16 @@ that Willow reads. The templates are model-written.
 | 7,000, with 90 more templates | 82 | A decimal cast to an interval was taken for a widening, because the interval's fields are stored as its precision; TIMESTAMP - TIMESTAMP_NTZ in a gap; whitespace in number patterns; `asinh` |
 | 8,000 | 7 | Outside ANSI mode, a string is compared as DOUBLE with a decimal only if that has a scale |
 | 17,000 | 7 | An untyped NULL field; `unbase64` after the padding; two details of `to_csv` |
-| The same seeds, after those fixes | 0 in the first 12,000 | |
+| 21,000 from seed 1,000,000: the same seeds after those fixes, and 4,000 more | 1 | Spark skips a failing cast beside a NULL. The test knows that cause, but its pattern misses type names with spaces, so it still reports seed 1,018,073 |
 
 Most of the wrong guesses came from remembering Spark 3's source. The grammar also changed three times to avoid
 what is no difference of Willow's: pattern letters whose text depends on Spark's JDK, years outside 1 to 9999
 under the legacy parser, and a NULL threshold of `levenshtein`, which Spark's interpreter takes for 0.
 
 ## Explained differences
+
+The last run had 18,910 queries with the same rows, 1,528 that fail in both engines, 529 that Spark refuses, 17
+of evaluation order and 16 of Spark's bugs.
 
 | Outcome | Cause |
 |---|---|

@@ -62,7 +62,8 @@ On the one-host night the shuffle's share of the CPU time went from 17% to 15%, 
 - 10% to 15% of the reducers run away from their forwarded input, on the faster hosts, and fetch it again.
 - A query for 200,000 rows from 2,900 scan tasks took 55 s, and 4 s with an `ORDER BY`. The cost is probably in reading each task's result.
 - In one run, a destroyed host added 70% to the sort. Three seconds after it was declared silent, readers found the map outputs
-  of healthy workers freed, so the driver had apparently restarted the map stage. The cause is not known. A frozen host did not show this.
+  of healthy workers freed, which fits `ShuffleRetention`: it had freed consumed partitions, so the lost table output needed every map again.
+  A forwarded output is now kept unless it exceeds 40% of the pools. That change has not been measured, and the figures in `docs/` precede it.
 - A lost host's table output is computed again, even where the other replica survives.
 - With stub workers, a job with shuffles of 114,688 x 114,519 tasks commits in 86 s, with under 1 GB of live heap. But a stage is
   laid out on the event loop, which takes 0.3 to 0.8 s at that size, and collections of the default heap pause it for up to 0.1 s.

@@ -30,6 +30,12 @@ final class ShuffleRetention {
    */
   private static final double MIN_FREED_POOL_FRACTION = 0.1;
 
+  /**
+   * The same for a forwarded output. Its job has several hosts nearly to itself, and losing one
+   * after partitions were freed repeats every map. With its copies, this fraction fills the pools.
+   */
+  private static final double MIN_FREED_FORWARDED_POOL_FRACTION = 0.4;
+
   private final WorkerRegistry workers;
   private final SizingOptions sizingOptions;
   private final WorkerLinks links;
@@ -75,16 +81,22 @@ final class ShuffleRetention {
 
   /** The state of the remaining readers then displaces no input that is still to be read. */
   private void freeConsumedPartitions(StageExecution consumer, Task finishedTask) {
-    long minBytes = (long) (workers.getCapacity().poolBytes() * MIN_FREED_POOL_FRACTION);
     List<StageExecution> producers =
         consumer.listExclusiveProducers().stream()
-            .filter(
-                producer -> producer.statistics.encodedBytes > minBytes && isWorthFreeing(producer))
+            .filter(producer -> isFreedByPartition(producer) && isWorthFreeing(producer))
             .toList();
     if (!producers.isEmpty() && consumer.consumedPartitions.isUpdateDue(finishedTask)) {
       BitSet partitions = consumer.consumedPartitions.update();
       producers.forEach(producer -> links.freePartitions(producer.plan.id(), partitions));
     }
+  }
+
+  private boolean isFreedByPartition(StageExecution producer) {
+    double minFraction =
+        producer.forwardTargets.isEmpty()
+            ? MIN_FREED_POOL_FRACTION
+            : MIN_FREED_FORWARDED_POOL_FRACTION;
+    return producer.statistics.encodedBytes > workers.getCapacity().poolBytes() * minFraction;
   }
 
   /** Recomputes all inputs of {@code task} at once if they were freed, not worker by worker. */

@@ -6,6 +6,7 @@ import io.willow.columnar.testing.TestBatches;
 import io.willow.filesystem.InputFile;
 import io.willow.format.TestTables.Memory;
 import io.willow.format.TestTables.Table;
+import io.willow.format.scan.SplitScanner;
 import io.willow.plan.DataFile;
 import io.willow.plan.ReadSettings;
 import io.willow.plan.ScanSplit;

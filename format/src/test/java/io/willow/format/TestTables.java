@@ -6,6 +6,7 @@ import io.willow.columnar.testing.TestBatches;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileStore;
 import io.willow.format.parquet.write.ParquetWriter;
+import io.willow.format.scan.SplitScanner;
 import io.willow.format.table.FileCatalog;
 import io.willow.format.testing.DirectoryOutput;
 import io.willow.format.testing.TableListing;

@@ -1,6 +1,5 @@
 package io.willow.memory;
 
-import io.willow.memory.pool.PagePool;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -70,8 +69,13 @@ public interface Page {
 
   /** Prefetches {@code pages} of one pool, with one wakeup and one submission to the disk. */
   static void prefetchAll(List<Page> pages) {
-    PagePool.prefetchAll(pages);
+    if (!pages.isEmpty()) {
+      pages.getFirst().prefetchInPool(pages);
+    }
   }
+
+  /** Does {@link #prefetchAll} for {@code pages} of this page's pool. */
+  void prefetchInPool(List<Page> pages);
 
   /**
    * Returns a future that completes when the read in progress, if any, ends. Unlike a pin, awaiting

@@ -6,7 +6,6 @@ import io.willow.plan.PlanNode;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
-import io.willow.sql.optimizer.BroadcastPolicy;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

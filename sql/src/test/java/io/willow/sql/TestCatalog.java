@@ -11,6 +11,7 @@ import io.willow.plan.PlanNode;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
+import io.willow.sql.statement.SqlPlanner;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

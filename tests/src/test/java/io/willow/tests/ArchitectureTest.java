@@ -1,11 +1,14 @@
 package io.willow.tests;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.willow.memory.MemoryManager;
+import io.willow.memory.executor.PooledMemoryManager;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.util.List;
@@ -58,6 +61,17 @@ class ArchitectureTest {
               .resideInAnyPackage(forbiddenPackages)
               .check(CLASSES);
         });
+  }
+
+  /** The exception is the library's documented factory method, which names its implementation. */
+  @Test
+  void packagesFormNoCycle() {
+    slices()
+        .matching("io.willow.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency(MemoryManager.class, PooledMemoryManager.class)
+        .check(CLASSES);
   }
 
   @Test

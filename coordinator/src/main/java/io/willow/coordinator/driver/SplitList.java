@@ -1,6 +1,6 @@
 package io.willow.coordinator.driver;
 
-import io.willow.coordinator.planning.Fingerprints;
+import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.plan.ScanSplit;
 import io.willow.plan.WideRowMinimum;
 import io.willow.rpc.BlockId;

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.StageActivity;
 import io.willow.api.StageStatus;
-import io.willow.coordinator.planning.Fingerprints;
+import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.coordinator.state.StageLayout;
 import io.willow.plan.InputRange;
 import io.willow.rpc.WorkerAddress;

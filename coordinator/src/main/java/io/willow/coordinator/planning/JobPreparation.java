@@ -21,7 +21,7 @@ import io.willow.spi.TableSpec;
 import io.willow.spi.WriteMode;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.PlannedStatement;
-import io.willow.sql.SqlPlanner;
+import io.willow.sql.statement.SqlPlanner;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.driver.PreparedStage;
 import io.willow.coordinator.driver.SplitList;
+import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.coordinator.state.CatalogChange;
 import io.willow.plan.FallbackTrigger;
 import io.willow.plan.HeapEstimate;

@@ -16,7 +16,7 @@ import io.willow.spi.TableRecord;
 import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
-import io.willow.sql.SqlPlanner;
+import io.willow.sql.statement.SqlPlanner;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

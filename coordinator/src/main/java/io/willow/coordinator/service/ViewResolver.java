@@ -4,7 +4,7 @@ import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
-import io.willow.sql.SqlPlanner;
+import io.willow.sql.statement.SqlPlanner;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

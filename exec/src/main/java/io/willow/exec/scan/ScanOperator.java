@@ -8,7 +8,7 @@ import io.willow.exec.RuntimeFilter;
 import io.willow.filesystem.FileOpener;
 import io.willow.format.InputCursor;
 import io.willow.format.ScanFilter;
-import io.willow.format.SplitScanner;
+import io.willow.format.scan.SplitScanner;
 import io.willow.plan.PlanNode;
 import io.willow.plan.ScanSplit;
 import java.util.List;

@@ -2,9 +2,9 @@ package io.willow.exec.sequential;
 
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
-import io.willow.exec.OperatorFactory;
-import io.willow.exec.StageInput;
 import io.willow.exec.TaskSources;
+import io.willow.exec.stage.OperatorFactory;
+import io.willow.exec.stage.StageInput;
 import io.willow.format.InputCursor;
 import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.Page;

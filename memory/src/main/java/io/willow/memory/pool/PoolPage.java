@@ -89,6 +89,11 @@ sealed class PoolPage implements Page permits PoolGatherPage {
   }
 
   @Override
+  public void prefetchInPool(List<Page> pages) {
+    PagePool.prefetchAll(pages);
+  }
+
+  @Override
   public void prefetch() {
     PagePool.prefetchAll(List.of(this));
   }

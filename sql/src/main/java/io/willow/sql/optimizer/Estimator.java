@@ -11,6 +11,7 @@ import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinType;
 import io.willow.plan.PlanNode;
 import io.willow.plan.RangeTable;
+import io.willow.sql.BroadcastPolicy;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Lists;

@@ -3,7 +3,7 @@ package io.willow.sql.parser;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.willow.spi.RowScope;
-import io.willow.sql.SqlPlanner;
+import io.willow.sql.statement.SqlPlanner;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

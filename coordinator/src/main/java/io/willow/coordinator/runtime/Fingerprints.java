@@ -1,4 +1,4 @@
-package io.willow.coordinator.planning;
+package io.willow.coordinator.runtime;
 
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;

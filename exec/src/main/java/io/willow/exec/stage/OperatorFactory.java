@@ -1,5 +1,8 @@
-package io.willow.exec;
+package io.willow.exec.stage;
 
+import io.willow.exec.Operator;
+import io.willow.exec.OperatorContext;
+import io.willow.exec.TaskSources;
 import io.willow.exec.aggregate.HashAggregateOperator;
 import io.willow.exec.aggregate.WideAggregateOperator;
 import io.willow.exec.join.BloomBuildOperator;

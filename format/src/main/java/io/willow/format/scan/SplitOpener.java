@@ -1,4 +1,4 @@
-package io.willow.format;
+package io.willow.format.scan;
 
 import static java.util.Objects.requireNonNull;
 
@@ -10,6 +10,8 @@ import io.willow.filesystem.Prefetcher;
 import io.willow.filesystem.Prefetcher.PlannedFile;
 import io.willow.filesystem.Prefetcher.Range;
 import io.willow.filesystem.TaskInputFile;
+import io.willow.format.MalformedDataException;
+import io.willow.format.ScanContext;
 import io.willow.format.parquet.FooterReader;
 import io.willow.format.parquet.read.ChunkPlanner;
 import io.willow.plan.FileFormat;

@@ -1,10 +1,14 @@
-package io.willow.format;
+package io.willow.format.scan;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.Schema;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileOpener;
 import io.willow.filesystem.InputFile;
+import io.willow.format.InputCursor;
+import io.willow.format.MalformedDataException;
+import io.willow.format.ScanContext;
+import io.willow.format.ScanFilter;
 import io.willow.format.parquet.read.ParquetScanner;
 import io.willow.format.text.TextScanner;
 import io.willow.memory.Reservation;

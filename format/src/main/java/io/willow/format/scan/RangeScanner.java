@@ -1,10 +1,13 @@
-package io.willow.format;
+package io.willow.format.scan;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
 import io.willow.columnar.row.LongArrays;
+import io.willow.format.ColumnStatistics;
+import io.willow.format.InputCursor;
+import io.willow.format.ScanContext;
 import io.willow.format.ScanFilter.Residual;
 import io.willow.memory.Scratch;
 import io.willow.plan.MetadataColumns;

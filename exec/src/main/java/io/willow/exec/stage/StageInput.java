@@ -1,5 +1,8 @@
-package io.willow.exec;
+package io.willow.exec.stage;
 
+import io.willow.exec.Operator;
+import io.willow.exec.OperatorContext;
+import io.willow.exec.TaskSources;
 import io.willow.exec.scan.ScanOperator;
 import io.willow.exec.stream.CursorOperator;
 import io.willow.format.InputCursor;

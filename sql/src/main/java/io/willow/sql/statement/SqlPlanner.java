@@ -1,4 +1,4 @@
-package io.willow.sql;
+package io.willow.sql.statement;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,12 +6,14 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.JobPlan;
 import io.willow.spi.TableChange;
+import io.willow.sql.PlannedStatement;
+import io.willow.sql.PlanningContext;
+import io.willow.sql.StatementSummary;
 import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.parser.RowScopes;
 import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.parser.TableScope;
-import io.willow.sql.statement.StatementPlanner;
 import java.time.Instant;
 import java.util.Map;
 import java.util.function.Supplier;

@@ -1,4 +1,4 @@
-package io.willow.sql.optimizer;
+package io.willow.sql;
 
 /**
  * Decides from estimates which join inputs are broadcast.

@@ -21,8 +21,8 @@ from faults.rest_client import RestClient
 # In units of the fault interval. At 10 s they straddle the heartbeat, repair and transfer timeouts.
 DURATIONS = (0.05, 0.2, 0.4, 0.6, 0.8, 1.3, 2.4)
 TARGETS = ["worker", "worker", "leader", "coordinator"]
-DISK_FAULTS = ("erased-disk", "old-disk", "flip-stored", "flip-log", "drain")
-WORKER_FAULTS = ("flip-stored", "flip-spilled", "drain")
+DISK_FAULTS = ("erased-disk", "old-disk", "flip-stored", "flip-log", "drain", "drain-running", "erased-running-disk")
+WORKER_FAULTS = ("flip-stored", "flip-spilled", "drain", "drain-running", "erased-running-disk")
 RESTARTING_FAULTS = ("kill", "kill-many", "restart", "erased-disk", "old-disk", "flip-log", "drain")
 LARGE_QUERY = "SELECT id, repeat('x', 1000) FROM range(100000)"  # Far larger than the socket buffers.
 FROZEN_RESULT_TIMEOUT_SECONDS = 60

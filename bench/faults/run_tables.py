@@ -1,0 +1,115 @@
+"""Run row changes, backfills, maintenance and retries under faults, on workers that have two disks each."""
+
+import argparse
+import json
+import shutil
+import signal
+import sys
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable
+from functools import partial
+from pathlib import Path
+
+from faults import table_clients
+from faults.deployment import Deployment
+from faults.history import History, wait_until
+from faults.injector import TARGETS, Fault, FaultInjector
+from faults.resources import check_resources, sample_resources
+from faults.rest_client import RestClient
+from lake.services import start_catalog
+from willow_cluster import ClusterSettings
+
+FAULT_KINDS = ["kill", "kill-many", "freeze", "restart", "drain-running", "erased-running-disk"]
+# The interval of a worker's disk checks is 2 s. Until it has noticed, the cluster counts the lost copies.
+DISK_DETECTION_SECONDS = 6
+
+
+def erase_running_disk(disks: list[Path], fault: Fault) -> None:
+    shutil.rmtree(fault.generator.choice(disks) / fault.node.id, ignore_errors=True)
+    time.sleep(DISK_DETECTION_SECONDS)
+
+
+def drain_running_worker(deployment: Deployment, fault: Fault) -> None:
+    """A command is repeated because another fault may have stopped the coordinators."""
+    run_command = partial(deployment.cluster.run_command, "cluster", check=False, timeout_seconds=180)
+    wait_until(lambda: run_command("drain", fault.node.id).returncode == 0, f"the drain of {fault.node.id}")
+    fault.node.restart_process()
+    wait_until(lambda: run_command("undrain", fault.node.id).returncode == 0, f"the undrain of {fault.node.id}")
+
+
+def run_clients(client: RestClient, directory: Path, seed: int, inject_faults: Callable[[], None]) -> None:
+    stop_event = threading.Event()
+    create_clients = partial(table_clients.TableClients, client, stop_event, seed=seed)
+    changing_clients = [
+        create_clients("managed_", lambda _: ""),
+        create_clients("iceberg_", lambda table: f"USING iceberg LOCATION '{directory / table}'"),
+        create_clients("lake.db.", lambda _: ""),
+    ]
+    directory_clients = create_clients("directory_", lambda table: f"USING parquet LOCATION '{directory / table}'")
+    expected = table_clients.compute_expensive_digest(client)
+    actions: list[Callable[[], None]] = [
+        partial(table_clients.run_expensive_jobs, client, stop_event, expected),
+        partial(table_clients.run_retries, client, stop_event),
+        directory_clients.run_backfills,
+    ]
+    for clients in changing_clients:
+        clients.create_accounts()
+        actions += [partial(clients.run_row_writer, writer) for writer in range(table_clients.WRITER_COUNT)]
+        actions += [clients.run_row_reader, clients.run_maintenance, clients.run_backfills]
+    threads = [client.history.start_thread(action) for action in actions]
+    client.history.run_recording_errors(inject_faults)
+    stop_event.set()
+    for thread in threads:
+        thread.join()
+    for clients in changing_clients:
+        clients.read_accounts()
+
+
+def run_on_local_cluster(arguments: argparse.Namespace, history: History) -> None:
+    directory, disks = arguments.out / "tables", [arguments.out / f"disk-{index}" for index in range(2)]
+    for path in (directory, *disks):
+        path.mkdir()
+    with start_catalog(directory / "warehouse") as uri:
+        options = [f"--set={assignment}" for assignment in (f"catalog.lake.uri={uri}", *arguments.set)]
+        settings = ClusterSettings(4, 256, 2, extra_options=(*options, *(f"--data-dir={disk}" for disk in disks)))
+        with Deployment(arguments.out, settings, [directory]) as deployment:
+            client = RestClient(deployment.cluster.directory, history)
+            injector = FaultInjector(deployment, client, arguments.seed, TARGETS)
+            injector.actions["erased-running-disk"] = partial(erase_running_disk, disks)
+            injector.actions["drain-running"] = partial(drain_running_worker, deployment)
+            stop_event = threading.Event()
+            sampler = history.start_thread(partial(sample_resources, deployment, client, stop_event))
+            try:
+                inject_faults = partial(injector.inject_faults, arguments.faults, arguments.interval, arguments.kinds)
+                run_clients(client, directory, arguments.seed, inject_faults)
+            finally:
+                stop_event.set()
+                sampler.join()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--out", type=Path, required=True, metavar="DIR", help="a new directory for data and logs")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--faults", type=int, default=12, help="the number of faults")
+    parser.add_argument("--interval", type=float, default=8, help="seconds between faults")
+    parser.add_argument("--kinds", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS)
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a node property")
+    arguments = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the nodes.
+    arguments.out = arguments.out.resolve()
+    arguments.out.mkdir(parents=True)
+    history = History(arguments.out / "history.jsonl")
+    history.run_recording_errors(partial(run_on_local_cluster, arguments, history))
+    violations = [event["message"] for event in history.list_events("error")]
+    violations += [*check_resources(history), *table_clients.check_tables(history)]
+    counts = Counter(" ".join(filter(None, [event["type"], event.get("kind")])) for event in history.events)
+    print(json.dumps({"seed": arguments.seed, "violation_count": len(violations), **counts}))
+    if violations:
+        sys.exit("\n".join(violations[:20]))
+
+
+if __name__ == "__main__":
+    main()

@@ -95,7 +95,7 @@ public record JoinInequality(
                 case ADD, SUBTRACT, MULTIPLY, NEGATE, ABS, LEAST, GREATEST, COALESCE, GET_FIELD ->
                     true;
                 case DATE_ADD, DATE_SUB, ADD_MONTHS, TIMESTAMP_ADD, UNIX_MICROS, UNIX_DATE -> true;
-                case DIVIDE -> call.arguments().getLast() instanceof Literal;
+                case DIVIDE, MODULO -> call.arguments().getLast() instanceof Literal;
                 case CAST -> {
                   DataType source = call.arguments().getFirst().type();
                   yield source.physicalType() != PhysicalType.VIEW

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.columnar.DataType;
 import io.willow.plan.JobPlan;
+import io.willow.plan.JoinInequality;
 import io.willow.plan.PlanNode;
 import io.willow.plan.PlanPrinter;
 import io.willow.plan.Stage;
@@ -48,6 +49,17 @@ class PlanShapeTest {
                 + " pages USING (page_id) GROUP BY category");
     assertThat(findNodes(plan, PlanNode.Expand.class))
         .allMatch(expand -> expand.projections().size() == 1);
+  }
+
+  @Test
+  void aRangeJoinIndexesABoundWithARemainder() {
+    JobPlan plan =
+        planQuery(
+            "SELECT count(*) FROM users FULL JOIN pages"
+                + " ON page_id BETWEEN user_id + tier % 5 AND user_id + 3");
+    assertThat(findNodes(plan, PlanNode.Join.class))
+        .singleElement()
+        .matches(join -> JoinInequality.findIndexable(join, 0).size() == 2);
   }
 
   @Test

@@ -56,6 +56,17 @@ class TableStatementTest {
   }
 
   @Test
+  void updateAndMergeStoreAnEmptyPartitionValueAsNull() {
+    executeAll(
+        "CREATE TABLE regional (n INT, note STRING) PARTITIONED BY (region STRING)",
+        "INSERT INTO regional VALUES (1, 'a', 'east'), (2, 'b', 'west')",
+        "UPDATE regional SET region = '', note = '' WHERE n = 1",
+        "MERGE INTO regional t USING (SELECT explode(array(2, 3)) AS n, 'c' AS note, '' AS region) s ON t.n = s.n WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *");
+    assertThat(queryText("SELECT * FROM regional ORDER BY n"))
+        .isEqualTo("[[1, , null], [2, c, null], [3, c, null]]");
+  }
+
+  @Test
   void aFailedOverwriteChangesNothing() {
     executeAll("CREATE TABLE divisors AS SELECT * FROM (VALUES (1), (0)) AS t(n)");
     assertThatThrownBy(() -> executeAll("INSERT OVERWRITE divisors SELECT 6 / n FROM divisors"))

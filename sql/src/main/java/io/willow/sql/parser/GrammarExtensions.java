@@ -102,7 +102,7 @@ final class GrammarExtensions {
     pieces.put(new Anchor(kind, precedingToken), extractPieces(tokens));
   }
 
-  private static Token changeType(Token token, int type) {
+  static Token changeType(Token token, int type) {
     CommonToken copy = new CommonToken(token);
     copy.setType(type);
     return copy;
@@ -134,7 +134,7 @@ final class GrammarExtensions {
     return Set.of(ANY, SOME, ALL).contains(getType(tokens, index))
         && COMPARISONS.contains(getType(tokens, index - 1))
         && getType(tokens, index + 1) == LEFT_PAREN
-        && Set.of(SELECT, WITH, VALUES).contains(getType(tokens, index + 2));
+        && Set.of(SELECT, WITH, VALUES, LEFT_PAREN).contains(getType(tokens, index + 2));
   }
 
   private static boolean isBaseWindow(List<Token> tokens, int index) {
@@ -155,7 +155,7 @@ final class GrammarExtensions {
   }
 
   /** Returns the index of the first terminator outside parentheses, or of the closing one. */
-  private static int findEnd(List<Token> tokens, int start, Set<Integer> terminators) {
+  static int findEnd(List<Token> tokens, int start, Set<Integer> terminators) {
     for (int index = start, depth = 0; index < tokens.size(); index++) {
       depth += getDepthChange(tokens.get(index));
       if (depth < 0 || (depth == 0 && terminators.contains(getType(tokens, index)))) {
@@ -169,7 +169,7 @@ final class GrammarExtensions {
     return token.getType() == LEFT_PAREN ? 1 : token.getType() == RIGHT_PAREN ? -1 : 0;
   }
 
-  private static int getType(List<Token> tokens, int index) {
+  static int getType(List<Token> tokens, int index) {
     return index >= 0 && index < tokens.size() ? tokens.get(index).getType() : EOF;
   }
 }

@@ -48,6 +48,9 @@ final class ParseContext {
   <T extends ParserRuleContext> T parseText(Function<SqlBaseParser, T> rule) {
     List<Token> tokens = Lists.filter(source.readTokens(), token -> !SourceText.isComment(token));
     checkNesting(tokens);
+    if (settings.isInFirstReleaseView()) {
+      tokens = FirstReleaseSyntax.rewriteTokens(tokens);
+    }
     try {
       return parseTokens(tokens, rule);
     } catch (WillowException notSparkSql) {

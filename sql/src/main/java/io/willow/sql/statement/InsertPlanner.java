@@ -58,7 +58,7 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
             JobPlanner.listValues(query),
             column -> bindDefault(column, table.properties(), context, session));
     Map<String, @Nullable String> constants = mapping.formatConstants();
-    if (!"iceberg".equals(table.properties().get("provider"))) {
+    if (storesEmptyPartitionAsNull(table)) {
       if (constants.containsValue("")) {
         throw new WillowException(
             ErrorCode.INVALID_QUERY, "A partition constant cannot be the empty string");
@@ -70,6 +70,10 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
             || (insert.overwrite() && overwritesStatically(insert.target(), table));
     return new PlannedStatement.Insert(
         planner.planWrite(query, row, table), insert.overwrite(), isStatic ? constants : null);
+  }
+
+  static boolean storesEmptyPartitionAsNull(TableSnapshot.Metadata table) {
+    return !"iceberg".equals(table.properties().get("provider"));
   }
 
   /** Outside Iceberg, Spark stores an empty partition value as NULL. */

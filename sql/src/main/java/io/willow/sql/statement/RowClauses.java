@@ -2,7 +2,10 @@ package io.willow.sql.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
+import io.willow.spi.PartitionField;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
@@ -76,7 +79,7 @@ record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Spa
 
   QueryNode insertRows(RelationNode input, List<RowClause> clauses) {
     return selectColumns(
-            input, clauses, null, column -> InsertPlanner.createDefault(column, table.properties()))
+            input, clauses, null, column -> replaceEmptyPartition(column, InsertPlanner.createDefault(column, table.properties())))
         .withWhere(createAnyCondition(clauses));
   }
 
@@ -91,7 +94,10 @@ record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Spa
     for (Field column : table.schema().fields()) {
       ExpressionNode original = unassigned.apply(column);
       List<ExpressionNode> values =
-          Lists.map(assignments, list -> applyAssignments(column, original, list));
+          assignments.stream()
+              .map(list -> applyAssignments(column, original, list))
+              .map(value -> value.equals(original) ? value : replaceEmptyPartition(column, value))
+              .toList();
       ExpressionNode value =
           values.stream().allMatch(original::equals)
               ? original
@@ -100,6 +106,16 @@ record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Spa
       items.add(new Alias(span, value, List.of("$column" + items.size())));
     }
     return Select.create(span, items, input);
+  }
+
+  /** Stores an empty partition value as INSERT does. A row that keeps its value does not move. */
+  private ExpressionNode replaceEmptyPartition(Field column, ExpressionNode value) {
+    return InsertPlanner.storesEmptyPartitionAsNull(table)
+            && column.type().equals(DataType.VARCHAR)
+            && PartitionField.listIdentityColumns(table.partitionFields()).contains(column.name())
+        ? new FunctionCall(
+            span, "nullif", List.of(value, new Constant(span, Expressions.createString(""))))
+        : value;
   }
 
   /** Returns the assignments of {@code clause}, whose paths start with a column of the table. */

@@ -76,22 +76,37 @@ class StatementParserTest {
     assertThat(constant.literal().value()).isEqualTo("it's$d\\%A😀\\d\"");
   }
 
-  @Test
-  void viewOfTheFirstReleaseKeepsItsQuotingRules() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiterString = " => ",
+      quoteCharacter = '\0',
+      textBlock =
+          """
+          SELECT "url" || "x" || '\\d' AS a FROM events => SELECT url || 'x' || r'\\d' AS a FROM events
+          SELECT tier::DOUBLE PRECISION FROM users FETCH FIRST 2 ROWS ONLY => SELECT tier::DOUBLE FROM users LIMIT 2
+          SELECT tier FROM users ORDER BY 1 OFFSET 1 ROW FETCH NEXT 2 ROWS ONLY => SELECT tier FROM users ORDER BY 1 LIMIT 2 OFFSET 1
+          SELECT tier FROM users ORDER BY 1 OFFSET 1 LIMIT 2 => SELECT tier FROM users ORDER BY 1 LIMIT 2 OFFSET 1
+          SELECT tier FROM users ORDER BY 1 LIMIT 1, 2 => SELECT tier FROM users ORDER BY 1 LIMIT 2 OFFSET 1
+          SELECT tier FROM users WHERE tier > ALL ((SELECT 1)) => SELECT tier FROM users WHERE tier > ALL (SELECT 1)
+          SELECT u.tier FROM users AS u TABLESAMPLE (5 PERCENT) REPEATABLE (1) => SELECT u.tier FROM users TABLESAMPLE (5 PERCENT) REPEATABLE (1) u
+          SELECT tier FROM users TABLESAMPLE (5 PERCENT) REPEATABLE (1) u => SELECT tier FROM users TABLESAMPLE (5 PERCENT) REPEATABLE (1) u
+          SELECT x.n FROM users LATERAL VIEW OUTER posexplode(array(tier)) x AS p, n JOIN pages ON n = page_id => SELECT x.n FROM users CROSS JOIN LATERAL posexplode_outer(array(tier)) x(p, n) JOIN pages ON n = page_id
+          """)
+  void viewOfTheFirstReleaseKeepsItsSyntax(String storedText, String equivalentQuery) {
     TestCatalog catalog =
         new TestCatalog() {
           @Override
           public Optional<CatalogEntry> findEntry(String name) {
             return name.equals("v")
                 ? Optional.of(
-                    new CatalogEntry.View("SELECT \"url\" || \"x\" || '\\d' AS a FROM events"))
+                    new CatalogEntry.View(storedText))
                 : super.findEntry(name);
           }
         };
     PlannedStatement.Query query =
         (PlannedStatement.Query) SqlPlanner.planStatement("TABLE v", catalog);
     assertThat(PlanPrinter.formatPlan(query.plan()))
-        .isEqualTo(formatPlan("SELECT url || 'x' || r'\\d' AS a FROM events"));
+        .isEqualTo(formatPlan(equivalentQuery));
   }
 
   @Test

@@ -24,10 +24,10 @@ public enum AggregateFunction {
   TRY_AVG,
   /** Like SUM of integers, but keeps the low 64 bits. */
   WRAPPING_SUM,
-  MIN("any_value", "arbitrary"),
+  MIN("arbitrary"),
   MAX,
   /** The least value that is not NULL, because rows have no order. */
-  FIRST("first_value"),
+  FIRST("first_value", "any_value"),
   /** The greatest value that is not NULL. */
   LAST("last_value"),
   BOOL_AND("every"),

@@ -67,6 +67,25 @@ class TableStatementTest {
   }
 
   @Test
+  void charColumnIsPaddedInComparisonsWhereSparkPadsIt() {
+    executeAll(
+        "CREATE TABLE long_codes (c CHAR(4))",
+        "CREATE TABLE short_codes (c CHAR(2))",
+        "INSERT INTO long_codes VALUES ('a')",
+        "INSERT INTO short_codes VALUES ('a')");
+    assertThat(queryText("SELECT c FROM long_codes JOIN short_codes USING (c)"))
+        .isEqualTo("[[a   ]]");
+    assertThat(
+            queryText(
+                "SELECT c FROM (TABLE long_codes UNION ALL TABLE short_codes) WHERE c = 'a'"))
+        .isEqualTo("[[a   ]]");
+    assertThat(
+            queryText(
+                "SELECT c = lower('A'), c IN (lower('A'), 'b'), c BETWEEN 'A' AND 'a' FROM long_codes"))
+        .isEqualTo("[[true, true, false]]");
+  }
+
+  @Test
   void aFailedOverwriteChangesNothing() {
     executeAll("CREATE TABLE divisors AS SELECT * FROM (VALUES (1), (0)) AS t(n)");
     assertThatThrownBy(() -> executeAll("INSERT OVERWRITE divisors SELECT 6 / n FROM divisors"))

@@ -62,7 +62,7 @@ final class RegexFunctions {
               (call, matcher) ->
                   call.setInteger(
                       matcher.find()
-                          ? 1L + Utf8.countCharacters(call.getData(0), matcher.start())
+                          ? 1L + Utf8.countUtf16Units(call.getData(0), matcher.start())
                           : 0));
       case REGEXP_COUNT -> withMatcher(RegexFunctions::countMatches);
       case REGEXP_REPLACE -> withMatcher(RegexFunctions::replaceAll);

@@ -174,4 +174,13 @@ final class Utf8 {
       writer.writeUtf8(Character.toString(codePoint));
     }
   }
+
+  /** Counts a supplementary character twice, as the positions of Java's strings do. */
+  static int countUtf16Units(long data, int length) {
+    int count = countCharacters(data, length);
+    for (int offset = 0; offset < length; offset++) {
+      count += (NativeMemory.getByte(data + offset) & 0xF8) == 0xF0 ? 1 : 0;
+    }
+    return count;
+  }
 }

@@ -121,7 +121,9 @@ public final class ColumnValues {
         width = Math.max(width, length.characterCount());
       } else if (operand instanceof Literal(String text, _)) {
         width = Math.max(width, text.codePointCount(0, text.length()));
-      } else if (!(operand instanceof Literal literal && literal.value() == null)) {
+      } else if (!(operand instanceof Literal literal && literal.value() == null)
+          && !(operand.type().equals(DataType.VARCHAR)
+              && Expressions.findColumns(operand).isEmpty())) {
         return operands;
       }
     }

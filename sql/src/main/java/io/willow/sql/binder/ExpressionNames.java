@@ -2,6 +2,12 @@ package io.willow.sql.binder;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.Objects;
+import io.willow.columnar.IntervalField;
+import io.willow.columnar.IntervalText;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.Literal;
+import io.willow.sql.parser.IntervalLiteral;
 import io.willow.columnar.DataType;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.TypeParser;
@@ -52,11 +58,15 @@ final class ExpressionNames {
 
   /** By name and argument count. */
   private static final Map<String, String> DEFAULT_ARGUMENTS =
-      Map.of("round/1", ", 0", "bround/1", ", 0", "split/2", ", -1");
+      Map.of("round/1", ", 0", "bround/1", ", 0", "split/2", ", -1", "percentile/2", ", 1");
 
-  private ExpressionNames() {}
+  private final Scope scope;
 
-  static String deriveName(ExpressionNode item) {
+  ExpressionNames(Scope scope) {
+    this.scope = scope;
+  }
+
+  String deriveName(ExpressionNode item) {
     return findOwnName(item) instanceof String name ? name : formatExpression(item);
   }
 
@@ -80,11 +90,11 @@ final class ExpressionNames {
                 "date|timestamp|string|(tiny|small|big)?int|float|double|boolean|binary|decimal");
   }
 
-  static String formatExpression(ExpressionNode node) {
+  String formatExpression(ExpressionNode node) {
     String text =
         switch (node) {
           case Constant constant -> formatValue(constant.literal().value());
-          case ColumnName name -> name.parts().getLast();
+          case ColumnName name -> String.join(".", scope.stripQualifier(name.parts()));
           case Alias alias -> formatExpression(alias.value()) + " AS " + alias.names().getFirst();
           case FieldAccess access -> formatExpression(access.value()) + "." + access.field();
           case Cast(Span span, Constant value, DataType type, _) when span.equals(value.span()) ->
@@ -95,15 +105,7 @@ final class ExpressionNames {
                       cast.isTry() ? "TRY_" : "",
                       formatExpression(cast.value()),
                       formatType(cast.type()));
-          case IntervalConstant interval ->
-              interval.firstUnit() == null
-                  ? "INTERVAL "
-                      + interval
-                          .text()
-                          .toUpperCase(Locale.ROOT)
-                          .replaceFirst("^(\\S+) (\\w+?)S?$", "'$1' $2")
-                  : "INTERVAL '%s' %s TO %s"
-                      .formatted(interval.text(), interval.firstUnit(), interval.lastUnit());
+          case IntervalConstant interval -> formatInterval(interval);
           case Operation operation -> formatOperation(operation);
           case Case branches -> formatCase(branches);
           case FunctionCall call -> formatCall(call);
@@ -132,11 +134,11 @@ final class ExpressionNames {
     return TypeParser.formatType(type).toUpperCase(Locale.ROOT);
   }
 
-  private static String formatList(List<ExpressionNode> nodes) {
-    return String.join(", ", Lists.map(nodes, ExpressionNames::formatExpression));
+  private String formatList(List<ExpressionNode> nodes) {
+    return String.join(", ", Lists.map(nodes, this::formatExpression));
   }
 
-  private static String formatCall(FunctionCall call) {
+  private String formatCall(FunctionCall call) {
     if (isCastFunction(call)) {
       return formatExpression(call.arguments().getFirst());
     }
@@ -159,7 +161,7 @@ final class ExpressionNames {
         + (call.filter() == null ? "" : " FILTER (WHERE " + formatExpression(call.filter()) + ")");
   }
 
-  private static String formatWindow(Over over) {
+  private String formatWindow(Over over) {
     WindowDefinition definition = over.window();
     if (!(definition instanceof Specification window)) {
       return ((Reference) definition).name();
@@ -192,12 +194,12 @@ final class ExpressionNames {
     return "(" + String.join(" ", clauses) + ")";
   }
 
-  private static String formatBound(FrameBound bound) {
+  private String formatBound(FrameBound bound) {
     return (bound.offset() == null ? "" : formatExpression(bound.offset()) + " ")
         + bound.kind().name().replace('_', ' ');
   }
 
-  private static String formatCase(Case node) {
+  private String formatCase(Case node) {
     String operand = node.operand() == null ? null : formatExpression(node.operand());
     StringBuilder text = new StringBuilder("CASE");
     for (int index = 0; index < node.conditions().size(); index++) {
@@ -212,8 +214,8 @@ final class ExpressionNames {
     return text + (hasElse ? " ELSE " + formatExpression(node.otherwise()) : "") + " END";
   }
 
-  private static String formatOperation(Operation node) {
-    List<String> operands = Lists.map(node.operands(), ExpressionNames::formatExpression);
+  private String formatOperation(Operation node) {
+    List<String> operands = Lists.map(node.operands(), this::formatExpression);
     String first = operands.getFirst();
     String rest = String.join(", ", operands.subList(1, operands.size()));
     if (node.operator() == Operator.AND || node.operator() == Operator.OR) {
@@ -222,7 +224,56 @@ final class ExpressionNames {
           .reduce((left, right) -> "(" + left + " " + node.operator() + " " + right + ")")
           .orElseThrow();
     }
-    return getTemplate(node.operator()).formatted(first, rest);
+    return Objects.requireNonNullElseGet(
+            findDatetimeTemplate(node), () -> getTemplate(node.operator()))
+        .formatted(first, rest);
+  }
+
+  /** Spark names datetime arithmetic after the function that it resolves to. */
+  private @Nullable String findDatetimeTemplate(Operation node) {
+    boolean isSum = node.operator() == Operator.ADD;
+    if (!isSum && node.operator() != Operator.SUBTRACT) {
+      return null;
+    }
+    DataType left = findType(node.operands().getFirst());
+    DataType right = findType(node.operands().getLast());
+    if (left == null || right == null) {
+      return null;
+    }
+    boolean isSwapped = isSum && (left.isInterval() || left.isInteger());
+    DataType start = isSwapped ? right : left;
+    DataType amount = isSwapped ? left : right;
+    String startText = isSwapped ? "%2$s" : "%1$s";
+    String amountText = isSwapped ? "%1$s" : "%2$s";
+    boolean isDate = start.equals(DataType.DATE);
+    if (isDate && amount.isInteger()) {
+      return (isSum ? "date_add(%s, %s)" : "date_sub(%s, %s)").formatted(startText, amountText);
+    }
+    if (isDate && amount.equals(DataType.interval(IntervalField.DAY, IntervalField.DAY))) {
+      String days = "extractansiintervaldays(" + amountText + ")";
+      return "date_add(%s, %s)".formatted(startText, isSum ? days : "(- " + days + ")");
+    }
+    return amount.isInterval() && (isDate || start.isTimestamp() || start.equals(DataType.VARCHAR))
+        ? startText + (isSum ? " + " : " - ") + amountText
+        : null;
+  }
+
+  /** Returns null for a type that only binding would tell, since binding extends the relation. */
+  private @Nullable DataType findType(ExpressionNode node) {
+    return switch (node) {
+      case Constant constant -> constant.literal().type();
+      case Cast cast -> cast.type();
+      case IntervalConstant interval -> IntervalLiteral.parseInterval(interval).type();
+      case ColumnName name ->
+          scope.findColumn(name.parts()).map(Expression::type).orElse(null);
+      default -> null;
+    };
+  }
+
+  private static String formatInterval(IntervalConstant interval) {
+    return IntervalLiteral.parseInterval(interval) instanceof Literal(Number amount, DataType type)
+        ? IntervalText.formatInterval(type, amount.longValue())
+        : "INTERVAL '" + interval.text() + "'";
   }
 
   /** Returns a format for the first operand and the list of the others. */

@@ -115,7 +115,9 @@ final class FromBinder {
     List<NamedColumn> outputs = new ArrayList<>();
     for (String name : sharedNames) {
       List<Expression> values = List.of(findUsingColumn(left, name), findUsingColumn(right, name));
-      conjuncts.add(createCall(ScalarFunction.EQUAL, values));
+      List<Expression> keys = ColumnValues.padComparands(values, environment.allocator());
+      conjuncts.add(
+          Comparisons.createComparison(ScalarFunction.EQUAL, keys.getFirst(), keys.getLast()));
       Expression merged =
           switch (join.kind()) {
             case FULL -> createCall(ScalarFunction.COALESCE, values);

@@ -44,11 +44,12 @@ record Operators(ExpressionBinder binder) {
           createComparison(getFunction(operation.operator()), bindOperands(operands));
       case BETWEEN -> {
         List<Expression> values = bindOperands(operands);
+        // Spark does not pad the bounds for a CHAR column.
         yield createCall(
             ScalarFunction.AND,
-            createComparison(ScalarFunction.GREATER_THAN_OR_EQUAL, values.subList(0, 2)),
-            createComparison(
-                ScalarFunction.LESS_THAN_OR_EQUAL, List.of(values.get(0), values.get(2))));
+            Comparisons.createComparison(ScalarFunction.GREATER_THAN_OR_EQUAL, values.get(0), values.get(1)),
+            Comparisons.createComparison(
+                ScalarFunction.LESS_THAN_OR_EQUAL, values.get(0), values.get(2)));
       }
       case IN -> createCall(ScalarFunction.IN, padComparands(bindOperands(operands)));
       case NOT ->

@@ -7,6 +7,7 @@ import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.requireValue;
 
+import java.util.TreeSet;
 import io.willow.columnar.DataType;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
@@ -37,6 +38,10 @@ import java.util.stream.IntStream;
 final class Pivots {
   private final ExpressionBinder binder;
   private final List<Expression> consumed = new ArrayList<>();
+
+  /** An untyped NULL has no column of its own, so only its name identifies it. */
+  private final Set<String> consumedNullNames = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+
   private final List<NamedColumn> outputs = new ArrayList<>();
   private final SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>();
   private final Map<ColumnReference, Expression> results = new LinkedHashMap<>();
@@ -71,7 +76,7 @@ final class Pivots {
                 ? alias.names().getFirst()
                 : binder.environment.getSettings().isInFirstReleaseView()
                     ? Integer.toString(outputs.size())
-                    : ExpressionNames.formatExpression(aggregate);
+                    : new ExpressionNames(binder.scope).formatExpression(aggregate);
         outputs.add(
             new NamedColumn(
                 "",
@@ -204,13 +209,16 @@ final class Pivots {
   /** Binds {@code node} and excludes the columns that it reads from the output. */
   private Expression consumeColumns(ExpressionNode node) {
     consumed.add(binder.bindExpression(node));
+    if (node instanceof ColumnName name && consumed.getLast().equals(Expressions.UNTYPED_NULL)) {
+      consumedNullNames.add(name.parts().getLast());
+    }
     return consumed.getLast();
   }
 
   private List<NamedColumn> listKeptColumns() {
     Set<ColumnReference> excluded = findColumns(consumed.stream());
     return Lists.filter(
-        binder.scope.expandStar(List.of()), column -> !excluded.contains(column.value()));
+        binder.scope.expandStar(List.of()), column -> !excluded.contains(column.value()) && !consumedNullNames.contains(column.name()));
   }
 
   private static List<ExpressionNode> requireSize(List<ExpressionNode> items, int size) {

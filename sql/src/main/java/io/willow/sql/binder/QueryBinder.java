@@ -117,14 +117,20 @@ public final class QueryBinder {
       return new BoundQuery(
           RowOrders.markSorted(query.relation(), query.order()), query.columns(), query.order());
     }
+    RowOrders.Ordered input =
+        query.order().isEmpty() && RowOrders.readsOnlyLiterals(query.relation())
+            ? new RowOrders(environment.allocator(), List.of())
+                .deriveOrder(
+                    query.relation(), findColumns(query.columns().stream().map(NamedColumn::value)))
+            : new RowOrders.Ordered(query.relation(), query.order(), false);
     return new BoundQuery(
         new Relation.Limit(
-            query.relation(),
-            query.order(),
+            input.relation(),
+            input.keys(),
             readCount(clause.limit(), Relation.Limit.UNLIMITED, environment),
             readCount(clause.offset(), 0, environment)),
         query.columns(),
-        query.order());
+        input.keys());
   }
 
   private static long readCount(

@@ -41,6 +41,21 @@ record Scope(List<NamedColumn> columns) {
     return Optional.empty();
   }
 
+  /** Returns {@code names} without the longest qualifier that precedes a column. */
+  List<String> stripQualifier(List<String> names) {
+    for (int nameIndex = names.size() - 1; nameIndex >= 0; nameIndex--) {
+      String qualifier = String.join(".", names.subList(0, nameIndex));
+      String name = names.get(nameIndex);
+      if (columns.stream()
+          .anyMatch(
+              column ->
+                  column.name().equalsIgnoreCase(name) && column.matchesQualifier(qualifier))) {
+        return names.subList(nameIndex, names.size());
+      }
+    }
+    return List.of(names.getLast());
+  }
+
   /** Expands a star, without the columns of its EXCEPT clause. */
   List<NamedColumn> expandStar(Star star) {
     List<NamedColumn> expanded = new ArrayList<>(expandStar(star.qualifier()));

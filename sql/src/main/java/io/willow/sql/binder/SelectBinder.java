@@ -119,14 +119,15 @@ final class SelectBinder {
     if (names.size() > 1) {
       throw Errors.createInvalid("Only a generator can have several aliases");
     }
-    return List.of(new NamedColumn("", deriveName(item), binder.bindExpression(value)));
+    Expression bound = binder.bindExpression(value);
+    return List.of(new NamedColumn("", deriveName(item), bound));
   }
 
   /** Returns an empty string for an item that is named after its position. */
   private String deriveName(ExpressionNode item) {
     return binder.environment.getSettings().isInFirstReleaseView()
         ? Objects.toString(ExpressionNames.findOwnName(item), "")
-        : ExpressionNames.deriveName(item);
+        : new ExpressionNames(binder.scope).deriveName(item);
   }
 
   private void applyFilter(@Nullable ExpressionNode condition) {

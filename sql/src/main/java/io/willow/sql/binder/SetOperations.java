@@ -2,6 +2,7 @@ package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createCast;
 
+import io.willow.sql.syntax.ColumnRules.StringLength;
 import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
@@ -133,6 +134,14 @@ final class SetOperations {
                 index ->
                     allocator.createColumn(Expressions.findCommonType(listValues(inputs, index))))
             .toList();
+    for (int index = 0; index < columns.size(); index++) {
+      // As in Spark, the first input decides whether a column compares as a CHAR.
+      if (allocator.findStringLength(first.get(index).value()) instanceof StringLength length
+          && length.isPadded()
+          && columns.get(index).type().equals(DataType.VARCHAR)) {
+        allocator.setStringLength(columns.get(index), length);
+      }
+    }
     List<Relation> relations = new ArrayList<>();
     for (BoundQuery input : inputs) {
       SequencedMap<ColumnReference, Expression> assignments = new LinkedHashMap<>();

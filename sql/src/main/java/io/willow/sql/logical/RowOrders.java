@@ -4,6 +4,8 @@ import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createInteger;
 import static io.willow.sql.logical.Expressions.findColumns;
 
+import java.util.ArrayList;
+import io.willow.plan.RangeTable;
 import io.willow.columnar.DataType;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.Expression;
@@ -53,6 +55,12 @@ public final class RowOrders {
     return keys.isEmpty()
         ? relation
         : new Relation.Limit(relation, keys, Relation.Limit.UNLIMITED, 0);
+  }
+
+  /** Returns whether all rows derive from literals, so that Spark reads them in a fixed order. */
+  public static boolean readsOnlyLiterals(Relation relation) {
+    return !(relation instanceof Relation.Scan)
+        && relation.inputs().stream().allMatch(RowOrders::readsOnlyLiterals);
   }
 
   static boolean isSortMarker(Relation relation) {
@@ -139,8 +147,11 @@ public final class RowOrders {
     Ordered ordered =
         switch (relation) {
           case Relation.Values table -> numberRows(table);
+          case Relation.Scan scan when RangeTable.parseName(scan.name()).isPresent() ->
+              new Ordered(scan, List.of(SortKey.createAscending(scan.columns().getFirst())), true);
           case Relation.Union union when union.inputs().stream().allMatch(RowOrders::isSingleRow) ->
               numberBranches(union);
+          case Relation.Union union when readsOnlyLiterals(union) -> orderBranches(union);
           case Relation.Limit limit when !isSortMarker(limit) ->
               new Ordered(limit, limit.keys(), false);
           case Relation.Limit sort -> prependKeys(sort, sort.keys(), values);
@@ -164,6 +175,7 @@ public final class RowOrders {
             yield new Ordered(new Project(input.relation, assignments), input.keys, input.isTotal);
           }
           case Relation.Explode explode -> orderElements(explode, values);
+          case Relation.Expand expand -> orderProjections(expand);
           case Join join when join.type() != JoinType.FULL_OUTER -> orderPairs(join, values);
           default -> new Ordered(relation, List.of(), false);
         };
@@ -248,6 +260,26 @@ public final class RowOrders {
         true);
   }
 
+  /** Orders by branch, then by each branch's own order. */
+  private Ordered orderBranches(Relation.Union union) {
+    ColumnReference position = allocator.createColumn(DataType.BIGINT);
+    List<ColumnReference> columns = Lists.concat(union.columns(), List.of(position));
+    List<Relation> branches = new ArrayList<>();
+    for (Relation branch : union.inputs()) {
+      Ordered input = deriveOrder(branch, Set.copyOf(union.columns()));
+      branches.add(
+          Project.create(
+              Window.createRowNumber(input.relation, List.of(), input.keys, position),
+              columns,
+              Map.of()));
+    }
+    Ordered numbered = numberBranches(new Relation.Union(branches, columns));
+    return new Ordered(
+        numbered.relation,
+        Lists.concat(numbered.keys, List.of(SortKey.createAscending(position))),
+        true);
+  }
+
   /** The elements of one input row stay together, so the input needs a total order. */
   private Ordered orderElements(Relation.Explode explode, Set<ColumnReference> values) {
     if (Collections.disjoint(explode.outputs(), values)) {
@@ -264,8 +296,36 @@ public final class RowOrders {
         true);
   }
 
+  /** UNPIVOT gives the values of one input row together, in the order of its list. */
+  private Ordered orderProjections(Relation.Expand expand) {
+    List<ColumnReference> inputColumns = expand.input().columns();
+    if (inputColumns.isEmpty()) {
+      return new Ordered(expand, List.of(), false);
+    }
+    Ordered partial = deriveOrder(expand.input(), findColumns(expand.streamExpressions()));
+    Ordered input = partial.isTotal ? partial : numberTies(partial, inputColumns.getLast());
+    List<ColumnReference> addedKeys =
+        Lists.filter(
+            Lists.map(SortKey.removeRedundantKeys(input.keys), SortKey::column), key -> !expand.columns().contains(key));
+    List<List<Expression>> projections = new ArrayList<>();
+    for (List<Expression> original : expand.projections()) {
+      List<Expression> projection = new ArrayList<>(original);
+      projection.addAll(addedKeys);
+      projection.add(createInteger(projections.size()));
+      projections.add(projection);
+    }
+    ColumnReference number = allocator.createColumn(DataType.INTEGER);
+    return new Ordered(
+        new Relation.Expand(
+            input.relation,
+            Lists.concat(expand.columns(), Lists.concat(addedKeys, List.of(number))),
+            projections),
+        Lists.concat(input.keys, List.of(SortKey.createAscending(number))),
+        true);
+  }
+
   /** Numbers the rows within partitions, by the group keys if possible, which saves a shuffle. */
-  private Ordered numberTies(Ordered input, ColumnReference collection) {
+  private Ordered numberTies(Ordered input, ColumnReference hashedColumn) {
     List<ColumnReference> partitionKeys =
         Lists.filter(groupKeys, input.relation.columns()::contains);
     Map<ColumnReference, Expression> hashes = new LinkedHashMap<>();
@@ -273,7 +333,7 @@ public final class RowOrders {
       partitionKeys =
           input.keys.isEmpty()
               ? List.of(
-                  allocator.assignColumn(createCall(ScalarFunction.XXHASH64, collection), hashes))
+                  allocator.assignColumn(createCall(ScalarFunction.XXHASH64, hashedColumn), hashes))
               : Lists.map(input.keys, SortKey::column);
     }
     ColumnReference number = allocator.createColumn(DataType.BIGINT);

@@ -174,7 +174,7 @@ record ConstantBuilder(ParseContext context) {
     };
   }
 
-  private ExpressionNode buildInterval(IntervalContext tree) {
+  IntervalConstant buildInterval(IntervalContext tree) {
     Span span = ParseContext.getSpan(tree);
     if (tree.errorCapturingMultiUnitsInterval()
         instanceof ErrorCapturingMultiUnitsIntervalContext units) {

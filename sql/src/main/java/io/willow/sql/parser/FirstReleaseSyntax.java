@@ -53,8 +53,35 @@ final class FirstReleaseSyntax {
       }
     } else if (NAMES.contains(getType(tokens, index)) && matchesAt(index + 1, TABLESAMPLE)) {
       moveAliasAfterSample(index);
+    } else if (matchesAt(index, GROUP, BY, LEFT_PAREN, RIGHT_PAREN)) {
+      removeEmptyGroupingKey(index);
+    } else if (Set.of(ANY, SOME, ALL).contains(getType(tokens, index))
+        && matchesAt(index + 1, LEFT_PAREN, LEFT_PAREN, SELECT)
+        && matchesAt(skipParentheses(index + 2), RIGHT_PAREN)
+        && GrammarExtensions.COMPARISONS.contains(getType(tokens, index - 1))) {
+      tokens.remove(skipParentheses(index + 2));
+      tokens.remove(index + 1);
+    } else if (matchesAt(index, AS, STRING_LITERAL)) {
+      // A label in UNPIVOT.
+      String text = tokens.get(index + 1).getText();
+      CommonToken name = new CommonToken(createToken(index + 1, BACKQUOTED_IDENTIFIER));
+      name.setText("`" + text.substring(1, text.length() - 1).replace("`", "``") + "`");
+      tokens.set(index + 1, name);
     } else if (matchesAt(index, LATERAL, VIEW)) {
       rewriteLateralView(index);
+    }
+  }
+
+  /** HAVING without GROUP BY aggregates all rows, as {@code GROUP BY ()} did. */
+  private void removeEmptyGroupingKey(int index) {
+    if (matchesAt(index + 4, COMMA)) {
+      replaceRange(index + 2, index + 5, List.of());
+    } else if (matchesAt(index + 4, HAVING)) {
+      replaceRange(index, index + 4, List.of());
+    } else {
+      CommonToken condition = new CommonToken(createToken(index + 3, TRUE));
+      condition.setText("true");
+      replaceRange(index, index + 4, List.of(createToken(index, HAVING), condition));
     }
   }
 

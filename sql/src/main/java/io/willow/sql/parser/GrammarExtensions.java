@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes the syntax that Willow accepts beyond Spark out of a statement's tokens, and keeps each
  * piece under the token that precedes it: QUALIFY, ANY or ALL before a subquery, ORDER BY among a
- * function's arguments, a window that extends another, Iceberg's PARTITION FIELD and WRITE ORDERED,
+ * function's arguments, a window that extends another, PIVOT's alias, Iceberg's PARTITION FIELD and WRITE ORDERED,
  * and the ANALYZE of EXPLAIN. It is applied only to a statement that Spark's grammar rejects, so it
  * cannot change the meaning of Spark SQL.
  */
@@ -33,7 +33,7 @@ final class GrammarExtensions {
           EXCEPT,
           SETMINUS,
           WINDOW);
-  private static final Set<Integer> COMPARISONS = Set.of(EQ, NEQ, NEQJ, LT, LTE, GT, GTE);
+  static final Set<Integer> COMPARISONS = Set.of(EQ, NEQ, NEQJ, LT, LTE, GT, GTE);
   private static final Set<String> ORDERED_AGGREGATES =
       Set.of("array_agg", "collect_list", "string_agg", "listagg");
 
@@ -42,6 +42,7 @@ final class GrammarExtensions {
     QUANTIFIER,
     ARGUMENT_ORDER,
     BASE_WINDOW,
+    PIVOT_ALIAS,
     ADDED_PARTITION_FIELD,
     DROPPED_PARTITION_FIELD
   }
@@ -78,6 +79,9 @@ final class GrammarExtensions {
         addPiece(Kind.QUANTIFIER, remaining.getLast(), List.of(token));
       } else if (isBaseWindow(tokens, index)) {
         addPiece(Kind.BASE_WINDOW, remaining.getLast(), List.of(token));
+      } else if (isPivotAlias(tokens, index)) {
+        end += token.getType() == AS ? 1 : 0;
+        addPiece(Kind.PIVOT_ALIAS, remaining.getLast(), List.of(tokens.get(end - 1)));
       } else if (token.getType() == ORDER && isArgumentOrder(tokens, index)) {
         end = findEnd(tokens, index, Set.of());
         addPiece(Kind.ARGUMENT_ORDER, remaining.getLast(), tokens.subList(index, end));
@@ -134,7 +138,7 @@ final class GrammarExtensions {
     return Set.of(ANY, SOME, ALL).contains(getType(tokens, index))
         && COMPARISONS.contains(getType(tokens, index - 1))
         && getType(tokens, index + 1) == LEFT_PAREN
-        && Set.of(SELECT, WITH, VALUES, LEFT_PAREN).contains(getType(tokens, index + 2));
+        && Set.of(SELECT, WITH, VALUES).contains(getType(tokens, index + 2));
   }
 
   private static boolean isBaseWindow(List<Token> tokens, int index) {
@@ -144,11 +148,24 @@ final class GrammarExtensions {
         && Set.of(ORDER, ROWS, RANGE).contains(getType(tokens, index + 1));
   }
 
-  private static boolean isArgumentOrder(List<Token> tokens, int index) {
+  private static boolean isPivotAlias(List<Token> tokens, int index) {
+    int nameIndex = getType(tokens, index) == AS ? index + 1 : index;
+    return getType(tokens, index - 1) == RIGHT_PAREN
+        && Set.of(IDENTIFIER, BACKQUOTED_IDENTIFIER).contains(getType(tokens, nameIndex))
+        && getType(tokens, findOpeningParenthesis(tokens, index - 1) - 1) == PIVOT;
+  }
+
+  /** Returns the index of the innermost parenthesis that is open before {@code index}, or 0. */
+  private static int findOpeningParenthesis(List<Token> tokens, int index) {
     int start = index;
     for (int depth = 1; depth > 0 && start > 0; ) {
       depth -= getDepthChange(tokens.get(--start));
     }
+    return start;
+  }
+
+  private static boolean isArgumentOrder(List<Token> tokens, int index) {
+    int start = findOpeningParenthesis(tokens, index);
     return start > 0
         && getType(tokens, index + 1) == BY
         && ORDERED_AGGREGATES.stream().anyMatch(tokens.get(start - 1).getText()::equalsIgnoreCase);

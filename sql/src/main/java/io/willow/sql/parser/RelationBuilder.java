@@ -4,6 +4,7 @@ import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.parser.ParseContext.getSpan;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
@@ -202,7 +203,7 @@ record RelationBuilder(ParseContext context, ExpressionBuilder expressions) {
   }
 
   private RelationNode buildPivot(RelationNode input, PivotClauseContext tree) {
-    return new Pivot(
+    RelationNode pivot = new Pivot(
         getSpan(tree),
         input,
         expressions.buildExpressions(tree.aggregates.namedExpression()),
@@ -212,6 +213,12 @@ record RelationBuilder(ParseContext context, ExpressionBuilder expressions) {
         Lists.map(
             tree.pivotValues,
             value -> addName(expressions.buildExpression(value.expression()), value)));
+    IdentifierContext alias =
+        context.parseExtension(
+            GrammarExtensions.Kind.PIVOT_ALIAS, tree.stop, SqlBaseParser::identifier);
+    return alias == null
+        ? pivot
+        : new AliasedRelation(getSpan(tree), pivot, context.readName(alias), List.of());
   }
 
   private RelationNode buildUnpivot(RelationNode input, UnpivotClauseContext tree) {

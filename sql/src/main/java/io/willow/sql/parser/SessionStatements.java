@@ -2,6 +2,8 @@ package io.willow.sql.parser;
 
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
+import java.time.ZoneOffset;
+import io.willow.plan.Expression.Literal;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.sql.syntax.QueryNode;
@@ -39,13 +41,7 @@ record SessionStatements(ParseContext context, Session session) {
   boolean tryApplyStatement(ParserRuleContext tree) {
     switch (tree) {
       case SetConfigurationContext _, SetQuotedConfigurationContext _ -> applySet(tree);
-      case SetTimeZoneContext zone -> {
-        if (zone.timezone() == null || zone.timezone().stringLit() == null) {
-          throw context.createUnsupported(tree, "SET TIME ZONE without a quoted zone");
-        }
-        String name = new ConstantBuilder(context).readString(zone.timezone().stringLit());
-        setVariable(tree, SessionSettings.TIME_ZONE, name);
-      }
+      case SetTimeZoneContext zone -> setVariable(tree, SessionSettings.TIME_ZONE, readTimeZone(zone));
       case ResetConfigurationContext _, ResetQuotedConfigurationContext _ ->
           session.resetVariable(stripBackquotes(getTextAfterKeyword(tree)));
       case UseContext use -> useDatabase(use.identifierReference());
@@ -148,5 +144,21 @@ record SessionStatements(ParseContext context, Session session) {
 
   private Map<String, ParsedQuery> getViews() {
     return session.getTableScope().temporaryViews();
+  }
+
+  private String readTimeZone(SetTimeZoneContext tree) {
+    ConstantBuilder constants = new ConstantBuilder(context);
+    if (tree.timezone() != null && tree.timezone().stringLit() != null) {
+      return constants.readString(tree.timezone().stringLit());
+    }
+    if (tree.interval() != null
+        && IntervalLiteral.parseInterval(constants.buildInterval(tree.interval()))
+            instanceof Literal(Long microseconds, _)
+        && microseconds % 1_000_000 == 0
+        && Math.abs(microseconds / 1_000_000) <= ZoneOffset.MAX.getTotalSeconds()) {
+      return ZoneOffset.ofTotalSeconds((int) (microseconds / 1_000_000)).getId();
+    }
+    throw context.createUnsupported(
+        tree, "SET TIME ZONE without a quoted zone or an interval of at most 18 hours");
   }
 }

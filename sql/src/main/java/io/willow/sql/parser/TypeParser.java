@@ -24,6 +24,9 @@ public final class TypeParser {
 
   /** Parses a nested type, or a field list such as {@code id INT, name STRING} as a struct. */
   public static DataType parseSchema(String text, SessionSettings settings) {
+    if (text.stripLeading().startsWith("{")) {
+      return parseSchema(JsonSchemas.convertToTypeName(text), settings);
+    }
     ParseContext context = new ParseContext(text, settings, Map.of());
     TypeParser types = new TypeParser(context);
     return text.matches("(?s)\\s*\\w+\\s*<.*")

@@ -90,6 +90,10 @@ class StatementParserTest {
           SELECT tier FROM users WHERE tier > ALL ((SELECT 1)) => SELECT tier FROM users WHERE tier > ALL (SELECT 1)
           SELECT u.tier FROM users AS u TABLESAMPLE (5 PERCENT) REPEATABLE (1) => SELECT u.tier FROM users TABLESAMPLE (5 PERCENT) REPEATABLE (1) u
           SELECT tier FROM users TABLESAMPLE (5 PERCENT) REPEATABLE (1) u => SELECT tier FROM users TABLESAMPLE (5 PERCENT) REPEATABLE (1) u
+          SELECT count(*) FROM users GROUP BY () => SELECT count(*) FROM users
+          SELECT tier FROM users GROUP BY (), tier => SELECT tier FROM users GROUP BY tier
+          SELECT p.a FROM pages PIVOT (count(*) FOR category IN (1 AS a)) AS p => SELECT a FROM pages PIVOT (count(*) FOR category IN (1 AS a))
+          SELECT k FROM pages UNPIVOT (v FOR k IN (category AS 'x y')) => SELECT k FROM pages UNPIVOT (v FOR k IN (category AS `x y`))
           SELECT x.n FROM users LATERAL VIEW OUTER posexplode(array(tier)) x AS p, n JOIN pages ON n = page_id => SELECT x.n FROM users CROSS JOIN LATERAL posexplode_outer(array(tier)) x(p, n) JOIN pages ON n = page_id
           """)
   void viewOfTheFirstReleaseKeepsItsSyntax(String storedText, String equivalentQuery) {

@@ -40,13 +40,50 @@ Statements of one file could be ordered only by their tables. Then a `DROP TABLE
 after the `INSERT` that reads `staging` had failed. So each statement also locks the target of the one
 before it, and the existing rule for failed inputs skips it.
 
-## Three defaults stay
+## Three defaults stayed at first
 
 `"text"`, unknown escapes and dynamic overwrite differ from Spark, and 0.1.0 documents them. Changing
-them would silently change stored views, or delete partitions. Spark's own settings select its behavior.
+them would silently change stored views, or delete partitions. Spark's own settings selected its behavior.
+They changed later, with [Spark's grammar](spark-grammar.md).
 
 ## Functions as macros
 
 About sixty functions are one line of SQL in `function-macros.txt`. They need no kernel and so no code in
 a worker. An interval is a struct of months and microseconds for the same reason; the binder unwraps it,
 so only one that passes through a subquery exists at run time.
+
+## A second set of cases, after Spark's grammar
+
+A model that had not written the parser or the functions wrote 152 small cases: dates, zones, intervals, ANSI off,
+escapes, regular expressions, CHAR, settings, overwrite modes, row order, PIVOT, coercion, JSON and large
+collections. Most hold several expressions. The last 20 aimed at the faults that the first 132 had shown.
+
+| | Same rows | Other rows or names | Refused | Spark fails |
+|---|---|---|---|---|
+| Before the changes | 98 | 22 | 26 | 6 |
+| After | 122 | 1 | 23 | 6 |
+
+19 more cases, written after the changes, combine the new orders with joins, subqueries and windows. 18 agree;
+in the other, a `DISTINCT` aggregate reorders the input of Spark's `any_value`.
+
+Dates, zones, ANSI off, escapes and overwrite modes gave no wrong row. These did:
+
+- Row order. `any_value` was `min`, but is `first` in Spark. `UNPIVOT`, `range` and a union of literal rows had no
+  derived order. `LIMIT` over literal rows took the least ones. Over a table it still does: deriving an order
+  there could add a sort to every preview.
+- CHAR was not padded for `USING`, above a set operation or against a computed constant, and was padded for
+  `BETWEEN`, where Spark does not.
+- `UNPIVOT` kept a source column that was an untyped NULL, because such a column has no id to exclude.
+- `regexp_instr` counts UTF-16 units in Spark, unlike every other position.
+- Generated names of struct fields, intervals and date arithmetic.
+
+One difference stays: Spark removes the sort of a subquery below a join, and Willow's `collect_list` follows it.
+Two apparent differences were the harness's, which read CRLF as LF.
+
+## Views of release 0.1.0
+
+Calcite accepted more than Spark's grammar, and views are stored as text. 33 probes of standard SQL on both
+versions found ten forms that only the release ran. Keeping Calcite for old views would keep a second parser
+and binder. Accepting the forms everywhere would reorder tokens, from which a new view's text is cut. So
+`FirstReleaseSyntax` rewrites the tokens of old views only; an alias after `PIVOT` became an extension for all
+statements. The probes are a sample: another such form fails as a syntax error.

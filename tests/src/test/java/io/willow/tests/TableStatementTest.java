@@ -76,8 +76,7 @@ class TableStatementTest {
     assertThat(queryText("SELECT c FROM long_codes JOIN short_codes USING (c)"))
         .isEqualTo("[[a   ]]");
     assertThat(
-            queryText(
-                "SELECT c FROM (TABLE long_codes UNION ALL TABLE short_codes) WHERE c = 'a'"))
+            queryText("SELECT c FROM (TABLE long_codes UNION ALL TABLE short_codes) WHERE c = 'a'"))
         .isEqualTo("[[a   ]]");
     assertThat(
             queryText(

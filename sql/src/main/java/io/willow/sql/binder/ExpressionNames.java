@@ -2,14 +2,13 @@ package io.willow.sql.binder;
 
 import static java.util.stream.Collectors.joining;
 
-import java.util.Objects;
+import io.willow.columnar.DataType;
 import io.willow.columnar.IntervalField;
 import io.willow.columnar.IntervalText;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Literal;
-import io.willow.sql.parser.IntervalLiteral;
-import io.willow.columnar.DataType;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.IntervalLiteral;
 import io.willow.sql.parser.TypeParser;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
@@ -44,6 +43,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -264,8 +264,7 @@ final class ExpressionNames {
       case Constant constant -> constant.literal().type();
       case Cast cast -> cast.type();
       case IntervalConstant interval -> IntervalLiteral.parseInterval(interval).type();
-      case ColumnName name ->
-          scope.findColumn(name.parts()).map(Expression::type).orElse(null);
+      case ColumnName name -> scope.findColumn(name.parts()).map(Expression::type).orElse(null);
       default -> null;
     };
   }

@@ -47,7 +47,8 @@ record Operators(ExpressionBinder binder) {
         // Spark does not pad the bounds for a CHAR column.
         yield createCall(
             ScalarFunction.AND,
-            Comparisons.createComparison(ScalarFunction.GREATER_THAN_OR_EQUAL, values.get(0), values.get(1)),
+            Comparisons.createComparison(
+                ScalarFunction.GREATER_THAN_OR_EQUAL, values.get(0), values.get(1)),
             Comparisons.createComparison(
                 ScalarFunction.LESS_THAN_OR_EQUAL, values.get(0), values.get(2)));
       }

@@ -7,7 +7,6 @@ import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.requireValue;
 
-import java.util.TreeSet;
 import io.willow.columnar.DataType;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
@@ -32,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 
 /** Binds one PIVOT as filtered aggregates, or one UNPIVOT as an expansion. */
@@ -218,7 +218,8 @@ final class Pivots {
   private List<NamedColumn> listKeptColumns() {
     Set<ColumnReference> excluded = findColumns(consumed.stream());
     return Lists.filter(
-        binder.scope.expandStar(List.of()), column -> !excluded.contains(column.value()) && !consumedNullNames.contains(column.name()));
+        binder.scope.expandStar(List.of()),
+        column -> !excluded.contains(column.value()) && !consumedNullNames.contains(column.name()));
   }
 
   private static List<ExpressionNode> requireSize(List<ExpressionNode> items, int size) {

@@ -2,7 +2,6 @@ package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createCast;
 
-import io.willow.sql.syntax.ColumnRules.StringLength;
 import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
@@ -16,6 +15,7 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.syntax.ColumnRules.StringLength;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.QueryNode.InlineTable;
 import io.willow.sql.syntax.QueryNode.SetOperation;

@@ -4,14 +4,13 @@ import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createInteger;
 import static io.willow.sql.logical.Expressions.findColumns;
 
-import java.util.ArrayList;
-import io.willow.plan.RangeTable;
 import io.willow.columnar.DataType;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.JoinType;
+import io.willow.plan.RangeTable;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.WindowCall;
 import io.willow.sql.logical.Relation.Aggregate;
@@ -19,6 +18,7 @@ import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.logical.Relation.Window;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -306,7 +306,8 @@ public final class RowOrders {
     Ordered input = partial.isTotal ? partial : numberTies(partial, inputColumns.getLast());
     List<ColumnReference> addedKeys =
         Lists.filter(
-            Lists.map(SortKey.removeRedundantKeys(input.keys), SortKey::column), key -> !expand.columns().contains(key));
+            Lists.map(SortKey.removeRedundantKeys(input.keys), SortKey::column),
+            key -> !expand.columns().contains(key));
     List<List<Expression>> projections = new ArrayList<>();
     for (List<Expression> original : expand.projections()) {
       List<Expression> projection = new ArrayList<>(original);

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes the syntax that Willow accepts beyond Spark out of a statement's tokens, and keeps each
  * piece under the token that precedes it: QUALIFY, ANY or ALL before a subquery, ORDER BY among a
- * function's arguments, a window that extends another, PIVOT's alias, Iceberg's PARTITION FIELD and WRITE ORDERED,
- * and the ANALYZE of EXPLAIN. It is applied only to a statement that Spark's grammar rejects, so it
- * cannot change the meaning of Spark SQL.
+ * function's arguments, a window that extends another, PIVOT's alias, Iceberg's PARTITION FIELD and
+ * WRITE ORDERED, and the ANALYZE of EXPLAIN. It is applied only to a statement that Spark's grammar
+ * rejects, so it cannot change the meaning of Spark SQL.
  */
 final class GrammarExtensions {
   private static final Set<Integer> QUALIFY_TERMINATORS =

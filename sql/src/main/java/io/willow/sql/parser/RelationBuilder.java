@@ -4,7 +4,6 @@ import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.parser.ParseContext.getSpan;
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
-import org.apache.spark.sql.catalyst.parser.SqlBaseParser;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
@@ -26,6 +25,7 @@ import io.willow.sql.syntax.RelationNode.Unpivot;
 import io.willow.sql.syntax.Span;
 import java.util.List;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the syntax tree of a FROM clause from its parse tree. */
@@ -203,16 +203,17 @@ record RelationBuilder(ParseContext context, ExpressionBuilder expressions) {
   }
 
   private RelationNode buildPivot(RelationNode input, PivotClauseContext tree) {
-    RelationNode pivot = new Pivot(
-        getSpan(tree),
-        input,
-        expressions.buildExpressions(tree.aggregates.namedExpression()),
-        Lists.map(
-            tree.pivotColumn().identifiers,
-            name -> new ColumnName(getSpan(name), List.of(context.readName(name)))),
-        Lists.map(
-            tree.pivotValues,
-            value -> addName(expressions.buildExpression(value.expression()), value)));
+    RelationNode pivot =
+        new Pivot(
+            getSpan(tree),
+            input,
+            expressions.buildExpressions(tree.aggregates.namedExpression()),
+            Lists.map(
+                tree.pivotColumn().identifiers,
+                name -> new ColumnName(getSpan(name), List.of(context.readName(name)))),
+            Lists.map(
+                tree.pivotValues,
+                value -> addName(expressions.buildExpression(value.expression()), value)));
     IdentifierContext alias =
         context.parseExtension(
             GrammarExtensions.Kind.PIVOT_ALIAS, tree.stop, SqlBaseParser::identifier);

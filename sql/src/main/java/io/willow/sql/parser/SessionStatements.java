@@ -2,13 +2,13 @@ package io.willow.sql.parser;
 
 import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
-import java.time.ZoneOffset;
-import io.willow.plan.Expression.Literal;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.plan.Expression.Literal;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.QueryNode.Select;
 import io.willow.sql.syntax.RelationNode.AliasedRelation;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -41,7 +41,8 @@ record SessionStatements(ParseContext context, Session session) {
   boolean tryApplyStatement(ParserRuleContext tree) {
     switch (tree) {
       case SetConfigurationContext _, SetQuotedConfigurationContext _ -> applySet(tree);
-      case SetTimeZoneContext zone -> setVariable(tree, SessionSettings.TIME_ZONE, readTimeZone(zone));
+      case SetTimeZoneContext zone ->
+          setVariable(tree, SessionSettings.TIME_ZONE, readTimeZone(zone));
       case ResetConfigurationContext _, ResetQuotedConfigurationContext _ ->
           session.resetVariable(stripBackquotes(getTextAfterKeyword(tree)));
       case UseContext use -> useDatabase(use.identifierReference());

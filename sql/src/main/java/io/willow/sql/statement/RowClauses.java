@@ -4,12 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
-import io.willow.spi.PartitionField;
-import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
+import io.willow.spi.PartitionField;
 import io.willow.spi.TableSnapshot;
 import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.logical.Expressions;
@@ -25,6 +24,7 @@ import io.willow.sql.syntax.ExpressionNode.Case;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
 import io.willow.sql.syntax.ExpressionNode.Constant;
 import io.willow.sql.syntax.ExpressionNode.FieldAccess;
+import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.Operation;
 import io.willow.sql.syntax.ExpressionNode.Row;
 import io.willow.sql.syntax.Operator;
@@ -79,7 +79,12 @@ record RowClauses(Statement.ChangeRows change, TableSnapshot.Metadata table, Spa
 
   QueryNode insertRows(RelationNode input, List<RowClause> clauses) {
     return selectColumns(
-            input, clauses, null, column -> replaceEmptyPartition(column, InsertPlanner.createDefault(column, table.properties())))
+            input,
+            clauses,
+            null,
+            column ->
+                replaceEmptyPartition(
+                    column, InsertPlanner.createDefault(column, table.properties())))
         .withWhere(createAnyCondition(clauses));
   }
 

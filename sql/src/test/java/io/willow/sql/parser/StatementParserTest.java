@@ -102,15 +102,13 @@ class StatementParserTest {
           @Override
           public Optional<CatalogEntry> findEntry(String name) {
             return name.equals("v")
-                ? Optional.of(
-                    new CatalogEntry.View(storedText))
+                ? Optional.of(new CatalogEntry.View(storedText))
                 : super.findEntry(name);
           }
         };
     PlannedStatement.Query query =
         (PlannedStatement.Query) SqlPlanner.planStatement("TABLE v", catalog);
-    assertThat(PlanPrinter.formatPlan(query.plan()))
-        .isEqualTo(formatPlan(equivalentQuery));
+    assertThat(PlanPrinter.formatPlan(query.plan())).isEqualTo(formatPlan(equivalentQuery));
   }
 
   @Test

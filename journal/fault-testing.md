@@ -163,3 +163,47 @@ Undisturbed makespans on one machine ranged from 49.8 to 61.1 s, so a single pai
 set had +14% for a kill and +22% for a freeze; the undisturbed run after it was itself 20% slower.
 
 Findings 6 and 7 were fixed only in part; resident-size.md continues them.
+
+## The check after continuations, manifests and row changes
+
+A model that wrote none of the code ran these on 10 cores of a busy machine, with four workers of 256 MB. The ledger
+only inserts and overwrites, so `faults.run_tables` is new: it compares row changes, partition overwrites and retries
+with a serial model. "Random" means `--set worker.checkpoint.random=true`.
+
+| Commit | Seed | Options | Faults | Spilled | Result |
+|---|---|---|---|---|---|
+| de10cf5 | 7101 | `--ledger iceberg` | 9 | 2 MB | No violation |
+| de10cf5 | 7102 | `--namespaces` | 12 | 17 MB | No violation |
+| de10cf5 | 7201 | `run_tables`, random | 8 | | Stopped by finding 21 |
+| de10cf5 | 7202 | `run_tables` | 24 | | No violation |
+| fc3c759 | 7111 | `--namespaces`, 17 jobs at scale 0.15 | 12 | 2.0 GB | No violation |
+| fc3c759 | 7112 | `--ledger directory` | 18 | 42 MB | No violation |
+| fc3c759 | 7114 | `--ledger iceberg`, scale 0.15, random, size factor 100, drains | 7 | 7.3 GB | Stopped by finding 21 |
+| fc3c759 | 7115 | `edge_cases` at scale 0.05, random | 9 | 9.0 GB | No violation, but also no task retry |
+| fc3c759 | 7213 | `run_tables`, random | 24 | | No violation |
+| 2ec34e4 | 7117 | `--ledger iceberg`, random, drains | 12 | 80 MB | No violation |
+| 2ec34e4 | 7216 | `run_tables` | 12 | | No violation |
+
+Every `faults.run` had `--check-storage`. The largest resident size was 234 MiB. Without faults, these held on 2ec34e4:
+20 forms of a read behind a slow writer of one partition; queries, jobs and exports beside overwrites and expiry; the
+row order after compaction; a retry after a timeout; three simultaneous exports; row changes with 8 MB values and with
+1,500 partitions.
+
+| # | Finding | Cause | Outcome |
+|---|---|---|---|
+| 18 | The first `cluster up` took about 110 s instead of the documented 30 s | A range join did not index a bound with `%`, so one training job compared 3.6 billion pairs | Fixed; 47 s on the busy machine |
+| 19 | `a.k = b.k AND b.x BETWEEN a.v AND a.v + 3` overflows for a row whose key has no match, but only with 32 or more build rows per key | The sorted range join computes the bounds of all rows, and the hash join only those of matches | Not fixed. NULL on overflow would hide real errors; the row must become a candidate for every pair |
+| 20 | A job that reads ``parquet.`path` `` does not wait for an earlier `INSERT`, in another file, into the table at that path, and misses its rows | Jobs are ordered by name | Not fixed; docs/fault-tolerance.md states it |
+| 21 | `cluster undrain` exited 1 while another fault had killed all coordinators | The harness does not repeat the command | `run_tables` now does. In `faults.run`, `drain` and `kill-many` cannot be combined. The records of both runs had no other violation |
+
+Not run: S3 under faults, power losses, separate machines, a soak, queue shares, and another engine writing to an Iceberg
+table during faults. The harness compares a night with Willow's own undisturbed run, so it cannot see an answer that is always wrong.
+
+Changes to existing tests since 35ed558 lower no timeout, seed count or fault count. These check less than before:
+
+- `downloads.py` compares rows instead of file bytes, and accepts any unreadable directory after a failed export; it required the marker.
+- `resources.py` omits `history.mv` from the soak's disk growth.
+- The random queries and `rewritten-queries.sql` hide an unknown `IN` and a rollup over no rows, where DuckDB and Spark differ.
+- The test of `approx_count_distinct` has random longs instead of consecutive integers.
+- The row size test of `MemoryLimitsTest` repeats a value 12 times instead of twice, because the old job now commits.
+- `TextFilesTest` no longer expects a refusal of an empty CSV file or of the header `a,A`.

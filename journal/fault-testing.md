@@ -183,6 +183,7 @@ with a serial model. "Random" means `--set worker.checkpoint.random=true`.
 | fc3c759 | 7213 | `run_tables`, random | 24 | | No violation |
 | 2ec34e4 | 7117 | `--ledger iceberg`, random, drains | 12 | 80 MB | No violation |
 | 2ec34e4 | 7216 | `run_tables` | 12 | | No violation |
+| 317f371 | 7218 | `run_tables` | 6 | | No violation |
 
 Every `faults.run` had `--check-storage`. The largest resident size was 234 MiB. Without faults, these held on 2ec34e4:
 20 forms of a read behind a slow writer of one partition; queries, jobs and exports beside overwrites and expiry; the

@@ -85,4 +85,4 @@ Ties are broken by the remaining columns in their physical order, and above a jo
 build side. Statistics come from footers, which depend on how an upstream job spilled, so two runs could
 have kept different rows under a `LIMIT`. Columns are now ordered by their ids below every sort.
 
-The times in docs/tpc-timings.csv are from commit 8121106.
+The times in [tpc-timings.csv](tpc-timings.csv) are from commit 8121106.

@@ -11,7 +11,7 @@ Run reports now have `busy_fraction_while_queued`. A temporary trace in `TaskSch
 core-second to the rule that refused the oldest queued task, and to what the admitted tasks were waiting for.
 
 Runs are on 8-core virtual machines, whose speed drifts: compare within a row only. The exploratory runs in this
-entry skipped the output check. The final ones in [performance](../docs/performance.md#packing) did not.
+entry skipped the output check. The final ones in [the results](results-at-35ed558.md#packing) did not.
 
 ## Three kinds of idle core
 

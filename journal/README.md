@@ -1,0 +1,103 @@
+# Journal
+
+One entry per decision: the problem, each option with its numbers, and what failed. Figures describe the code at the time.
+
+## Results
+
+- [Results against the targets](results.md)
+- [Results up to 35ed558](results-at-35ed558.md); partly superseded by [results](results.md)
+- [Baseline](baseline.md)
+- [Tuning the peers under a memory cap](peers.md)
+- [Design review](design-review.md)
+
+## Memory
+
+- [Tasks as coroutines, spilling as unpinning](task-model.md)
+- [The page pool: allocation, eviction and spill I/O](page-pool.md)
+- [Off-heap access: Unsafe or MemorySegment](native-memory-access.md)
+- [Under shared pressure: pause a few, or shrink everyone](pressure-policy.md)
+- [Revocation latency](revocation-latency.md)
+- [Dividing a small pool among tasks and their operators](small-pools.md)
+- [The resident size of workers and coordinators](resident-size.md)
+- [Rows with several 8 MB values](wide-rows.md)
+- [Collections of any size, and the order of their rows](collections.md)
+- [Spilled shuffle output: write it once, read only what is needed](spill-io.md)
+- [Many files, a blocked queue, and tasks that crash their worker](split-lists.md)
+- [Several disks, and losing one](disks.md)
+
+## Scheduling
+
+- [The job driver and its simulation](job-driver.md)
+- [Job order: shortest first, unless a critical path is at risk](job-order.md)
+- [Job affinity](job-affinity.md)
+- [Packing: profiles, baselines, priorities and the simulator](packing.md); continued in [packing-limits](packing-limits.md) and [job-packing](job-packing.md)
+- [Why cores idle, and which idle cores packing can fill](packing-limits.md)
+- [Admission by marginal benefit](predicted-admission.md)
+- [Packing jobs by their shuffle output](job-packing.md)
+- [Continuations: tasks that end early](continuations.md)
+- [Weighted queues](weighted-queues.md)
+- [The finish estimate and the history](finish-estimate.md)
+- [What the simulator has to model](simulator.md)
+
+## SQL
+
+- [Parsing with Spark's own grammar](spark-grammar.md)
+- [The SQL front end: our own binder and optimizer](sql-front-end.md); its parser is superseded by [spark-grammar](spark-grammar.md)
+- [Running Spark jobs as they are written](spark-compatibility.md)
+- [Time zones, ANSI mode off, and interval types](session-semantics.md)
+- [Random queries against a real Spark](spark-differential.md)
+- [Reading every difference from Spark's result files](spark-golden-files.md)
+- [Random queries against DuckDB](random-queries.md)
+- [One row order for all order-dependent calls](row-alignment.md)
+- [Join order, and reducing join inputs before the shuffle](join-planning.md)
+
+## Execution
+
+- [Throughput with ample memory](throughput.md)
+- [Breadth first: the query matrix and what it found](query-matrix.md)
+- [Shapes of queries that no benchmark had](query-shapes.md)
+- [Vector encodings and nested values](vectors.md)
+- [Expression evaluation](expression-evaluation.md)
+- [Loops that the compiler vectorizes, and loops that it must not unroll](kernel-loops.md)
+- [Hash aggregation](hash-aggregation.md)
+- [Hash join](hash-join.md)
+- [Sort: compressed prefixes, sorted on demand](sort.md)
+- [Window: stream, or spool and replay](window.md)
+- [Splitting window partitions, and fallback plans](window-splitting.md); continued in [range-joins-and-frames](range-joins-and-frames.md)
+- [Quadratic joins, windows and wide aggregations](range-joins-and-frames.md)
+- [JIT compilation in workers](jit-compilation.md)
+- [JIT warm-up: an ahead-of-time cache of profiles](aot-cache.md)
+
+## Shuffle and scale
+
+- [Jobs that span many hosts](large-jobs.md)
+- [Shuffle](shuffle.md)
+- [Sending fewer bytes](shuffle-compression.md)
+- [Shuffling at the network's limit](shuffle-network.md)
+- [Push-based merging](push-merging.md); partly superseded by [large-jobs](large-jobs.md)
+- [TLS between workers](tls.md)
+- [The control plane at 1,000 workers](control-plane-scale.md)
+- [A thousand workers](thousand-workers.md)
+
+## Tables and files
+
+- [Managed tables with millions of files](table-catalog.md)
+- [Iceberg tables](iceberg.md)
+- [DELETE, UPDATE and MERGE](row-changes.md)
+- [Directory tables: listing, schemas and text dialects](directory-tables.md)
+- [Committing to a plain directory](directory-commit.md)
+- [CSV, JSON Lines and S3](text-files-and-s3.md); partly superseded by [directory-tables](directory-tables.md)
+- [The Parquet reader](parquet-reader.md)
+- [The Parquet writer](parquet-writer.md)
+- [Block store and transport](block-store.md)
+- [Evolving stored records](stored-formats.md)
+
+## Faults and clients
+
+- [Fault testing on real processes](fault-testing.md)
+- [Two-hour soaks](soak.md)
+- [The cost of a fault](recovery-cost.md)
+- [Raft with old and erased disks](raft-rejoin.md)
+- [Results and exports under faults](result-recovery.md); its exports are superseded by [directory-commit](directory-commit.md)
+- [Idempotency keys and retries](idempotency.md)
+- [Client latency and streaming](clients.md)

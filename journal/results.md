@@ -1,0 +1,76 @@
+# Results against the targets
+
+Figures are measured. Most come from the commit that finished each feature, and many from a machine that ran other work; the
+linked entries say which. Only the first two sections are alternating runs on an idle machine.
+
+## Whole nights
+
+@@NIGHTS@@
+
+## Single queries
+
+35ed558 against 78206da2, three alternating runs. Each suite had 8 cores of an otherwise idle machine, and the suites ran at the same
+time. The clusters were cold, and outputs were not compared. One TPC-DS run of 78206da2 was lost to a race for ports, since fixed.
+
+| Suite | Geometric mean over DuckDB 2.0.1, 35ed558 | 78206da2 | Queries above 1.5x + 0.1 s, before | After |
+|---|---|---|---|---|
+| TPC-H, scale factor 10 | 1.58, 1.59, 1.62 | 1.65, 1.66, 1.62 | 6 to 8 | 8 to 10 |
+| TPC-DS, scale factor 10 | 1.69, 1.69, 1.70 | 1.72, 1.77 | 35 to 38 | 37 to 38 |
+| The matrix's reports, ClickBench and H2O styles | 2.00, 1.85, 1.92 | 1.98, 1.98, 1.90 | | |
+
+The target is a mean of 1 and no query above the bound: **missed**, and the means are about 3% worse. The sum of TPC-DS went from
+83.9, 81.7 and 75.7 s to 83.1 and 77.3 s, and its CPU time from 452, 438 and 410 s to 433 and 397 s.
+
+**Wrong guess: fixing the worst ratios moves the mean.** [The outliers](query-matrix.md) did go, but a few queries of 103 barely
+move a geometric mean. Short queries seem to have become slightly slower, which cancels the gain. The cause was not found; planning
+with the larger grammar and the new rules is the first thing to time.
+
+About half of the [quadratic shapes](range-joins-and-frames.md) are within twice DuckDB's time. Distinct counts over windows, full joins on a
+range, joins on two inequalities, moving deviations and many medians are not. Their growth with ten times the rows was not measured.
+
+## Large jobs
+
+[Large jobs](large-jobs.md), [disks](disks.md) and [the control plane](control-plane-scale.md) have the attempts.
+
+| Measure | Result | Target | |
+|---|---|---|---|
+| Five jobs on 25 hosts, against the former shuffle | 1.74x | 3x | Missed |
+| Time over the larger of the CPU and network floors | 1.27x | 1.5x | Met |
+| Efficiency from 4 to 25 hosts | 76% | 85% | Missed |
+| A sort of ten times the memory | 1.12 TB at 47 MB per core-second | 1 TB | Met |
+| A join on 1,000 small workers, against 25 large ones | 59 s against 5.1 s | 3x | Missed |
+| A shuffle of 114,688 by 114,688 tasks | Fits the heap, but loop turns take 0.8 s | 50 ms | Missed |
+| Four disks against one | 3.7x | 3.5x | Met |
+| A frozen host; a slow host | +10 to 14%; +0% | 15% | Met |
+@@DESTROY@@
+
+Not run: a night of 100 GB beside Spark and Comet.
+
+## The lake
+
+| Measure | Result | Target | |
+|---|---|---|---|
+| Planning and committing a day in a [managed table](table-catalog.md) of ten million files | 127 and 201 ms | 1 and 2 s | Met |
+| The same in an [Iceberg table](iceberg.md) | 0.6 s (at most 1.6) and 2.5 s | 1 and 2 s | Missed |
+| [S3](text-files-and-s3.md) with 50 ms of latency, over local files | Gzip 1.2x, narrow scan 1.6x, wide scan 1.7x, write 2.9x | 1.5x | Missed, except gzip |
+| [MERGE](row-changes.md), single runs | 2.1 to 2.6 s; Spark takes 11 to 27 s | 3x | Met |
+| Scan after 10,000 small appends | 1.2x | 2x | Met |
+
+Not run: DuckDB on S3, and a night from S3 to Iceberg.
+
+## Packing
+
+| Measure | Result | Target | |
+|---|---|---|---|
+| Busy cores with [stragglers](continuations.md): range, explode, costly expression | 85%, 81%, 80% | 80% | Met |
+| The same: hot join, join with grouping, one huge row group | 72%, 66%, 70% | 80% | Missed |
+| [Spilled bytes](job-packing.md) | From 6.4 to 1.6 GB | A third | Met |
+| Throughput against `peak` | 1.6x | 1.5x | Met |
+| Time against ample memory | 1.6x | 1.3x | Missed |
+
+Sorts, aggregations and windows do not checkpoint their state. Not run: half the memory against `peak`, the slowdown of small jobs,
+revocation latency and the simulator's error.
+
+## Not run on this code
+
+The two-hour soak, the 20 fault seeds, the roofline, a third workload written without knowledge of the engine, and the test suite on 2 cores.

@@ -22,8 +22,9 @@ The target is a mean of 1 and no query above the bound: **missed**, and the mean
 83.9, 81.7 and 75.7 s to 83.1 and 77.3 s, and its CPU time from 452, 438 and 410 s to 433 and 397 s.
 
 **Wrong guess: fixing the worst ratios moves the mean.** [The outliers](query-matrix.md) did go, but a few queries of 103 barely
-move a geometric mean. Short queries seem to have become slightly slower, which cancels the gain. The cause was not found; planning
-with the larger grammar and the new rules is the first thing to time.
+move a geometric mean. Short queries seem to have become slightly slower, which cancels the gain. On a busy machine, with seven small queries alternating between the two
+builds, the coordinators used 15 to 35% more CPU time per query, also for `SELECT 1`, and the workers about the same. So the cost is
+per job and not in the plans or the [parser](spark-grammar.md). It has not been profiled; the history store is the first suspect.
 
 About half of the [quadratic shapes](range-joins-and-frames.md) are within twice DuckDB's time. Distinct counts over windows, full joins on a
 range, joins on two inequalities, moving deviations and many medians are not. Their growth with ten times the rows was not measured.

@@ -193,7 +193,7 @@ row order after compaction; a retry after a timeout; three simultaneous exports;
 | # | Finding | Cause | Outcome |
 |---|---|---|---|
 | 18 | The first `cluster up` took about 110 s instead of the documented 30 s | A range join did not index a bound with `%`, so one training job compared 3.6 billion pairs | Fixed; 47 s on the busy machine |
-| 19 | `a.k = b.k AND b.x BETWEEN a.v AND a.v + 3` overflows for a row whose key has no match, but only with 32 or more build rows per key | The sorted range join computes the bounds of all rows, and the hash join only those of matches | Not fixed. NULL on overflow would hide real errors; the row must become a candidate for every pair |
+| 19 | `a.k = b.k AND b.x BETWEEN a.v AND a.v + 3` overflows for a row whose key has no match, but only with 32 or more build rows per key | The sorted range join computes the bounds of all rows, and the hash join only those of matches | Fixed. NULL on overflow would hide real errors, so the row becomes a candidate for every row of its key |
 | 20 | A job that reads ``parquet.`path` `` does not wait for an earlier `INSERT`, in another file, into the table at that path, and misses its rows | Jobs are ordered by name | Not fixed; docs/fault-tolerance.md states it |
 | 21 | `cluster undrain` exited 1 while another fault had killed all coordinators | The harness does not repeat the command | `run_tables` now does. In `faults.run`, `drain` and `kill-many` cannot be combined. The records of both runs had no other violation |
 

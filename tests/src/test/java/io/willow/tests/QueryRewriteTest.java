@@ -1,6 +1,7 @@
 package io.willow.tests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -81,6 +82,20 @@ class QueryRewriteTest {
       assertThat(CLUSTER.queryRows(query.formatted("zones", "accounts")))
           .isEqualTo(CLUSTER.queryRows(query.formatted("accounts", "zones")));
     }
+  }
+
+  @Test
+  void rangeJoinOverflowsOnlyForRowsWhoseKeyHasAMatch() {
+    String query =
+        """
+        SELECT count(*) FROM
+          (SELECT IF(id = 1500, %d, id %% 2) AS k, IF(id = 1500, 9223372036854775805, id) AS v FROM range(2000)) a
+          JOIN (SELECT id %% 2 AS k, IF(id = 999, 9223372036854775807, id) AS x FROM range(1000)) b
+          ON a.k = b.k AND b.x BETWEEN a.v AND a.v + 3
+        """;
+    assertThat(CLUSTER.queryRows(query.formatted(7))).containsExactly(List.of("1996"));
+    assertThatThrownBy(() -> CLUSTER.queryRows(query.formatted(1)))
+        .hasMessageContaining("Arithmetic overflow");
   }
 
   @Test

@@ -6,25 +6,25 @@ import io.willow.columnar.Hashing;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
+import io.willow.columnar.WillowException;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.columnar.sort.ValueOrder;
 import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
+import io.willow.exec.expression.ExpressionEvaluator;
 import io.willow.exec.sort.SortOperator;
-import io.willow.exec.stream.ProjectOperator;
 import io.willow.memory.Scratch;
-import io.willow.plan.Expression;
-import io.willow.plan.Expression.ColumnReference;
+import io.willow.memory.ScratchExhaustedException;
 import io.willow.plan.JoinInequality;
 import io.willow.plan.PlanNode;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One input of a {@link SortedRangeJoin}. Sorting appends three BIGINT <em>coordinates</em> to each
@@ -52,35 +52,66 @@ record RangeInput(
 
   /** Pushes the rows, with their coordinates, in the order of those. */
   void sortRows(OperatorContext context, Operator rows, BatchSink sink) {
-    List<DataType> types = getTypes();
-    List<Expression> columns = new ArrayList<>();
-    types.forEach(type -> columns.add(new ColumnReference(columns.size(), type)));
-    inequalities.forEach(
-        inequality -> columns.add(isBuild ? inequality.buildValue() : inequality.probeValue()));
+    int columnCount = getTypes().size();
     Scratch scratch = context.getScratch();
+    ExpressionEvaluator evaluator =
+        new ExpressionEvaluator(
+            inequalities.stream()
+                .map(inequality -> isBuild ? inequality.buildValue() : inequality.probeValue())
+                .toList(),
+            scratch);
     Operator located =
-        output ->
-            new ProjectOperator(context, rows, columns)
-                .produce(
-                    batch -> {
-                      long mark = scratch.mark();
-                      output.push(
-                          appendCoordinates(
-                              Vectors.compact(batch, scratch), types.size(), scratch));
-                      scratch.release(mark);
-                    });
+        output -> rows.produce(batch -> locateRows(batch, evaluator, scratch, output));
     new SortOperator(
             context,
             located,
             getTypesWithCoordinates(),
-            IntStream.range(types.size(), types.size() + COORDINATE_COUNT)
+            IntStream.range(columnCount, columnCount + COORDINATE_COUNT)
                 .mapToObj(SortColumn::ascending)
                 .toList())
         .produce(sink);
   }
 
-  private Batch appendCoordinates(Batch batch, int columnCount, Scratch scratch) {
+  /**
+   * A row whose values cannot be computed is a candidate for every row of its key. So an overflow
+   * fails the join only if the join condition meets it, as in a hash join.
+   */
+  private void locateRows(
+      Batch batch, ExpressionEvaluator evaluator, Scratch scratch, BatchSink output) {
+    if (batch.rowCount() == 0) {
+      return;
+    }
+    long mark = scratch.mark();
+    Batch rows = Vectors.compact(batch, scratch);
+    Batch values = tryEvaluate(evaluator, rows, scratch);
+    if (values != null || rows.rowCount() == 1) {
+      output.push(appendCoordinates(rows, values, scratch));
+      scratch.release(mark);
+      return;
+    }
+    scratch.release(mark);
+    int half = batch.rowCount() / 2;
+    locateRows(batch.slice(0, half), evaluator, scratch, output);
+    locateRows(batch.slice(half, batch.rowCount() - half), evaluator, scratch, output);
+  }
+
+  /** Returns null if a row fails, or if the values leave too little scratch for the sort. */
+  private static @Nullable Batch tryEvaluate(
+      ExpressionEvaluator evaluator, Batch rows, Scratch scratch) {
+    long availableBytes = scratch.availableBytes();
+    try {
+      Batch values = evaluator.evaluate(rows);
+      return rows.rowCount() == 1 || 3 * scratch.availableBytes() >= 2 * availableBytes
+          ? values
+          : null;
+    } catch (WillowException | ScratchExhaustedException _) {
+      return null;
+    }
+  }
+
+  private Batch appendCoordinates(Batch batch, @Nullable Batch bounds, Scratch scratch) {
     int count = batch.rowCount();
+    int columnCount = batch.columnCount();
     Vector[] columns = Arrays.copyOf(batch.columns(), columnCount + COORDINATE_COUNT);
     for (int column = columnCount; column < columns.length; column++) {
       columns[column] =
@@ -91,11 +122,12 @@ record RangeInput(
             .stream().mapToInt(Integer::intValue).toArray();
     Hashing.hashColumns(batch, keys, columns[columnCount].values(), scratch);
     for (int index = 0; index < inequalities.size(); index++) {
-      encodeValues(
-          inequalities.get(index),
-          batch.column(columnCount + index),
-          count,
-          columns[columnCount + 1 + index].values());
+      long target = columns[columnCount + 1 + index].values();
+      if (bounds == null) {
+        LongArrays.set(target, 0, ~getUnmatchableValue());
+      } else {
+        encodeValues(inequalities.get(index), bounds.column(index), count, target);
+      }
     }
     for (int key = 0; key < keys.length; key++) {
       Vector values = batch.column(keys[key]);

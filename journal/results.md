@@ -5,7 +5,26 @@ linked entries say which. Only the first two sections are alternating runs on an
 
 ## Whole nights
 
-@@NIGHTS@@
+35ed558 against 19fefc5f on 16 cores of an idle machine: scale 1, seed 8103, 4 workers x 4 cores x 8 GB, three alternating runs. The
+outputs of 19fefc5f were checked.
+
+| Measure | 35ed558 | 19fefc5f | Ratio of the medians | Target | |
+|---|---|---|---|---|---|
+| Nightly, s | 31.6, 28.7, 26.7 | 30.0, 28.7, 29.5 | 1.03 | No slower | Within the noise |
+| Telemetry, s | 8.7, 9.9, 8.7 | 10.3, 10.5, 10.4 | 1.20 | | A regression |
+| Small job at p50, ms | 44, 48, 52 | 56, 52, 66 | 1.17 | No slower, and 100 ms | Missed; met |
+| Export of 20 million rows, s | 0.35, 0.40, 0.38 | 0.54, 0.51, 0.60 | 1.42 | | A regression: an export is now a job |
+
+| Measure | Result | Target | |
+|---|---|---|---|
+| Nightly, jobs per hour over DuckDB 2.0.1 (50.6, 50.2, 53.2 s) | 1.72x | 2x | Missed |
+| Telemetry, the same (8.2, 9.8, 9.8 s) | 0.94x | 2x | Missed |
+| Nightly on 256 MB workers (45.0, 47.3, 55.5 s), over 8 GB | 1.60x | 1.5x | Missed |
+
+d051b31 was not run again. [Its ratios](baseline.md) to 35ed558 on an idle machine, about 1.2 and 1.6, would now be about 1.2 and 1.3.
+
+The nights were not compared with 35ed558 while the features were added, so the regressions were found last and are not attributed to a
+change. Run that comparison after each feature.
 
 ## Single queries
 
@@ -43,7 +62,7 @@ range, joins on two inequalities, moving deviations and many medians are not. Th
 | A shuffle of 114,688 by 114,688 tasks | Fits the heap, but loop turns take 0.8 s | 50 ms | Missed |
 | Four disks against one | 3.7x | 3.5x | Met |
 | A frozen host; a slow host | +10 to 14%; +0% | 15% | Met |
-@@DESTROY@@
+| A host destroyed at 80% of a sort | +70%, from +22% | 10% | Missed |
 
 Not run: a night of 100 GB beside Spark and Comet.
 

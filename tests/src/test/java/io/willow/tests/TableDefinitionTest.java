@@ -28,7 +28,7 @@ class TableDefinitionTest {
     assertThat(
             queryText(
                 "SELECT label = 'a', label IN ('z', 'a    '), label BETWEEN 'a' AND 'a', label LIKE 'a' FROM declared_copy WHERE label IS NOT NULL"))
-        .isEqualTo("[[true, true, true, false]]");
+        .isEqualTo("[[true, true, false, false]]"); // Spark pads neither BETWEEN nor LIKE.
     assertRefused("INSERT INTO declared (id, tag) VALUES (3, 'abc')", "tag varchar(2)");
     assertRefused("INSERT INTO declared (code) VALUES ('a')", "NOT NULL column id");
     assertRefused("UPDATE declared SET id = NULL", "NOT NULL column id");

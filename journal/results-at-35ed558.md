@@ -330,3 +330,86 @@ of the outputs, so the workload is CPU-bound.
 
 Shuffle and aggregation have the largest gaps, over 60 s each. The shuffle's bound is also the loosest: it
 allows nothing for partitioning rows, encoding or checksums.
+
+## Fault tests
+
+Unless noted, figures are measured on 8-core virtual machines, whose speed differs by up to a factor of two.
+
+| | Random faults | Separate machines |
+|---|---|---|
+| Options | `--namespaces --check-storage`, seeds 2001 to 2020 | `--cluster DIR --concurrent-rounds 4` |
+| Workload | A night at scale 0.08 | A night at scale 0.15, and six jobs of `edge_cases` |
+| Faults | 240, 20 of each default kind | 7 |
+| Violations | 0 | 0 |
+| Spilled | 6 to 16 GB per seed | 43 GB |
+| Table digests | 9,060 | 396 |
+| Acknowledged writes; reads | 6,902; 5,465 | 96; 59 |
+| Scripts; cancellations | 1,225; 1,700 | 17; 45 |
+| Complete results; exports | 348; 351 | 20; not run |
+| Results; exports that reported an error during a coordinator's fault | 5; 2 | 1; not run |
+| Largest resident size of a 256 MiB worker | 231 MiB | 227 MiB |
+
+With `--cluster DIR` the clients use a running cluster, and the faults come from outside. The cluster itself
+then computes the digests of tables above 250,000 rows, and row order is checked on a sample of that size.
+Five 4-core machines with two workers each go through a partitioned leader, a one-way partition, a disk
+limited to 20 IOPS, two power losses of all hosts, the destruction of the leader's host and, after repair,
+that of a second host.
+
+`generate.py edge_cases` writes jobs that a night lacks: large plans, 14 MB rows and hot windows. With
+`--set planner.size-factor=100` they also split windows and switch plans at a small scale.
+
+[The journal](fault-testing.md) lists further variations, each run's commit, and the promises that no
+run checks.
+
+### Cost of a fault
+
+`python -m faults.recovery_cost FAULT --workload DIR --worker-cpu 0.65`: scale 0.4, 10 workers of 1 GB
+with a fixed CPU quota, and a permanent fault after 20 s.
+
+| Fault | Makespan in three alternating runs, s | Mean increase | Pairs | Target |
+|---|---|---|---|---|
+| None | 39.6, 34.4, 36.0 | | | |
+| One worker killed | 36.7, 39.9, 36.8 | 3.1% | -7.4% to 16.0% | 15% |
+| One worker frozen | 40.4, 40.0, 39.5 | 9.0% | 1.9% to 16.3% | 20% |
+
+Undisturbed runs differ by 15%, so these means are rough; the lost capacity alone costs 5%. Despite their
+quotas, the survivors need up to 10% less CPU time once a neighbor on the same machine stops, so separate
+machines would show a higher cost. On an [overloaded host](../docs/control-plane.md) a frozen worker is detected
+after 15 s instead of 2.5 s.
+
+In five runs with a killed leader, the log commits again after 1.0 to 1.6 s, and a new job after 1.6 to
+2.2 s (target: 5 s). No task is retried, and no finished stage is seen to run again.
+
+### Crashes during a commit
+
+`CommitCrashTest` stops real processes with a debugger at the entry and the exit of twelve steps, from the
+submission to the deletion of the old files, and kills that process or all of them. In all 48 cases a
+reader sees the old or the new table, and the job commits once. `bin/test` runs two cases.
+
+```sh
+mvn -pl tests -am package -Dtest=CommitCrashTest -Dwillow.crash.all=true
+```
+
+### Flipped bits
+
+With `--kinds flip-spilled --faults 60 --interval 2`, 152 attempts fail on corrupt shuffle output and 4 on
+corrupt operator state, and all 600 digests agree.
+
+### Soak
+
+`--soak-minutes N` injects faults for N minutes and adds eight clients with small queries. A restart would hide
+a leak, so two workers and one coordinator get only the faults that keep their process. The run fails if a
+median of the last quarter exceeds that of the second by 5% (10% for disk) and by a small absolute margin. In
+the first quarter code is compiled and the job history fills, which takes about 25 minutes. Disk is the
+data directory; the rotated logs are not counted.
+
+`--seed 10 --namespaces --check-storage --soak-minutes 120` ends with no violation after 555 faults and 369,000 jobs.
+Values are the medians of the four quarters. The largest resident size of any worker is 248 MiB.
+
+| Node | Resident MiB | Outside the pool | Heap after collection | Descriptors | Threads | Mean disk MiB |
+|---|---|---|---|---|---|---|
+| Worker | 229, 230, 231, 231 | 136, 137, 138, 138 | 9, 10, 10, 9 | 82, 86, 82, 82 | 57, 57, 56, 56 | 398, 413, 415, 427 |
+| Coordinator | 285, 312, 305, 322 | | 54, 63, 62, 66 | 120, 121, 120, 121 | 87, 91, 90, 88 | 13, 13, 11, 12 |
+
+The coordinator's memory still grows, and seed 11 fails that check with 14% more heap. Its
+[bounded histories](soak.md) of expired run ids and stage profiles are not full after two hours.

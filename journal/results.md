@@ -62,7 +62,14 @@ range, joins on two inequalities, moving deviations and many medians are not. Th
 | A shuffle of 114,688 by 114,688 tasks | Fits the heap, but loop turns take 0.8 s | 50 ms | Missed |
 | Four disks against one | 3.7x | 3.5x | Met |
 | A frozen host; a slow host | +10 to 14%; +0% | 15% | Met |
-| A host destroyed at 80% of a sort | +70%, from +22% | 10% | Missed |
+| A host destroyed at 80% of a sort | +19 to 20%, from +22% | 10% | Missed |
+
+The destroyed host repeated 519, 590 and 577 attempts, and detecting it took 2.7 of the added 6 s. While consumed partitions were always
+freed, it cost 70% and 3,764 attempts.
+
+48 jobs that each read all of 1,000,000 files finished correctly in 405 s on 100 workers of 256 MB (one run, peak 160 MiB). The leader
+was the bottleneck: planning took three minutes, its event loop was 76% busy, often decoding split pages, and its resident size reached
+2.3 GB. `cluster status` once showed it as down during planning.
 
 Not run: a night of 100 GB beside Spark and Comet.
 

@@ -64,6 +64,18 @@ range, joins on two inequalities, moving deviations and many medians are not. Th
 | A frozen host; a slow host | +10 to 14%; +0% | 15% | Met |
 | A host destroyed at 80% of a sort | +19 to 20%, from +22% | 10% | Missed |
 
+Seconds, as medians of three runs. "Before" is a build without the [shuffle](../docs/shuffle.md)'s symbol tables, forwarding and local scans;
+the two builds alternated.
+
+| Job | 4 hosts | 25 hosts | 25 hosts, before | Shuffled on 25 hosts, GB | The same, before |
+|---|---|---|---|---|---|
+| `user_totals`: group by user, with distinct URLs | 15.8 | 20.5 | 38.7 | 68 | 166 |
+| `user_join`: join to users | 6.5 | 9.4 | 17.4 | 23 | 54 |
+| `sessions`: sessionization | 11.0 | 16.2 | 29.1 | 33 | 67 |
+| `latest_rows`: latest row per user and URL | 21.5 | 26.0 | 43.9 | 62 | 160 |
+| `sorted_events`: global sort | 23.6 | 31.0 | 49.8 | 57 | 181 |
+| **Total** | **78** | **103** | **179** | | |
+
 The destroyed host repeated 519, 590 and 577 attempts, and detecting it took 2.7 of the added 6 s. While consumed partitions were always
 freed, it cost 70% and 3,764 attempts.
 

@@ -24,7 +24,8 @@ outputs of 19fefc5f were checked.
 d051b31 was not run again. [Its ratios](baseline.md) to 35ed558 on an idle machine, about 1.2 and 1.6, would now be about 1.2 and 1.3.
 
 The nights were not compared with 35ed558 while the features were added, so the regressions were found last and are not attributed to a
-change. Run that comparison after each feature.
+change. Run that comparison after each feature. One job at a time on a busy machine, `crash_archive` (wide strings through a join and a
+sort) uses 35 to 49% more CPU time than at 35ed558. The other telemetry jobs that were timed changed about as much as DuckDB's runs beside them.
 
 ## Single queries
 

@@ -43,6 +43,8 @@ A queued task that did not fit kept all tasks behind it waiting: 36 jobs for up 
 The driver also stops sending tasks with large minimums to a worker that already has one waiting, since they would take
 every slot. On 2 x 256 MB, with a task that holds an 80 MB value running on each worker and two more queued, 36 small
 jobs took 38 ms at the median and 60 ms at most. Alone they took 63 and 109 ms; the machine was busy, and the JVMs less warm.
+On an idle machine, with one such task running and 8 or 9 tasks queued on each worker, they took 43 ms against 79 ms alone. All four
+large jobs then committed the right sums within 18 s.
 
 ## A task that crashes its worker
 

@@ -8,8 +8,8 @@ import sys
 import tempfile
 from pathlib import Path
 
-from memory_cap import cap_memory
-from runner import parse_positive_integer
+from harness.memory_cap import cap_memory
+from harness.runner import parse_positive_integer
 
 BENCH_DIRECTORY = Path(__file__).parent
 

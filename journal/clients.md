@@ -33,7 +33,7 @@ C2 had been off to shorten start-up. By itself it cut the old client's CPU time 
 different question: it probes `/health/live`, starting the next coordinator's probe after 250 ms, and sends the request to the first that answers. While it waits, one probe that is unanswered for 1.5 s
 moves the request, but only if another coordinator answers. That limit doubles with each move, so an overloaded cluster still finishes.
 
-`bench/operations.py frozen-follower`, two rounds on 8 reserved cores. The first listed coordinator is a follower. Seconds:
+`bench/faults/operations.py frozen-follower`, two rounds on 8 reserved cores. The first listed coordinator is a follower. Seconds:
 
 | Command | Healthy | Frozen before it | Frozen at 70% of it |
 |---|---|---|---|

@@ -44,7 +44,7 @@ would cost every ordinary join of that shape, so it is a fallback plan, taken wh
 
 ## Result
 
-`bench/stragglers.py --workers 2 --scale 1` on 8 reserved cores of a busy machine; single runs without history, with
+`bench/memory/stragglers.py --workers 2 --scale 1` on 8 reserved cores of a busy machine; single runs without history, with
 outputs checked. Busy is the workers' CPU time over the job's time, planning included.
 
 | Job | Seconds | Tasks | Busy |

@@ -17,7 +17,7 @@ would put a catalog write into each query. So each job samples: at most 32 direc
 The sample can only add columns and widen numbers, and a file that cannot be read is ignored there. The price is that a
 column which only unsampled files have stays unknown until the table is attached again.
 
-Measured with `bench/directory_tables.py`: 1,000,100 files in 365 days, two 256 MB workers, the default 2 GB coordinator,
+Measured with `bench/lake/directory_tables.py`: 1,000,100 files in 365 days, two 256 MB workers, the default 2 GB coordinator,
 on a very busy machine (load 90 on 24 cores). Medians of seven runs after a first one:
 
 | Query | Seconds |
@@ -49,7 +49,7 @@ recurs below or differs between the parts; skipping a title where no typed colum
 
 ## Comparison with Spark
 
-`bench/compare_files.py` lets Spark write random tables in three formats and seven codecs, adds files that are not data,
+`bench/compatibility/compare_files.py` lets Spark write random tables in three formats and seven codecs, adds files that are not data,
 generates dirty CSV and JSON, and runs random writes in both engines. The first 150 cases found two kinds of difference:
 DOUBLE partition columns were refused, and Spark infers `1.0E20` in a directory name as a decimal. Spark's VOID for a
 partition column with only NULLs is STRING here, which the tool ignores. After the fixes, 245 of 250 cases with new seeds had

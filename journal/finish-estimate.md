@@ -16,7 +16,7 @@ The remaining time is the larger of two bounds.
 Without a previous night a job's size is extrapolated from its finished tasks. If nothing is known of the remaining jobs there is no estimate.
 Replaying the previous night's progress curve was considered and not built: a first night's curve is bent by JIT warm-up.
 
-`bench/operations.py estimate`, scale 1, 2 workers x 4 cores x 2 GB on 8 reserved cores of a busy machine. Estimated duration over real duration, one run each:
+`bench/faults/operations.py estimate`, scale 1, 2 workers x 4 cores x 2 GB on 8 reserved cores of a busy machine. Estimated duration over real duration, one run each:
 
 | Workload | Night | Real, s | At 25% | At 50% | At 75% |
 |---|---|---|---|---|---|

@@ -29,7 +29,7 @@ before it. Jobs are matched by a hash of their text, counting equal ones. An unm
 
 The command carries an attempt number and applies only to the finished attempt before it. It needs no key of its own: repeating it can run failed jobs again, but no committed one.
 
-`bench/operations.py retries` retries 40 INSERTs from two clients at once while their tables appear two at a time, and kills the leader, the first coordinator or all three. Two runs
+`bench/faults/operations.py retries` retries 40 INSERTs from two clients at once while their tables appear two at a time, and kills the leader, the first coordinator or all three. Two runs
 had 21 and 25 attempts and 28 kills each, and every row was there once.
 
 ## Unconfirmed copies

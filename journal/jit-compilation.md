@@ -106,7 +106,7 @@ at 8 cores, which is less than the noise.
 The rest of this entry is from 8-core VMs at scale 0.5, in CPU seconds of alternating runs.
 
 In one profile of an 8-core worker, shuffle encoding took 31 s instead of 17, and `NativeMemory.getLong` had frames of its
-own. C2 had inlined the kernels into `BlockEncoder.encodeBlock`, but not their accessors, presumably for lack of inlining
+own. C2 had inlined the kernels into `PacketEncoder.encodeBlock`, but not their accessors, presumably for lack of inlining
 budget. `KernelCompileCommands` now lists all 518 methods with a counted loop as `dontinline`, and encoding took 18 s.
 
 The list at first made compiling slower, by 3 to 6 s. With a `CompileThresholdScaling` command present, which TLS needs,

@@ -8,7 +8,7 @@ slowdown against running alone was 213x, 94x and 49x for the small, medium and l
 ## Options
 
 - **Admit jobs only when cores are free.** That improves the slowdown from admission and nothing that a user sees.
-  Not built; `bench/slowdown.py` also reports the slowdown from submission, so that it cannot pass as a gain.
+  Not built; `bench/memory/slowdown.py` also reports the slowdown from submission, so that it cannot pass as a gain.
 - **Shortest first.** The last job is then the largest, and a hot key in it would run alone at the end.
 - **A static rank of size minus longest task.** On paper no weights suit both cluster sizes: with 19,200 cores
   every job's longest task exceeds its work per core, so the order becomes longest first again.

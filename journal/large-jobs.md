@@ -1,6 +1,6 @@
 # Jobs that span many hosts
 
-The workload is `bench/large_jobs.py` with 125 million rows per host, on virtual machines of 8 cores.
+The workload is `bench/scaling/large_jobs.py` with 125 million rows per host, on virtual machines of 8 cores.
 [Sending fewer bytes](shuffle-compression.md) has the first profile and the codecs. Figures on this page are single runs, and
 hosts of one cluster differ in speed by up to 2x, so differences below 10% mean little.
 

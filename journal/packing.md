@@ -9,7 +9,7 @@ this entry describes, missed all four. [Admission](predicted-admission.md), [job
 
 ## Method
 
-`bench/packing.py`: 2 workers x 4 cores on an 8-core virtual machine, nightly workload at scale 0.25. Each run
+`bench/memory/packing.py`: 2 workers x 4 cores on an 8-core virtual machine, nightly workload at scale 0.25. Each run
 learns on seed 11 and is timed on seed 12 in the same processes, so the JIT is warm. Every output matched
 DuckDB. One configuration varied by up to 2x over time on two of the three machines; only the first table comes
 from the steady one.

@@ -22,7 +22,7 @@ time. `peak` was a crude but effective admission control.
 
 ## Method
 
-`bench/packing.py` on 8-core virtual machines, nightly at scale 0.25 or telemetry at 0.5, all outputs checked.
+`bench/memory/packing.py` on 8-core virtual machines, nightly at scale 0.25 or telemetry at 0.5, all outputs checked.
 One machine's speed drifts by up to 2x within minutes, so only adjacent runs compare, and differences under 10%
 mean little. Spilled bytes and busy cores repeat well. The script was changed to keep every variant's cluster
 running and alternate between them, which cut the distance between compared runs from 80 s to 35 s.

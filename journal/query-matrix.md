@@ -4,7 +4,7 @@
 
 On three workloads that the engine was not tuned on, Willow had 1.02, 0.84 and 0.81 times the throughput of DuckDB 2.0.1.
 The nightly profile is flat: after libzstd (21%), no method has more than 2%. So we looked for kinds of queries
-instead, with `bench/time_queries.py` on the matrix, TPC-H and TPC-DS at scale factor 10.
+instead, with `bench/speed/time_queries.py` on the matrix, TPC-H and TPC-DS at scale factor 10.
 
 At 35ed558 the geometric mean of Willow's time over DuckDB's was 1.51 on TPC-H and 1.49 on TPC-DS. The generated part of
 the matrix was near 1: sorts, windows and top rows per key were faster than DuckDB, and distinct counts and anti joins

@@ -1,6 +1,6 @@
 # Shapes of queries that no benchmark had
 
-`bench/query_shapes.py` has 21 common shapes. Each change affects its own query, so each line shows one
+`bench/workloads/query_shapes.py` has 21 common shapes. Each change affects its own query, so each line shows one
 change by itself.
 
 ## Quadratic plans

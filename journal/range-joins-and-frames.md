@@ -35,7 +35,7 @@ A projection of 3,000 arguments fit only tens of rows in a batch. Computing eigh
 
 ## Results
 
-`bench/generate.py cliffs`, `bench/time_queries.py`; 8 reserved cores of a busy machine, medians of 3 or 7 alternating runs
+`bench/generate.py cliffs`, `bench/speed/time_queries.py`; 8 reserved cores of a busy machine, medians of 3 or 7 alternating runs
 from a cold start. The earlier figures of these queries are from other data, so they are not repeated here.
 
 | Query | Willow, s | DuckDB 2.0.1, s |

@@ -61,7 +61,7 @@ settings and the failed runs.
 
 ## Latency
 
-`bench/latency.py` at 9b076da: a warm cluster on 16 cores, outputs not checked. Ranges are of three runs.
+`bench/speed/latency.py` at 9b076da: a warm cluster on 16 cores, outputs not checked. Ranges are of three runs.
 
 | Operation | Time |
 |---|---|
@@ -76,7 +76,7 @@ alternate on three nights with new data. Every output matched DuckDB's, and no w
 speed drifts by up to 40%, so compare only runs in the same position of one group.
 
     bench/generate.py nightly --scale 0.35 --seed 61 --copy-jobs user_visits_d01_14 --out N1    # and seeds 62 to 64
-    bench/packing.py --nights N1 N2 N3 N4 --workers 1 --worker-cores 8 --worker-memory-mib 512 \
+    bench/memory/packing.py --nights N1 N2 N3 N4 --workers 1 --worker-cores 8 --worker-memory-mib 512 \
         "peak --set planner.size-factor=4" elastic "equal-share --task-slots 10 --set planner.size-factor=4"
 
 The setup is calibrated so that `peak` leaves 40% of the cores idle at 512 MB: the night has a second copy of its
@@ -147,7 +147,7 @@ Perfect knowledge adds nothing to profiles in the [simulator](#simulator).
 
 ### Slowdown
 
-Measured with `bench/slowdown.py --nights N1 N3 --workers 1 --worker-cores 8 --worker-memory-mib 512`, in three runs
+Measured with `bench/memory/slowdown.py --nights N1 N3 --workers 1 --worker-cores 8 --worker-memory-mib 512`, in three runs
 with checked outputs.
 
 | Third of the night's jobs | p99 slowdown from admission | From submission |
@@ -174,8 +174,8 @@ Each prediction is the mean of two, from runs with 8 GB directly before and afte
 differ by up to 18%. Of the 44 single predictions, 41 are within 15%, and the worst is 25% too slow.
 
 ```sh
-python bench/record_simulator_runs.py peak:1x8x512 elastic:2x4x256 --nights N1 N2 N3 --out runs.jsonl
-python bench/calibrate_simulator.py --test runs.jsonl --disk-bandwidth=2200m
+PYTHONPATH=bench python -m memory.record_simulator_runs peak:1x8x512 elastic:2x4x256 --nights N1 N2 N3 --out runs.jsonl
+PYTHONPATH=bench python -m memory.calibrate_simulator --test runs.jsonl --disk-bandwidth=2200m
 ```
 
 | Workload | Workers x cores x MB | Policy | Measured, s | Error |
@@ -227,7 +227,7 @@ medians of three seeds).
 
 ## Scale
 
-Measured with `bench/scale.py` on 8-core virtual machines with TLS. Their network is a tunnel that uses the hosts'
+Measured with `bench/scaling/scale.py` on 8-core virtual machines with TLS. Their network is a tunnel that uses the hosts'
 cores, and their speeds differ by up to 2x.
 
 ### A thousand workers
@@ -268,7 +268,7 @@ outputs of the large cluster and of one small one were checked.
 
 The large cluster probably gains by moving work away from slow hosts and links. It also writes a third copy of each table.
 
-`bench/network.py` measures each host's received bytes, for plain TCP and while the job of `generate.py bulk_shuffle` transfers.
+`bench/scaling/network.py` measures each host's received bytes, for plain TCP and while the job of `generate.py bulk_shuffle` transfers.
 
 | Limit | Measured | Shuffle |
 |---|---|---|

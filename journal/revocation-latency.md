@@ -49,7 +49,7 @@ code cache growth triggered. With `SweeperThreshold=90` there was none, and the 
 
 ## SQL under budget cuts
 
-`bench/budget_soak.py` with stacked joins on a 6-core VM, about 500 revocations a run. The p99 is then the fifth worst
+`bench/memory/budget_soak.py` with stacked joins on a 6-core VM, about 500 revocations a run. The p99 is then the fifth worst
 case, and identical runs gave 19 and 75 ms, so we counted the cases above each target. Compare only within a group.
 
 | Group | Variant | Safe point above 5 ms | First freed above 50 ms |
@@ -90,7 +90,7 @@ worker's p99 at 59 to 67 ms against 63 to 75, and spilled 2 to 9% more. It was n
 | Run | p99 to a safe point | p99 to the first freed bytes |
 |---|---|---|
 | `hot_key` with 48 and 96 tasks at 3b76992; slowdowns of at most 12% | 3.1 and 2.9 ms | 27 and 17 ms |
-| `budget_soak.py`, stacked joins, 30 minutes | 10 ms | 17 ms |
+| `memory/budget_soak.py`, stacked joins, 30 minutes | 10 ms | 17 ms |
 | The same for six minutes on another machine | 55 ms | 92 ms |
 | One round of the nightly jobs on one 4-core worker | 23 ms | 25 ms |
 | The same with telemetry | 21 ms | 38 ms |

@@ -23,7 +23,7 @@ The planner builds two syntax trees and hands them to the normal binder, so ther
 
 ## Rewriting in place
 
-`bench/merge.py`: 20 million rows of 9 columns in 10 partitions, 1% changed in all files, one key with
+`bench/lake/merge.py`: 20 million rows of 9 columns in 10 partitions, 1% changed in all files, one key with
 0.3% of the rows. One worker or `local[8]`, 8 cores, 8 GB. Seconds of four consecutive merges; the first
 is cold. All give the same checksum. Willow's include the start of the command line. The machine was
 busy throughout (load 13 to 100 on 32 cores), and each line is one run.

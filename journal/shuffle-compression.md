@@ -2,7 +2,7 @@
 
 ## Problem
 
-`bench/large_jobs.py` on 4 hosts x 8 cores, with the released build. The hosts are virtual machines whose network is a
+`bench/scaling/large_jobs.py` on 4 hosts x 8 cores, with the released build. The hosts are virtual machines whose network is a
 tunnel in user space; it delivers about 300 MB/s per host. One host's counters, for 125 million rows per host:
 
 | Job | Seconds | Worker CPU | Other CPU (the tunnel) | Idle | Received, GB |

@@ -3,7 +3,7 @@
 ## Problem
 
 A shuffle between 16 hosts reached 72% of the rate of plain TCP, against a target of 80%. All runs below use 8-core
-VMs with one 16 GB worker each, TLS, `generate.py bulk_shuffle` and `bench/network.py`. Rates are received MB/s per
+VMs with one 16 GB worker each, TLS, `generate.py bulk_shuffle` and `bench/scaling/network.py`. Rates are received MB/s per
 host, averaged over the hosts. The network is a tunnel in user space, so it costs CPU per packet and drops packets
 when its queue is full.
 

@@ -25,7 +25,7 @@ new nightly runs were within 15%.
 ## Systematic error against drift
 
 That simulator was 4 to 28% too fast at 512 MB, and identical runs differed by 20% within minutes. To tell the two
-apart, `bench/record_simulator_runs.py` puts a source run directly before and after each target run. Those two differ
+apart, `bench/memory/record_simulator_runs.py` puts a source run directly before and after each target run. Those two differ
 by up to 15%, and the prediction is the mean of both. All runs are on 8-core virtual machines.
 
 The first guess for 512 MB, contention inside the JVM, was mostly wrong. The extra time on a core followed the spilled

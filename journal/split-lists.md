@@ -16,7 +16,7 @@ sizing, so one task got all of them, and its splits were outside every budget.
 A cost per file alone is not enough: tasks grow with the table and with a broadcast, and a text split can carry a
 kilobyte of options. So the encoded size has its own limit.
 
-`bench/many_files.py` ran on two 256 MB workers and a tmpfs, on a machine with three to four times more threads than cores:
+`bench/scaling/many_files.py` ran on two 256 MB workers and a tmpfs, on a machine with three to four times more threads than cores:
 
 | 48 concurrent jobs, 1,000,000 files | Result | Workers' peak resident size |
 |---|---|---|

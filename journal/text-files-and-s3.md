@@ -46,7 +46,7 @@ window of half its fair share in flight, up to 64 MB. Large chunks are requested
 all columns side by side needs them. The window is revocable, and a read that it lacks is a request of its own, so no
 minimum grew. A file of up to 512 KB is one request.
 
-Measured with `bench/s3_scans.py` on 8 reserved cores of a busy machine, which the Python server shares with two workers
+Measured with `bench/lake/s3_scans.py` on 8 reserved cores of a busy machine, which the Python server shares with two workers
 of 3 cores and 2 GB. Three alternating runs after a warm-up, in seconds:
 
 | Job | Local | S3 | Ratio of medians |

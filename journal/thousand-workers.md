@@ -4,7 +4,7 @@
 
 1,001 workers x 256 MB, with TLS and cgroup limits, on 13 VMs of 8 cores, and 3 coordinators on VMs of
 their own. Each worker therefore had a tenth of a core. The workload was `bench/generate.py nightly
---scale 0.05 --nights 100`: 6,000 jobs. The check was that of `bench/scale.py`, split over three hosts.
+--scale 0.05 --nights 100`: 6,000 jobs. The check was that of `bench/scaling/scale.py`, split over three hosts.
 All workers joined within 37 s. The three runs followed each other on the same processes, once each.
 
 | Run | Makespan | Attempts | Of which retries | Outputs |

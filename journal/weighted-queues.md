@@ -22,7 +22,7 @@ A job's stages are also sized for its queue's share; they used to be sized for o
 
 ## Measurements
 
-`bench/operations.py queues --job tenant_reach_h0` and `throughput`, telemetry workload at scale 1, 2 workers x 4 cores x 2 GB on 8 reserved cores of a busy machine.
+`bench/faults/operations.py queues --job tenant_reach_h0` and `throughput`, telemetry workload at scale 1, 2 workers x 4 cores x 2 GB on 8 reserved cores of a busy machine.
 
 | Round | Alone, s | Behind the night, same queue | Other queue | Ratio to the mean alone |
 |---|---|---|---|---|

@@ -8,9 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
 
+from engines.willow_cluster import ClusterClient, ClusterSettings, WillowCluster
 from faults.history import wait_until
 from faults.network import Network
-from willow_cluster import ClusterClient, ClusterSettings, WillowCluster
 
 LAUNCHER = Path(__file__).parents[2] / "bin" / "willow"
 LOOPBACK_ADDRESS = "127.0.0.1"

@@ -11,10 +11,10 @@ from pathlib import Path
 
 import duckdb
 
-from duckdb_engine import build_parquet_scan
+from engines.duckdb_engine import build_parquet_scan
+from engines.willow_cluster import ClusterClient
 from faults.history import Event, History
 from faults.rest_client import RestClient
-from willow_cluster import ClusterClient
 
 SAMPLE_QUERY = "SELECT event_id, md5(CAST(event_id AS STRING)) AS hash FROM events WHERE event_id % 20 = 0"
 COMMAND_TIMEOUT_SECONDS = 300

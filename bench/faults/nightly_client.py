@@ -12,12 +12,12 @@ from typing import IO, Any
 
 import duckdb
 
-from comparison import compute_digest, is_floating_point, read_columns
+from engines.willow_cluster import ClusterClient
 from faults.history import History
 from faults.rest_client import RestClient
-from row_order import compute_order_hash, find_sort_keys
-from willow_cluster import ClusterClient
-from workload import IDENTIFIER, Job, list_jobs
+from harness.workload import IDENTIFIER, Job, list_jobs
+from verification.comparison import compute_digest, is_floating_point, read_columns
+from verification.row_order import compute_order_hash, find_sort_keys
 
 RUN_TIMEOUT_SECONDS = 420
 # The cluster hashes larger tables itself, or it would be idle while the client reads them.

@@ -16,11 +16,11 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+from engines.willow_cluster import ClusterSettings
 from faults.deployment import Deployment, Node
 from faults.history import History
 from faults.injector import freeze_process
 from faults.rest_client import RestClient
-from willow_cluster import ClusterSettings
 
 QUOTA_PERIOD_MICROSECONDS = 20_000
 RERUN_OBSERVATION_SECONDS = 10

@@ -10,10 +10,10 @@ from pathlib import Path
 
 import psutil
 
+from engines.willow_cluster import read_peak_rss_bytes
 from faults.deployment import Deployment, Node
 from faults.history import History, wait_until
 from faults.rest_client import RestClient, UnavailableError
-from willow_cluster import read_peak_rss_bytes
 
 SAMPLE_INTERVAL_SECONDS = 2
 

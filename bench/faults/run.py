@@ -13,6 +13,7 @@ from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
+from engines.willow_cluster import ClusterClient, ClusterSettings
 from faults.cancellation import check_cancellations, run_canceller
 from faults.deployment import LAUNCHER, Deployment
 from faults.downloads import Downloader, check_downloads
@@ -28,7 +29,6 @@ from faults.rest_client import RestClient
 from faults.scripts import check_scripts, run_scripts
 from faults.small_queries import run_small_queries
 from lake.services import start_catalog
-from willow_cluster import ClusterClient, ClusterSettings
 
 READER_COUNT = 2
 SOAK_QUERY_CLIENT_COUNT = 8

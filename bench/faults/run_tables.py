@@ -12,6 +12,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
+from engines.willow_cluster import ClusterSettings
 from faults import table_clients
 from faults.deployment import Deployment
 from faults.history import History, wait_until
@@ -19,7 +20,6 @@ from faults.injector import TARGETS, Fault, FaultInjector
 from faults.resources import check_resources, sample_resources
 from faults.rest_client import RestClient
 from lake.services import start_catalog
-from willow_cluster import ClusterSettings
 
 FAULT_KINDS = ["kill", "kill-many", "freeze", "restart", "drain-running", "erased-running-disk"]
 # The interval of a worker's disk checks is 2 s. Until it has noticed, the cluster counts the lost copies.

@@ -12,8 +12,8 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
+from engines.willow_cluster import WillowCluster
 from lake.services import create_cluster, start_catalog, start_spark
-from willow_cluster import WillowCluster
 
 VALUES = {
     "INT": "CAST(id * 7 % 23 AS INT)",

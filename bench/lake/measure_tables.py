@@ -8,8 +8,8 @@ import statistics
 import time
 from pathlib import Path
 
+from engines.willow_cluster import WillowCluster
 from lake.services import create_cluster, start_catalog
-from willow_cluster import WillowCluster
 
 ROWS = "SELECT id, id % 1000 AS k, concat('user', id * 7919 % 100003) AS s FROM range({}, {})"
 ROWS_PER_APPEND = 100

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Any
 from unittest.mock import patch
 
-from willow_cluster import ClusterSettings, WillowCluster
+from engines.willow_cluster import ClusterSettings, WillowCluster
 
 HOME = Path(__file__).resolve().parents[2]
 

@@ -77,7 +77,7 @@ final class SimulateCommand implements Callable<Integer> {
       names = "--costs",
       paramLabel = "JSON",
       description =
-          "CPU costs, as bench/calibrate_simulator.py prints them. Each occurrence gives one"
+          "CPU costs, as bench/memory/calibrate_simulator.py prints them. Each occurrence gives one"
               + " result.")
   List<String> costs = List.of(Json.GSON.toJson(CostModel.DEFAULT));
 

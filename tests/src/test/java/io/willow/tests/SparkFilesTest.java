@@ -13,7 +13,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Reads the files that bench/write_spark_files.py wrote with Spark in the zone Europe/Paris. */
+/**
+ * Reads the files that bench/compatibility/write_spark_files.py wrote with Spark in the zone
+ * Europe/Paris.
+ */
 class SparkFilesTest {
   private final TestCluster cluster = TestCluster.getShared();
 

@@ -39,7 +39,7 @@ record WorkerCompilerOptions(long limitBytes, int cores) {
           "io.willow.exec.aggregate.GroupTable::findGroups",
           "io.willow.exec.aggregate.GroupTable::lookUp",
           "io.willow.exec.sort.SortBuffer::*",
-          "io.willow.columnar.sort.BlockSorter::sort",
+          "io.willow.columnar.sort.InCacheSorter::sort",
           "io.willow.format.parquet.write.PageSpool::*");
 
   /**

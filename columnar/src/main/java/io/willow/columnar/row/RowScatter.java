@@ -16,7 +16,7 @@ import io.willow.memory.Scratch;
  */
 public final class RowScatter {
   /** Rows per pass over the columns, few enough that the rows stay in the L1 cache. */
-  private static final int BLOCK_ROWS = 256;
+  private static final int SLICE_ROWS = 256;
 
   private RowScatter() {}
 
@@ -60,13 +60,13 @@ public final class RowScatter {
 
   /** Writes the rows of {@code batch} at the addresses in {@code rows}. */
   public static void scatter(RowLayout layout, Batch batch, long rows, Scratch scratch) {
-    for (int start = 0; start < batch.rowCount(); start += BLOCK_ROWS) {
-      Batch block = batch.slice(start, Math.min(BLOCK_ROWS, batch.rowCount() - start));
-      scatterBlock(layout, block, LongArrays.slice(rows, start), scratch);
+    for (int start = 0; start < batch.rowCount(); start += SLICE_ROWS) {
+      Batch slice = batch.slice(start, Math.min(SLICE_ROWS, batch.rowCount() - start));
+      scatterSlice(layout, slice, LongArrays.slice(rows, start), scratch);
     }
   }
 
-  private static void scatterBlock(RowLayout layout, Batch batch, long rows, Scratch scratch) {
+  private static void scatterSlice(RowLayout layout, Batch batch, long rows, Scratch scratch) {
     int count = batch.rowCount();
     for (int nullByte = 0; nullByte < layout.getNullBytes(); nullByte++) {
       clearBytes(rows, count, layout.getHeaderBytes() + nullByte);

@@ -61,14 +61,14 @@ public record HashMemory(
   /** Passes all rows of {@code cursor} to {@code sink}, with safe points, and closes it. */
   public void scan(RowCursor cursor, RowLayout layout, RowSink sink) {
     try (cursor) {
-      while (scanBlock(cursor, layout, sink)) {
+      while (scanSlice(cursor, layout, sink)) {
         context.task().safePoint();
       }
     }
   }
 
   /** Passes the next rows of {@code cursor} to {@code sink}. Returns false at the end. */
-  public boolean scanBlock(RowCursor cursor, RowLayout layout, RowSink sink) {
+  public boolean scanSlice(RowCursor cursor, RowLayout layout, RowSink sink) {
     Scratch scratch = context.getScratch();
     long mark = scratch.mark();
     int maxCount = RowGather.getMaxBatchRows(layout, scratch);

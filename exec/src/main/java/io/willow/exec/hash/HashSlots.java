@@ -18,7 +18,7 @@ public record HashSlots(long address, int mask) {
   /** Copying this many slots takes well under a millisecond. */
   private static final int SAFE_POINT_SLOT_COUNT = 1 << 15;
 
-  private static final int BLOCK_SLOT_COUNT = 1024;
+  private static final int SLICE_SLOT_COUNT = 1024;
   private static final int CLEAR_STEP_BYTES = 1 << 20;
 
   public HashSlots {
@@ -137,14 +137,14 @@ public record HashSlots(long address, int mask) {
    */
   public void copyTo(HashSlots target, TaskContext task, BooleanSupplier isRevoked) {
     Scratch scratch = task.scratch();
-    int blockSlotCount = Math.min(getCount(), BLOCK_SLOT_COUNT);
-    for (int start = 0; start < getCount() && !isRevoked.getAsBoolean(); start += blockSlotCount) {
+    int sliceSlotCount = Math.min(getCount(), SLICE_SLOT_COUNT);
+    for (int start = 0; start < getCount() && !isRevoked.getAsBoolean(); start += sliceSlotCount) {
       if (start > 0 && start % SAFE_POINT_SLOT_COUNT == 0) {
         task.safePoint();
       }
       long mark = scratch.mark();
-      long entries = LongArrays.allocate(blockSlotCount, scratch);
-      target.insertEntries(entries, collectEntries(start, start + blockSlotCount, entries));
+      long entries = LongArrays.allocate(sliceSlotCount, scratch);
+      target.insertEntries(entries, collectEntries(start, start + sliceSlotCount, entries));
       scratch.release(mark);
     }
   }

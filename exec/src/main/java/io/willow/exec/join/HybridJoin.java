@@ -21,7 +21,7 @@ import io.willow.memory.Scratch;
  * partitions. Before probing, and again whenever enough probe rows have been spilled to pay for it,
  * as many partitions as fit are moved back into the table. A probe row is spilled exactly if its
  * build partition is. The spilled pairs of partitions are joined last, each by a further pass, or
- * by a {@link BlockJoin} where partitioning does not help.
+ * by a {@link BlockNestedLoopJoin} where partitioning does not help.
  */
 final class HybridJoin implements TableLease, AutoCloseable {
   /** A partition with more than this share of a pass's bytes is dominated by one key. */
@@ -257,7 +257,7 @@ final class HybridJoin implements TableLease, AutoCloseable {
     long furtherBlockCount = estimateTableBytes(build) / getTableBudget();
     if (isUnsplittable
         || (furtherBlockCount > 0 && furtherBlockCount < bytes / probe.getAllocatedBytes())) {
-      BlockJoin.run(join, build, probe);
+      BlockNestedLoopJoin.run(join, build, probe);
     } else {
       run(join, memory.drain(build), memory.drain(probe), level + 1, bytes);
     }

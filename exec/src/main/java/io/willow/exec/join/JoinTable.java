@@ -155,7 +155,7 @@ final class JoinTable implements AutoCloseable {
     }
     Scratch scratch = memory.context().getScratch();
     ArenaCursor cursor = new ArenaCursor(arena, layout, null);
-    while (memory.scanBlock(
+    while (memory.scanSlice(
         cursor, layout, (rows, count) -> indexRows(rows, count, cursor.getFirstId(), scratch))) {
       memory.context().task().safePoint();
       if (isRevoked.getAsBoolean()) {

@@ -20,7 +20,7 @@ record SlotFilter(long words, int slotMask) {
   private static final int SAFE_POINT_SLOT_COUNT = 1 << 17;
 
   /** Calls, not iterations, make a worker compile a loop. */
-  private static final int BLOCK_SLOT_COUNT = 512;
+  private static final int SLICE_SLOT_COUNT = 512;
 
   /** The leading rows of a batch that decide whether filtering it pays. */
   private static final int SAMPLE_ROW_COUNT = 64;
@@ -31,11 +31,11 @@ record SlotFilter(long words, int slotMask) {
 
   /** Adds the hash of every occupied slot to the zeroed words, with safe points. */
   void addSlots(HashSlots slots, TaskContext task) {
-    for (int start = 0; start < slots.getCount(); start += BLOCK_SLOT_COUNT) {
+    for (int start = 0; start < slots.getCount(); start += SLICE_SLOT_COUNT) {
       if (start > 0 && start % SAFE_POINT_SLOT_COUNT == 0) {
         task.safePoint();
       }
-      addSlotRange(slots, start, Math.min(slots.getCount(), start + BLOCK_SLOT_COUNT));
+      addSlotRange(slots, start, Math.min(slots.getCount(), start + SLICE_SLOT_COUNT));
     }
   }
 

@@ -58,7 +58,7 @@ public final class ExternalSorter implements AutoCloseable {
 
   private final @Nullable RankFilter rankFilter;
   private final List<SortedRun> runs = new ArrayList<>();
-  private @Nullable RunMerger merger;
+  private @Nullable SortedRunMerger merger;
 
   /** The reservation that the current merge needs once every run is at its largest page. */
   private long mergeBytes;
@@ -143,7 +143,7 @@ public final class ExternalSorter implements AutoCloseable {
     RowCursor cursor = openOutputCursor();
     RankFilter filter = restartRankFilter();
     outputStarted = true;
-    while (transferBlock(cursor, maxRows, filter, sink)) {
+    while (transferBatch(cursor, maxRows, filter, sink)) {
       passSafePoint();
       cursor = openOutputCursor();
     }
@@ -262,7 +262,7 @@ public final class ExternalSorter implements AutoCloseable {
     while (merger == null && !runs.isEmpty()) {
       int width = reserveMergeWidth();
       if (width == runs.size()) {
-        merger = new RunMerger(runs, order, encoder, reservation, scratch);
+        merger = new SortedRunMerger(runs, order, encoder, reservation, scratch);
       } else {
         // As in a Huffman tree, only the first and cheapest merge is narrower than the width.
         mergeSmallestRuns((runs.size() - 2) % (width - 1) + 2);
@@ -281,7 +281,7 @@ public final class ExternalSorter implements AutoCloseable {
     int width = 0;
     for (; width < Math.min(runs.size(), MAX_MERGE_WIDTH); width++) {
       inputBytes += runs.get(width).spool().getMaxPageBytes();
-      long bytes = inputBytes + RunMerger.getBlockPageBytes(width + 1);
+      long bytes = inputBytes + SortedRunMerger.getBatchPageBytes(width + 1);
       if (bytes > reservation.availableBytes()
           && !(mayGrow && reservation.tryEnsureAvailable(bytes))) {
         break;
@@ -292,7 +292,7 @@ public final class ExternalSorter implements AutoCloseable {
   }
 
   private void mergeSmallestRuns(int width) {
-    merger = new RunMerger(runs.subList(0, width), order, encoder, reservation, scratch);
+    merger = new SortedRunMerger(runs.subList(0, width), order, encoder, reservation, scratch);
     writeRun(merger);
     closeMerger();
   }
@@ -303,7 +303,7 @@ public final class ExternalSorter implements AutoCloseable {
     RowSpool spool = RowSpool.createUnpinned(layout, writeReservation, task.pageBytes());
     try {
       while ((cursor == buffer || cursor == merger)
-          && transferBlock(cursor, Batch.MAX_ROWS, filter, spool::appendRows)) {
+          && transferBatch(cursor, Batch.MAX_ROWS, filter, spool::appendRows)) {
         passSafePoint();
       }
     } finally {
@@ -313,8 +313,8 @@ public final class ExternalSorter implements AutoCloseable {
     }
   }
 
-  /** Passes one block of rows from {@code cursor} to {@code sink}. Returns false at the end. */
-  private boolean transferBlock(
+  /** Passes one batch of rows from {@code cursor} to {@code sink}. Returns false at the end. */
+  private boolean transferBatch(
       RowCursor cursor, int maxRows, @Nullable RankFilter filter, RowSink sink) {
     boolean wasDeferred = revocationDeferred;
     revocationDeferred = true;

@@ -5,7 +5,7 @@ import io.willow.columnar.row.LongBounds;
 import io.willow.columnar.row.RowPrefetcher;
 import io.willow.columnar.row.RowSpool;
 import io.willow.columnar.row.RowSpoolReader;
-import io.willow.columnar.sort.BlockSorter;
+import io.willow.columnar.sort.InCacheSorter;
 import io.willow.columnar.sort.KeyPosition;
 import io.willow.columnar.sort.KeyPrefixEncoder;
 import io.willow.columnar.sort.RowOrder;
@@ -22,20 +22,20 @@ import java.util.Deque;
  *
  * <p>Each row has one 64-bit entry: a key prefix above a row reference (page index and offset).
  * Most-significant-digit passes partition the entries, without touching the rows, until a range
- * fits the {@link BlockSorter}. A block is sorted only when it is read, so the sort and the reader
- * share one cache miss per row. A large range whose prefixes are all equal gets new prefixes from
- * the next part of the key.
+ * fits the {@link InCacheSorter}. A range is sorted only when it is read, so the sort and the
+ * reader share one cache miss per row. A large range whose prefixes are all equal gets new prefixes
+ * from the next part of the key.
  */
 final class RadixSortCursor {
   private static final int MAX_DIGIT_BITS = 10;
 
-  /** The mean bucket size that a pass aims at; adjacent buckets are combined into blocks. */
+  /** The mean bucket size that a pass aims at; adjacent buckets are combined into ranges. */
   private static final int TARGET_BUCKET_ROWS = 64;
 
   private final TaskContext task;
   private final Scratch scratch;
   private final RowOrder order;
-  private final BlockSorter blockSorter;
+  private final InCacheSorter inCacheSorter;
   private final RowPrefetcher prefetcher = new RowPrefetcher();
   private final KeyPrefixEncoder rangeEncoder;
   private final EntryArray primaryEntries;
@@ -48,7 +48,7 @@ final class RadixSortCursor {
   /** Unsorted ranges, in output order. */
   private final Deque<Range> pendingRanges = new ArrayDeque<>();
 
-  /** The unread part of the last sorted block, whose entries are row addresses. */
+  /** The unread part of the last sorted range, whose entries are row addresses. */
   private EntryArray sortedEntries;
 
   private int sortedStart;
@@ -84,7 +84,7 @@ final class RadixSortCursor {
     this.task = task;
     this.scratch = task.scratch();
     this.order = order;
-    this.blockSorter = new BlockSorter(order, scratch);
+    this.inCacheSorter = new InCacheSorter(order, scratch);
     this.rangeEncoder = new KeyPrefixEncoder(order);
     this.primaryEntries = primaryEntries;
     this.secondaryEntries = secondaryEntries;
@@ -111,7 +111,7 @@ final class RadixSortCursor {
 
   /** Writes the addresses of the next rows and returns their count. Contains safe points. */
   int read(long rows, int maxRows) {
-    if (sortedStart == sortedEnd && !sortNextBlock()) {
+    if (sortedStart == sortedEnd && !sortNextRange()) {
       return 0;
     }
     int count = Math.min(maxRows, sortedEnd - sortedStart);
@@ -125,12 +125,12 @@ final class RadixSortCursor {
 
   /** Does the partitioning that the next {@link #read} needs, holding no scratch at safe points. */
   void prepareRead() {
-    while (!pendingRanges.isEmpty() && pendingRanges.getFirst().size() > BlockSorter.MAX_ROWS) {
+    while (!pendingRanges.isEmpty() && pendingRanges.getFirst().size() > InCacheSorter.MAX_ROWS) {
       splitRange(pendingRanges.pop());
     }
   }
 
-  private boolean sortNextBlock() {
+  private boolean sortNextRange() {
     prepareRead();
     Range range = pendingRanges.poll();
     if (range == null) {
@@ -140,7 +140,7 @@ final class RadixSortCursor {
     long entries = LongArrays.allocate(range.size(), scratch);
     range.entries().copyTo(range.start(), range.end(), entries);
     long rows = prefetchRows(entries, range.size());
-    blockSorter.sort(rows, range.size(), range.keyPosition());
+    inCacheSorter.sort(rows, range.size(), range.keyPosition());
     range.entries().copyFrom(rows, range.start(), range.end());
     scratch.release(mark);
     sortedEntries = range.entries();
@@ -151,7 +151,7 @@ final class RadixSortCursor {
 
   private void splitRange(Range range) {
     if (order.isEnd(range.keyPosition())) {
-      int middle = range.start() + BlockSorter.MAX_ROWS;
+      int middle = range.start() + InCacheSorter.MAX_ROWS;
       pushRange(range, range.entries(), middle, range.end());
       pushRange(range, range.entries(), range.start(), middle);
       return;
@@ -200,11 +200,11 @@ final class RadixSortCursor {
     pushBuckets(range, target, bucketStarts);
   }
 
-  /** Pushes the buckets from last to first, combining neighbors that fit in one block. */
+  /** Pushes the buckets from last to first, combining neighbors that fit in one range. */
   private void pushBuckets(Range parent, EntryArray entries, int[] bucketStarts) {
     int end = parent.end();
     for (int digit = bucketStarts.length - 2; digit >= 0; digit--) {
-      if (end - bucketStarts[digit] > BlockSorter.MAX_ROWS) {
+      if (end - bucketStarts[digit] > InCacheSorter.MAX_ROWS) {
         pushRange(parent, entries, bucketStarts[digit + 1], end);
         end = bucketStarts[digit + 1];
       }

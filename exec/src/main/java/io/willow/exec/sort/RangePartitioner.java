@@ -28,7 +28,7 @@ public final class RangePartitioner implements AutoCloseable {
   private static final int PREFIX_BITS = 62;
 
   /** Receives the key rows of {@code count} rows of a batch, from index {@code start} on. */
-  private interface KeyBlockConsumer {
+  private interface KeySliceConsumer {
     void accept(long rows, int start, int count);
   }
 
@@ -89,7 +89,7 @@ public final class RangePartitioner implements AutoCloseable {
 
   /** Writes the partition of each selected row of {@code batch} to an int32 array. */
   public void partition(Batch batch, long partitions) {
-    forEachKeyBlock(
+    forEachKeySlice(
         batch, (rows, start, count) -> partitionRows(rows, count, partitions + 4L * start));
     if (maxBoundCount + 1 < partitionCount) {
       spreadRanges(partitions, batch.rowCount());
@@ -113,7 +113,7 @@ public final class RangePartitioner implements AutoCloseable {
   void assignSegments(Batch batch, int prefixKeyCount, long segments) {
     RowOrder prefixOrder =
         RowOrder.createKeyOrder(layout, keys.getProjectedKeys().subList(0, prefixKeyCount));
-    forEachKeyBlock(
+    forEachKeySlice(
         batch,
         (rows, start, count) -> {
           long ranges = scratch.allocate(4L * count);
@@ -138,17 +138,17 @@ public final class RangePartitioner implements AutoCloseable {
         : 0;
   }
 
-  private void forEachKeyBlock(Batch batch, KeyBlockConsumer consumer) {
+  private void forEachKeySlice(Batch batch, KeySliceConsumer consumer) {
     int maxRows = Math.clamp(scratch.capacityBytes() / 8 / maxKeyBytes, 1, Batch.MAX_ROWS);
     for (int start = 0; start < batch.rowCount(); start += maxRows) {
       long mark = scratch.mark();
-      Batch block = keys.project(batch).slice(start, Math.min(maxRows, batch.rowCount() - start));
+      Batch slice = keys.project(batch).slice(start, Math.min(maxRows, batch.rowCount() - start));
       if (!layout.isFixedWidth()) {
         // One byte more than any bound has decides every comparison as the whole string would.
-        block = SampledKeys.truncateStrings(block, SampledKeys.MAX_STRING_BYTES + 1, scratch);
+        slice = SampledKeys.truncateStrings(slice, SampledKeys.MAX_STRING_BYTES + 1, scratch);
       }
-      long rows = RowScatter.scatterToScratch(layout, block, scratch);
-      consumer.accept(rows, start, block.rowCount());
+      long rows = RowScatter.scatterToScratch(layout, slice, scratch);
+      consumer.accept(rows, start, slice.rowCount());
       scratch.release(mark);
     }
   }

@@ -57,7 +57,7 @@ public final class PooledMemoryManager implements MemoryManager {
     schedulerLock = new SchedulerLock(layout.createArbiterSettings(config));
     setBudgetBytes(layout.grantableBytes());
     long[] scratchAddresses = new long[layout.scratchRegionCount()];
-    Arrays.setAll(scratchAddresses, _ -> pool.allocatePermanentBlock(config.scratchBytes()));
+    Arrays.setAll(scratchAddresses, _ -> pool.allocatePermanentSpan(config.scratchBytes()));
     services =
         new ExecutorServices(
             config,

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 final class Frame {
   final PoolPage page;
 
-  /** The block's address, or 0 while the frame waits for memory. */
+  /** The span's address, or 0 while the frame waits for memory. */
   long address;
 
   int pinCount;
@@ -15,7 +15,7 @@ final class Frame {
   /** Completes when the frame has memory and content; null from then on. */
   @Nullable CompletableFuture<@Nullable Void> loaded;
 
-  /** Whether a spill writer is reading the block, which therefore must not be reused. */
+  /** Whether a spill writer is reading the span, which therefore must not be reused. */
   boolean writeInProgress;
 
   /** Whether the page was pinned for writing since the last spill write began. */

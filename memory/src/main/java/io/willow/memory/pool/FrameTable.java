@@ -27,7 +27,7 @@ final class FrameTable {
   static final int RESERVE_DIVISOR = 16;
 
   private final PoolLock lock;
-  private final BlockAllocator allocator;
+  private final SpanAllocator allocator;
   private final EvictionQueues queues;
   private final WriteBack writeBack;
   private final SpillStore<Frame> spillStore;
@@ -50,7 +50,7 @@ final class FrameTable {
       SpillBuffers spillBuffers,
       long writeBackBytes,
       PoolLock lock,
-      BlockAllocator allocator) {
+      SpanAllocator allocator) {
     this.lock = lock;
     this.allocator = allocator;
     this.writeBackBytes = writeBackBytes;
@@ -63,7 +63,7 @@ final class FrameTable {
         new SpillStore<>(
             config.spill(),
             spillBuffers,
-            this::allocatePermanentBlock,
+            this::allocatePermanentSpan,
             writeBack,
             lock::deferWakeup);
   }
@@ -84,7 +84,7 @@ final class FrameTable {
         allocator.getPeakResidentBytes());
   }
 
-  long allocatePermanentBlock(long bytes) {
+  long allocatePermanentSpan(long bytes) {
     permanentBytes += bytes;
     return allocator.allocate(bytes);
   }
@@ -137,7 +137,7 @@ final class FrameTable {
     pinnedBytes -= frame.sizeBytes();
     if (stress && !page.freed && !frame.writeInProgress) {
       StressChecks.verifyReadOnlyContent(frame);
-      StressChecks.relocateBlock(frame, allocator);
+      StressChecks.relocateSpan(frame, allocator);
     }
     enqueueIfIdle(frame, LastUse.PIN);
     serveWaitingFrames();
@@ -175,7 +175,7 @@ final class FrameTable {
     page.frame = frame;
     frame.prefetchNanos = nowNanos;
     frame.loaded = new CompletableFuture<>();
-    assignBlock(frame);
+    assignSpan(frame);
     startWriteBack();
   }
 
@@ -231,7 +231,7 @@ final class FrameTable {
     page.frame = null;
     if (frame.address != 0) {
       if (stress && !closed) {
-        StressChecks.poisonBlock(frame);
+        StressChecks.poisonSpan(frame);
       }
       allocator.free(frame.address, frame.sizeBytes());
     }
@@ -279,7 +279,7 @@ final class FrameTable {
           getObtainableBytes() < frame.sizeBytes() + writeBackBytes / RESERVE_DIVISOR;
       if (!(needsReserve && isWriting) && tryEvict(frame.sizeBytes())) {
         frame.leaveQueue();
-        assignBlock(frame);
+        assignSpan(frame);
       } else if (isWriting || writeBack.canWrite()) {
         writeBack.recordCallerWait();
         break;
@@ -305,14 +305,14 @@ final class FrameTable {
             .formatted(frame.sizeBytes(), writeFailure.getMessage()));
   }
 
-  private void assignBlock(Frame frame) {
+  private void assignSpan(Frame frame) {
     PoolPage page = frame.page;
     frame.address =
         page.isOnDisk()
             ? allocator.allocate(frame.sizeBytes())
             : allocator.allocateUnpopulated(frame.sizeBytes());
     if (stress) {
-      StressChecks.poisonBlock(frame);
+      StressChecks.poisonSpan(frame);
     }
     if (page.isOnDisk()) {
       readingBytes += frame.sizeBytes();
@@ -361,7 +361,7 @@ final class FrameTable {
     }
     if (frame != null && tryEvict(frame.sizeBytes())) {
       frame.leaveQueue();
-      assignBlock(frame);
+      assignSpan(frame);
       serveWaitingFrames();
     }
   }

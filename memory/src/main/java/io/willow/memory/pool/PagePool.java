@@ -30,7 +30,7 @@ public final class PagePool implements AutoCloseable {
   private static final int MAX_OVERHEAD_READINGS = 3;
 
   private final PoolLock lock = new PoolLock();
-  private final BlockAllocator allocator;
+  private final SpanAllocator allocator;
   private final FrameTable frames;
   private final long maxPageCount;
   private final SpillStore<Frame> spillStore;
@@ -45,7 +45,7 @@ public final class PagePool implements AutoCloseable {
     long maxPoolBytes = config.poolBytes();
     this.maxPageCount = config.spill().maxPageCount();
     this.allocator =
-        new BlockAllocator(
+        new SpanAllocator(
             maxPoolBytes,
             config.pageBytes(),
             config.processLimit() != null && maxPoolBytes < MIN_LAZY_POOL_BYTES);
@@ -59,9 +59,9 @@ public final class PagePool implements AutoCloseable {
     }
   }
 
-  /** Returns the address of a block that lives as long as the pool. Only before any page exists. */
-  public long allocatePermanentBlock(long bytes) {
-    return lock.call(() -> frames.allocatePermanentBlock(bytes));
+  /** Returns the address of a span that lives as long as the pool. Only before any page exists. */
+  public long allocatePermanentSpan(long bytes) {
+    return lock.call(() -> frames.allocatePermanentSpan(bytes));
   }
 
   /** Resizes the pool. It stays larger than {@code targetBytes} only while more is pinned. */
@@ -79,9 +79,9 @@ public final class PagePool implements AutoCloseable {
    */
   public long measureOverheadBytes(LongSupplier processResidentBytes) {
     for (int readingCount = 1; ; readingCount++) {
-      BlockAllocator.CommitTotals before = lock.call(allocator::getCommitTotals);
+      SpanAllocator.CommitTotals before = lock.call(allocator::getCommitTotals);
       long processBytes = processResidentBytes.getAsLong();
-      BlockAllocator.CommitTotals after = lock.call(allocator::getCommitTotals);
+      SpanAllocator.CommitTotals after = lock.call(allocator::getCommitTotals);
       if (before.equals(after) || readingCount == MAX_OVERHEAD_READINGS) {
         return processBytes - Math.max(0, before.committedBytes() - after.decommittedBytes());
       }
@@ -115,7 +115,7 @@ public final class PagePool implements AutoCloseable {
         throw e;
       }
     }
-    allocator.populateBlock(page.address(), sizeBytes);
+    allocator.populateSpan(page.address(), sizeBytes);
     return page;
   }
 

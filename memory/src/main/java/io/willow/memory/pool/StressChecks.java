@@ -9,17 +9,17 @@ final class StressChecks {
 
   private StressChecks() {}
 
-  static void poisonBlock(Frame frame) {
+  static void poisonSpan(Frame frame) {
     NativeMemory.fill(frame.address, frame.sizeBytes(), POISON);
   }
 
-  /** Moves the used prefix to another block, if one is free, and poisons everything else. */
-  static void relocateBlock(Frame frame, BlockAllocator allocator) {
+  /** Moves the used prefix to another span, if one is free, and poisons everything else. */
+  static void relocateSpan(Frame frame, SpanAllocator allocator) {
     int usedBytes = frame.page.usedBytes();
     if (allocator.getFreeBytes() >= frame.sizeBytes()) {
       long target = allocator.allocate(frame.sizeBytes());
       NativeMemory.copy(frame.address, target, usedBytes);
-      poisonBlock(frame);
+      poisonSpan(frame);
       allocator.free(frame.address, frame.sizeBytes());
       frame.address = target;
     }

@@ -1,7 +1,7 @@
 package io.willow.scheduler.simulation;
 
 /**
- * The CPU costs that depend on the cluster. bench/calibrate_simulator.py fits them.
+ * The CPU costs that depend on the cluster. bench/memory/calibrate_simulator.py fits them.
  *
  * @param taskNanos of starting and ending a task
  * @param segmentNanos of a reducer's read from one map task

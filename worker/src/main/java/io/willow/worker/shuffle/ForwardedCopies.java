@@ -5,7 +5,7 @@ import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.transport.Connection;
-import io.willow.worker.shuffle.block.StageKey;
+import io.willow.worker.shuffle.packet.StageKey;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -110,33 +110,33 @@ public final class ForwardedCopies {
     if (!isAccepted) {
       return;
     }
-    List<Run> runs = new ArrayList<>();
+    List<ShuffleSpool> spools = new ArrayList<>();
     buffers.acquire();
     try {
       ChunkReader reader = new ChunkReader(connection);
       for (int first = 0; first < request.endOffsets().length; first += request.partitionCount()) {
-        runs.add(receiveRun(reader, request, first));
+        spools.add(receiveSpool(reader, request, first));
       }
       if (reader.readLength() != 0) {
         throw new IOException(connection.getPeerName() + " forwarded more than its index lists");
       }
-      if (tryAddPiece(request, List.copyOf(runs))) {
-        runs.clear();
+      if (tryAddPiece(request, List.copyOf(spools))) {
+        spools.clear();
       }
     } catch (SpillDiskFullException e) {
       throw new IOException(e);
     } finally {
       buffers.release();
-      runs.forEach(Run::free);
+      spools.forEach(ShuffleSpool::free);
     }
     ChunkStream.writeEnd(connection);
   }
 
-  private Run receiveRun(ChunkReader reader, DataRequest.ForwardOutput request, int firstEntry)
-      throws IOException {
+  private ShuffleSpool receiveSpool(
+      ChunkReader reader, DataRequest.ForwardOutput request, int firstEntry) throws IOException {
     int partitionCount = request.partitionCount();
     int dataBytes = request.endOffsets()[firstEntry + partitionCount - 1];
-    try (RunWriter writer = buffers.newRunWriter(partitionCount, dataBytes)) {
+    try (SpoolWriter writer = buffers.newSpoolWriter(partitionCount, dataBytes)) {
       writer.receive(reader, dataBytes);
       writer.setPartitionEnds(request.endOffsets(), firstEntry);
       return writer.finish();
@@ -158,13 +158,14 @@ public final class ForwardedCopies {
         : null;
   }
 
-  private synchronized boolean tryAddPiece(DataRequest.ForwardOutput request, List<Run> runs) {
+  private synchronized boolean tryAddPiece(
+      DataRequest.ForwardOutput request, List<ShuffleSpool> spools) {
     StageCopies stage = findStage(request);
     if (stage == null || !stage.attempts.add(request.attemptId())) {
       return false;
     }
     store.addOutput(
-        getCopyId(request.attemptId()), new TaskOutput(runs, request.partitionCount(), 0, null));
+        getCopyId(request.attemptId()), new TaskOutput(spools, request.partitionCount(), 0, null));
     return true;
   }
 }

@@ -23,7 +23,7 @@ public final class PushMerger implements AutoCloseable {
   private final ShuffleStore store;
   private final int pageBytes;
   private final ReceiveBuffers buffers;
-  private final Map<TaskAttemptId, PushedRuns> merges = new ConcurrentHashMap<>();
+  private final Map<TaskAttemptId, PushedSpools> merges = new ConcurrentHashMap<>();
 
   PushMerger(ShuffleStore store, MemoryManager memory, ReceiveBuffers buffers) {
     this.store = store;
@@ -35,11 +35,11 @@ public final class PushMerger implements AutoCloseable {
     TaskAttemptId outputId = command.outputId();
     merges.putIfAbsent(
         outputId,
-        new PushedRuns(
+        new PushedSpools(
             command,
             pageBytes,
-            runs -> {
-              store.addOutput(outputId, new TaskOutput(runs, command.partitionCount(), 0, null));
+            spools -> {
+              store.addOutput(outputId, new TaskOutput(spools, command.partitionCount(), 0, null));
               driver.accept(new WorkerEvent.MergeEnded(outputId, null));
             },
             failure -> driver.accept(new WorkerEvent.MergeEnded(outputId, failure.toString()))));
@@ -61,14 +61,14 @@ public final class PushMerger implements AutoCloseable {
   public void servePush(DataRequest.PushShuffle request, Connection connection) throws IOException {
     buffers.acquire();
     try {
-      PushedRuns merge = merges.get(request.outputId());
+      PushedSpools merge = merges.get(request.outputId());
       if (merge == null) {
         throw new IllegalStateException("No merge expects " + request);
       }
-      List<Run> group =
-          merge.addPush(request.sourceIndex(), receiveRun(connection, merge.getPartitionCount()));
+      List<ShuffleSpool> group =
+          merge.addPush(request.sourceIndex(), receiveSpool(connection, merge.getPartitionCount()));
       while (!group.isEmpty()) {
-        group = merge.addRun(combineRuns(group, merge));
+        group = merge.addSpool(combineSpools(group, merge));
       }
     } catch (RuntimeException e) {
       ChunkStream.writeFailure(connection, new RemoteFailure(e.toString(), List.of()));
@@ -79,13 +79,13 @@ public final class PushMerger implements AutoCloseable {
     ChunkStream.writeEnd(connection);
   }
 
-  private Run receiveRun(Connection connection, int partitionCount) throws IOException {
-    try (RunWriter writer = newRunWriter(partitionCount)) {
+  private ShuffleSpool receiveSpool(Connection connection, int partitionCount) throws IOException {
+    try (SpoolWriter writer = newSpoolWriter(partitionCount)) {
       ChunkReader reader = new ChunkReader(connection);
       for (int partition = 0; partition < partitionCount; partition++) {
         for (int chunkBytes; (chunkBytes = reader.readLength()) > 0; ) {
-          if (chunkBytes > Run.MAX_BYTES - writer.sizeBytes()) {
-            throw new IllegalStateException("A push exceeds " + Run.MAX_BYTES + " bytes");
+          if (chunkBytes > ShuffleSpool.MAX_BYTES - writer.sizeBytes()) {
+            throw new IllegalStateException("A push exceeds " + ShuffleSpool.MAX_BYTES + " bytes");
           }
           writer.receive(reader, chunkBytes);
         }
@@ -95,20 +95,21 @@ public final class PushMerger implements AutoCloseable {
     }
   }
 
-  private Run combineRuns(List<Run> sources, PushedRuns merge) {
+  private ShuffleSpool combineSpools(List<ShuffleSpool> sources, PushedSpools merge) {
     int partitionCount = merge.getPartitionCount();
-    try (RunWriter writer = newRunWriter(partitionCount)) {
-      return new RunMerge(buffers.getPinner(), writer, _ -> {}).mergeRuns(sources, partitionCount);
+    try (SpoolWriter writer = newSpoolWriter(partitionCount)) {
+      return new SpoolMerge(buffers.getPinner(), writer, _ -> {})
+          .mergeSpools(sources, partitionCount);
     } catch (RuntimeException e) {
       merge.fail(e);
       throw e;
     } finally {
-      sources.forEach(Run::free);
+      sources.forEach(ShuffleSpool::free);
     }
   }
 
-  private RunWriter newRunWriter(int partitionCount) {
-    return buffers.newRunWriter(partitionCount, Run.MAX_BYTES);
+  private SpoolWriter newSpoolWriter(int partitionCount) {
+    return buffers.newSpoolWriter(partitionCount, ShuffleSpool.MAX_BYTES);
   }
 
   @Override

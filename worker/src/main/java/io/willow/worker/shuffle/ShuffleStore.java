@@ -12,9 +12,9 @@ import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.data.RemoteFailure;
 import io.willow.rpc.transport.Connection;
-import io.willow.worker.shuffle.block.DictionaryRegistry;
-import io.willow.worker.shuffle.block.StageDictionary;
-import io.willow.worker.shuffle.block.StageKey;
+import io.willow.worker.shuffle.packet.DictionaryRegistry;
+import io.willow.worker.shuffle.packet.StageDictionary;
+import io.willow.worker.shuffle.packet.StageKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,7 +47,7 @@ public final class ShuffleStore implements AutoCloseable {
   private final PagePinner pinner;
   private final Semaphore indexBudget;
   private final DictionaryRegistry dictionaries;
-  private final MergedRuns mergedRuns;
+  private final MergedSpools mergedSpools;
   private final ReceiveBuffers receiveBuffers;
   private final PushMerger pushMerger;
   private final ForwardedCopies forwardedCopies;
@@ -55,7 +55,7 @@ public final class ShuffleStore implements AutoCloseable {
 
   /**
    * @param servingPageCount how many pages are reserved for serving other workers
-   * @param indexHeapBytes the heap that cached run indexes may use
+   * @param indexHeapBytes the heap that cached spool indexes may use
    * @param spansHosts whether the cluster has workers on other hosts
    */
   public ShuffleStore(
@@ -71,10 +71,10 @@ public final class ShuffleStore implements AutoCloseable {
     this.reservation =
         memory.newReservation("shuffle service", (long) servingPageCount * memory.pageBytes());
     this.pinner = new PagePinner(reservation, servingPageCount);
-    // Merged runs are read the most and created last, so they have a share of their own.
+    // Merged spools are read the most and created last, so they have a share of their own.
     int indexEntryCount = indexHeapBytes / Integer.BYTES;
     this.indexBudget = new Semaphore(indexEntryCount - indexEntryCount / 4);
-    this.mergedRuns = new MergedRuns(memory, new Semaphore(indexEntryCount / 4));
+    this.mergedSpools = new MergedSpools(memory, new Semaphore(indexEntryCount / 4));
     this.dictionaries = new DictionaryRegistry(memory);
     this.receiveBuffers = new ReceiveBuffers(memory, poolBytes, indexBudget);
     this.pushMerger = new PushMerger(this, memory, receiveBuffers);
@@ -96,8 +96,8 @@ public final class ShuffleStore implements AutoCloseable {
     return forwardedCopies;
   }
 
-  MergedRuns getMergedRuns() {
-    return mergedRuns;
+  MergedSpools getMergedSpools() {
+    return mergedSpools;
   }
 
   public DictionaryRegistry getDictionaries() {
@@ -113,13 +113,13 @@ public final class ShuffleStore implements AutoCloseable {
   }
 
   /**
-   * Returns the mean segment size below which runs are merged: more if they are likely to spill.
+   * Returns the mean segment size below which spools are merged: more if they are likely to spill.
    */
-  public int getMinSegmentBytes(Run run) {
+  public int getMinSegmentBytes(ShuffleSpool spool) {
     if (memory.getStatistics().spill().usedBytes() == 0) {
       return MIN_RESIDENT_SEGMENT_BYTES;
     }
-    return run.hasCachedIndex() ? MIN_SPILLED_SEGMENT_BYTES : memory.pageBytes() / 2;
+    return spool.hasCachedIndex() ? MIN_SPILLED_SEGMENT_BYTES : memory.pageBytes() / 2;
   }
 
   /**
@@ -177,7 +177,7 @@ public final class ShuffleStore implements AutoCloseable {
     TaskOutput output = outputs.remove(attemptId);
     if (output != null) {
       output.free();
-      output.runs().forEach(mergedRuns::removeGroups);
+      output.spools().forEach(mergedSpools::removeGroups);
     }
   }
 
@@ -201,13 +201,14 @@ public final class ShuffleStore implements AutoCloseable {
   }
 
   /**
-   * Returns, run after run, where each of {@code count} partitions ends after {@code first} starts.
+   * Returns, spool after spool, where each of {@code count} partitions ends after {@code first}
+   * starts.
    */
   public int[] readRelativeOffsets(TaskOutput output, int first, int count) {
     IntStream.Builder offsets = IntStream.builder();
-    for (Run run : output.runs()) {
-      int start = run.readStartOffset(first, pinner);
-      Arrays.stream(run.readEndOffsets(first, count, pinner))
+    for (ShuffleSpool spool : output.spools()) {
+      int start = spool.readStartOffset(first, pinner);
+      Arrays.stream(spool.readEndOffsets(first, count, pinner))
           .forEach(end -> offsets.add(end - start));
     }
     return offsets.build().toArray();
@@ -306,7 +307,7 @@ public final class ShuffleStore implements AutoCloseable {
     dictionaryCache.freeAllCopies();
     pushMerger.close();
     receiveBuffers.close();
-    mergedRuns.close();
+    mergedSpools.close();
     dictionaries.close();
     reservation.close();
   }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Prefetches a sequence of slices. Of a spilled page, it reads only the part that is needed. */
 final class SlicePrefetcher {
   private final ShuffleStore store;
-  private final boolean hasBlockChecksums;
+  private final boolean hasPacketChecksums;
   private final List<Page> pendingPages = new ArrayList<>();
 
   /** The page of each gathered slice that is not yet released. */
@@ -18,16 +18,16 @@ final class SlicePrefetcher {
 
   private @Nullable GatherPage openPage;
 
-  /** Without {@code hasBlockChecksums}, whole pages are read so that the pool verifies them. */
-  SlicePrefetcher(ShuffleStore store, boolean hasBlockChecksums) {
+  /** Without {@code hasPacketChecksums}, whole pages are read so that the pool verifies them. */
+  SlicePrefetcher(ShuffleStore store, boolean hasPacketChecksums) {
     this.store = store;
-    this.hasBlockChecksums = hasBlockChecksums;
+    this.hasPacketChecksums = hasPacketChecksums;
   }
 
   /** Returns a slice with the content of {@code slice}, to be pinned after {@link #startReads}. */
   PageSlice addSlice(PageSlice slice) {
     Page page = slice.page();
-    if (hasBlockChecksums && slice.length() < page.usedBytes() && !page.isResident()) {
+    if (hasPacketChecksums && slice.length() < page.usedBytes() && !page.isResident()) {
       PageSlice gathered = openPage == null ? null : tryGather(slice, openPage);
       if (gathered == null) {
         gathered = tryGather(slice, store.newGatherPage());

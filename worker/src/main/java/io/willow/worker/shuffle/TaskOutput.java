@@ -1,6 +1,6 @@
 package io.willow.worker.shuffle;
 
-import io.willow.worker.shuffle.block.StageDictionary;
+import io.willow.worker.shuffle.packet.StageDictionary;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class TaskOutput {
   private static final BitSet NO_PARTITIONS = new BitSet();
 
-  private final List<Run> runs;
+  private final List<ShuffleSpool> spools;
   private final int partitionCount;
   private final long decodedBytes;
   private final @Nullable StageDictionary dictionary;
@@ -23,15 +23,18 @@ public final class TaskOutput {
 
   /** Takes over one reference to {@code dictionary}. */
   public TaskOutput(
-      List<Run> runs, int partitionCount, long decodedBytes, @Nullable StageDictionary dictionary) {
+      List<ShuffleSpool> spools,
+      int partitionCount,
+      long decodedBytes,
+      @Nullable StageDictionary dictionary) {
     this.decodedBytes = decodedBytes;
     this.dictionary = dictionary;
-    this.runs = runs;
+    this.spools = spools;
     this.partitionCount = partitionCount;
   }
 
-  public List<Run> runs() {
-    return runs;
+  public List<ShuffleSpool> spools() {
+    return spools;
   }
 
   public int partitionCount() {
@@ -47,11 +50,11 @@ public final class TaskOutput {
     BitSet union = (BitSet) partitions.clone();
     union.or(freedPartitions);
     freedPartitions = union.equals(partitions) ? partitions : union;
-    runs.forEach(run -> run.freePartitions(union));
+    spools.forEach(spool -> spool.freePartitions(union));
   }
 
   /**
-   * Returns whether no partition was freed before the first call. Whether a fetch merges runs
+   * Returns whether no partition was freed before the first call. Whether a fetch merges spools
    * depends on it, and a resumed fetch must decide alike.
    */
   synchronized boolean isMergeable() {
@@ -67,14 +70,14 @@ public final class TaskOutput {
   }
 
   public long getEncodedBytes() {
-    return runs.stream().mapToLong(Run::getDataBytes).sum();
+    return spools.stream().mapToLong(ShuffleSpool::getDataBytes).sum();
   }
 
   /** Estimates each partition's decoded size, which determines its reader's time and memory. */
   long[] readPartitionBytes(PagePinner pinner) {
     long[] partitionBytes = new long[partitionCount];
-    for (Run run : runs) {
-      int[] ends = run.readEndOffsets(0, partitionCount, pinner);
+    for (ShuffleSpool spool : spools) {
+      int[] ends = spool.readEndOffsets(0, partitionCount, pinner);
       for (int partition = 0; partition < partitionCount; partition++) {
         partitionBytes[partition] += ends[partition] - (partition == 0 ? 0 : ends[partition - 1]);
       }
@@ -87,7 +90,7 @@ public final class TaskOutput {
 
   /** Frees the pages. Called once, by the output's owner. */
   public void free() {
-    runs.forEach(Run::free);
+    spools.forEach(ShuffleSpool::free);
     if (dictionary != null) {
       dictionary.release();
     }

@@ -9,9 +9,9 @@ import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.network.ResponseStream;
 import io.willow.worker.shuffle.DictionaryCache;
 import io.willow.worker.shuffle.ShuffleSource;
-import io.willow.worker.shuffle.block.DictionaryRegistry;
-import io.willow.worker.shuffle.block.StageDictionary;
-import io.willow.worker.shuffle.block.StageKey;
+import io.willow.worker.shuffle.packet.DictionaryRegistry;
+import io.willow.worker.shuffle.packet.StageDictionary;
+import io.willow.worker.shuffle.packet.StageKey;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's pin on another worker's stage dictionary, which it fetches unless it is cached. */

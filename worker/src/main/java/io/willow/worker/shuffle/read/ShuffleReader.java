@@ -19,8 +19,8 @@ import io.willow.worker.network.ConnectionPool;
 import io.willow.worker.shuffle.ForwardedCopies;
 import io.willow.worker.shuffle.ShuffleSource;
 import io.willow.worker.shuffle.ShuffleStore;
-import io.willow.worker.shuffle.block.BlockDecoder;
-import io.willow.worker.shuffle.block.BlockFormat;
+import io.willow.worker.shuffle.packet.PacketDecoder;
+import io.willow.worker.shuffle.packet.PacketFormat;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashMap;
@@ -149,70 +149,70 @@ public final class ShuffleReader implements Operator {
   }
 
   private void readStream(SourceStream stream, Page buffer, BatchSink sink) {
-    BlockDecoder decoder = new BlockDecoder(types, context.getScratch());
+    PacketDecoder decoder = new PacketDecoder(types, context.getScratch());
     long start = buffer.address();
     int bufferedBytes = 0;
     for (int count;
         (count = stream.read(start + bufferedBytes, buffer.sizeBytes() - bufferedBytes)) > 0; ) {
       long end = start + bufferedBytes + count;
-      long incompleteBlock = pushCompleteBlocks(stream, decoder, start, end, sink);
-      bufferedBytes = (int) (end - incompleteBlock);
+      long incompletePacket = pushCompletePackets(stream, decoder, start, end, sink);
+      bufferedBytes = (int) (end - incompletePacket);
       if (bufferedBytes == buffer.sizeBytes()) {
-        throw new MinimumTooSmallException(BlockFormat.getLength(start));
+        throw new MinimumTooSmallException(PacketFormat.getLength(start));
       }
-      if (incompleteBlock != start) {
-        NativeMemory.copy(incompleteBlock, start, bufferedBytes);
+      if (incompletePacket != start) {
+        NativeMemory.copy(incompletePacket, start, bufferedBytes);
       }
     }
     if (bufferedBytes != 0) {
-      throw stream.reportCorruption("the last block is truncated");
+      throw stream.reportCorruption("the last packet is truncated");
     }
   }
 
-  private static boolean isComplete(SourceStream stream, long block, long end) {
-    if (end - block < BlockFormat.HEADER_BYTES) {
+  private static boolean isComplete(SourceStream stream, long packet, long end) {
+    if (end - packet < PacketFormat.HEADER_BYTES) {
       return false;
     }
-    if (!BlockFormat.hasValidLength(block)) {
-      throw stream.reportCorruption("a block has an invalid length");
+    if (!PacketFormat.hasValidLength(packet)) {
+      throw stream.reportCorruption("a packet has an invalid length");
     }
-    return BlockFormat.getLength(block) <= end - block;
+    return PacketFormat.getLength(packet) <= end - packet;
   }
 
-  /** Pushes the complete blocks in {@code [start, end)}, and returns the address after them. */
-  private long pushCompleteBlocks(
-      SourceStream stream, BlockDecoder decoder, long start, long end, BatchSink sink) {
+  /** Pushes the complete packets in {@code [start, end)}, and returns the address after them. */
+  private long pushCompletePackets(
+      SourceStream stream, PacketDecoder decoder, long start, long end, BatchSink sink) {
     int maxRowCount = decoder.computeMaxRowCount();
     while (true) {
-      long block = start;
+      long packet = start;
       int rowCount = 0;
       long remainingBytes = context.getScratch().capacityBytes() / 6;
-      while (isComplete(stream, block, end)) {
+      while (isComplete(stream, packet, end)) {
         remainingBytes -=
-            Math.max(BlockFormat.getDecodedBytes(block), types.size() * Scratch.ALIGNMENT);
+            Math.max(PacketFormat.getDecodedBytes(packet), types.size() * Scratch.ALIGNMENT);
         if (rowCount > 0
-            && (rowCount + BlockFormat.getRowCount(block) > maxRowCount || remainingBytes < 0)) {
+            && (rowCount + PacketFormat.getRowCount(packet) > maxRowCount || remainingBytes < 0)) {
           break;
         }
-        if (!BlockFormat.hasValidChecksum(block, checksum)) {
-          throw stream.reportCorruption("a block fails its checksum");
+        if (!PacketFormat.hasValidChecksum(packet, checksum)) {
+          throw stream.reportCorruption("a packet fails its checksum");
         }
-        if (BlockFormat.getDictionaryId(block) != 0) {
+        if (PacketFormat.getDictionaryId(packet) != 0) {
           decoder.setDictionary(
               stream.loadDictionary(
-                  BlockFormat.getDictionaryId(block), BlockFormat.getDictionaryBytes(block)));
+                  PacketFormat.getDictionaryId(packet), PacketFormat.getDictionaryBytes(packet)));
         }
-        rowCount += BlockFormat.getRowCount(block);
-        block += BlockFormat.getLength(block);
+        rowCount += PacketFormat.getRowCount(packet);
+        packet += PacketFormat.getLength(packet);
       }
       if (rowCount == 0) {
         return start;
       }
       long mark = context.getScratch().mark();
-      sink.push(decoder.decodeBlocks(start, rowCount));
+      sink.push(decoder.decodePackets(start, rowCount));
       context.getScratch().release(mark);
       context.task().safePoint();
-      start = block;
+      start = packet;
     }
   }
 }

@@ -5,9 +5,9 @@ import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
-import io.willow.worker.shuffle.block.BlockFormat;
-import io.willow.worker.shuffle.block.PaddedCopy;
-import io.willow.worker.shuffle.block.SymbolTableBuilder;
+import io.willow.worker.shuffle.packet.PacketFormat;
+import io.willow.worker.shuffle.packet.PaddedCopy;
+import io.willow.worker.shuffle.packet.SymbolTableBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -68,8 +68,8 @@ final class RowBuffer {
   private int sortedGroup;
   private int currentPartition;
   private int position;
-  private int blockRowCount;
-  private long blockBytes;
+  private int packetRowCount;
+  private long packetBytes;
 
   /** Keeps alive the loads whose only purpose is to fetch cache lines. */
   @SuppressWarnings("UnusedVariable")
@@ -278,10 +278,10 @@ final class RowBuffer {
   }
 
   /**
-   * Lists the addresses of the next block's rows, of the partition that {@link #findNextPartition}
-   * returned, and returns their number. They stay unread until {@link #skipBlock}.
+   * Lists the addresses of the next packet's rows, of the partition that {@link #findNextPartition}
+   * returned, and returns their number. They stay unread until {@link #skipPacket}.
    */
-  int listBlockRows(long rows, int maxCount) {
+  int listPacketRows(long rows, int maxCount) {
     int limit = Math.min(maxCount, partitionEnds[currentPartition] - position);
     for (int count = 0, length; count < limit; count += length) {
       int offset = (position + count) & ((1 << orderShift) - 1);
@@ -292,7 +292,7 @@ final class RowBuffer {
           8L * length);
     }
     selectRows(rows, limit);
-    return blockRowCount;
+    return packetRowCount;
   }
 
   private void selectRows(long rows, int limit) {
@@ -300,22 +300,22 @@ final class RowBuffer {
     int count = 0;
     for (; count < limit; count++) {
       int size = NativeMemory.getInt(LongArrays.get(rows, count) + BufferedRowLayout.SIZE_OFFSET);
-      if (bytes + size > BlockFormat.TARGET_BYTES && count > 0) {
+      if (bytes + size > PacketFormat.TARGET_BYTES && count > 0) {
         break;
       }
       bytes += size;
     }
-    blockRowCount = count;
-    blockBytes = bytes;
+    packetRowCount = count;
+    packetBytes = bytes;
   }
 
-  /** Returns the decoded size of the rows that {@link #listBlockRows} listed. */
-  long getBlockBytes() {
-    return blockBytes;
+  /** Returns the decoded size of the rows that {@link #listPacketRows} listed. */
+  long getPacketBytes() {
+    return packetBytes;
   }
 
-  void skipBlock() {
-    position += blockRowCount;
+  void skipPacket() {
+    position += packetRowCount;
   }
 
   boolean isEmpty() {

@@ -3,13 +3,13 @@ package io.willow.worker.shuffle.write;
 import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
-import io.willow.worker.shuffle.block.BlockFormat;
-import io.willow.worker.shuffle.block.LiteralCompressor;
-import io.willow.worker.shuffle.block.PackedIntegers;
-import io.willow.worker.shuffle.block.PaddedCopy;
-import io.willow.worker.shuffle.block.StageDictionary;
+import io.willow.worker.shuffle.packet.LiteralCompressor;
+import io.willow.worker.shuffle.packet.PackedIntegers;
+import io.willow.worker.shuffle.packet.PacketFormat;
+import io.willow.worker.shuffle.packet.PaddedCopy;
+import io.willow.worker.shuffle.packet.StageDictionary;
 
-/** Encodes a string column of buffered rows in the {@link BlockFormat}. Lives in scratch. */
+/** Encodes a string column of buffered rows in the {@link PacketFormat}. Lives in scratch. */
 final class StringEncoder {
   /** Removing a shorter prefix does not repay the reader's copy. */
   private static final int MIN_PREFIX_BYTES = 8;
@@ -40,14 +40,14 @@ final class StringEncoder {
       int column, long rows, int count, int offset, int tableCode, long flags, long target) {
     int literalCount = separateLiterals(rows, count, offset);
     if (literalCount < count) {
-      NativeMemory.putByte(flags, (byte) (NativeMemory.getByte(flags) | BlockFormat.HAS_CODES));
+      NativeMemory.putByte(flags, (byte) (NativeMemory.getByte(flags) | PacketFormat.HAS_CODES));
       target = integers.encode(codes, count, target);
     }
     if (literalCount == 0) {
       return target;
     }
     if (tableCode != StageDictionary.NO_CODE) {
-      NativeMemory.putByte(flags, (byte) (NativeMemory.getByte(flags) | BlockFormat.HAS_SYMBOLS));
+      NativeMemory.putByte(flags, (byte) (NativeMemory.getByte(flags) | PacketFormat.HAS_SYMBOLS));
       splitDescriptors(literalCount);
       target = integers.encode(codes, literalCount, target);
       NativeMemory.putShort(target, (short) tableCode);
@@ -58,7 +58,7 @@ final class StringEncoder {
     if (compressor.shouldCompress(column, literalCount, literalBytes)) {
       long end = copySuffixes(literalCount, 0, target + 1);
       long compressedEnd = compressor.compressInPlace(column, target + 1, end);
-      NativeMemory.putByte(target, compressedEnd < end ? BlockFormat.IS_COMPRESSED : 0);
+      NativeMemory.putByte(target, compressedEnd < end ? PacketFormat.IS_COMPRESSED : 0);
       return compressedEnd;
     }
     NativeMemory.putByte(target, (byte) prefixLength);
@@ -102,7 +102,7 @@ final class StringEncoder {
     long difference1 = 0;
     long difference2 = 0;
     long difference3 = 0;
-    int limit = BlockFormat.MAX_PREFIX_BYTES;
+    int limit = PacketFormat.MAX_PREFIX_BYTES;
     for (int i = 0; i < count; i++) {
       long address = LongArrays.get(addresses, i);
       int length = (int) LongArrays.get(lengths, i);

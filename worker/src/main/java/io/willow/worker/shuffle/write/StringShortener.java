@@ -10,10 +10,10 @@ import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
-import io.willow.worker.shuffle.block.StageDictionary;
-import io.willow.worker.shuffle.block.StageSymbolTables;
-import io.willow.worker.shuffle.block.SymbolTable;
-import io.willow.worker.shuffle.block.SymbolTableBuilder;
+import io.willow.worker.shuffle.packet.StageDictionary;
+import io.willow.worker.shuffle.packet.StageSymbolTables;
+import io.willow.worker.shuffle.packet.SymbolTable;
+import io.willow.worker.shuffle.packet.SymbolTableBuilder;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -228,7 +228,7 @@ final class StringShortener {
       NativeMemory.putInt(entry + DESCRIPTOR_OFFSET, length << 16 | encodedLength);
       NativeMemory.putInt(entry + LENGTH_OFFSET, encodedLength);
       if (encodedLength > length) {
-        // The decoded size must bound the size of a block.
+        // The decoded size must bound the size of a packet.
         Selection.set(sizes, i, Selection.get(sizes, i) + encodedLength - length);
       }
       target += encodedLength;
@@ -239,7 +239,7 @@ final class StringShortener {
 
   /**
    * Looks for tables for the columns that have buffered enough plain strings. Returns the change to
-   * run once {@code buffer} is flushed, or null if there is none.
+   * spool once {@code buffer} is flushed, or null if there is none.
    */
   @Nullable Runnable proposeTables(RowBuffer buffer) {
     Map<ColumnState, StageSymbolTables.Entry> proposals = null;

@@ -1,5 +1,0 @@
-"""The edge cases read the nightly tables."""
-
-from nightly.tables import write_tables
-
-__all__ = ["write_tables"]

@@ -1,0 +1,1 @@
+"""Drivers for Willow and its peers."""

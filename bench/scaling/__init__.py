@@ -1,0 +1,1 @@
+"""Measurements on many hosts, jobs or files."""

@@ -1,0 +1,1 @@
+"""Measurements of query speed and latency on one host."""

@@ -1,0 +1,185 @@
+package io.willow.columnar.sort;
+
+import io.willow.columnar.row.LongArrays;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Scratch;
+import java.util.Arrays;
+
+/**
+ * Sorts a cache-sized array of row addresses: a least-significant-digit radix sort of key prefixes,
+ * repeated with the next part of the key for each range of equal prefixes.
+ */
+public final class InCacheSorter {
+  private static final int INDEX_BITS = 11;
+
+  /** The most rows that one call sorts. */
+  public static final int MAX_ROWS = 1 << INDEX_BITS;
+
+  private static final int PREFIX_BITS = 40;
+  private static final int MAX_DIGIT_BITS = 10;
+
+  /** Up to this size, comparing rows is faster than encoding prefixes. */
+  private static final int MAX_COMPARISON_SORT_ROWS = 6;
+
+  /** Up to this size, an insertion sort of prefixes is faster than a radix sort. */
+  private static final int MAX_INSERTION_SORT_ROWS = 32;
+
+  private final RowOrder order;
+  private final KeyPrefixEncoder encoder;
+  private final Scratch scratch;
+  private final int[] histogram = new int[1 << MAX_DIGIT_BITS];
+
+  public InCacheSorter(RowOrder order, Scratch scratch) {
+    this.order = order;
+    this.encoder = new KeyPrefixEncoder(order);
+    this.scratch = scratch;
+  }
+
+  /** Sorts the addresses of {@code count} rows that are equal before {@code keyPosition}. */
+  public void sort(long rows, int count, long keyPosition) {
+    long mark = scratch.mark();
+    // Pending ranges are disjoint, so their count is bounded although their nesting is not.
+    long stack = LongArrays.allocate(3 * (count / MAX_COMPARISON_SORT_ROWS + 1), scratch);
+    long entries = LongArrays.allocate(count, scratch);
+    long buffer = LongArrays.allocate(count, scratch);
+    long top = sortOrPush(rows, count, keyPosition, stack);
+    while (top != stack) {
+      top = LongArrays.slice(top, -3);
+      long rangeRows = LongArrays.get(top, 0);
+      int rangeCount = (int) LongArrays.get(top, 1);
+      encoder.reset(LongArrays.get(top, 2), PREFIX_BITS);
+      encoder.observe(rangeRows, rangeCount, scratch);
+      int bits = encoder.encode(rangeRows, rangeCount, PREFIX_BITS, entries, scratch);
+      appendIndexes(entries, rangeCount);
+      long sorted = sortEntries(entries, buffer, rangeCount, bits);
+      permuteRows(rangeRows, sorted, rangeCount, sorted == entries ? buffer : entries);
+      top = refineTies(rangeRows, sorted, rangeCount, encoder.getEndPosition(PREFIX_BITS), top);
+    }
+    scratch.release(mark);
+  }
+
+  /** Sorts a small range, or pushes it on the stack. Returns the new top of the stack. */
+  private long sortOrPush(long rows, int count, long keyPosition, long top) {
+    if (order.isEnd(keyPosition)) {
+      return top;
+    }
+    if (count <= MAX_COMPARISON_SORT_ROWS) {
+      sortByComparison(rows, count, keyPosition);
+      return top;
+    }
+    LongArrays.set(top, 0, rows);
+    LongArrays.set(top, 1, count);
+    LongArrays.set(top, 2, keyPosition);
+    return LongArrays.slice(top, 3);
+  }
+
+  private long refineTies(long rows, long entries, int count, long keyPosition, long top) {
+    int start = findTie(entries, 0, count);
+    while (start < count) {
+      int end = start + 2;
+      while (end < count && isTiedWithNext(entries, end - 1)) {
+        end++;
+      }
+      top = sortOrPush(LongArrays.slice(rows, start), end - start, keyPosition, top);
+      start = findTie(entries, end, count);
+    }
+    return top;
+  }
+
+  private static int findTie(long entries, int start, int count) {
+    for (int index = start; index < count - 1; index++) {
+      if (isTiedWithNext(entries, index)) {
+        return index;
+      }
+    }
+    return count;
+  }
+
+  private static boolean isTiedWithNext(long entries, int index) {
+    return (LongArrays.get(entries, index) ^ LongArrays.get(entries, index + 1)) < MAX_ROWS;
+  }
+
+  private void sortByComparison(long rows, int count, long keyPosition) {
+    for (int next = 1; next < count; next++) {
+      long row = LongArrays.get(rows, next);
+      int index = next;
+      for (;
+          index > 0 && order.compareFrom(keyPosition, LongArrays.get(rows, index - 1), row) > 0;
+          index--) {
+        LongArrays.set(rows, index, LongArrays.get(rows, index - 1));
+      }
+      LongArrays.set(rows, index, row);
+    }
+  }
+
+  /** Returns whichever of {@code entries} and {@code buffer} holds the sorted entries. */
+  private long sortEntries(long entries, long buffer, int count, int bits) {
+    if (bits == 0 || count <= MAX_INSERTION_SORT_ROWS) {
+      sortByInsertion(entries, count);
+      return entries;
+    }
+    int countBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
+    int digitBits = Math.ceilDiv(bits, Math.ceilDiv(bits, Math.min(countBits, MAX_DIGIT_BITS)));
+    long source = entries;
+    long target = buffer;
+    for (int shift = INDEX_BITS; shift < INDEX_BITS + bits; shift += digitBits) {
+      int mask = (1 << digitBits) - 1;
+      Arrays.fill(histogram, 0, mask + 1, 0);
+      countDigits(source, count, shift, mask, histogram);
+      convertCountsToOffsets(histogram, mask + 1);
+      distributeEntries(source, count, shift, mask, histogram, target);
+      long previousSource = source;
+      source = target;
+      target = previousSource;
+    }
+    return source;
+  }
+
+  private static void sortByInsertion(long entries, int count) {
+    for (int next = 1; next < count; next++) {
+      long entry = LongArrays.get(entries, next);
+      int index = next;
+      for (; index > 0 && LongArrays.get(entries, index - 1) > entry; index--) {
+        LongArrays.set(entries, index, LongArrays.get(entries, index - 1));
+      }
+      LongArrays.set(entries, index, entry);
+    }
+  }
+
+  private static void appendIndexes(long entries, int count) {
+    for (int index = 0; index < count; index++) {
+      LongArrays.set(entries, index, (LongArrays.get(entries, index) << INDEX_BITS) | index);
+    }
+  }
+
+  private static void countDigits(long entries, int count, int shift, int mask, int[] counts) {
+    for (int index = 0; index < count; index++) {
+      counts[(int) (LongArrays.get(entries, index) >>> shift) & mask]++;
+    }
+  }
+
+  private static void convertCountsToOffsets(int[] counts, int digitCount) {
+    int offset = 0;
+    for (int digit = 0; digit < digitCount; digit++) {
+      int count = counts[digit];
+      counts[digit] = offset;
+      offset += count;
+    }
+  }
+
+  private static void distributeEntries(
+      long source, int count, int shift, int mask, int[] offsets, long target) {
+    for (int index = 0; index < count; index++) {
+      long entry = LongArrays.get(source, index);
+      LongArrays.set(target, offsets[(int) (entry >>> shift) & mask]++, entry);
+    }
+  }
+
+  private static void permuteRows(long rows, long entries, int count, long buffer) {
+    NativeMemory.copy(rows, buffer, (long) Long.BYTES * count);
+    for (int index = 0; index < count; index++) {
+      int sourceIndex = (int) LongArrays.get(entries, index) & (MAX_ROWS - 1);
+      LongArrays.set(rows, index, LongArrays.get(buffer, sourceIndex));
+    }
+  }
+}

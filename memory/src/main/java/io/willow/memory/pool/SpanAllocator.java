@@ -1,0 +1,214 @@
+package io.willow.memory.pool;
+
+import static io.willow.memory.pool.AddressSpace.HUGE_PAGE_BYTES;
+
+import io.willow.memory.Page;
+import io.willow.memory.spill.FreeRanges;
+import io.willow.memory.spill.FreeRanges.Range;
+import java.util.ArrayDeque;
+
+/**
+ * Allocates spans, never fails from fragmentation, and keeps at most {@code capacityBytes}
+ * resident.
+ *
+ * <p>Freed spans stay resident, so memory is normally reused with no system call or page fault.
+ * When no resident range is large enough, smaller ones are decommitted and the span is placed in
+ * unused address space. That is slow, so the ranges that large spans leave are kept apart, and
+ * small spans split them only as a last resort. Not thread-safe.
+ */
+final class SpanAllocator implements AutoCloseable {
+  /** Spans above the largest standard page size are large. */
+  private static final long MAX_SMALL_SPAN_BYTES = 256 << 10;
+
+  private static final long MAX_RETAINED_BYTES = 128 << 20;
+
+  /** Bounds the time for which merging them holds the pool's lock. */
+  private static final int MAX_RECENT_SPAN_COUNT = 512;
+
+  private static final int ADDRESS_SPACE_FACTOR = 64;
+
+  /** Cumulative counters, whose difference is the resident size. */
+  record CommitTotals(long committedBytes, long decommittedBytes) {}
+
+  private final int pageBytes;
+  private final boolean populatesRanges;
+  private final AddressSpace addressSpace;
+  private final FreeRanges smallSpanRanges = new FreeRanges();
+  private final FreeRanges largeSpanRanges = new FreeRanges();
+  private final FreeRanges uncommittedRanges = new FreeRanges();
+
+  /**
+   * Offsets of freed spans of the standard page size. Reusing the last needs no tree search and
+   * finds it in the CPU cache.
+   */
+  private final ArrayDeque<Long> recentSpanOffsets = new ArrayDeque<>();
+
+  private long capacityBytes;
+  private long allocatedBytes;
+  private long residentBytes;
+  private long decommittedBytes;
+  private long peakResidentBytes;
+
+  /** {@code populatesRanges} makes {@link #getResidentBytes} exact instead of an upper bound. */
+  SpanAllocator(long capacityBytes, int pageBytes, boolean populatesRanges) {
+    this.pageBytes = pageBytes;
+    this.populatesRanges = populatesRanges;
+    this.capacityBytes = capacityBytes & -Page.MIN_BYTES;
+    long addressBytes = AddressSpace.roundUpToHugePage(capacityBytes) * ADDRESS_SPACE_FACTOR;
+    addressSpace = new AddressSpace(addressBytes);
+    uncommittedRanges.add(0, addressBytes);
+  }
+
+  /** Changes the capacity, up to the initial one. The free bytes may become negative. */
+  void setCapacityBytes(long capacityBytes) {
+    this.capacityBytes = capacityBytes & -Page.MIN_BYTES;
+  }
+
+  /** Returns the free memory above the capacity to the kernel. */
+  void decommitExcessRanges() {
+    decommitFreeRanges(residentBytes - Math.max(capacityBytes, allocatedBytes));
+  }
+
+  long getResidentBytes() {
+    return residentBytes;
+  }
+
+  CommitTotals getCommitTotals() {
+    return new CommitTotals(residentBytes + decommittedBytes, decommittedBytes);
+  }
+
+  long getFreeBytes() {
+    return capacityBytes - allocatedBytes;
+  }
+
+  /** Returns the free bytes that are worth keeping for large spans at the cost of evictions. */
+  long getRetainedBytes() {
+    return Math.min(
+        largeSpanRanges.getTotalBytes(), Math.min(capacityBytes / 3, MAX_RETAINED_BYTES));
+  }
+
+  long getPeakResidentBytes() {
+    return peakResidentBytes;
+  }
+
+  /** Returns whether a small span of {@code bytes} would split a retained range or decommit. */
+  boolean lacksSmallRange(long bytes) {
+    if (bytes > pageBytes && bytes <= MAX_SMALL_SPAN_BYTES && !smallSpanRanges.canTake(bytes)) {
+      mergeRecentSpans();
+    }
+    return bytes > 0
+        && bytes <= MAX_SMALL_SPAN_BYTES
+        && recentSpanOffsets.isEmpty()
+        && !smallSpanRanges.canTake(bytes)
+        && residentBytes + bytes > capacityBytes
+        && largeSpanRanges.getTotalBytes() == getRetainedBytes();
+  }
+
+  /** Returns the address of a span of {@code bytes}, which must not exceed the free bytes. */
+  long allocate(long bytes) {
+    return allocate(bytes, 0);
+  }
+
+  /** Like {@link #allocate(long)}, for a caller that then calls {@link #populateSpan}. */
+  long allocateUnpopulated(long bytes) {
+    return allocate(bytes, bytes > MAX_SMALL_SPAN_BYTES ? bytes : 0);
+  }
+
+  /** Takes the page faults of a large span. Needs no lock while the span stays allocated. */
+  void populateSpan(long address, long bytes) {
+    if (populatesRanges && bytes > MAX_SMALL_SPAN_BYTES) {
+      addressSpace.populate(address - addressSpace.getBaseAddress(), bytes);
+    }
+  }
+
+  private long allocate(long bytes, long unpopulatedBytes) {
+    if (bytes > getFreeBytes()) {
+      throw new IllegalStateException(
+          "bytes=%d exceeds freeBytes=%d".formatted(bytes, getFreeBytes()));
+    }
+    allocatedBytes += bytes;
+    long offset =
+        bytes == pageBytes && !recentSpanOffsets.isEmpty()
+            ? recentSpanOffsets.pop()
+            : takeOrCommitRange(bytes, unpopulatedBytes);
+    return addressSpace.getBaseAddress() + offset;
+  }
+
+  void free(long address, long bytes) {
+    allocatedBytes -= bytes;
+    long offset = address - addressSpace.getBaseAddress();
+    if (bytes == pageBytes && recentSpanOffsets.size() < MAX_RECENT_SPAN_COUNT) {
+      recentSpanOffsets.push(offset);
+    } else {
+      getRanges(bytes).add(offset, bytes);
+    }
+  }
+
+  private void mergeRecentSpans() {
+    while (!recentSpanOffsets.isEmpty()) {
+      smallSpanRanges.add(recentSpanOffsets.pop(), pageBytes);
+    }
+  }
+
+  private FreeRanges getRanges(long spanBytes) {
+    return spanBytes <= MAX_SMALL_SPAN_BYTES ? smallSpanRanges : largeSpanRanges;
+  }
+
+  private long takeOrCommitRange(long bytes, long unpopulatedBytes) {
+    FreeRanges ranges = getRanges(bytes);
+    if (ranges.canTake(bytes)) {
+      return ranges.take(bytes);
+    }
+    mergeRecentSpans();
+    if (smallSpanRanges.canTake(bytes)) {
+      return smallSpanRanges.take(bytes);
+    }
+    long uncommittedBytes = capacityBytes - residentBytes;
+    if (largeSpanRanges.canTake(bytes)
+        && (bytes > uncommittedBytes || largeSpanRanges.getTotalBytes() > getRetainedBytes())) {
+      return largeSpanRanges.take(bytes);
+    }
+    long commitBytes = Math.clamp(uncommittedBytes, bytes, AddressSpace.roundUpToHugePage(bytes));
+    decommitFreeRanges(commitBytes - uncommittedBytes);
+    long offset = commitRange(commitBytes);
+    if (populatesRanges) {
+      addressSpace.populate(offset + unpopulatedBytes, commitBytes - unpopulatedBytes);
+    }
+    ranges.add(offset + bytes, commitBytes - bytes);
+    return offset;
+  }
+
+  /** Takes small spans' ranges first, since any evicted page replaces them. */
+  private void decommitFreeRanges(long bytes) {
+    for (long remainingBytes = bytes; remainingBytes > 0; ) {
+      mergeRecentSpans();
+      FreeRanges ranges = smallSpanRanges.getTotalBytes() > 0 ? smallSpanRanges : largeSpanRanges;
+      Range range = ranges.takeLargestRange();
+      long decommitBytes = Math.min(remainingBytes, range.bytes());
+      ranges.add(range.offset(), range.bytes() - decommitBytes);
+      addressSpace.decommit(range.endOffset() - decommitBytes, decommitBytes);
+      uncommittedRanges.add(range.endOffset() - decommitBytes, decommitBytes);
+      residentBytes -= decommitBytes;
+      decommittedBytes += decommitBytes;
+      remainingBytes -= decommitBytes;
+    }
+  }
+
+  private long commitRange(long bytes) {
+    long paddingBytes = bytes >= HUGE_PAGE_BYTES ? HUGE_PAGE_BYTES : 0;
+    long paddedOffset = uncommittedRanges.take(bytes + paddingBytes);
+    long leadingBytes = paddingBytes == 0 ? 0 : Math.floorMod(-paddedOffset, HUGE_PAGE_BYTES);
+    long offset = paddedOffset + leadingBytes;
+    uncommittedRanges.add(paddedOffset, leadingBytes);
+    uncommittedRanges.add(offset + bytes, paddingBytes - leadingBytes);
+    addressSpace.commit(offset, bytes);
+    residentBytes += bytes;
+    peakResidentBytes = Math.max(peakResidentBytes, residentBytes);
+    return offset;
+  }
+
+  @Override
+  public void close() {
+    addressSpace.close();
+  }
+}

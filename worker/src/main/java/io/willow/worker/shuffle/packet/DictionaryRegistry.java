@@ -1,0 +1,114 @@
+package io.willow.worker.shuffle.packet;
+
+import io.willow.memory.MemoryManager;
+import io.willow.memory.NativeMemory;
+import io.willow.memory.Page;
+import io.willow.memory.RangeChecksum;
+import io.willow.memory.Reservation;
+import io.willow.rpc.data.ChunkStream;
+import io.willow.rpc.data.DataRequest;
+import io.willow.rpc.data.RemoteFailure;
+import io.willow.rpc.transport.Connection;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A worker's {@link StageDictionary stage dictionaries}, each alive while a writer, an output or a
+ * reader refers to it. They share a fixed number of pinned pages; a stage that gets none writes
+ * every string into its packets. Thread-safe.
+ */
+public final class DictionaryRegistry implements AutoCloseable {
+  /** The pages take 2% of a small pool. */
+  private static final long POOL_BYTES_PER_PAGE = 50L * StageDictionary.PAGE_BYTES;
+
+  public static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  private static final int MAX_PAGES = 256;
+
+  private final Reservation reservation;
+  private final ArrayDeque<Page> freePages = new ArrayDeque<>();
+  private final Map<StageKey, StageDictionary> dictionaries = new HashMap<>();
+
+  public DictionaryRegistry(MemoryManager memory) {
+    long pageCount =
+        Math.min(memory.getStatistics().grants().poolBytes() / POOL_BYTES_PER_PAGE, MAX_PAGES);
+    reservation =
+        memory.newReservation("shuffle dictionaries", pageCount * StageDictionary.PAGE_BYTES);
+    while (freePages.size() < pageCount) {
+      freePages.add(reservation.allocate(StageDictionary.PAGE_BYTES));
+    }
+  }
+
+  public synchronized StageDictionary retainOrCreate(StageKey key) {
+    StageDictionary dictionary =
+        dictionaries.computeIfAbsent(key, _ -> new StageDictionary(this, key));
+    dictionary.referenceCount++;
+    return dictionary;
+  }
+
+  /** Returns the requested dictionary with one more reference, or null if it does not exist. */
+  public synchronized @Nullable StageDictionary tryRetain(DataRequest.FetchDictionary request) {
+    StageDictionary dictionary = dictionaries.get(new StageKey(request.jobId(), request.stageId()));
+    return dictionary == null
+            || dictionary.getId() != request.dictionaryId()
+            || dictionary.getPage() == null
+        ? null
+        : dictionary.retain();
+  }
+
+  synchronized void release(StageDictionary dictionary) {
+    if (--dictionary.referenceCount == 0) {
+      dictionaries.remove(dictionary.getKey());
+      Page page = dictionary.getPage();
+      if (page != null) {
+        freePages.push(page);
+      }
+    }
+  }
+
+  synchronized @Nullable Page pollFreePage() {
+    return freePages.poll();
+  }
+
+  /** Sends the size of the entries, their checksum, and the entries. */
+  public void serveFetch(DataRequest.FetchDictionary request, Connection connection)
+      throws IOException {
+    StageDictionary dictionary = tryRetain(request);
+    if (dictionary == null) {
+      ChunkStream.writeFailure(
+          connection, new RemoteFailure(request + " names no dictionary", List.of()));
+      return;
+    }
+    try {
+      int length = dictionary.getUsedBytes();
+      int checksum = new RangeChecksum().computeChecksum(dictionary.getAddress(), length);
+      ByteBuffer header =
+          ByteBuffer.allocate(HEADER_BYTES)
+              .order(ByteOrder.LITTLE_ENDIAN)
+              .putInt(length)
+              .putInt(checksum);
+      ChunkStream.writeChunk(
+          connection, header.position(Math.clamp(request.skipBytes(), 0, HEADER_BYTES)));
+      int skipped = Math.clamp(request.skipBytes() - HEADER_BYTES, 0, length);
+      ChunkStream.writeChunk(
+          connection,
+          NativeMemory.asByteBuffer(dictionary.getAddress() + skipped, length - skipped));
+      ChunkStream.writeEnd(connection);
+    } finally {
+      dictionary.release();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    freePages.forEach(reservation::free);
+    freePages.clear();
+    reservation.close();
+  }
+}

@@ -1,0 +1,151 @@
+package io.willow.worker.shuffle.packet;
+
+import io.willow.memory.Loops;
+import io.willow.memory.NativeMemory;
+import java.util.Arrays;
+
+/**
+ * Compresses short strings one at a time, by replacing up to 255 frequent substrings with one-byte
+ * codes. It is FSST (Boncz, Neumann and Leis, 2020) with symbols of up to 16 bytes. Unlike LZ4 or
+ * Zstandard it needs no history, so it works on packets of a few rows. Immutable once built.
+ */
+public final class SymbolTable {
+  static final int MAX_SYMBOL_BYTES = 16;
+  static final int MAX_SYMBOL_COUNT = 255;
+
+  /** The stored form: each code's bytes, and then each code's length. */
+  static final int STORED_BYTES = 256 * (MAX_SYMBOL_BYTES + 1);
+
+  private static final int LENGTHS_OFFSET = 256 * MAX_SYMBOL_BYTES;
+
+  /** Precedes a byte that has no symbol. */
+  private static final int ESCAPE = 255;
+
+  private static final int SLOT_BITS = 12;
+  private static final int SLOT_COUNT = 1 << SLOT_BITS;
+
+  /** The bytes of a symbol in two little-endian words, padded with zeros. */
+  record Symbol(long low, long high, int length) {
+    static Symbol read(long address, int length) {
+      return new Symbol(
+          NativeMemory.getLong(address) & getMask(length),
+          NativeMemory.getLong(address + 8) & getMask(length - 8),
+          length);
+    }
+  }
+
+  /** For each code, the two words of its symbol and their two masks. */
+  private final long[] words = new long[4 * 256];
+
+  /** By the hash of three bytes: the length and code of the one symbol that starts with them. */
+  private final char[] longSymbols = new char[SLOT_COUNT];
+
+  /** By the hash of two bytes: those bytes and their code, or -1. */
+  private final int[] pairSymbols = new int[SLOT_COUNT];
+
+  private final byte[] byteCodes = new byte[256];
+  private final byte[] lengths = new byte[256];
+  private int symbolCount;
+
+  /** Takes {@code candidates} in order, and skips those whose hash slot is taken. */
+  SymbolTable(Iterable<Symbol> candidates) {
+    // No string matches the words of the escape code, so an empty slot needs no test.
+    words[4 * ESCAPE] = -1;
+    Arrays.fill(longSymbols, (char) ESCAPE);
+    Arrays.fill(pairSymbols, -1);
+    Arrays.fill(byteCodes, (byte) ESCAPE);
+    for (Symbol symbol : candidates) {
+      if (symbolCount < MAX_SYMBOL_COUNT && tryClaimSlot(symbol, symbolCount)) {
+        words[4 * symbolCount] = symbol.low;
+        words[4 * symbolCount + 1] = symbol.high;
+        words[4 * symbolCount + 2] = getMask(symbol.length);
+        words[4 * symbolCount + 3] = getMask(symbol.length - 8);
+        lengths[symbolCount++] = (byte) symbol.length;
+      }
+    }
+  }
+
+  private boolean tryClaimSlot(Symbol symbol, int code) {
+    int first = (int) symbol.low;
+    if (symbol.length == 1) {
+      byteCodes[first] = (byte) code;
+    } else if (symbol.length == 2 && pairSymbols[hash(first)] < 0) {
+      pairSymbols[hash(first)] = first << 8 | code;
+    } else if (symbol.length > 2 && longSymbols[hash(first & 0xFFFFFF)] == ESCAPE) {
+      longSymbols[hash(first & 0xFFFFFF)] = (char) (symbol.length << 8 | code);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private static long getMask(int byteCount) {
+    return byteCount <= 0 ? 0 : byteCount >= 8 ? -1 : (1L << (8 * byteCount)) - 1;
+  }
+
+  private static int hash(int bytes) {
+    return (bytes * 0x9E3779B1) >>> (Integer.SIZE - SLOT_BITS);
+  }
+
+  /** Returns the length of the longest symbol at {@code source}, times 256, plus its code. */
+  int findSymbol(long source, int remainingBytes) {
+    long low = NativeMemory.getLong(source);
+    int match = longSymbols[hash((int) low & 0xFFFFFF)];
+    int index = 4 * (match & 0xFF);
+    long difference =
+        ((low & words[index + 2]) ^ words[index])
+            | ((NativeMemory.getLong(source + 8) & words[index + 3]) ^ words[index + 1]);
+    if (difference == 0 && match >>> 8 <= remainingBytes) {
+      return match;
+    }
+    int pair = pairSymbols[hash((int) low & 0xFFFF)];
+    if (pair >>> 8 == ((int) low & 0xFFFF) && remainingBytes >= 2) {
+      return (2 << 8) | (pair & 0xFF);
+    }
+    return (1 << 8) | (byteCodes[(int) low & 0xFF] & 0xFF);
+  }
+
+  /** Returns the end of the output, which has room for {@code 2 * length} bytes. */
+  public long encode(long source, int length, long target) {
+    for (long end = source + length; Loops.continuesShortLoop(source, end); ) {
+      int match = findSymbol(source, (int) (end - source));
+      NativeMemory.putByte(target, (byte) match);
+      target += 1;
+      if ((match & 0xFF) == ESCAPE) {
+        NativeMemory.putByte(target, NativeMemory.getByte(source));
+        target += 1;
+      }
+      source += match >>> 8;
+    }
+    return target;
+  }
+
+  void writeStoredForm(long target) {
+    for (int code = 0; code < lengths.length; code++) {
+      NativeMemory.putLong(target + (long) MAX_SYMBOL_BYTES * code, words[4 * code]);
+      NativeMemory.putLong(target + (long) MAX_SYMBOL_BYTES * code + 8, words[4 * code + 1]);
+    }
+    NativeMemory.copyFromArray(lengths, 0, target + LENGTHS_OFFSET, lengths.length);
+  }
+
+  /**
+   * Restores {@code bytes} bytes of consecutive strings, and returns the end of {@code source}. It
+   * writes up to {@link #MAX_SYMBOL_BYTES} bytes too many.
+   */
+  static long decode(long storedTable, long source, long target, long bytes) {
+    for (long end = target + bytes; Loops.continuesShortLoop(target, end); source += 1) {
+      long code = NativeMemory.getByte(source) & 0xFF;
+      if (code == ESCAPE) {
+        source += 1;
+        NativeMemory.putByte(target, NativeMemory.getByte(source));
+        target += 1;
+      } else {
+        long symbol = storedTable + MAX_SYMBOL_BYTES * code;
+        NativeMemory.putLong(target, NativeMemory.getLong(symbol));
+        NativeMemory.putLong(target + 8, NativeMemory.getLong(symbol + 8));
+        target += NativeMemory.getByte(storedTable + LENGTHS_OFFSET + code);
+      }
+    }
+    return source;
+  }
+}

@@ -1,0 +1,53 @@
+package io.willow.worker.shuffle.packet;
+
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PackedIntegersTest {
+  /** Asserts that {@code values} survive encoding, and returns their size without the header. */
+  private static long assertRoundTrip(long[] values) {
+    try (Arena arena = Arena.ofConfined()) {
+      long encoded = arena.allocate(8L * values.length + 2 * PackedIntegers.HEADER_BYTES).address();
+      MemorySegment decoded = arena.allocate(JAVA_LONG, values.length);
+      long source = arena.allocateFrom(JAVA_LONG, values).address();
+      long end = new PackedIntegers().encode(source, values.length, encoded);
+      assertThat(PackedIntegers.decode(encoded, values.length, decoded.address(), 8))
+          .isEqualTo(end);
+      assertThat(decoded.toArray(JAVA_LONG)).isEqualTo(values);
+      return end - encoded - PackedIntegers.HEADER_BYTES;
+    }
+  }
+
+  @Test
+  void preservesValuesOfEveryWidthAndCommonFactor() {
+    Random random = new Random(1);
+    for (int shift = 0; shift < Long.SIZE; shift++) {
+      long mask = -1L >>> shift;
+      for (long factor : new long[] {0, 1, 8, 125, 500, 1000, 1_000_000}) {
+        long base = random.nextLong() >> random.nextInt(Long.SIZE);
+        long[] values =
+            random
+                .longs(1 + random.nextInt(70))
+                .map(bits -> base + (bits & mask) * factor)
+                .toArray();
+        assertRoundTrip(values);
+        values[random.nextInt(values.length)] += 1 + random.nextInt(999);
+        assertRoundTrip(values);
+      }
+    }
+    assertThat(assertRoundTrip(new long[] {Long.MIN_VALUE, Long.MAX_VALUE})).isEqualTo(16);
+  }
+
+  @Test
+  void storesWholeMillisecondsWithoutTheirMicroseconds() {
+    long[] timestamps =
+        LongStream.range(0, 32).map(millis -> 1_772_323_200_000_000L + 1000 * millis).toArray();
+    assertThat(assertRoundTrip(timestamps)).isEqualTo(32 * 5 / 8);
+  }
+}

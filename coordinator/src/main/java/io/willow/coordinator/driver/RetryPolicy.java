@@ -43,14 +43,16 @@ final class RetryPolicy {
     }
     StageExecution stage = execution.getGraph().getStage(attempt.id().stageId());
     if (event.failure() instanceof TaskFailure.Divided(InputCoverage coverage)) {
-      execution.onTaskDivided(stage, task, attempt, coverage);
+      execution.getOutputs().onTaskDivided(stage, task, attempt, coverage);
       return;
     }
     LOG.info(
         "Attempt {} failed on {}: {}", attempt.id(), worker.getId(), event.failure().message());
-    execution.removeFailedAttempt(stage, task, attempt);
-    execution.delayTask(
-        stage, task, BASE_DELAY_MILLIS << Math.min(task.failureCount++, MAX_DELAY_DOUBLINGS));
+    execution.getAttempts().removeFailedAttempt(stage, task, attempt);
+    execution
+        .getAttempts()
+        .delayTask(
+            stage, task, BASE_DELAY_MILLIS << Math.min(task.failureCount++, MAX_DELAY_DOUBLINGS));
     switch (event.failure()) {
       case TaskFailure.UserError error -> throw new WillowException(error.code(), error.message());
       case TaskFailure.Divided _ -> throw new AssertionError(event);

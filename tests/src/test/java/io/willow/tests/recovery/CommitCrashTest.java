@@ -38,7 +38,7 @@ class CommitCrashTest {
           "worker.store.BlockDirectory#syncDirectory",
           "worker.store.BlockStore#serveWrite",
           "worker.store.BlockOutputFile#awaitCopies",
-          "coordinator.driver.JobExecution#onTaskSucceeded",
+          "coordinator.driver.TaskOutputs#onTaskSucceeded",
           "coordinator.driver.JobDriver#proposeEnd",
           "coordinator.state.Catalog#applyChange",
           "coordinator.state.JobTable#endJob",

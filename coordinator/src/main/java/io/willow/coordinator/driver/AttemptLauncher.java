@@ -1,0 +1,315 @@
+package io.willow.coordinator.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.coordinator.membership.BlockLocator;
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.JobOutcome;
+import io.willow.memory.TaskDemand;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.TaskAssignment;
+import io.willow.rpc.control.TaskInput;
+import io.willow.rpc.control.TaskResources;
+import io.willow.scheduler.JobRank;
+import io.willow.scheduler.QueueShares;
+import io.willow.scheduler.TaskPlacement;
+import io.willow.scheduler.TaskSlice;
+import io.willow.scheduler.WorkerSlots;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses a worker for each attempt of one job, and sends it the assignment. */
+final class AttemptLauncher {
+  private static final int REPLICA_CANDIDATE_COUNT = 3;
+  private static final long BLOCKED_RETRY_MILLIS = 250;
+  private static final long MIN_STRAGGLER_MILLIS = 3_000;
+
+  /**
+   * With few finished siblings, a slow worker cannot be told from a long task. A copy with a large
+   * minimum keeps other tasks from a second worker.
+   */
+  private static final long MIN_LONE_STRAGGLER_MILLIS = 40_000;
+
+  private static final int STRAGGLER_FACTOR = 4;
+  private static final int LARGE_MINIMUM_DIVISOR = 4;
+
+  private static final String NO_REPLICA_REASON =
+      "A commit needs two copies, but no worker in a second failure domain is up with free"
+          + " disk space";
+
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final WorkerRegistry workers;
+  private final BlockLocator locator;
+  private final long jobId;
+  private final long firstAttemptNumber;
+  private final JobRank rank;
+  private final QueueShares.Share<?> share;
+  private final JobAffinity affinity;
+  private final WorkerLinks links;
+  private final PushMerges merges;
+  private final CrashIsolation isolation;
+  private final RunningAttempts attempts;
+  private final TaskInputs taskInputs;
+  private final TaskLocality locality;
+  private @Nullable String waitReason;
+  private long startedTaskCount;
+  private long taskRetryCount;
+  private long speculativeTaskCount;
+
+  AttemptLauncher(
+      EventLoop loop,
+      ClusterState state,
+      WorkerRegistry workers,
+      BlockLocator locator,
+      long jobId,
+      long firstAttemptNumber,
+      JobRank rank,
+      QueueShares.Share<?> share,
+      JobAffinity affinity,
+      WorkerLinks links,
+      PushMerges merges,
+      Forwarding forwarding,
+      CrashIsolation isolation,
+      RunningAttempts attempts) {
+    this.loop = loop;
+    this.state = state;
+    this.workers = workers;
+    this.locator = locator;
+    this.jobId = jobId;
+    this.firstAttemptNumber = firstAttemptNumber;
+    this.rank = rank;
+    this.share = share;
+    this.affinity = affinity;
+    this.links = links;
+    this.merges = merges;
+    this.isolation = isolation;
+    this.attempts = attempts;
+    taskInputs = new TaskInputs(workers, locator);
+    locality = new TaskLocality(state, workers, taskInputs, forwarding);
+  }
+
+  boolean hasStartedTask() {
+    return startedTaskCount > 0;
+  }
+
+  @Nullable String getWaitReason() {
+    return waitReason;
+  }
+
+  void clearWaitReason() {
+    waitReason = null;
+  }
+
+  boolean isWaitingForDiskSpace() {
+    return NO_REPLICA_REASON.equals(waitReason) && workers.hasFullDisk();
+  }
+
+  JobOutcome.Counters getCounters(StageGraph graph) {
+    return new JobOutcome.Counters(
+        startedTaskCount,
+        taskRetryCount,
+        speculativeTaskCount,
+        sumStages(graph, statistics -> statistics.spilledBytes),
+        sumStages(graph, statistics -> statistics.shrinkCount),
+        sumStages(graph, statistics -> statistics.pauseCount),
+        sumStages(graph, statistics -> statistics.profile.cpuNanos()),
+        StageTiming.computeCriticalPathNanos(
+            graph.getStages(), stage -> stage.statistics.maxActiveNanos));
+  }
+
+  private static long sumStages(StageGraph graph, ToLongFunction<StageStatistics> getter) {
+    return graph.streamAllStages().mapToLong(stage -> getter.applyAsLong(stage.statistics)).sum();
+  }
+
+  boolean shouldHoldBack(StageExecution stage) {
+    return locality.shouldHoldBack(stage, attempts.getCount());
+  }
+
+  /** Starts the stage's next pending task, or delays it if no worker can run it now. */
+  void startNextTask(StageExecution stage, boolean mayExceedSlots) {
+    Task task = stage.getNextPendingTask();
+    TaskLocality.Choice local =
+        locality.chooseTask(
+            stage,
+            () ->
+                affinity.chooseWorker(
+                    attempts.predictDemand(stage, task),
+                    List.of(),
+                    slots -> isEligible(getSession(slots), stage)));
+    if (local != null
+        && tryStartAttempt(stage, local.task(), false, local.worker(), _ -> true) == null) {
+      waitReason = null;
+      return;
+    }
+    waitReason =
+        tryStartAttempt(
+            stage,
+            task,
+            mayExceedSlots,
+            null,
+            worker -> !worker.getId().equals(task.failedWorkerId));
+    if (waitReason != null) {
+      task.failedWorkerId = null;
+      attempts.delayTask(stage, task, BLOCKED_RETRY_MILLIS);
+    }
+  }
+
+  /** Returns null on success, and otherwise the reason why the attempt cannot start. */
+  private @Nullable String tryStartAttempt(
+      StageExecution stage,
+      Task task,
+      boolean mayExceedSlots,
+      @Nullable WorkerSlots chosen,
+      Predicate<WorkerSession> filter) {
+    Map<Integer, TaskInput> inputs = taskInputs.createInputs(stage, task.slice);
+    if (task.slice instanceof TaskSlice.Partitions) {
+      inputs.replaceAll((_, input) -> merges.redirectInput(input));
+    }
+    BlockId unavailable = TaskInputs.findUnavailableBlock(inputs);
+    if (unavailable != null) {
+      locator.checkBlockExists(unavailable);
+      return "No worker that is up has a copy of file " + unavailable;
+    }
+    TaskDemand demand = attempts.predictDemand(stage, task);
+    Predicate<WorkerSlots> eligible =
+        candidate -> isEligible(getSession(candidate), stage) && filter.test(getSession(candidate));
+    WorkerSlots slots =
+        chosen != null
+            ? chosen
+            : affinity.chooseWorker(
+                demand, taskInputs.findPreferredWorkers(stage, task.slice, inputs), eligible);
+    if (slots == null && mayExceedSlots) {
+      slots =
+          TaskPlacement.chooseOverflowWorker(
+              workers.chooseReplicaTargets(Set.of(), REPLICA_CANDIDATE_COUNT).stream()
+                  .map(WorkerSession::getSlots)
+                  .toList(),
+              eligible);
+    }
+    if (slots == null) {
+      return "No worker that can run stage " + stage.plan.id() + " has a free task slot";
+    }
+    WorkerSession worker = getSession(slots);
+    List<WorkerAddress> replicaCandidates = List.of();
+    if (stage.plan.output() == PreparedStage.Output.TABLE
+        && state.getMembers().getCommitCopyCount() > 1) {
+      replicaCandidates =
+          workers
+              .chooseReplicaTargets(
+                  worker, Set.of(worker.getInfo().failureDomain()), REPLICA_CANDIDATE_COUNT)
+              .stream()
+              .map(target -> target.getInfo().address())
+              .toList();
+      if (replicaCandidates.isEmpty()) {
+        return NO_REPLICA_REASON;
+      }
+    }
+
+    TaskAttemptId id =
+        new TaskAttemptId(
+            jobId, stage.plan.id(), task.index, firstAttemptNumber + stage.takeAttemptIndex(task));
+    long maxRowBytes =
+        stage.producers.stream()
+            .mapToLong(producer -> producer.statistics.maxRowBytes)
+            .max()
+            .orElse(0);
+    links.startTask(
+        worker,
+        stage,
+        new TaskAssignment(
+            id,
+            inputs,
+            task.range,
+            stage.isDivisible,
+            TaskInputs.estimateRowCounts(stage, task.slice),
+            new TaskResources(
+                share.isNextTaskGuaranteed()
+                    ? QueueShares.GUARANTEED_TASK_RANK
+                    : rank.getTaskRank(task.slice.inputBytes(), stage.getMeanInputBytes()),
+                maxRowBytes,
+                demand,
+                isolation.mustIsolate(stage, task)),
+            replicaCandidates));
+    startedTaskCount++;
+    if (!task.attempts.isEmpty()) {
+      speculativeTaskCount++;
+    } else if (task.startCount > 0) {
+      taskRetryCount++;
+    }
+    task.startCount++;
+    attempts.addAttempt(stage, task, id, worker, /* isAdopted= */ false);
+    return null;
+  }
+
+  private WorkerSession getSession(WorkerSlots slots) {
+    return requireNonNull(workers.findAvailable(slots.getWorkerId()));
+  }
+
+  private boolean isEligible(WorkerSession worker, StageExecution stage) {
+    // Tasks that wait for a large minimum would otherwise take the slots of tasks that can run.
+
+    return !links.isAdopting(worker)
+        && stage.plan.fitsWorker(worker.getInfo())
+        && (worker.getSlots().getMinimumBytes() <= worker.getInfo().maxMinimumBytes()
+            || !hasLargeMinimum(stage, worker));
+  }
+
+  private static boolean hasLargeMinimum(StageExecution stage, WorkerSession worker) {
+    return stage.plan.getMinimumBytes(worker.getInfo())
+        > worker.getInfo().maxMinimumBytes() / LARGE_MINIMUM_DIVISOR;
+  }
+
+  /** Duplicates attempts that take far longer than their siblings, using only idle cores. */
+  void speculateStragglers(StageGraph graph) {
+    long nowMillis = loop.getElapsedMillis();
+    for (StageExecution stage : graph.getStages()) {
+      if (stage.hasUnstartedTasks()
+          || stage.isComplete()
+          || !stage.areInputsComplete()
+          || !isolation.mayStartTask(stage)) {
+        continue;
+      }
+      for (Task task : stage.getTasks()) {
+        if (task.attempts.size() != 1) {
+          continue;
+        }
+        Task.Attempt attempt = task.attempts.getFirst();
+        long expectedMillis =
+            TimeUnit.NANOSECONDS.toMillis(
+                stage.statistics.predictActiveNanos(task.getSizedSlice()));
+        long minMillis =
+            stage.getOutputCount() * 2 < stage.getTasks().size()
+                    || hasLargeMinimum(stage, attempt.worker())
+                ? MIN_LONE_STRAGGLER_MILLIS
+                : MIN_STRAGGLER_MILLIS;
+        if (nowMillis - attempt.startedAtMillis()
+            > Math.max(minMillis, STRAGGLER_FACTOR * expectedMillis)) {
+          String refusal =
+              tryStartAttempt(
+                  stage,
+                  task,
+                  false,
+                  null,
+                  worker ->
+                      !worker.equals(attempt.worker())
+                          && worker.getSlots().hasIdleCore()
+                          && !workers.isHostOverloaded(worker));
+          if (refusal != null) {
+            return;
+          }
+        }
+      }
+    }
+  }
+}

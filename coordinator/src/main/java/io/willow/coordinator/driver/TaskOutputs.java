@@ -1,0 +1,214 @@
+package io.willow.coordinator.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.plan.InputCoverage;
+import io.willow.plan.InputRange;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.control.WrittenBlock;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Accepts at most one output for each range of a task, and keeps it until it is lost or freed. */
+final class TaskOutputs {
+  private final EventLoop loop;
+  private final ClusterState state;
+  private final WorkerRegistry workers;
+  private final long jobId;
+  private final StageGraph graph;
+  private final WorkerLinks links;
+  private final PushMerges merges;
+  private final CrashIsolation isolation;
+  private final TaskDivision division;
+  private final RunningAttempts attempts;
+  private final Set<String> replicaWorkerIds = new HashSet<>();
+  private final Set<TaskAttemptId> corruptAttempts = new HashSet<>();
+
+  TaskOutputs(
+      EventLoop loop,
+      ClusterState state,
+      WorkerRegistry workers,
+      long jobId,
+      StageGraph graph,
+      WorkerLinks links,
+      PushMerges merges,
+      CrashIsolation isolation,
+      TaskDivision division,
+      RunningAttempts attempts) {
+    this.loop = loop;
+    this.state = state;
+    this.workers = workers;
+    this.jobId = jobId;
+    this.graph = graph;
+    this.links = links;
+    this.merges = merges;
+    this.isolation = isolation;
+    this.division = division;
+    this.attempts = attempts;
+  }
+
+  /** The first success for a range of a task becomes its output. Other attempts are cancelled. */
+  void onTaskSucceeded(
+      WorkerSession worker, WorkerEvent.TaskSucceeded result, ShuffleRetention retention) {
+    TaskAttemptId id = result.attemptId();
+    Task owner = graph.findTask(id);
+    Task.Attempt attempt = owner == null ? null : owner.findAttempt(id);
+    if (attempt == null
+        && (owner != null || graph.listParts(id).isEmpty() || !links.isAdoptable(worker, id))) {
+      return;
+    }
+    StageExecution stage = graph.getStage(id.stageId());
+    if (attempt != null) {
+      attempts.removeAttempt(stage, requireNonNull(owner), attempt);
+      isolation.onTaskSucceeded(stage, attempt);
+    }
+    InputCoverage coverage = result.coverage();
+    Task uncovered = division.findUncoveredPart(id, coverage.range());
+    if (uncovered == null
+        || corruptAttempts.contains(id)
+        || !result.blocks().stream()
+            .allMatch(
+                block ->
+                    block.externalFile() != null
+                        || isDurable(block, worker, getEarliestStartMillis(attempt)))
+        || !checkRowOrder(stage, id, coverage)) {
+      freeUnusedOutput(worker, id);
+      return;
+    }
+    attempts.cancelAttempts(stage, uncovered);
+    Task task = requireNonNull(division.extractPart(stage, uncovered, coverage));
+    stage.setOutput(
+        task,
+        new Task.Output(id, worker, result.blocks(), task.range.start(), coverage.orderHash()));
+    result.blocks().forEach(block -> replicaWorkerIds.addAll(block.workerIds()));
+    if (!task.isCounted) {
+      task.isCounted = true;
+      stage.statistics.addTask(
+          task.getSizedSlice(), attempt == null ? 0 : attempt.demand().getPeakBytes(), result);
+    }
+    retention.onTaskFinished(stage, task);
+  }
+
+  /**
+   * Returns whether the other parts of the task saw the same rows at the same positions. If not, a
+   * recomputed input may differ in its partial aggregates, and the task starts again undivided.
+   */
+  private boolean checkRowOrder(StageExecution stage, TaskAttemptId id, InputCoverage coverage) {
+    List<Task> parts = List.copyOf(stage.getParts(id.taskIndex()));
+    if (parts.stream()
+        .allMatch(part -> part.output == null || part.output.orderHash() == coverage.orderHash())) {
+      return true;
+    }
+    for (Task part : parts) {
+      attempts.cancelAttempts(stage, part);
+      if (part.output != null) {
+        discardOutput(part.output.id());
+      }
+    }
+    stage.isDivisible = false;
+    stage.replaceParts(
+        parts, List.of(new Task(id.taskIndex(), parts.getFirst().slice, InputRange.ALL, 1)));
+    return false;
+  }
+
+  /** Replaces an attempt that had no positions to end at by parts of its whole range. */
+  void onTaskDivided(
+      StageExecution stage, Task task, Task.Attempt attempt, InputCoverage coverage) {
+    attempts.removeAttempt(stage, task, attempt);
+    if (coverage.cutPositions().isEmpty()) {
+      stage.isDivisible = false;
+    } else {
+      attempts.cancelAttempts(stage, task);
+      division.extractPart(stage, task, coverage);
+    }
+  }
+
+  /** An adopted attempt may have started at any time since the job's admission. */
+  private long getEarliestStartMillis(Task.@Nullable Attempt attempt) {
+    if (attempt != null && !attempt.isAdopted()) {
+      return attempt.startedAtMillis();
+    }
+    long admittedAtMillis = state.getJobs().getJob(jobId).startedAtMillis();
+    return loop.getElapsedMillis() - (loop.getWallClockMillis() - admittedAtMillis);
+  }
+
+  /** A replica that reconnected after {@code sinceMillis} may have lost its copy with its disk. */
+  private boolean isDurable(WrittenBlock block, WorkerSession writer, long sinceMillis) {
+    long domainCount =
+        block.workerIds().stream()
+            .map(workers::findAvailable)
+            .filter(Objects::nonNull)
+            .filter(worker -> worker.equals(writer) || worker.getOpenedAtMillis() <= sinceMillis)
+            .filter(worker -> !worker.hasDiskFaultSince(sinceMillis))
+            .map(worker -> worker.getInfo().failureDomain())
+            .distinct()
+            .count();
+    return domainCount >= state.getMembers().getCommitCopyCount();
+  }
+
+  /**
+   * Running readers may still name a replaced output, so it then stays until its stage is released.
+   */
+  private void freeUnusedOutput(WorkerSession worker, TaskAttemptId id) {
+    if (graph.getStage(id.stageId()).consumers.stream()
+        .flatMap(consumer -> consumer.getTasks().stream())
+        .allMatch(reader -> reader.attempts.isEmpty())) {
+      links.cancelAttempt(worker, id);
+    }
+  }
+
+  /** Frees the stage's attempts and outputs. They are recomputed if a consumer needs them again. */
+  void releaseStage(StageExecution stage) {
+    attempts.removeAttempts(stage, _ -> true);
+    removeOutputs(stage, _ -> true);
+    stage.getTasks().forEach(task -> task.failureCount = 0);
+    merges.releaseStage(stage.plan.id());
+    links.releaseStage(stage.plan.id());
+  }
+
+  /** Discards an output that a consumer could not read, unless it was replaced already. */
+  void discardOutput(TaskAttemptId id) {
+    merges.discardMerge(id);
+    Task task = graph.findTask(id);
+    if (task != null && task.output != null && task.output.id().equals(id)) {
+      freeUnusedOutput(task.output.worker(), id);
+      task.failedWorkerId = task.output.worker().getId();
+      graph.getStage(id.stageId()).setOutput(task, null);
+    }
+  }
+
+  /** Repair covers only committed blocks, so the task writes this one again. */
+  void onBlockCorrupt(BlockId blockId) {
+    corruptAttempts.add(blockId.writer());
+    discardOutput(blockId.writer());
+  }
+
+  boolean hasReplicaOn(WorkerSession worker) {
+    return replicaWorkerIds.contains(worker.getId());
+  }
+
+  void onWorkerUnavailable(WorkerSession worker) {
+    replicaWorkerIds.remove(worker.getId());
+    for (StageExecution stage : graph.getStages()) {
+      removeOutputs(stage, output -> output.dependsOn(worker.getId()));
+    }
+  }
+
+  private static void removeOutputs(StageExecution stage, Predicate<Task.Output> filter) {
+    for (Task task : stage.getTasks()) {
+      if (task.output != null && filter.test(task.output)) {
+        stage.setOutput(task, null);
+      }
+    }
+  }
+}

@@ -109,7 +109,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
               query -> runSubquery(job, query))
           .prepareJob();
     } catch (WillowException e) {
-      // An earlier driver's CREATE or ALTER cannot be fenced, and may arrive after its recovery.
+      // An earlier driver's CREATE cannot be fenced, and may arrive after its recovery.
       if (job.execution() instanceof Job.Execution execution
           && execution.epoch() > 1
           && job.spec().target() instanceof String target

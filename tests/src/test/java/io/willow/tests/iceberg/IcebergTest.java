@@ -34,6 +34,7 @@ import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.deletes.BaseDVFileWriter;
+import org.apache.iceberg.exceptions.AlreadyExistsException;
 import org.apache.iceberg.exceptions.CommitFailedException;
 import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.io.OutputFileFactory;
@@ -383,19 +384,70 @@ class IcebergTest {
     assertRows("SELECT * FROM lake.db.lost_reply", "1");
   }
 
+  /** Runs {@code statement}, and returns its first request, which the catalog has not received. */
+  private static Supplier<Object> delayRequest(String table, String statement) {
+    AtomicReference<Supplier<Object>> request = new AtomicReference<>();
+    server.interceptNextCommit(
+        table,
+        commit -> {
+          request.set(commit);
+          throw new IOException("The request is delayed");
+        });
+    execute(statement);
+    return request.get();
+  }
+
   @Test
   void requestThatArrivesAfterItsRetryIsRefused() {
     execute("CREATE TABLE lake.db.late_request (id INT)");
-    AtomicReference<Supplier<Object>> lateCommit = new AtomicReference<>();
-    server.interceptNextCommit(
-        "late_request",
-        commit -> {
-          lateCommit.set(commit);
-          throw new IOException("The request is delayed");
-        });
-    execute("INSERT INTO lake.db.late_request VALUES (1)");
-    assertThatThrownBy(lateCommit.get()::get).isInstanceOf(CommitFailedException.class);
+    Supplier<Object> request =
+        delayRequest("late_request", "INSERT INTO lake.db.late_request VALUES (1)");
+    assertThatThrownBy(request::get).isInstanceOf(CommitFailedException.class);
     assertRows("SELECT * FROM lake.db.late_request", "1");
+  }
+
+  @Test
+  void lateAlterDoesNotUndoALaterOne() {
+    execute("CREATE TABLE lake.db.late_alter (id INT)");
+    String statement = "ALTER TABLE lake.db.late_alter SET TBLPROPERTIES ('k' = '%s')";
+    Supplier<Object> request = delayRequest("late_alter", statement.formatted("first"));
+    execute(statement.formatted("second"));
+    assertThatThrownBy(request::get).isInstanceOf(CommitFailedException.class);
+    assertThat(server.loadTable("late_alter").properties()).containsEntry("k", "second");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE $t", "ALTER TABLE $t RENAME TO $t_old"})
+  void lateDropOrRenameSparesALaterTableOfTheSameName(String statement) {
+    String name = "late_" + statement.length();
+    String table = "lake.db." + name;
+    execute("CREATE TABLE " + table + " AS SELECT 1 AS id");
+    Supplier<Object> request = delayRequest(name, statement.replace("$t", table));
+    execute(
+        "DROP TABLE IF EXISTS " + table + "_old", "CREATE TABLE " + table + " AS SELECT 2 AS id");
+    assertThatThrownBy(request::get).isInstanceOf(AlreadyExistsException.class);
+    assertRows("SELECT * FROM " + table, "2");
+    assertThat(cluster.queryRows("SHOW TABLES IN lake.db").toString()).doesNotContain("fence");
+  }
+
+  @Test
+  void renameFinishesAfterALostReplyAndDropNeedsNoRename() {
+    execute("CREATE TABLE lake.db.half_renamed AS SELECT 1 AS id");
+    server.interceptNextCommit(
+        "half_renamed",
+        rename -> {
+          var _ = rename.get();
+          throw new IOException("The reply is lost");
+        });
+    execute("ALTER TABLE lake.db.half_renamed RENAME TO lake.db.fully_renamed");
+    assertRows("SELECT * FROM lake.db.fully_renamed", "1");
+    server.interceptNextCommit(
+        "fully_renamed",
+        _ -> {
+          throw new ForbiddenException("no renames");
+        });
+    execute("DROP TABLE lake.db.fully_renamed");
+    assertThat(cluster.queryRows("SHOW TABLES IN lake.db").toString()).doesNotContain("_renamed");
   }
 
   @Test

@@ -62,7 +62,10 @@ public final class RestCatalogServer implements AutoCloseable {
     RESTSerializers.registerAll(MAPPER);
   }
 
-  /** Runs in place of a commit. An {@link IOException} closes the connection without a reply. */
+  /**
+   * Runs in place of a commit, a drop or a rename. An {@link IOException} closes the connection
+   * without a reply.
+   */
   public interface Interceptor {
     Object handleCommit(Supplier<Object> commit) throws IOException;
   }
@@ -168,8 +171,8 @@ public final class RestCatalogServer implements AutoCloseable {
       return ConfigResponse.builder().build();
     }
     if (path.getFirst().equals("tables")) {
-      CatalogHandlers.renameTable(catalog, MAPPER.readValue(body, RenameTableRequest.class));
-      return null;
+      RenameTableRequest request = MAPPER.readValue(body, RenameTableRequest.class);
+      return interceptChange(request.source(), () -> CatalogHandlers.renameTable(catalog, request));
     }
     if (path.size() == 1) {
       return isPost
@@ -196,14 +199,27 @@ public final class RestCatalogServer implements AutoCloseable {
     }
     if (isPost) {
       UpdateTableRequest request = MAPPER.readValue(body, UpdateTableRequest.class);
-      return requireNonNullElse(interceptors.remove(table.name()), (Interceptor) Supplier::get)
-          .handleCommit(() -> CatalogHandlers.updateTable(catalog, table, request));
+      return interceptCommit(table, () -> CatalogHandlers.updateTable(catalog, table, request));
     }
     if (exchange.getRequestMethod().equals("DELETE")) {
-      CatalogHandlers.dropTable(catalog, table);
-      return null;
+      return interceptChange(table, () -> CatalogHandlers.dropTable(catalog, table));
     }
     return CatalogHandlers.loadTable(catalog, table, RESTCatalogProperties.SnapshotMode.ALL);
+  }
+
+  private Object interceptChange(TableIdentifier table, Runnable change) throws IOException {
+    return interceptCommit(
+        table,
+        () -> {
+          change.run();
+          return null;
+        });
+  }
+
+  private Object interceptCommit(TableIdentifier table, Supplier<Object> commit)
+      throws IOException {
+    return requireNonNullElse(interceptors.remove(table.name()), (Interceptor) Supplier::get)
+        .handleCommit(commit);
   }
 
   @Override

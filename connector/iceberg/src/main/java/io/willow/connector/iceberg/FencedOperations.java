@@ -8,7 +8,6 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.apache.iceberg.MetadataUpdate;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableOperations;
@@ -27,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Commits one job to an outside catalog at most once.
  *
- * <p>The catalog accepts a snapshot only while the main branch is still at the base that the
+ * <p>The catalog accepts an update only while the main branch is still at the base that the
  * committer loaded. Each attempt loads its base and then logs itself, which only the job's current
  * driver can do. So once the branch has moved, no earlier attempt can succeed, however late it
  * arrives. A successful attempt leaves the job's id in its snapshot, and in a table property that
@@ -67,18 +66,18 @@ final class FencedOperations implements TableOperations {
     if (isCommitted(base, handle.getJob())) {
       throw new AlreadyCommittedException();
     }
-    boolean movesBranch =
-        base != null
-            && metadata.changes().stream()
-                .anyMatch(MetadataUpdate.SetSnapshotRef.class::isInstance);
     log.beginAttempt(
         IcebergConnector.NAME,
         handle.createIntent(
-            movesBranch ? RestTableHandle.Operation.SNAPSHOT : RestTableHandle.Operation.METADATA,
-            "",
-            ""));
+            base == null
+                ? RestTableHandle.Operation.METADATA
+                : RestTableHandle.Operation.SNAPSHOT));
     try {
-      catalog.commit(base, addMark(metadata));
+      if (base == null) {
+        catalog.commit(null, addMark(metadata));
+      } else {
+        BranchRequirement.runCommit(base, () -> catalog.commit(base, addMark(metadata)));
+      }
     } catch (CommitFailedException
         | AlreadyExistsException
         | BadRequestException

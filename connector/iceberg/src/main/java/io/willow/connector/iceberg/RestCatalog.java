@@ -16,11 +16,13 @@ import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.catalog.TableIdentifier;
 import org.apache.iceberg.exceptions.AlreadyExistsException;
+import org.apache.iceberg.exceptions.ForbiddenException;
 import org.apache.iceberg.exceptions.NoSuchNamespaceException;
 import org.apache.iceberg.exceptions.NoSuchTableException;
 import org.apache.iceberg.rest.HTTPClient;
 import org.apache.iceberg.rest.RESTSessionCatalog;
 import org.apache.iceberg.rest.RESTUtil;
+import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,10 +58,11 @@ final class RestCatalog {
       RESTSessionCatalog connected =
           new RESTSessionCatalog(
               config ->
-                  HTTPClient.builder(config)
-                      .uri(config.get(CatalogProperties.URI))
-                      .withHeaders(RESTUtil.configHeaders(config))
-                      .build(),
+                  BranchRequirement.wrapClient(
+                      HTTPClient.builder(config)
+                          .uri(config.get(CatalogProperties.URI))
+                          .withHeaders(RESTUtil.configHeaders(config))
+                          .build()),
               (_, _) -> io);
       connected.initialize(name, properties);
       client = connected;
@@ -96,6 +99,7 @@ final class RestCatalog {
   List<String> listTables(String database) {
     Namespace namespace = Namespace.of(database.substring(name.length() + 1).split("\\."));
     return getClient().listTables(session, namespace).stream()
+        .filter(table -> !table.name().startsWith(EntryChange.TEMPORARY_PREFIX))
         .map(table -> database + "." + table.name())
         .sorted()
         .toList();
@@ -136,12 +140,29 @@ final class RestCatalog {
     }
   }
 
+  /** Creates an empty table, so that no other table can be renamed to {@code table}. */
+  void occupyName(String table) {
+    Schema schema = new Schema(Types.NestedField.optional(1, "unused", Types.IntegerType.get()));
+    try {
+      getClient()
+          .buildTable(session, parseName(table), schema)
+          .withProperty(
+              "comment", "Makes a delayed DROP or rename of a Willow job fail. It has no data.")
+          .create();
+    } catch (AlreadyExistsException | ForbiddenException _) {
+      // A rename to this name is refused for the same reason.
+    }
+  }
+
   void dropTable(String table) {
     getClient().dropTable(session, parseName(table));
   }
 
   void renameTable(String table, String newName) {
-    createNamespace(parseName(newName).namespace());
+    Namespace namespace = parseName(newName).namespace();
+    if (!namespace.equals(parseName(table).namespace())) {
+      createNamespace(namespace);
+    }
     getClient().renameTable(session, parseName(table), parseName(newName));
   }
 }

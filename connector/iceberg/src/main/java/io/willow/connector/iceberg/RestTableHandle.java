@@ -4,13 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.plan.TableTarget;
-import io.willow.plan.WrittenFile;
 import io.willow.spi.CommitLog;
-import io.willow.spi.ExternalTransaction;
 import io.willow.spi.JobContext;
 import io.willow.spi.Transaction;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.iceberg.BaseTable;
@@ -25,12 +21,12 @@ record RestTableHandle(String getName, JobContext getJob, StoreFileIo getIo, Res
     implements TableHandle {
   private static final String TABLE = "table";
   private static final String OPERATION = "operation";
-  private static final String TABLE_UUID = "uuid";
-  private static final String NEW_NAME = "new-name";
 
   /** What an attempt does. The names are stored in the log. */
   enum Operation {
+    /** Any update of an existing table. */
     SNAPSHOT,
+    /** The creation of a table. */
     METADATA,
     DROP,
     RENAME
@@ -40,10 +36,8 @@ record RestTableHandle(String getName, JobContext getJob, StoreFileIo getIo, Res
     return requireNonNull(intent.get(TABLE));
   }
 
-  Map<String, String> createIntent(Operation operation, String tableUuid, String newName) {
-    return new TreeMap<>(
-        Map.of(
-            TABLE, getName, OPERATION, operation.name(), TABLE_UUID, tableUuid, NEW_NAME, newName));
+  Map<String, String> createIntent(Operation operation) {
+    return new TreeMap<>(Map.of(TABLE, getName, OPERATION, operation.name()));
   }
 
   @Nullable TableMetadata findMetadata() {
@@ -65,12 +59,11 @@ record RestTableHandle(String getName, JobContext getJob, StoreFileIo getIo, Res
   }
 
   boolean recoverCommit(Map<String, String> intent) {
-    String uuid = requireNonNull(intent.get(TABLE_UUID));
+
     return switch (Operation.valueOf(requireNonNull(intent.get(OPERATION)))) {
       case SNAPSHOT -> fenceSnapshots();
       case METADATA -> FencedOperations.isCommitted(findMetadata(), getJob);
-      case DROP -> !hasTable(getName, uuid);
-      case RENAME -> hasTable(requireNonNull(intent.get(NEW_NAME)), uuid);
+      case DROP, RENAME -> EntryChange.recoverCommit(this, intent);
     };
   }
 
@@ -84,16 +77,9 @@ record RestTableHandle(String getName, JobContext getJob, StoreFileIo getIo, Res
     return FencedOperations.isCommitted(findMetadata(), getJob);
   }
 
-  private boolean hasTable(String name, String uuid) {
-    return catalog.findOperations(name) instanceof TableOperations operations
-        && uuid.equals(operations.current().uuid());
-  }
-
   Transaction beginDrop() {
-    return findMetadata() instanceof TableMetadata table
-        ? new EntryChange(
-            this, createIntent(Operation.DROP, table.uuid(), ""), () -> catalog.dropTable(getName))
-        : new EntryChange(this, createIntent(Operation.DROP, "", ""), () -> {});
+    return new EntryChange(
+        this, findMetadata() instanceof TableMetadata table ? table.uuid() : "", null);
   }
 
   @Override
@@ -103,35 +89,6 @@ record RestTableHandle(String getName, JobContext getJob, StoreFileIo getIo, Res
           ErrorCode.UNSUPPORTED,
           "Cannot move table " + getName + " to another catalog as " + newName);
     }
-    return new EntryChange(
-        this,
-        createIntent(Operation.RENAME, tableUuid, newName),
-        () -> catalog.renameTable(getName, newName));
-  }
-
-  /** The protocol has no precondition for these requests, so the table is checked just before. */
-  private record EntryChange(RestTableHandle handle, Map<String, String> intent, Runnable request)
-      implements ExternalTransaction {
-    @Override
-    public TableTarget getTarget() {
-      return TableTarget.STORE;
-    }
-
-    @Override
-    public void commit(List<WrittenFile> files, CommitLog log) {
-      log.beginAttempt(IcebergConnector.NAME, intent);
-      IcebergErrors.run(
-          handle.getName,
-          () -> {
-            if (handle.hasTable(handle.getName, requireNonNull(intent.get(TABLE_UUID)))) {
-              request.run();
-            } else {
-              throw new NoSuchTableException("it was dropped or renamed while the job was running");
-            }
-          });
-    }
-
-    @Override
-    public void deleteWrittenFiles() {}
+    return new EntryChange(this, tableUuid, newName);
   }
 }

@@ -32,3 +32,22 @@ is over 6 times the largest job's time alone.
 
 The cost is that light jobs are finished before heavy ones start, so they cannot fill the cores that memory
 leaves idle later ([admission](predicted-admission.md)).
+
+## Order by location
+
+Jobs were ordered by table name only. A reader of ``parquet.`/d/t` ``, or of a table attached at `/d`, did not wait for
+the job that wrote the directory table at `/d/t`, and silently read the previous night's files.
+
+| Option | Why not |
+|---|---|
+| Lock only the location, instead of the name | Partition ranges belong to a name; backfills of one table would run one at a time |
+| Add the other names as inputs at submission | A later run's writer under a new name would not wait for an earlier reader |
+| A lock per name and location, conflicting only across names | Chosen. An index by literal prefix finds ancestors and descendants |
+
+Locations are resolved (symbolic links, dot segments, `s3a:`) at submission, because the state machine may do no I/O.
+Edges by location are soft: "read `/d`, stage it, overwrite `/d/t`" in separate files was a valid run, and moving the
+reader after the writer would have made it a cycle. On a cycle, the edges that contradict the order by name are dropped.
+
+Writing this showed a second anomaly, under one name too. A reader releases its lock at admission because it then has a
+snapshot, but a directory is listed only at planning, which a backlog or a failover delays. A later append could commit
+first. Holding the read lock to the end would delay the writer's start and `DROP`; instead only the writer's commit waits.

@@ -22,7 +22,9 @@ import io.willow.coordinator.service.BlockFile;
 import io.willow.coordinator.service.ClusterReporter;
 import io.willow.coordinator.service.ControlAccess;
 import io.willow.coordinator.service.CoordinatorService;
+import io.willow.coordinator.service.DefinitionLoader;
 import io.willow.coordinator.service.HistoryRecorder;
+import io.willow.coordinator.service.JobSubmitter;
 import io.willow.coordinator.service.SubquerySession;
 import io.willow.coordinator.service.TaskInspector;
 import io.willow.coordinator.service.WorkerTelemetry;
@@ -86,6 +88,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final RaftNode raft;
   private final ControlPlane controlPlane;
   private final ControlAccess access;
+  private final JobSubmitter submitter;
   private final WorkerTelemetry telemetry;
   private final HistoryStore history;
   private final HistoryWriter historyWriter;
@@ -183,6 +186,13 @@ public final class CoordinatorNode implements AutoCloseable {
                 config.getLong("scheduler.history-nights", 1) > 0,
                 config.getLong("scheduler.prediction-percent", 100) / 100.0));
     access = new ControlAccess(loop, controlPlane.getProposer(), controlPlane::findLeaderId);
+    submitter =
+        new JobSubmitter(
+            access,
+            sessionId,
+            controlPlane.getState(),
+            controlPlane.getProposer(),
+            new DefinitionLoader(access, controlPlane.getState(), storage));
     inspector = new TaskInspector(access, loop, controlPlane.getWorkers());
     recorder =
         new HistoryRecorder(
@@ -229,7 +239,7 @@ public final class CoordinatorNode implements AutoCloseable {
                 config,
                 this::getReadiness),
             access,
-            sessionId,
+            submitter,
             controlPlane.getState(),
             controlPlane.getProposer(),
             controlPlane.getWorkers(),
@@ -258,7 +268,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private Set<String> runSubquery(JobSpec.Subquery subquery) {
     return new SubquerySession(
             access,
-            sessionId,
+            submitter,
             controlPlane.getState(),
             controlPlane.getProposer(),
             controlPlane.getDrivers(),

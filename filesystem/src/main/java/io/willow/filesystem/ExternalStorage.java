@@ -4,6 +4,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.DataFile;
 import java.io.IOException;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -81,6 +82,17 @@ public final class ExternalStorage implements FileStore {
   @Override
   public String normalizeLocation(String location) {
     return getStore(location).normalizeLocation(location);
+  }
+
+  /** Returns the same text for all spellings of a location, also through symbolic links. */
+  public String resolveLocation(String location) {
+    try {
+      return isS3Location(location)
+          ? S3FileStore.normalizeUri(location)
+          : LocalFileStore.resolveLinks(Path.of(location)).toString();
+    } catch (IOException | InvalidPathException _) {
+      return location; // The job that uses the location reports the error.
+    }
   }
 
   @Override

@@ -216,7 +216,7 @@ final class LocalFileStore implements FileStore {
   }
 
   /** Like {@link Path#toRealPath}, for a path whose last components may not exist yet. */
-  private static Path resolveLinks(Path path) throws IOException {
+  static Path resolveLinks(Path path) throws IOException {
     Path absolutePath = path.toAbsolutePath().normalize();
     Path parent = absolutePath.getParent();
     try {

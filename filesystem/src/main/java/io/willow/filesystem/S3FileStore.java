@@ -35,6 +35,10 @@ final class S3FileStore implements FileStore {
 
   @Override
   public String normalizeLocation(String location) {
+    return normalizeUri(location);
+  }
+
+  static String normalizeUri(String location) {
     return location.replaceFirst("^s3a://", SCHEME).replaceFirst("/$", "");
   }
 

@@ -21,13 +21,15 @@ public record StatementSummary(
     boolean createsView,
     @Nullable String newName,
     Map<String, RowScope> readScopes,
-    RowScope writeScope) {
+    RowScope writeScope,
+    TargetFiles targetFiles) {
   /**
-   * Returns the summary of a statement that uses whole tables and neither drops, renames nor
-   * defines one.
+   * Returns the summary of a statement that uses whole tables and neither drops nor renames one.
    */
-  public static StatementSummary ofTables(@Nullable String target, List<String> inputs) {
-    return new StatementSummary(target, inputs, false, false, null, Map.of(), RowScope.ALL);
+  public static StatementSummary ofTables(
+      @Nullable String target, List<String> inputs, TargetFiles targetFiles) {
+    return new StatementSummary(
+        target, inputs, false, false, null, Map.of(), RowScope.ALL, targetFiles);
   }
 
   /** The input of a statement that lists the catalog. No table can have this name. */

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.api.JobState;
+import io.willow.api.JobStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Column declarations, ALTER TABLE, history, SHOW and DESCRIBE on a cluster. */
@@ -90,6 +92,58 @@ class TableDefinitionTest {
         .isEqualTo("[[1, a , null, null], [2, b , null, new]]");
     assertThat(queryText("DESCRIBE altered"))
         .startsWith("[[id, bigint, null], [label, char(2), null], [tag, varchar(1), one letter]");
+  }
+
+  @Test
+  void jobsThatShareFilesUnderDifferentNamesAreOrdered() throws IOException {
+    Path parent = Files.createDirectory(cluster.getFilesDirectory().resolve("aliased"));
+    Path link =
+        Files.createSymbolicLink(cluster.getFilesDirectory().resolve("aliased-link"), parent);
+    queryText(
+        "CREATE TABLE aliased.written LOCATION '%s/part=1' AS SELECT 1 AS n".formatted(parent));
+    cluster.attachTable("aliased.parent", parent);
+
+    assertThat(
+            cluster
+                .runJobs(
+                    "CREATE TABLE aliased.by_path AS SELECT sum(n) AS total FROM parquet.`%s/./part=1/`"
+                        .formatted(link),
+                    "INSERT INTO aliased.written SELECT count(DISTINCT id % 2) FROM range(20000000)",
+                    "CREATE TABLE aliased.by_parent AS SELECT sum(n) AS total FROM aliased.parent",
+                    "INSERT INTO aliased.written VALUES (4)")
+                .jobs())
+        .allMatch(job -> job.state() == JobState.COMMITTED);
+
+    assertThat(queryText("SELECT a.total, b.total FROM aliased.by_path a, aliased.by_parent b"))
+        .isEqualTo("[[7, 3]]");
+  }
+
+  @Test
+  void appendToDirectoryCommitsAfterEarlierReaderHasEnded() {
+    queryText(
+        "CREATE TABLE appended LOCATION '%s' AS SELECT 1 AS n"
+            .formatted(cluster.getFilesDirectory().resolve("appended")));
+    String readerRunId =
+        cluster.submitJobs(
+            List.of(
+                "CREATE TABLE appended_reader AS SELECT * FROM appended, ("
+                    + TestCluster.ENDLESS_QUERY
+                    + ")"));
+    String writerRunId = cluster.submitJobs(List.of("INSERT INTO appended VALUES (2)"));
+    try {
+      TestCluster.waitUntil(
+          "the append waits or has ended",
+          () -> {
+            JobStatus append = cluster.getClient().getRun(writerRunId, 0).jobs().getFirst();
+            return append.state() == JobState.COMMITTED
+                || String.valueOf(append.waitReason()).contains("earlier jobs that read");
+          });
+      assertThat(queryText("SELECT count(*) FROM appended")).isEqualTo("[[1]]");
+    } finally {
+      cluster.getClient().cancelRun(readerRunId);
+    }
+    cluster.awaitRun(writerRunId);
+    assertThat(queryText("SELECT count(*) FROM appended")).isEqualTo("[[2]]");
   }
 
   @Test

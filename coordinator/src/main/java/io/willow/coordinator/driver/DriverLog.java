@@ -8,12 +8,14 @@ import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.LocationLock;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.spi.TableRecord;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,32 +65,52 @@ public final class DriverLog {
 
   /** Completes once every other job that is running now and uses the target has ended. */
   public CompletableFuture<Boolean> awaitReaders() {
-    return propose(new Command.Barrier(), () -> state.getJobs().listRunningJobs())
-        .thenCompose(
-            runningJobs -> {
-              CompletableFuture<Boolean> result = new CompletableFuture<>();
-              List<Job> readers = runningJobs.stream().filter(this::usesTarget).toList();
-              loop.execute(() -> pollReaders(readers, result));
-              return result;
-            });
+    CompletableFuture<Boolean> result = new CompletableFuture<>();
+    return propose(
+            new Command.Barrier(),
+            () -> {
+              pollReaders(this::usesTarget, () -> result.complete(true));
+              return true;
+            })
+        .thenCompose(_ -> result);
+  }
+
+  /**
+   * A directory has no snapshots, so an earlier job that lists it after this job's commit would see
+   * the new files. Confined to the event loop.
+   */
+  void awaitEarlierReaders(Runnable action) {
+    if (job.spec().locks().locations().stream().anyMatch(LocationLock::isWrite)) {
+      pollReaders(
+          other -> other.id() < job.id() && other.spec().locks().readsFilesOf(job.spec().locks()),
+          action);
+    } else {
+      action.run();
+    }
   }
 
   private boolean usesTarget(Job other) {
     String target = requireNonNull(job.spec().target());
     return other.id() != job.id()
-        && (target.equals(other.spec().target()) || other.spec().inputs().contains(target));
+        && (target.equals(other.spec().target())
+            || other.spec().inputs().contains(target)
+            || other.spec().locks().readsFilesOf(job.spec().locks()));
   }
 
-  private void pollReaders(List<Job> readers, CompletableFuture<Boolean> result) {
+  private void pollReaders(Predicate<Job> isReader, Runnable action) {
+    pollReaders(state.getJobs().listRunningJobs().stream().filter(isReader).toList(), action);
+  }
+
+  private void pollReaders(List<Job> readers, Runnable action) {
     // A job with a pending commit reads no more files, and may itself be waiting here.
     if (readers.stream()
         .allMatch(
             reader ->
                 state.getJobs().hasEnded(reader.id())
                     || state.getCatalog().findPendingCommit(reader.id()) != null)) {
-      result.complete(true);
+      action.run();
     } else {
-      loop.schedule(READER_POLL_MILLIS, () -> pollReaders(readers, result));
+      loop.schedule(READER_POLL_MILLIS, () -> pollReaders(readers, action));
     }
   }
 

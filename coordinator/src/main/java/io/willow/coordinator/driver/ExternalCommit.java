@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a commit outside the cluster happen exactly once. Each attempt is logged before it starts.
@@ -29,7 +30,7 @@ final class ExternalCommit {
   private final JobPreparer preparer;
   private final Job job;
   private final DriverLog log;
-  private final Consumer<String> waitListener;
+  private final Consumer<@Nullable String> waitListener;
   private final Runnable onCommitted;
   private int attemptCount;
   private long retryMillis = MIN_RETRY_MILLIS;
@@ -40,7 +41,7 @@ final class ExternalCommit {
       Proposer proposer,
       JobPreparer preparer,
       Job job,
-      Consumer<String> waitListener,
+      Consumer<@Nullable String> waitListener,
       Runnable onCommitted) {
     this.loop = loop;
     this.preparer = preparer;
@@ -51,6 +52,18 @@ final class ExternalCommit {
   }
 
   void commitFiles(Committer committer, List<WrittenBlock> files, Consumer<Throwable> onFailure) {
+    waitListener.accept("Its commit waits for the earlier jobs that read its directory");
+    log.awaitEarlierReaders(
+        () ->
+            runIfCurrentDriver(
+                () -> {
+                  waitListener.accept(null);
+                  startAttempt(committer, files, onFailure);
+                }));
+  }
+
+  private void startAttempt(
+      Committer committer, List<WrittenBlock> files, Consumer<Throwable> onFailure) {
     attemptCount++;
     handleResult(
         committer.commitFiles(files, log),
@@ -59,7 +72,7 @@ final class ExternalCommit {
             settleAttempts(
                 () -> {
                   if (failure instanceof UncheckedIOException && attemptCount < MAX_ATTEMPTS) {
-                    scheduleRetry(failure, () -> commitFiles(committer, files, onFailure));
+                    scheduleRetry(failure, () -> startAttempt(committer, files, onFailure));
                   } else {
                     onFailure.accept(failure);
                   }

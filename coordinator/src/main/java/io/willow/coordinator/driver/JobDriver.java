@@ -573,7 +573,7 @@ public final class JobDriver {
         .sum();
   }
 
-  void setWaitReason(String reason) {
+  void setWaitReason(@Nullable String reason) {
     waitReason = reason;
   }
 

@@ -39,7 +39,7 @@ public final class CompactionPolicy {
         // A compaction would wait for the queued writers anyway, so the last of them submits it.
         && !state.getJobs().hasUnfinishedWriter(name)
         && !selectSegments(table, MAX_VISITED_SEGMENTS).isEmpty()) {
-      RunSpec run = new RunSpec(RunIds.generateId(), 0, 0, 0, Map.of(), RunSpec.NO_OWNER);
+      RunSpec run = RunSpec.createDefault(RunIds.generateId());
       JobSpec spec = new JobSpec("compact " + name, new JobSpec.Compact(), name, List.of(), 0);
       proposer.propose(new Command.SubmitRun(run, List.of(spec)));
     }

@@ -1,11 +1,16 @@
 package io.willow.coordinator.planning;
 
+import static java.util.Objects.requireNonNull;
+
 import io.willow.api.RunRequest;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.state.Catalog;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.LocationIndex;
+import io.willow.coordinator.state.LocationLock;
 import io.willow.spi.RowScope;
 import io.willow.sql.StatementSummary;
+import io.willow.sql.TargetFiles;
 import io.willow.sql.parser.Script;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.ArrayList;
@@ -22,6 +27,7 @@ import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
@@ -31,12 +37,13 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts the statements of a run in a serial order that follows their table names.
+ * Puts the statements of a run in a serial order that follows their table names and locations.
  *
  * <p>The writers of a table keep their listed order, and a reader keeps its position among them. A
  * reader listed before all of them runs after them instead, because files are listed by name and
  * not by dependency. That does not apply to a final DROP or to a writer from the reader's own file.
- * The statements of one file run one after another.
+ * The statements of one file run one after another. The same rules order the jobs that reach
+ * overlapping locations under different names, unless that contradicts the order by name.
  */
 public final class JobOrdering {
   /** The assumed ratio of a table's decoded size to its stored size. */
@@ -47,7 +54,7 @@ public final class JobOrdering {
     final String sourceName;
     final StatementSummary summary;
     final Set<Node> predecessors = new LinkedHashSet<>();
-    final List<Node> successors = new ArrayList<>();
+    final Set<Node> successors = new LinkedHashSet<>();
     int index;
     JobSpec.Statement statement;
     long inputBytes;
@@ -56,6 +63,8 @@ public final class JobOrdering {
     @Nullable StatementSummary preceding;
 
     long downstreamBytes;
+
+    List<LocationLock> locationLocks = List.of();
 
     Node(String sourceName, JobSpec.Statement statement, StatementSummary summary) {
 
@@ -89,11 +98,11 @@ public final class JobOrdering {
           summary.target(),
           statement instanceof JobSpec.Invalid ? List.of() : List.copyOf(inputs),
           downstreamBytes,
-          new JobSpec.Locks(readScopes, summary.writeScope(), summary.newName()));
+          new JobSpec.Locks(readScopes, summary.writeScope(), summary.newName(), locationLocks));
     }
 
     void addSuccessor(Node successor) {
-      if (successor.predecessors.add(this)) {
+      if (successor != this && successor.predecessors.add(this)) {
         successors.add(successor);
       }
     }
@@ -103,11 +112,8 @@ public final class JobOrdering {
 
   private final Map<String, List<String>> earlierViewInputs;
 
-  /**
-   * {@code viewLoader} returns the inputs of the views, of earlier runs, behind the given names.
-   */
-  public JobOrdering(
-      RunRequest request, Function<List<String>, Map<String, List<String>>> viewLoader) {
+  /** {@code definitionLoader} returns what earlier runs have put behind the given names. */
+  public JobOrdering(RunRequest request, Function<List<String>, NameDefinitions> definitionLoader) {
     List<Node> nodes =
         request.jobs().parallelStream()
             .flatMap(
@@ -120,10 +126,74 @@ public final class JobOrdering {
     for (int index = 0; index < nodes.size(); index++) {
       nodes.get(index).index = index;
     }
-    earlierViewInputs =
-        viewLoader.apply(nodes.stream().flatMap(node -> node.summary.inputs().stream()).toList());
-    addEdges(nodes, earlierViewInputs);
-    orderedNodes = sortTopologically(nodes);
+    NameDefinitions definitions =
+        definitionLoader.apply(
+            nodes.stream()
+                .flatMap(
+                    node ->
+                        Stream.concat(
+                            node.summary.inputs().stream(),
+                            Stream.ofNullable(node.summary.target())))
+                .toList());
+    earlierViewInputs = definitions.copyViewInputs();
+    addEdges(nodes, definitions.copyViewInputs());
+    List<Node> orderedByName = sortTopologically(nodes, JobOrdering::failCycle);
+    // Any order that keeps the edges so far gives each job the same definitions.
+    for (Node node : orderedByName) {
+      node.locationLocks =
+          definitions.addLocks(node.createSpec(), node.summary.targetFiles()).locks().locations();
+      if (node.summary.createsView()) {
+        definitions.defineView(node.getName(), node.summary.inputs());
+      }
+    }
+    orderedNodes = sortByLocation(nodes, orderedByName);
+  }
+
+  private static List<Node> sortByLocation(List<Node> nodes, List<Node> orderedByName) {
+    Map<Node, Integer> positions = new HashMap<>();
+    orderedByName.forEach(node -> positions.put(node, positions.size()));
+    for (Node node : nodes) {
+      // Only the edges of a failed cycle lead backwards.
+      node.successors.removeIf(successor -> isBefore(successor, node, positions));
+      node.successors.forEach(successor -> successor.predecessors.add(node));
+    }
+    addLocationEdges(nodes);
+    return sortTopologically(
+        nodes,
+        cycle -> {
+          for (int index = 0; index < cycle.size(); index++) {
+            Node node = cycle.get(index);
+            Node predecessor = cycle.get((index + 1) % cycle.size());
+            if (isBefore(node, predecessor, positions)) {
+              node.predecessors.remove(predecessor);
+              predecessor.successors.remove(node);
+            }
+          }
+        });
+  }
+
+  private static boolean isBefore(Node left, Node right, Map<Node, Integer> positions) {
+    return requireNonNull(positions.get(left)) < requireNonNull(positions.get(right));
+  }
+
+  private static void addLocationEdges(List<Node> nodes) {
+    LocationIndex<NavigableMap<Integer, Node>> writers = new LocationIndex<>();
+    for (Node node : nodes) {
+      node.locationLocks.stream()
+          .filter(LocationLock::isWrite)
+          .forEach(lock -> writers.computeIfAbsent(lock, TreeMap::new).put(node.index, node));
+    }
+    for (Node node : nodes) {
+      for (LocationLock lock : node.locationLocks) {
+        for (NavigableMap<Integer, Node> alias : writers.findAliases(lock)) {
+          if (lock.isWrite() || alias.containsKey(node.index)) {
+            insertAmongWriters(node, node.index, alias);
+          } else {
+            addReader(node, alias);
+          }
+        }
+      }
+    }
   }
 
   private static List<Node> parseScript(
@@ -163,18 +233,28 @@ public final class JobOrdering {
                   false,
                   null,
                   summary.readScopes(),
-                  RowScope.ALL));
+                  RowScope.ALL,
+                  TargetFiles.NONE));
     } catch (WillowException e) {
       return new Node(
           sourceName,
           new JobSpec.Invalid(job.sql(), String.valueOf(e.getMessage())),
-          StatementSummary.ofTables(inferTarget(sourceName, job.statement()), List.of()));
+          StatementSummary.ofTables(
+              inferTarget(sourceName, job.statement()),
+              List.of(),
+              new TargetFiles(
+                  LOCATION.matcher(job.statement()).results().map(match -> match.group(1)).toList(),
+                  true,
+                  true)));
     }
   }
 
   private static final Pattern TARGET =
       Pattern.compile(
           "(?i)\\b(?:table|view|into|overwrite|update|delete\\s+from)\\s+(?:table\\s+)?(?:if\\s+(?:not\\s+)?exists\\s+)?((?:`[^`]*+`|[\\p{L}\\w.\"])++)");
+
+  private static final Pattern LOCATION =
+      Pattern.compile("(?i)\\b(?:location|directory)\\s+['\"]([^'\"]++)");
 
   /** Finds the target of a statement that does not parse, so that its dependents are skipped. */
   private static String inferTarget(String sourceName, String statement) {
@@ -183,8 +263,7 @@ public final class JobOrdering {
         .toLowerCase(Locale.ROOT);
   }
 
-  private static void addEdges(List<Node> nodes, Map<String, List<String>> storedViewInputs) {
-    Map<String, List<String>> viewInputs = new HashMap<>(storedViewInputs);
+  private static void addEdges(List<Node> nodes, Map<String, List<String>> viewInputs) {
     Map<String, NavigableMap<Integer, Node>> writersByTable = new HashMap<>();
     for (Node node : nodes) {
       for (String target :
@@ -224,24 +303,30 @@ public final class JobOrdering {
               .findFirst()
               .orElse(position);
     }
-    Map.Entry<Integer, Node> previous = writers.floorEntry(position);
-    if (previous != null) {
-      previous.getValue().addSuccessor(reader);
+    insertAmongWriters(reader, position, writers);
+  }
+
+  private static void insertAmongWriters(
+      Node node, int position, NavigableMap<Integer, Node> writers) {
+    if (writers.floorEntry(position) instanceof Map.Entry<Integer, Node> previous) {
+      previous.getValue().addSuccessor(node);
     }
-    Map.Entry<Integer, Node> next = writers.higherEntry(position);
-    if (next != null) {
-      reader.addSuccessor(next.getValue());
+    if (writers.higherEntry(position) instanceof Map.Entry<Integer, Node> next) {
+      node.addSuccessor(next.getValue());
     }
   }
 
-  private static List<Node> sortTopologically(List<Node> nodes) {
+  /** {@code cycleBreaker} gets nodes that each need the next one, and removes at least one edge. */
+  private static List<Node> sortTopologically(List<Node> nodes, Consumer<List<Node>> cycleBreaker) {
     SequencedSet<Node> unsorted = new LinkedHashSet<>(nodes);
     Queue<Node> ready = new PriorityQueue<>(Comparator.comparingInt(node -> node.index));
     nodes.stream().filter(node -> node.predecessors.isEmpty()).forEach(ready::add);
     List<Node> sorted = new ArrayList<>();
     while (!unsorted.isEmpty()) {
-      if (ready.isEmpty()) {
-        ready.addAll(failCycle(unsorted.getFirst()));
+      while (ready.isEmpty()) {
+        List<Node> cycle = findCycle(unsorted.getFirst());
+        cycleBreaker.accept(cycle);
+        cycle.stream().filter(member -> member.predecessors.isEmpty()).forEach(ready::add);
       }
       Node node = ready.remove();
       unsorted.remove(node);
@@ -255,33 +340,36 @@ public final class JobOrdering {
     return sorted;
   }
 
-  /** Follows unsorted predecessors from {@code start} to a cycle, and marks its jobs invalid. */
-  private static List<Node> failCycle(Node start) {
+  /** Follows unsorted predecessors from {@code start} to a cycle. */
+  private static List<Node> findCycle(Node start) {
     Set<Node> visited = new LinkedHashSet<>();
     Node node = start;
     while (visited.add(node)) {
       node = node.predecessors.iterator().next();
     }
     List<Node> path = List.copyOf(visited);
-    List<Node> cycle = path.subList(path.indexOf(node), path.size());
+    return path.subList(path.indexOf(node), path.size());
+  }
+
+  private static void failCycle(List<Node> cycle) {
     String error =
         "Dependency cycle: "
             + cycle.stream()
                 .limit(20)
                 .map(member -> member.getName() + " needs ")
                 .collect(Collectors.joining())
-            + (cycle.size() > 20 ? "..." : node.getName());
+            + (cycle.size() > 20 ? "..." : cycle.getFirst().getName());
     for (Node member : cycle) {
       member.predecessors.clear();
       if (member.statement instanceof JobSpec.Sql sql) {
         member.statement = new JobSpec.Invalid(sql.text(), error);
       }
     }
-    return cycle;
   }
 
   public static JobSpec.Locks createLocks(StatementSummary summary) {
-    return new JobSpec.Locks(summary.readScopes(), summary.writeScope(), summary.newName());
+    return new JobSpec.Locks(
+        summary.readScopes(), summary.writeScope(), summary.newName(), List.of());
   }
 
   /** Returns the ordered jobs. A table that the run creates is assumed as large as its inputs. */

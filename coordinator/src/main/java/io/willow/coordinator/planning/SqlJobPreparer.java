@@ -153,7 +153,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
 
   /** Loads the planner's classes, which would otherwise add seconds to the first job. */
   public CompletableFuture<Void> warmUp() {
-    RunSpec run = new RunSpec("", 0, 0, 0, Map.of(), RunSpec.NO_OWNER);
+    RunSpec run = RunSpec.createDefault("");
     return CompletableFuture.allOf(
             WARM_UP_STATEMENTS.stream()
                 .map(

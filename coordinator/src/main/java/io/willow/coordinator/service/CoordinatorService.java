@@ -44,6 +44,7 @@ import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.data.DataClient;
 import io.willow.spi.JobContext;
 import io.willow.spi.TableRecord;
+import io.willow.sql.TargetFiles;
 import io.willow.sql.parser.TableScope;
 import java.io.UncheckedIOException;
 import java.time.Instant;
@@ -76,7 +77,7 @@ public final class CoordinatorService implements CoordinatorApi {
   public CoordinatorService(
       ClusterReporter clusterReporter,
       ControlAccess access,
-      long ownSessionId,
+      JobSubmitter submitter,
       ClusterState state,
       Proposer proposer,
       WorkerRegistry workers,
@@ -93,7 +94,7 @@ public final class CoordinatorService implements CoordinatorApi {
     hive = new HiveConnector(storage, files);
     this.access = access;
     this.telemetry = telemetry;
-    submitter = new JobSubmitter(access, ownSessionId, state, proposer);
+    this.submitter = submitter;
     ProgressCollector collector = new ProgressCollector(access, state, workers, drivers, peers);
     jobReporter =
         new JobReporter(access, state, peers, collector, inspector, new JobHistory(history));
@@ -307,7 +308,12 @@ public final class CoordinatorService implements CoordinatorApi {
     JobSubmitter.checkId(source.id());
     JobSpec job = new JobSpec(name, statement, name, List.of(), 0);
     String options = source.options().isEmpty() ? "" : new TreeMap<>(source.options()).toString();
-    submitter.executeJob(source.id(), job.describeStatement() + options, job, Map.of());
+    submitter.executeJob(
+        source.id(),
+        job.describeStatement() + options,
+        job,
+        new TargetFiles(List.of(source.path()), false, false),
+        Map.of());
     TableVersion table = findTable(name);
     return describeTable(
         table,
@@ -341,6 +347,11 @@ public final class CoordinatorService implements CoordinatorApi {
             TableScope.formatPathName(request.directory()),
             List.of(name),
             0);
-    submitter.executeJob(request.id(), job.describeStatement(), job, parameters);
+    submitter.executeJob(
+        request.id(),
+        job.describeStatement(),
+        job,
+        new TargetFiles(List.of(request.directory()), false, true),
+        parameters);
   }
 }

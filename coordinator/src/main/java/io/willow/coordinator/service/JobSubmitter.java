@@ -22,6 +22,7 @@ import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.RunRetention;
 import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
+import io.willow.sql.TargetFiles;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +34,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Validates submissions, makes them durable exactly once, and waits for single jobs. */
-final class JobSubmitter {
+public final class JobSubmitter {
   /** Someone is waiting at a terminal for single statements, so they precede default runs. */
   private static final int INTERACTIVE_PRIORITY = 10;
 
@@ -43,14 +44,19 @@ final class JobSubmitter {
   private final long ownSessionId;
   private final ClusterState state;
   private final Proposer proposer;
-  private final ViewResolver views;
+  private final DefinitionLoader definitions;
 
-  JobSubmitter(ControlAccess access, long ownSessionId, ClusterState state, Proposer proposer) {
+  public JobSubmitter(
+      ControlAccess access,
+      long ownSessionId,
+      ClusterState state,
+      Proposer proposer,
+      DefinitionLoader definitions) {
     this.ownSessionId = ownSessionId;
     this.state = state;
     this.proposer = proposer;
     this.access = access;
-    views = new ViewResolver(access, state);
+    this.definitions = definitions;
   }
 
   void submitRun(RunRequest request) {
@@ -84,7 +90,7 @@ final class JobSubmitter {
   }
 
   private List<JobSpec> orderJobs(RunRequest request) {
-    JobOrdering ordering = new JobOrdering(request, views::loadViewInputs);
+    JobOrdering ordering = new JobOrdering(request, definitions::loadDefinitions);
     return access.callOnLoop(
         () ->
             ordering.createSpecs(
@@ -163,7 +169,12 @@ final class JobSubmitter {
    *
    * @param requestText all that the request specifies; another text under the same id is refused
    */
-  void executeJob(String id, String requestText, JobSpec job, Map<String, String> parameters) {
+  void executeJob(
+      String id,
+      String requestText,
+      JobSpec job,
+      TargetFiles files,
+      Map<String, String> parameters) {
     RunSpec spec =
         new RunSpec(
             id,
@@ -171,8 +182,9 @@ final class JobSubmitter {
             0,
             INTERACTIVE_PRIORITY,
             parameters,
-            RunSpec.NO_OWNER);
-    long jobId = submitJobs(spec, 1, () -> List.of(views.expandInputs(job)));
+            RunSpec.NO_OWNER,
+            RunSpec.Scheduling.DEFAULT);
+    long jobId = submitJobs(spec, 1, () -> List.of(definitions.addLocks(job, files)));
     JobOutcome outcome =
         access.waitForValue(() -> Optional.ofNullable(state.getJobs().getJob(jobId).outcome()));
     if (outcome.state() != JobState.COMMITTED) {
@@ -200,7 +212,8 @@ final class JobSubmitter {
             0,
             INTERACTIVE_PRIORITY,
             parameters,
-            ownSessionId);
+            ownSessionId,
+            RunSpec.Scheduling.DEFAULT);
     try {
       return submitJobs(spec, 1, () -> List.of(job));
     } catch (ApiException e) {

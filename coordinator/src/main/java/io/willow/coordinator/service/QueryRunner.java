@@ -69,12 +69,15 @@ final class QueryRunner {
     List<Script.Job> statements = Script.splitJobs(request.sql(), request.parameters());
     int writeCount = 0;
     for (int index = 0; ; index++) {
-      JobSpec job = createJob(statements.get(index).sql(), request.parameters());
+      String sql = statements.get(index).sql();
+      StatementSummary summary = summarizeStatement(sql, request.parameters());
+      JobSpec job = createJob(sql, summary);
       boolean isLast = index == statements.size() - 1;
       String writeId =
           writeCount == 0 ? request.id() : RunIds.deriveId(request.id(), "write-" + writeCount);
       if (job.target() != null) {
-        submitter.executeJob(writeId, request.sql(), job, request.parameters());
+        submitter.executeJob(
+            writeId, request.sql(), job, summary.targetFiles(), request.parameters());
         writeCount++;
         if (isLast) {
           return new QueryResult(List.of(), InputStream.nullInputStream());
@@ -112,16 +115,19 @@ final class QueryRunner {
     }
   }
 
-  private static JobSpec createJob(String sql, Map<String, String> parameters) {
+  private static JobSpec createJob(String sql, StatementSummary summary) {
+    return new JobSpec(
+        Objects.requireNonNullElse(summary.target(), "query"),
+        new JobSpec.Sql(sql),
+        summary.target(),
+        summary.inputs(),
+        0,
+        JobOrdering.createLocks(summary));
+  }
+
+  private static StatementSummary summarizeStatement(String sql, Map<String, String> parameters) {
     try {
-      StatementSummary summary = SqlPlanner.summarizeStatement(sql, parameters);
-      return new JobSpec(
-          Objects.requireNonNullElse(summary.target(), "query"),
-          new JobSpec.Sql(sql),
-          summary.target(),
-          summary.inputs(),
-          0,
-          JobOrdering.createLocks(summary));
+      return SqlPlanner.summarizeStatement(sql, parameters);
     } catch (WillowException e) {
       throw JobSubmitter.toException(e);
     }

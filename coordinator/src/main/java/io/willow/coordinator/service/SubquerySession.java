@@ -34,7 +34,7 @@ public final class SubquerySession implements SubqueryRunner {
   private static final int MAX_ROW_COUNT = 1_000_000;
 
   private final ControlAccess access;
-  private final long ownSessionId;
+  private final JobSubmitter submitter;
   private final ClusterState state;
   private final Proposer proposer;
   private final DriverManager drivers;
@@ -42,12 +42,12 @@ public final class SubquerySession implements SubqueryRunner {
 
   public SubquerySession(
       ControlAccess access,
-      long ownSessionId,
+      JobSubmitter submitter,
       ClusterState state,
       Proposer proposer,
       DriverManager drivers,
       DataClient dataClient) {
-    this.ownSessionId = ownSessionId;
+    this.submitter = submitter;
     this.state = state;
     this.proposer = proposer;
     this.drivers = drivers;
@@ -63,9 +63,7 @@ public final class SubquerySession implements SubqueryRunner {
       // Cancelling the parent's request cancels this query too.
       String requestId =
           access.callOnLoop(() -> state.getJobs().getJob(subquery.parentId()).runId());
-      jobId =
-          new JobSubmitter(access, ownSessionId, state, proposer)
-              .submitQuery(requestId, job, Map.of());
+      jobId = submitter.submitQuery(requestId, job, Map.of());
       return readValues(jobId);
     } catch (ApiException | IOException | UncheckedIOException e) {
       throw findCause(jobId, e);

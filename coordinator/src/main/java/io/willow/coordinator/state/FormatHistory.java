@@ -11,6 +11,7 @@ import io.willow.rpc.control.WorkerInfo;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.GrantSensitivity;
 import io.willow.scheduler.StageProfile;
+import io.willow.spi.RowScope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,7 +45,8 @@ final class FormatHistory {
               new RecordMigration<>(
                   TableDefinition.Managed.class, ManagedV4.class, ManagedV4::migrate),
               new RecordMigration<>(JobSpec.class, JobSpecV4.class, JobSpecV4::migrate),
-              new RecordMigration<>(Catalog.Snapshot.class, CatalogV4.class, CatalogV4::migrate)));
+              new RecordMigration<>(Catalog.Snapshot.class, CatalogV4.class, CatalogV4::migrate)),
+          List.of(new RecordMigration<>(JobSpec.Locks.class, LocksV5.class, LocksV5::migrate)));
 
   static final int CURRENT_VERSION = CHANGES.size() + 1;
 
@@ -91,7 +93,14 @@ final class FormatHistory {
       Map<String, String> parameters,
       long ownerSessionId) {
     RunSpec migrate() {
-      return new RunSpec(id, fingerprint, maxJobs, priority, parameters, ownerSessionId);
+      return new RunSpec(
+          id,
+          fingerprint,
+          maxJobs,
+          priority,
+          parameters,
+          ownerSessionId,
+          RunSpec.Scheduling.DEFAULT);
     }
   }
 
@@ -172,6 +181,13 @@ final class FormatHistory {
       long downstreamBytes) {
     JobSpec migrate() {
       return new JobSpec(name, statement, target, inputs, downstreamBytes);
+    }
+  }
+
+  private record LocksV5(
+      Map<String, RowScope> readScopes, RowScope writeScope, @Nullable String secondTarget) {
+    JobSpec.Locks migrate() {
+      return new JobSpec.Locks(readScopes, writeScope, secondTarget, List.of());
     }
   }
 

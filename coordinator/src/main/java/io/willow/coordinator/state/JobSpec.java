@@ -28,10 +28,34 @@ public record JobSpec(
    *
    * @param readScopes by input; the others are read whole
    * @param secondTarget the new name of a renamed table
+   * @param locations the files outside the cluster behind the inputs and targets
    */
   public record Locks(
-      Map<String, RowScope> readScopes, RowScope writeScope, @Nullable String secondTarget) {
-    public static final Locks WHOLE_TABLES = new Locks(Map.of(), RowScope.ALL, null);
+      Map<String, RowScope> readScopes,
+      RowScope writeScope,
+      @Nullable String secondTarget,
+      List<LocationLock> locations) {
+    public static final Locks WHOLE_TABLES = new Locks(Map.of(), RowScope.ALL, null, List.of());
+
+    RowScope getReadScope(String input) {
+      return readScopes.getOrDefault(input, RowScope.ALL);
+    }
+
+    /** Returns whether {@code writer} may change files outside the cluster that this job reads. */
+    public boolean readsFilesOf(Locks writer) {
+      for (LocationLock own : locations) {
+        for (LocationLock other : writer.locations) {
+          if (other.isWrite()
+              && !own.isWrite()
+              && LocationLock.mayOverlap(own.location(), other.location())
+              && (!own.name().equals(other.name())
+                  || getReadScope(own.name()).mayOverlap(writer.writeScope))) {
+            return true;
+          }
+        }
+      }
+      return false;
+    }
   }
 
   public JobSpec(
@@ -92,7 +116,17 @@ public record JobSpec(
         target,
         List.copyOf(Catalog.expandViews(inputs, viewInputs)),
         downstreamBytes,
-        new Locks(scopes, locks.writeScope(), locks.secondTarget()));
+        new Locks(scopes, locks.writeScope(), locks.secondTarget(), locks.locations()));
+  }
+
+  public JobSpec withLocationLocks(List<LocationLock> locations) {
+    return new JobSpec(
+        name,
+        statement,
+        target,
+        inputs,
+        downstreamBytes,
+        new Locks(locks.readScopes(), locks.writeScope(), locks.secondTarget(), locations));
   }
 
   public String describeStatement() {

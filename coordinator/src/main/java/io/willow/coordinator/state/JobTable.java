@@ -312,7 +312,8 @@ public final class JobTable {
   private boolean isDependent(Job successor, Job writer) {
     return !getRun(successor).spec().hasOwner()
         && (successor.runId().equals(writer.runId())
-            || !Collections.disjoint(successor.spec().inputs(), writer.spec().listTargets()));
+            || !Collections.disjoint(successor.spec().inputs(), writer.spec().listTargets())
+            || successor.spec().locks().readsFilesOf(writer.spec().locks()));
   }
 
   private void recordOutcome(Job job, JobOutcome outcome, long timeMillis) {

@@ -28,14 +28,9 @@ public record RunSpec(
     public static final Scheduling DEFAULT = new Scheduling(QueueStatus.DEFAULT_NAME, 0, 0);
   }
 
-  public RunSpec(
-      String id,
-      long fingerprint,
-      int maxJobs,
-      int priority,
-      Map<String, String> parameters,
-      long ownerSessionId) {
-    this(id, fingerprint, maxJobs, priority, parameters, ownerSessionId, Scheduling.DEFAULT);
+  /** Returns the settings of a run that no user has submitted. */
+  public static RunSpec createDefault(String id) {
+    return new RunSpec(id, 0, 0, 0, Map.of(), NO_OWNER, Scheduling.DEFAULT);
   }
 
   /** Returns whether the run is a query, or a statement whose id its user never sees. */

@@ -10,9 +10,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * own, so jobs are serializable in id order and cannot deadlock. A writer holds its lock until it
  * ends. A reader holds its locks only until it is admitted, because from then on it reads a
  * snapshot.
+ *
+ * <p>Jobs that reach the same files under different names conflict as if they used all rows.
  */
 final class TableLocks {
   /** A job overtakes at most this many jobs in one queue, which bounds the cost of a check. */
@@ -27,6 +31,9 @@ final class TableLocks {
 
   private final Map<String, NavigableMap<Long, RowScope>> readers = new HashMap<>();
   private final Map<String, NavigableMap<Long, RowScope>> writers = new HashMap<>();
+
+  private final LocationIndex<NavigableSet<Long>> locationReaders = new LocationIndex<>();
+  private final LocationIndex<NavigableSet<Long>> locationWriters = new LocationIndex<>();
 
   /** The jobs to check again when a job releases a lock. Each waiting job is in one of the sets. */
   private final Map<Long, Set<Long>> waiters = new HashMap<>();
@@ -40,10 +47,25 @@ final class TableLocks {
           .computeIfAbsent(target, _ -> new TreeMap<>())
           .put(job.id(), job.spec().locks().writeScope());
     }
+    job.spec()
+        .locks()
+        .locations()
+        .forEach(lock -> getIndex(lock).computeIfAbsent(lock, TreeSet::new).add(job.id()));
+  }
+
+  private LocationIndex<NavigableSet<Long>> getIndex(LocationLock lock) {
+    return lock.isWrite() ? locationWriters : locationReaders;
+  }
+
+  /** Returns the queues of the jobs that conflict with {@code lock} under another name. */
+  private Stream<NavigableSet<Long>> findAliasQueues(LocationLock lock) {
+    return Stream.concat(
+        locationWriters.findAliases(lock).stream(),
+        lock.isWrite() ? locationReaders.findAliases(lock).stream() : Stream.empty());
   }
 
   private static RowScope getReadScope(Job job, String input) {
-    return job.spec().locks().readScopes().getOrDefault(input, RowScope.ALL);
+    return job.spec().locks().getReadScope(input);
   }
 
   NavigableSet<Long> getWriters(String table) {
@@ -66,7 +88,12 @@ final class TableLocks {
         }
       }
     }
-    return null;
+    return job.spec().locks().locations().stream()
+        .flatMap(this::findAliasQueues)
+        .map(queue -> queue.lower(job.id()))
+        .filter(Objects::nonNull)
+        .max(Long::compare)
+        .orElse(null);
   }
 
   private static @Nullable Long findConflict(
@@ -113,6 +140,13 @@ final class TableLocks {
                   successors.add(readerId);
                 }
               });
+      for (LocationLock lock : job.spec().locks().locations()) {
+        if (lock.isWrite()) {
+          for (NavigableSet<Long> queue : findAliasQueues(lock).toList()) {
+            successors.addAll(queue.subSet(job.id(), false, endId, true));
+          }
+        }
+      }
     }
     return successors;
   }
@@ -120,13 +154,27 @@ final class TableLocks {
   /** Releases the read locks and returns the jobs that may have become ready. */
   List<Long> releaseReadLocks(Job job) {
     job.spec().inputs().forEach(input -> dequeue(readers, input, job.id()));
+    releaseLocations(job, false);
     return List.copyOf(requireNonNullElse(waiters.remove(job.id()), Set.of()));
   }
 
   /** Releases every lock and returns the jobs that may have become ready. */
   List<Long> releaseAllLocks(Job job) {
     job.spec().listTargets().forEach(target -> dequeue(writers, target, job.id()));
+    releaseLocations(job, true);
     return releaseReadLocks(job);
+  }
+
+  private void releaseLocations(Job job, boolean isWrite) {
+    for (LocationLock lock : job.spec().locks().locations()) {
+      if (lock.isWrite() == isWrite) {
+        NavigableSet<Long> queue = getIndex(lock).computeIfAbsent(lock, TreeSet::new);
+        queue.remove(job.id());
+        if (queue.isEmpty()) {
+          getIndex(lock).remove(lock);
+        }
+      }
+    }
   }
 
   private static NavigableMap<Long, RowScope> getQueue(

@@ -104,6 +104,35 @@ class JobOrderingTest {
         .containsExactly("logs.daily totals");
   }
 
+  @Test
+  void readersOfLocationFollowItsWriter() {
+    List<String> statements =
+        List.of(
+            "CREATE TABLE by_path AS SELECT * FROM parquet.`/d/t`",
+            "CREATE TABLE by_parent AS SELECT * FROM attached",
+            "CREATE TABLE by_sibling AS SELECT * FROM parquet.`/d/t2`",
+            "CREATE TABLE t LOCATION '/d/t' AS SELECT 1",
+            "INSERT INTO t SELECT 2");
+
+    assertThat(orderJobs(statements, index -> "file" + index))
+        .extracting(JobSpec::name)
+        .containsExactly("by_sibling", "t", "t", "by_path", "by_parent");
+  }
+
+  @Test
+  void orderByLocationYieldsToOrderByName() {
+    List<String> statements =
+        List.of(
+            "CREATE TABLE report AS SELECT * FROM parquet.`/d/t`",
+            "CREATE TABLE staged AS SELECT * FROM attached",
+            "CREATE TABLE t LOCATION '/d/t' AS SELECT * FROM staged");
+
+    assertThat(orderJobs(statements, index -> "file" + index))
+        .allMatch(job -> job.statement() instanceof JobSpec.Sql)
+        .extracting(JobSpec::name)
+        .containsExactly("staged", "t", "report");
+  }
+
   private static List<JobSpec> orderJobs(List<String> statements, IntFunction<String> sourceName) {
     List<RunRequest.JobSource> sources =
         IntStream.range(0, statements.size())
@@ -112,7 +141,11 @@ class JobOrderingTest {
             .toList();
     return new JobOrdering(
             new RunRequest("run", sources, 0, 0, Map.of()),
-            _ -> Map.of("stored_view", List.of("t")))
+            _ ->
+                new NameDefinitions(
+                    Map.of("stored_view", List.of("t")),
+                    Map.of("attached", List.of("/d")),
+                    location -> location))
         .createSpecs(_ -> 1_000);
   }
 }

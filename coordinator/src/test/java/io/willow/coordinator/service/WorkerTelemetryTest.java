@@ -12,7 +12,6 @@ import io.willow.memory.Forecast;
 import io.willow.memory.MemoryStatistics;
 import io.willow.rpc.control.WorkerEvent;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class WorkerTelemetryTest {
@@ -59,16 +58,7 @@ class WorkerTelemetryTest {
   }
 
   private static Run createRun(String id) {
-    return new Run(
-        new RunSpec(id, 0, 0, 0, Map.of(), RunSpec.NO_OWNER),
-        1,
-        1,
-        1,
-        0,
-        0,
-        1,
-        List.of(),
-        List.of());
+    return new Run(RunSpec.createDefault(id), 1, 1, 1, 0, 0, 1, List.of(), List.of());
   }
 
   private void sendSpill(long spilledBytes) {

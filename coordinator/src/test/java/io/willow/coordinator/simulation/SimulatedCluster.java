@@ -12,7 +12,6 @@ import io.willow.scheduler.PushMergePolicy;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -126,7 +125,7 @@ final class SimulatedCluster {
       String key =
           bug == ProtocolBug.IGNORE_IDEMPOTENCY_KEY ? runId + "@" + time.getMillis() : runId;
       propose(
-          new Command.SubmitRun(new RunSpec(key, 0, 0, 0, Map.of(), RunSpec.NO_OWNER), jobs),
+          new Command.SubmitRun(RunSpec.createDefault(key), jobs),
           () -> unacknowledgedRunIds.remove(runId));
       time.schedule(2_000, () -> sendRun(runId, jobs));
     }

@@ -235,7 +235,7 @@ class ClusterStateTest {
   }
 
   private static RunSpec createRun(String id) {
-    return new RunSpec(id, 0, 0, 0, Map.of(), RunSpec.NO_OWNER);
+    return RunSpec.createDefault(id);
   }
 
   private static JobSpec createJob(String target, String... inputs) {

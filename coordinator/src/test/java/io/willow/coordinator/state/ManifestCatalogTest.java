@@ -42,7 +42,7 @@ class ManifestCatalogTest {
     long jobId = state.getJobs().getNextJobId();
     apply(
         new Command.SubmitRun(
-            new RunSpec("run-" + jobId, 0, 0, 0, Map.of(), RunSpec.NO_OWNER),
+            RunSpec.createDefault("run-" + jobId),
             List.of(new JobSpec("t", new JobSpec.Sql(""), "t", List.of(), 0))));
     apply(new Command.AssignDriver(jobId, 1, 1));
     return jobId;

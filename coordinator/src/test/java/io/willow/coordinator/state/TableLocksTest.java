@@ -40,7 +40,7 @@ class TableLocksTest {
         "t",
         List.of(),
         0,
-        new JobSpec.Locks(Map.of(), createDays(date, date), null));
+        new JobSpec.Locks(Map.of(), createDays(date, date), null, List.of()));
   }
 
   private static JobSpec createReader(RowScope scope) {
@@ -50,7 +50,7 @@ class TableLocksTest {
         null,
         List.of("t"),
         0,
-        new JobSpec.Locks(Map.of("t", scope), RowScope.ALL, null));
+        new JobSpec.Locks(Map.of("t", scope), RowScope.ALL, null, List.of()));
   }
 
   private void apply(Command command) {
@@ -58,9 +58,7 @@ class TableLocksTest {
   }
 
   private void submitRun(JobSpec... jobs) {
-    apply(
-        new Command.SubmitRun(
-            new RunSpec("run-" + sequence, 0, 0, 0, Map.of(), RunSpec.NO_OWNER), List.of(jobs)));
+    apply(new Command.SubmitRun(RunSpec.createDefault("run-" + sequence), List.of(jobs)));
   }
 
   private void runJob(long jobId, JobState outcome) {
@@ -118,6 +116,46 @@ class TableLocksTest {
       runJob(readyJobIds.get(index), JobState.COMMITTED);
     }
     assertThat(state.getJobs().getUnfinishedJobCount()).isZero();
+  }
+
+  private static JobSpec createFileJob(String name, String location, boolean isWrite) {
+    return new JobSpec(
+            name,
+            new JobSpec.Sql(""),
+            isWrite ? name : null,
+            isWrite ? List.of() : List.of(name),
+            0)
+        .withLocationLocks(List.of(new LocationLock(name, location, isWrite)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/d/t, true",
+    "/d, true",
+    "/, true",
+    "/d/t/day=1, true",
+    "/d/*/day=1, true",
+    "'/{d/t,e}', true",
+    "/d/t2, false",
+    "/d/*.csv, false",
+    "/e*/t, false"
+  })
+  void readerOfOverlappingLocationWaitsForItsWriterAndFailsWithIt(
+      String location, boolean overlaps) {
+    submitRun(createFileJob("t", "/d/t", true));
+    submitRun(createFileJob("other", location, false));
+    assertThat(readyJobIds.contains(2L)).isEqualTo(!overlaps);
+    runJob(1, JobState.FAILED);
+    assertThat(state.getJobs().getJob(2).getState())
+        .isEqualTo(overlaps ? JobState.SKIPPED : JobState.QUEUED);
+  }
+
+  @Test
+  void writerOfLocationWaitsUntilEarlierReaderIsAdmitted() {
+    submitRun(createFileJob("/d", "/d", false), createFileJob("t", "/d/t", true));
+    assertThat(readyJobIds).containsExactly(1L);
+    apply(new Command.AssignDriver(1, 1, 1));
+    assertThat(readyJobIds).containsExactly(1L, 2L);
   }
 
   @ParameterizedTest

@@ -6,15 +6,19 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.JobPlan;
 import io.willow.spi.TableChange;
+import io.willow.spi.TableSpec;
 import io.willow.sql.PlannedStatement;
+import io.willow.sql.PlannedStatement.IfExists;
 import io.willow.sql.PlanningContext;
 import io.willow.sql.StatementSummary;
+import io.willow.sql.TargetFiles;
 import io.willow.sql.parser.ParsedStatement;
 import io.willow.sql.parser.RowScopes;
 import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.parser.TableScope;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 
@@ -37,8 +41,32 @@ public final class SqlPlanner {
                   ? name
                   : null,
               RowScopes.findReadScopes(statement),
-              RowScopes.findWriteScope(statement));
+              RowScopes.findWriteScope(statement),
+              findTargetFiles(statement));
         });
+  }
+
+  private static TargetFiles findTargetFiles(Statement statement) {
+    return switch (statement) {
+      case Statement.CreateTable create -> declareFiles(create.spec(), create.ifExists());
+      case Statement.CreateTableLike create -> declareFiles(create.spec(), create.ifExists());
+      case Statement.WriteDirectory write -> new TargetFiles(List.of(write.target()), false, true);
+      case Statement.Insert _ -> new TargetFiles(List.of(), true, true);
+      case Statement.AddPartitions add ->
+          new TargetFiles(List.copyOf(add.locations().values()), true, false);
+      case Statement.Drop _, Statement.CreateView _ -> TargetFiles.NONE;
+      default -> new TargetFiles(List.of(), true, false);
+    };
+  }
+
+  /** The files of an Iceberg table cannot be read by path. */
+  private static TargetFiles declareFiles(TableSpec spec, IfExists ifExists) {
+    return new TargetFiles(
+        spec.location() instanceof String location && !spec.format().equals("iceberg")
+            ? List.of(location)
+            : List.of(),
+        ifExists == IfExists.KEEP,
+        spec.hasQuery());
   }
 
   /** Throws {@link WillowException} if the statement is invalid. */

@@ -239,11 +239,7 @@ public final class LargeTableBenchmark {
         preparer
             .prepareJob(
                 new JobPreparer.Request(
-                    job,
-                    new RunSpec("", 0, 0, 0, Map.of(), RunSpec.NO_OWNER),
-                    Map.of("t", table),
-                    WORKER_COUNT,
-                    1L << 30))
+                    job, RunSpec.createDefault(""), Map.of("t", table), WORKER_COUNT, 1L << 30))
             .join();
     int splitCount = prepared.stages().getFirst().scans().getFirst().splits().size();
     if (splitCount != filesPerDay) {

@@ -111,7 +111,7 @@ final class LeaderHarness implements EventLoop, ReplicatedLog, JobPreparer {
   }
 
   long startJob() {
-    RunSpec run = new RunSpec(UUID.randomUUID().toString(), 0, 0, 0, Map.of(), RunSpec.NO_OWNER);
+    RunSpec run = RunSpec.createDefault(UUID.randomUUID().toString());
     applyCommand(
         new Command.SubmitRun(
             run, List.of(new JobSpec("t", new JobSpec.Sql(""), "t", List.of(), 0))));

@@ -134,6 +134,18 @@ public final class HiveConnector implements Connector {
     return new HiveTable(store, catalog, job, fixed, inferred.directory(), record);
   }
 
+  /** Returns the files, directories and globs of a table of this connector; none for another's. */
+  public static List<String> listLocations(TableRecord record) {
+    return record.properties().entrySet().stream()
+        .filter(
+            entry ->
+                record.connector().equals(NAME)
+                    && (entry.getKey().equals(TableRecord.LOCATION)
+                        || entry.getKey().startsWith(HiveDefinition.PARTITION_PREFIX)))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+
   /** Describes the columns of a table that may be meant as another type. */
   public static List<String> listWarnings(TableRecord record) {
     return HiveDefinition.fromRecord(record) instanceof HiveDefinition table

@@ -44,7 +44,7 @@ record HiveDefinition(
   static final String WARNINGS = "warnings";
 
   private static final String OPTION_PREFIX = "hive.option.";
-  private static final String PARTITION_PREFIX = "hive.partition.";
+  static final String PARTITION_PREFIX = "hive.partition.";
 
   /** Returns null for the record of a release that inferred everything anew in each job. */
   static @Nullable HiveDefinition fromRecord(TableRecord record) {

@@ -1,19 +1,27 @@
 package io.willow.coordinator.service;
 
+import io.willow.connector.hive.HiveConnector;
+import io.willow.coordinator.planning.NameDefinitions;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
+import io.willow.filesystem.ExternalStorage;
+import io.willow.spi.TableRecord;
+import io.willow.sql.TargetFiles;
+import io.willow.sql.parser.TableScope;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
-/** Finds the tables behind views, including views that an unfinished job has yet to create. */
-final class ViewResolver {
+/** Finds the tables and locations behind names, including those that queued jobs will define. */
+public final class DefinitionLoader {
   /** Avoids parsing the statements that cannot create a view. */
   private static final Pattern VIEW_KEYWORD = Pattern.compile("(?i)\\bview\\b");
 
@@ -24,28 +32,36 @@ final class ViewResolver {
     }
   }
 
-  private record Definitions(String name, List<String> storedInputs, List<PendingWrite> writes) {}
+  private record Definitions(
+      String name, List<String> storedInputs, List<PendingWrite> writes, Set<String> locations) {}
 
   private final ControlAccess access;
   private final ClusterState state;
 
-  ViewResolver(ControlAccess access, ClusterState state) {
+  private final ExternalStorage storage;
+
+  public DefinitionLoader(ControlAccess access, ClusterState state, ExternalStorage storage) {
     this.state = state;
     this.access = access;
+    this.storage = storage;
   }
 
-  /** Returns {@code job} with the names that it may reach through views added to its inputs. */
-  JobSpec expandInputs(JobSpec job) {
-    Map<String, List<String>> viewInputs = loadViewInputs(job.inputs());
-    return job.expandViews(name -> viewInputs.getOrDefault(name, List.of()));
+  /** Returns {@code job} with the locks of the names and locations that it reaches indirectly. */
+  JobSpec addLocks(JobSpec job, TargetFiles files) {
+    List<String> names = new ArrayList<>(job.inputs());
+    if (files.keepsLocations()) {
+      names.addAll(job.listTargets());
+    }
+    return loadDefinitions(names).addLocks(job, files);
   }
 
-  /** Returns what each view that is reachable from {@code names} may read. */
-  Map<String, List<String>> loadViewInputs(Collection<String> names) {
+  /** Returns what {@code names}, and the names that they reach through views, may stand for. */
+  NameDefinitions loadDefinitions(Collection<String> names) {
     if (!names.isEmpty()) {
       access.commit(new Command.Barrier());
     }
     Map<String, List<String>> viewInputs = new HashMap<>();
+    Map<String, List<String>> locations = new HashMap<>();
     List<String> pending = new ArrayList<>(names);
     while (!pending.isEmpty()) {
       List<String> batch = pending.stream().distinct().toList();
@@ -57,22 +73,33 @@ final class ViewResolver {
             .filter(PendingWrite::createsView)
             .forEach(write -> inputs.addAll(write.inputs()));
         viewInputs.put(definitions.name(), inputs);
+        locations.put(definitions.name(), List.copyOf(definitions.locations()));
         pending.addAll(inputs);
       }
       pending.removeIf(viewInputs::containsKey);
     }
-    return viewInputs;
+    return new NameDefinitions(
+        viewInputs,
+        locations,
+        location -> storage.resolveLocation(TableScope.formatPathName(location)));
   }
 
   private static Definitions findDefinitions(ClusterState state, String name) {
     List<PendingWrite> writes = new ArrayList<>();
+    Set<String> locations = new TreeSet<>();
+    if (state.getCatalog().findRecord(name) instanceof TableRecord record) {
+      locations.addAll(HiveConnector.listLocations(record));
+    }
     for (Job job : state.getJobs().listUnfinishedWriters(name)) {
+      job.spec().locks().locations().stream()
+          .filter(lock -> lock.name().equals(name))
+          .forEach(lock -> locations.add(lock.location()));
       if (job.spec().statement() instanceof JobSpec.Sql(String text)) {
         writes.add(
             new PendingWrite(
                 text, state.getJobs().getRun(job).spec().parameters(), job.spec().inputs()));
       }
     }
-    return new Definitions(name, state.getCatalog().getViewInputs(name), writes);
+    return new Definitions(name, state.getCatalog().getViewInputs(name), writes, locations);
   }
 }

@@ -1,0 +1,63 @@
+package io.willow.coordinator.planning;
+
+import io.willow.coordinator.state.JobSpec;
+import io.willow.coordinator.state.LocationLock;
+import io.willow.sql.TargetFiles;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** The tables behind views and the locations behind tables, at one position in the job order. */
+public final class NameDefinitions {
+  private final Map<String, List<String>> viewInputs;
+  private final Map<String, List<String>> locations;
+  private final UnaryOperator<String> locationResolver;
+  private final Map<String, String> resolvedLocations = new HashMap<>();
+
+  /** {@code locationResolver} gives all spellings of a location the same text. */
+  public NameDefinitions(
+      Map<String, List<String>> viewInputs,
+      Map<String, List<String>> locations,
+      UnaryOperator<String> locationResolver) {
+    this.viewInputs = new HashMap<>(viewInputs);
+    this.locations = new HashMap<>(locations);
+    this.locationResolver = locationResolver;
+  }
+
+  Map<String, List<String>> copyViewInputs() {
+    return new HashMap<>(viewInputs);
+  }
+
+  void defineView(String name, List<String> inputs) {
+    viewInputs.put(name, inputs);
+  }
+
+  /** Returns the next job in the order with its indirect locks, and applies its definitions. */
+  public JobSpec addLocks(JobSpec job, TargetFiles files) {
+    JobSpec expanded = job.expandViews(name -> viewInputs.getOrDefault(name, List.of()));
+    Set<LocationLock> locks = new LinkedHashSet<>();
+    for (String input : expanded.inputs()) {
+      // No table name has a slash.
+      (input.contains("/") ? List.of(input) : locations.getOrDefault(input, List.of()))
+          .forEach(location -> locks.add(createLock(input, location, false)));
+    }
+    List<String> targetLocations = new ArrayList<>(files.locations());
+    if (files.keepsLocations()) {
+      targetLocations.addAll(locations.getOrDefault(job.target(), List.of()));
+    }
+    for (String target : job.listTargets()) {
+      targetLocations.forEach(location -> locks.add(createLock(target, location, files.isWrite())));
+      locations.put(target, targetLocations.stream().distinct().toList());
+    }
+    return expanded.withLocationLocks(List.copyOf(locks));
+  }
+
+  private LocationLock createLock(String name, String location, boolean isWrite) {
+    return new LocationLock(
+        name, resolvedLocations.computeIfAbsent(location, locationResolver), isWrite);
+  }
+}

@@ -1,0 +1,54 @@
+package io.willow.coordinator.state;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A job's use of files outside the cluster, which other jobs may reach under other names.
+ *
+ * @param name the table or path by which the job names the files
+ * @param location a resolved file, directory or glob
+ */
+public record LocationLock(String name, String location, boolean isWrite) {
+  private static final Pattern WILDCARD = Pattern.compile("[*?\\[{\\\\]");
+  private static final Pattern UP_TO_LAST_WILDCARD = Pattern.compile("(?s).*[*?\\]}\\\\]");
+
+  /** Returns the directory that contains every match of {@code location}, with a final slash. */
+  static String getLiteralPrefix(String location) {
+    Matcher wildcard = WILDCARD.matcher(location);
+    String path = location.endsWith("/") ? location : location + "/";
+    return wildcard.find() ? path.substring(0, path.lastIndexOf('/', wildcard.start()) + 1) : path;
+  }
+
+  /** Returns false only if no file can be at or below both locations. */
+  static boolean mayOverlap(String left, String right) {
+    String[] leftSegments = left.split("/", -1);
+    String[] rightSegments = right.split("/", -1);
+    for (int index = 0; index < Math.min(leftSegments.length, rightSegments.length); index++) {
+      String leftSegment = leftSegments[index];
+      String rightSegment = rightSegments[index];
+      if (maySpanSegments(leftSegment) || maySpanSegments(rightSegment)) {
+        return true;
+      }
+      if (!mayMatch(leftSegment, rightSegment) && !mayMatch(rightSegment, leftSegment)) {
+        return left.equals("/") || right.equals("/");
+      }
+    }
+    return true;
+  }
+
+  private static boolean maySpanSegments(String segment) {
+    return segment.lastIndexOf('{') > segment.lastIndexOf('}');
+  }
+
+  /** Compares only the text before the first wildcard and after the last one. */
+  private static boolean mayMatch(String glob, String segment) {
+    Matcher wildcard = WILDCARD.matcher(glob);
+    if (!wildcard.find()) {
+      return glob.equals(segment);
+    }
+    return WILDCARD.matcher(segment).find()
+        || (segment.startsWith(glob.substring(0, wildcard.start()))
+            && segment.endsWith(UP_TO_LAST_WILDCARD.matcher(glob).replaceFirst("")));
+  }
+}

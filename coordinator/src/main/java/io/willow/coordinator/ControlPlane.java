@@ -1,6 +1,6 @@
 package io.willow.coordinator;
 
-import io.willow.coordinator.driver.DriverContext;
+import io.willow.coordinator.driver.DriverFactory;
 import io.willow.coordinator.driver.DriverManager;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.JobProgress;
@@ -126,7 +126,13 @@ public final class ControlPlane {
     reachability = new WorkerReachability(self.sessionId(), loop, state, proposer, workers);
     drivers =
         new DriverManager(
-            new DriverContext(
+            self.sessionId(),
+            loop,
+            background,
+            state,
+            workers,
+            sizingOptions,
+            new DriverFactory(
                 self.sessionId(),
                 loop,
                 background,
@@ -134,10 +140,10 @@ public final class ControlPlane {
                 proposer,
                 workers,
                 locator,
+                environment.preparer(),
                 sizingOptions,
                 pushMergePolicy,
                 predictor),
-            environment.preparer(),
             environment.observer()::onProgress,
             environment.observer()::onJobEnded);
   }

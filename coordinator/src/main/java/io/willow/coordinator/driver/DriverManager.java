@@ -4,12 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
+import io.willow.coordinator.runtime.BackgroundQueue;
 import io.willow.coordinator.runtime.CoalescedAction;
+import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.scheduler.JobQueue;
 import io.willow.scheduler.QueueShares;
+import io.willow.scheduler.SizingOptions;
 import io.willow.scheduler.WorkerSlots;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,8 +49,12 @@ public final class DriverManager implements WorkerRegistry.Listener {
   /** Bridges the time until the history has a job's stages. */
   private static final int MAX_ENDED_JOB_STATISTICS = 512;
 
-  private final DriverContext context;
-  private final JobPreparer preparer;
+  private final long sessionId;
+  private final EventLoop loop;
+  private final BackgroundQueue background;
+  private final ClusterState state;
+  private final WorkerRegistry workers;
+  private final DriverFactory factory;
   private final Runnable queryListener;
   private final Consumer<JobProgress> endListener;
   private final Map<Long, JobDriver> drivers = new LinkedHashMap<>();
@@ -70,26 +78,27 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   /** {@code queryListener} runs after each change of the driver of a query. */
   public DriverManager(
-      DriverContext context,
-      JobPreparer preparer,
+      long sessionId,
+      EventLoop loop,
+      BackgroundQueue background,
+      ClusterState state,
+      WorkerRegistry workers,
+      SizingOptions sizingOptions,
+      DriverFactory factory,
       Runnable queryListener,
       Consumer<JobProgress> endListener) {
     this.endListener = endListener;
-    this.context = context;
-    this.preparer = preparer;
+    this.sessionId = sessionId;
+    this.loop = loop;
+    this.background = background;
+    this.state = state;
+    this.workers = workers;
+    this.factory = factory;
     this.queryListener = queryListener;
-    preparationRound = new CoalescedAction(context.loop(), this::prepareDeferredJobs);
-    placementRound = new CoalescedAction(context.loop(), this::startTasks);
-    diskPressure =
-        new DiskPressurePolicy(
-            context.loop(), context.state(), context.workers(), drivers.values());
-    memoryAdmission =
-        new MemoryAdmission(
-            context.loop(),
-            context.state(),
-            context.workers(),
-            context.sizingOptions(),
-            drivers.values());
+    preparationRound = new CoalescedAction(loop, this::prepareDeferredJobs);
+    placementRound = new CoalescedAction(loop, this::startTasks);
+    diskPressure = new DiskPressurePolicy(loop, state, workers, drivers.values());
+    memoryAdmission = new MemoryAdmission(loop, state, workers, sizingOptions, drivers.values());
   }
 
   public @Nullable JobDriver findDriver(long jobId) {
@@ -98,7 +107,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   /** Starts, replaces or stops the job's local driver to match the replicated state. */
   public void reconcileJob(long jobId) {
-    Job job = context.state().getJobs().findJob(jobId);
+    Job job = state.getJobs().findJob(jobId);
     Job.Execution execution = job == null ? null : job.execution();
     if (execution == null) {
       Stream.ofNullable(replacedDrivers.remove(jobId))
@@ -112,19 +121,17 @@ public final class DriverManager implements WorkerRegistry.Listener {
       }
       closeDriver(previous, execution == null);
     }
-    if (job != null && execution != null && execution.sessionId() == context.sessionId()) {
+    if (job != null && execution != null && execution.sessionId() == sessionId) {
       JobDriver driver =
-          new JobDriver(
-              context,
-              preparer,
+          factory.createDriver(
               job,
-              shares.addJob(context.state().getJobs().getRun(job).spec().scheduling().queue()),
+              shares.addJob(state.getJobs().getRun(job).spec().scheduling().queue()),
               this::onDriverChanged);
       drivers.put(jobId, driver);
       updateShares();
       if (execution.layouts().isEmpty()
           && !driver.getShare().isNextTaskGuaranteed()
-          && context.state().getJobs().getRun(job).spec().priority() <= 0) {
+          && state.getJobs().getRun(job).spec().priority() <= 0) {
         deferredDrivers.add(driver);
         preparationRound.request();
       } else {
@@ -137,7 +144,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
   public void reconcileAllJobs() {
     List.copyOf(drivers.keySet()).forEach(this::reconcileJob);
     List.copyOf(replacedDrivers.keySet()).forEach(this::reconcileJob);
-    context.state().getJobs().getJobs().forEach(job -> reconcileJob(job.id()));
+    state.getJobs().getJobs().forEach(job -> reconcileJob(job.id()));
   }
 
   private void closeDriver(JobDriver driver, boolean hasJobEnded) {
@@ -161,13 +168,13 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   private void updateShares() {
     shares.updateShares(
-        context.state().getJobs().getQueues().listQueues().stream()
+        state.getJobs().getQueues().listQueues().stream()
             .filter(status -> status.runningJobCount() > 0)
             .map(
                 status ->
                     new QueueShares.Load(status.name(), status.weight(), status.runningJobCount()))
             .toList(),
-        context.workers().getCapacity().coreCount());
+        workers.getCapacity().coreCount());
     placementRound.request();
   }
 
@@ -204,7 +211,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
       return chooseByShare() != null;
     }
     return !runnableDrivers.isEmpty()
-        && (context.workers().getPlacement().hasFreeSlot() || getNextDriver().mayExceedSlots());
+        && (workers.getPlacement().hasFreeSlot() || getNextDriver().mayExceedSlots());
   }
 
   /** A small stage of raised priority, such as a query's, precedes the jobs of every queue. */
@@ -213,20 +220,18 @@ public final class DriverManager implements WorkerRegistry.Listener {
   }
 
   private @Nullable JobDriver chooseByShare() {
-    return shares.chooseJob(context.workers().getPlacement().hasFreeSlot());
+    return shares.chooseJob(workers.getPlacement().hasFreeSlot());
   }
 
   private JobDriver getNextDriver() {
-    return queue.getNextJob(context.workers().getCapacity().coreCount());
+    return queue.getNextJob(workers.getCapacity().coreCount());
   }
 
   private void startTasks() {
     isWaitingForMemory = false;
-    long endMillis = context.loop().getElapsedMillis() + MAX_ROUND_MILLIS;
+    long endMillis = loop.getElapsedMillis() + MAX_ROUND_MILLIS;
     for (int count = 0;
-        count < MAX_STARTS_PER_ROUND
-            && context.loop().getElapsedMillis() < endMillis
-            && canStartTask();
+        count < MAX_STARTS_PER_ROUND && loop.getElapsedMillis() < endMillis && canStartTask();
         count++) {
       JobDriver driver = chooseDriver();
       if (!memoryAdmission.admitsTask(driver)) {
@@ -252,19 +257,18 @@ public final class DriverManager implements WorkerRegistry.Listener {
       return requireNonNull(chooseByShare());
     }
     WorkerSlots worker =
-        context.workers().getTopology().getGroupCount() > 1
-            ? context.workers().getPlacement().sampleFreeWorker()
+        workers.getTopology().getGroupCount() > 1
+            ? workers.getPlacement().sampleFreeWorker()
             : null;
     return queue.chooseJob(
-        context.workers().getCapacity().coreCount(),
+        workers.getCapacity().coreCount(),
         getBacklogLimit(),
         driver -> worker == null || driver.acceptsWorker(worker));
   }
 
   private int getBacklogLimit() {
     return Math.max(
-        MIN_BACKLOG_LIMIT,
-        JobAffinity.MIN_JOBS_PER_GROUP * context.workers().getTopology().getGroupCount());
+        MIN_BACKLOG_LIMIT, JobAffinity.MIN_JOBS_PER_GROUP * workers.getTopology().getGroupCount());
   }
 
   public void onJobEvent(long jobId, WorkerSession worker, WorkerEvent event) {
@@ -283,7 +287,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
    * safe because a driver ignores the events of a merge that it has discarded meanwhile.
    */
   public void onMergeEvent(WorkerSession worker, WorkerEvent.MergeEvent event) {
-    context.background().addAction(() -> onJobEvent(event.outputId().jobId(), worker, event));
+    background.addAction(() -> onJobEvent(event.outputId().jobId(), worker, event));
   }
 
   @Override
@@ -300,10 +304,10 @@ public final class DriverManager implements WorkerRegistry.Listener {
     updateShares();
     diskPressure.resolveBlockedWrites();
     diskPressure.resumeIfPossible();
-    if (context.workers().hasDrainingWorkerWithTasks()) {
+    if (workers.hasDrainingWorkerWithTasks()) {
       drivers.values().forEach(JobDriver::evacuateDrainingWorkers);
     }
-    int idleCoreCount = context.workers().getPlacement().countIdleCores();
+    int idleCoreCount = workers.getPlacement().countIdleCores();
     memoryAdmission.onTick(isWaitingForMemory ? idleCoreCount : 0);
     if (runnableDrivers.isEmpty() || isWaitingForMemory) {
       for (JobDriver driver : drivers.values()) {

@@ -1,8 +1,6 @@
 package io.willow.coordinator.driver;
 
 import io.willow.coordinator.runtime.EventLoop;
-import io.willow.coordinator.runtime.Proposer;
-import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.rpc.control.WrittenBlock;
@@ -30,49 +28,52 @@ final class ExternalCommit {
   private final JobPreparer preparer;
   private final Job job;
   private final DriverLog log;
-  private final Consumer<@Nullable String> waitListener;
-  private final Runnable onCommitted;
+  private @Nullable String waitReason;
   private int attemptCount;
   private long retryMillis = MIN_RETRY_MILLIS;
 
-  ExternalCommit(
-      EventLoop loop,
-      ClusterState state,
-      Proposer proposer,
-      JobPreparer preparer,
-      Job job,
-      Consumer<@Nullable String> waitListener,
-      Runnable onCommitted) {
+  ExternalCommit(EventLoop loop, JobPreparer preparer, Job job, DriverLog log) {
     this.loop = loop;
     this.preparer = preparer;
     this.job = job;
-    this.waitListener = waitListener;
-    this.onCommitted = onCommitted;
-    log = new DriverLog(loop, state, proposer, job);
+    this.log = log;
   }
 
-  void commitFiles(Committer committer, List<WrittenBlock> files, Consumer<Throwable> onFailure) {
-    waitListener.accept("Its commit waits for the earlier jobs that read its directory");
+  @Nullable String getWaitReason() {
+    return waitReason;
+  }
+
+  void commitFiles(
+      Committer committer,
+      List<WrittenBlock> files,
+      Runnable onCommitted,
+      Consumer<Throwable> onFailure) {
+    waitReason = "Its commit waits for the earlier jobs that read its directory";
     log.awaitEarlierReaders(
         () ->
             runIfCurrentDriver(
                 () -> {
-                  waitListener.accept(null);
-                  startAttempt(committer, files, onFailure);
+                  waitReason = null;
+                  startAttempt(committer, files, onCommitted, onFailure);
                 }));
   }
 
   private void startAttempt(
-      Committer committer, List<WrittenBlock> files, Consumer<Throwable> onFailure) {
+      Committer committer,
+      List<WrittenBlock> files,
+      Runnable onCommitted,
+      Consumer<Throwable> onFailure) {
     attemptCount++;
     handleResult(
         committer.commitFiles(files, log),
         _ -> onCommitted.run(),
         failure ->
             settleAttempts(
+                onCommitted,
                 () -> {
                   if (failure instanceof UncheckedIOException && attemptCount < MAX_ATTEMPTS) {
-                    scheduleRetry(failure, () -> startAttempt(committer, files, onFailure));
+                    scheduleRetry(
+                        failure, () -> startAttempt(committer, files, onCommitted, onFailure));
                   } else {
                     onFailure.accept(failure);
                   }
@@ -80,22 +81,24 @@ final class ExternalCommit {
   }
 
   /** Runs either {@code onCommitted}, or {@code onUncommitted} once no attempt can take effect. */
-  void settleAttempts(Runnable onUncommitted) {
+  void settleAttempts(Runnable onCommitted, Runnable onUncommitted) {
     PendingCommit pending = log.findPendingCommit();
     if (pending == null) {
+      waitReason = null;
       onUncommitted.run();
     } else if (pending.isApplied()) {
       onCommitted.run();
     } else {
       Consumer<Throwable> retry =
-          failure -> scheduleRetry(failure, () -> settleAttempts(onUncommitted));
+          failure -> scheduleRetry(failure, () -> settleAttempts(onCommitted, onUncommitted));
       handleResult(
           preparer.recoverCommit(job, pending, log),
           isCommitted -> {
             if (isCommitted) {
               onCommitted.run();
             } else {
-              handleResult(log.clearAttempt(), _ -> settleAttempts(onUncommitted), retry);
+              handleResult(
+                  log.clearAttempt(), _ -> settleAttempts(onCommitted, onUncommitted), retry);
             }
           },
           retry);
@@ -103,7 +106,7 @@ final class ExternalCommit {
   }
 
   private void scheduleRetry(Throwable failure, Runnable action) {
-    waitListener.accept("Retrying the commit after: " + failure.getMessage());
+    waitReason = "Retrying the commit after: " + failure.getMessage();
     loop.schedule(retryMillis, () -> runIfCurrentDriver(action));
     retryMillis = Math.min(2 * retryMillis, MAX_RETRY_MILLIS);
   }

@@ -2,53 +2,35 @@ package io.willow.coordinator.driver;
 
 import static java.util.Objects.requireNonNull;
 
-import io.willow.api.JobState;
 import io.willow.api.StageStatus;
-import io.willow.columnar.ErrorCode;
-import io.willow.columnar.WillowException;
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.coordinator.state.CatalogChange;
-import io.willow.coordinator.state.Command;
+import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobOutcome;
-import io.willow.coordinator.state.Manifest;
-import io.willow.coordinator.state.Run;
-import io.willow.coordinator.state.StageLayout;
+import io.willow.coordinator.state.RunSpec;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WorkerEvent;
-import io.willow.rpc.control.WrittenBlock;
-import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.JobQueue;
-import io.willow.scheduler.JobRank;
 import io.willow.scheduler.QueueShares;
 import io.willow.scheduler.ShuffleBudget;
 import io.willow.scheduler.WorkEstimate;
 import io.willow.scheduler.WorkerSlots;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Drives one job in one epoch: an event-driven state machine with no threads, I/O or clock.
  *
  * <pre>
  * PREPARING -> ADOPTING -> RUNNING <-> SUSPENDED
- *   RUNNING -> COMMITTING (only for a target outside the cluster)
- *   any of these -> ENDING (the outcome is proposed) -> CLOSED (the job ended or has a new driver)
+ *   any of these -> ENDING (the commit or failure has begun) -> CLOSED (the job ended or has a new driver)
  * </pre>
  */
 public final class JobDriver {
-  private static final Logger LOG = LoggerFactory.getLogger(JobDriver.class);
-
-  /** How long a new driver waits for workers to report their outputs before it starts tasks. */
-  private static final long ADOPTION_TIMEOUT_MILLIS = 2_000;
-
-  /** Fewer workers that miss the timeout are likelier to be frozen than busy. */
-  private static final int MIN_LATE_ADOPTIONS = 8;
-
   private static final int MAX_REPORTED_SQL_LENGTH = 64 << 10;
 
   private enum Phase {
@@ -56,54 +38,44 @@ public final class JobDriver {
     ADOPTING,
     RUNNING,
     SUSPENDED,
-    COMMITTING,
     ENDING,
     CLOSED
   }
 
-  private record Prepared(PreparedJob job, JobExecution execution, RetryPolicy retryPolicy) {
-    StageGraph getGraph() {
-      return execution.getGraph();
-    }
-  }
-
-  private final DriverContext context;
-  private final PreparationAttempts preparation;
-  private final ExternalCommit externalCommit;
-  private final Consumer<JobDriver> changeListener;
+  private final EventLoop loop;
+  private final WorkerRegistry workers;
   private final Job job;
-  private final Job.Execution assignment;
-  private final Run run;
+  private final RunSpec run;
   private final QueueShares.Share<JobDriver> share;
+  private final PreparationAttempts preparation;
+  private final RunningJob.Factory jobFactory;
+  private final Consumer<JobDriver> changeListener;
+  private final JobCommit commit;
   private final StageTiming timing = new StageTiming();
   private Phase phase = Phase.PREPARING;
-  private @Nullable Prepared prepared;
+  private @Nullable RunningJob prepared;
   private List<StageExecution> runnableStages = List.of();
   private @Nullable String waitReason = "Not planned yet";
-  private JobRank rank = new JobRank(0, 0);
 
   JobDriver(
-      DriverContext context,
-      JobPreparer preparer,
+      EventLoop loop,
+      WorkerRegistry workers,
       Job job,
+      RunSpec run,
       QueueShares.Share<JobDriver> share,
+      PreparationAttempts preparation,
+      RunningJob.Factory jobFactory,
+      Function<Supplier<JobOutcome.Counters>, JobCommit> commitFactory,
       Consumer<JobDriver> changeListener) {
-    this.share = share;
-    this.context = context;
-    preparation = new PreparationAttempts(context.loop(), context.state(), preparer, job);
+    this.loop = loop;
+    this.workers = workers;
     this.job = job;
+    this.run = run;
+    this.share = share;
+    this.preparation = preparation;
+    this.jobFactory = jobFactory;
     this.changeListener = changeListener;
-    assignment = requireNonNull(job.execution());
-    run = context.state().getJobs().getRun(job);
-    externalCommit =
-        new ExternalCommit(
-            context.loop(),
-            context.state(),
-            context.proposer(),
-            preparer,
-            job,
-            this::setWaitReason,
-            () -> endCommit(this::proposeCommitted));
+    commit = commitFactory.apply(this::getCounters);
   }
 
   long getJobId() {
@@ -115,12 +87,12 @@ public final class JobDriver {
   }
 
   long getEpoch() {
-    return assignment.epoch();
+    return requireNonNull(job.execution()).epoch();
   }
 
   /** Constant once the job is prepared. */
   long getRank() {
-    return rank.millis();
+    return prepared == null ? 0 : prepared.rank().millis();
   }
 
   /** Records the job's remaining work, and whether it has a runnable task, in {@code queue}. */
@@ -130,9 +102,8 @@ public final class JobDriver {
           requireNonNull(prepared)
               .getGraph()
               .getRemainingWork()
-              .addDependents(
-                  job.spec().downstreamBytes(), context.workers().getCapacity().coreCount());
-      queue.putJob(job.id(), this, rank, work, hasRunnableTask());
+              .addDependents(job.spec().downstreamBytes(), workers.getCapacity().coreCount());
+      queue.putJob(job.id(), this, prepared.rank(), work, hasRunnableTask());
     } else {
       queue.removeJob(job.id());
     }
@@ -154,11 +125,11 @@ public final class JobDriver {
   }
 
   boolean isQuery() {
-    return run.spec().hasOwner();
+    return run.hasOwner();
   }
 
   void prepareJob() {
-    externalCommit.settleAttempts(
+    commit.settleEarlierCommit(
         () ->
             preparation.startAttempt(
                 result -> applyEvent(() -> onPrepared(result)),
@@ -172,93 +143,31 @@ public final class JobDriver {
       return;
     }
     waitReason = retry.waitReason();
-    context.loop().schedule(retry.delayMillis(), () -> applyEvent(this::prepareJob));
+    loop.schedule(retry.delayMillis(), () -> applyEvent(this::prepareJob));
   }
 
   private void onPrepared(PreparedJob preparedJob) {
     waitReason = null;
     String refusal = preparation.findRefusal(preparedJob.stages());
     if (refusal != null) {
-      proposeEnd(
-          new JobOutcome(JobState.REFUSED, ErrorCode.LIMIT_EXCEEDED, refusal, getCounters()),
-          new CatalogChange.None(),
-          List.of());
+      phase = Phase.ENDING;
+      commit.refuseJob(refusal);
       return;
     }
-    StageGraph graph = new StageGraph(preparedJob);
-    // A different fingerprint means that attached files changed: the job then starts afresh.
-    if (assignment.planFingerprint() == preparedJob.fingerprint()) {
-      graph.restoreLayouts(assignment.layouts());
-    }
-    graph.predictWork(context.predictor(), context.state().getProfiles());
-    rank = JobRank.of(run.submittedAtMillis(), run.spec().priority(), graph.getRemainingWork());
-    JobExecution execution =
-        new JobExecution(
-            context,
-            job.id(),
-            assignment.epoch(),
-            rank,
-            share,
-            graph,
-            new JobAffinity(
-                context.state(), context.workers(), graph.getScanBytes(), run.spec().priority()),
-            () -> applyEvent(() -> {}));
-    prepared = new Prepared(preparedJob, execution, new RetryPolicy(context.workers(), execution));
+    prepared = jobFactory.startJob(preparedJob, () -> applyEvent(() -> {}));
     phase = Phase.ADOPTING;
-    if (assignment.epoch() > 1) {
-      context.workers().listAvailable().forEach(execution::onWorkerAvailable);
-      scheduleAdoptionTimeout(execution);
-    }
-  }
-
-  /**
-   * After a failover each worker answers a thousand drivers, so the wait lasts while answers
-   * arrive.
-   */
-  private void scheduleAdoptionTimeout(JobExecution execution) {
-    int pendingCount = execution.getAdoptingWorkerCount();
-    context
-        .loop()
-        .schedule(
-            ADOPTION_TIMEOUT_MILLIS,
-            () -> {
-              int remainingCount = execution.getAdoptingWorkerCount();
-              if (phase == Phase.ADOPTING
-                  && remainingCount < pendingCount
-                  && remainingCount >= MIN_LATE_ADOPTIONS) {
-                scheduleAdoptionTimeout(execution);
-              } else {
-                applyEvent(this::endAdoption);
-              }
-            });
-  }
-
-  private void endAdoption() {
-    if (phase == Phase.ADOPTING) {
-      phase = Phase.RUNNING;
-      if (assignment.epoch() > 1) {
-        LOG.info(
-            "Adopted job {} in epoch {} with {} finished tasks",
-            job.id(),
-            assignment.epoch(),
-            requireNonNull(prepared).getGraph().getStages().stream()
-                .mapToInt(StageExecution::getOutputCount)
-                .sum());
-      }
-    }
   }
 
   /** Applies an event and derives the next steps. An exception fails this job and no other. */
   private void applyEvent(Runnable event) {
-    if (phase == Phase.COMMITTING || phase == Phase.ENDING || phase == Phase.CLOSED) {
+    if (phase == Phase.ENDING || phase == Phase.CLOSED) {
       return;
     }
     try {
       event.run();
       if (prepared != null) {
         advance(prepared);
-        timing.recordTransitions(
-            prepared.getGraph().getStages(), context.loop().getElapsedMillis());
+        timing.recordTransitions(prepared.getGraph().getStages(), loop.getElapsedMillis());
       }
     } catch (RuntimeException e) {
       failJob(e);
@@ -266,194 +175,31 @@ public final class JobDriver {
     changeListener.accept(this);
   }
 
-  private void applyIfPrepared(Consumer<Prepared> event) {
-    Prepared current = prepared;
+  private void applyIfPrepared(Consumer<RunningJob> event) {
+    RunningJob current = prepared;
     if (current != null) {
       applyEvent(() -> event.accept(current));
     }
   }
 
-  private void advance(Prepared current) {
-    if (current.execution().getAdoptingWorkerCount() == 0) {
-      endAdoption();
+  private void advance(RunningJob current) {
+    if (phase == Phase.ADOPTING && current.adoption().tryOpen()) {
+      phase = Phase.RUNNING;
     }
     if (phase != Phase.RUNNING) {
       return;
     }
     if (current.getGraph().isComplete() && !isQuery()) {
-      proposeCommit(current);
-      return;
+      phase = Phase.ENDING;
+      commit.commitJob(current.plan(), current.getGraph());
+    } else {
+      runnableStages = current.sequencer().advanceStages();
     }
-    ClusterCapacity capacity = context.workers().getCapacity().getJobShare(countCompetingJobs());
-    for (StageExecution stage : current.getGraph().findStagesWithNewHotKey()) {
-      if (capacity.workerCount() > 0 && trySwitchPlan(current, stage)) {
-        break;
-      }
-    }
-    current.getGraph().getStages().forEach(current.execution().getRetention()::startNextPassIfDue);
-    for (StageExecution stage : current.getGraph().getStages()) {
-      if (stage.hasIndivisibleStraggler && !stage.isComplete() && trySwitchPlan(current, stage)) {
-        break;
-      }
-    }
-    runnableStages =
-        capacity.workerCount() == 0 ? List.of() : current.getGraph().findRunnableStages();
-    for (StageExecution stage : runnableStages) {
-      if (!stage.hasLayout()) {
-        if (trySwitchPlan(current, stage)) {
-          advance(current);
-          return;
-        }
-        fixLayout(current, stage, capacity);
-        if (!stage.hasUnstartedTasks()) { // Every task waits for another pass.
-          advance(current);
-          return;
-        }
-      }
-    }
-    runnableStages =
-        runnableStages.stream()
-            .filter(current.execution().getIsolation()::mayStartTask)
-            .filter(current.execution().getMerges()::prepareInputs)
-            .filter(stage -> !current.execution().shouldHoldBack(stage))
-            .toList();
-  }
-
-  /** Returns the number of equal parts of the cluster of which this job gets one. */
-  private int countCompetingJobs() {
-    int queueJobCount =
-        context
-            .state()
-            .getJobs()
-            .getQueues()
-            .getQueue(run.spec().scheduling().queue())
-            .runningJobCount();
-    return Math.min(
-        context.state().getJobs().getRunningJobCount(),
-        (int) Math.ceil(queueJobCount / share.getClusterFraction()));
-  }
-
-  private boolean trySwitchPlan(Prepared current, StageExecution stage) {
-    // The decision is final, so a worker that is briefly suspected must not change it.
-    ClusterCapacity capacity = context.workers().getTopology().getMemberCapacity();
-    int jobCoreCount =
-        capacity.getJobShare(context.state().getJobs().getRunningJobCount()).coreCount();
-    PreparedJob.Fallback fallback =
-        current.getGraph().findFallback(stage, jobCoreCount, capacity.coreCount()).orElse(null);
-    if (fallback == null || preparation.findRefusal(fallback.stages()) != null) {
-      return false;
-    }
-    LOG.info(
-        "Job {} switches plans: stage {} has a {}", job.id(), stage.plan.id(), fallback.trigger());
-    current.getGraph().getStages().forEach(current.execution().getRetention()::releaseIfTrimmed);
-    current.getGraph().switchPlan(fallback).forEach(current.execution()::releaseStage);
-    current.getGraph().predictWork(context.predictor(), context.state().getProfiles());
-    return true;
-  }
-
-  private void fixLayout(Prepared current, StageExecution stage, ClusterCapacity capacity) {
-    stage.setLayout(
-        new StageLayout(
-            assignment.epoch(),
-            current
-                .getGraph()
-                .chooseShape(stage, stage.createSizing(context.sizingOptions(), capacity))));
-    stage.mayBePushed =
-        context
-            .pushMergePolicy()
-            .mayPush(
-                stage.getLayout().shape(),
-                current.execution().getAffinity().getWorkerCount(),
-                capacity);
-    // Among several jobs, some use the network while others use the cores.
-    if (capacity.equals(context.workers().getCapacity())) {
-      stage.forwardTargets = current.execution().getForwarding().chooseTargets(stage);
-    }
-    // Tasks start without waiting for the log. If the layout is never committed, the next
-    // driver discards their output.
-    context
-        .proposer()
-        .propose(
-            new Command.FixLayout(
-                job.id(), current.job().fingerprint(), stage.plan.id(), stage.getLayout()));
-  }
-
-  private void proposeCommit(Prepared current) {
-    context
-        .proposer()
-        .propose(
-            new Command.SaveProfiles(
-                current.getGraph().collectProfiles(job.spec().getProfileKey())));
-    List<WrittenBlock> blocks =
-        current.getGraph().getFinalOutputs().stream()
-            .flatMap(output -> output.blocks().stream())
-            .toList();
-    if (current.job().committer() instanceof Committer committer) {
-      phase = Phase.COMMITTING;
-      externalCommit.commitFiles(committer, blocks, failure -> endCommit(() -> failJob(failure)));
-      return;
-    }
-    phase = Phase.ENDING;
-    logFiles(current.job().change(), blocks);
-  }
-
-  /** Logs one manifest at a time. The entry with the last one is the commit. */
-  private void logFiles(CatalogChange change, List<WrittenBlock> blocks) {
-    if (blocks.size() <= Manifest.MAX_FILE_COUNT) {
-      proposeEnd(new JobOutcome(JobState.COMMITTED, null, null, getCounters()), change, blocks);
-      return;
-    }
-    context
-        .proposer()
-        .propose(
-            new Command.StageFiles(
-                job.id(), assignment.epoch(), blocks.subList(0, Manifest.MAX_FILE_COUNT)),
-            () -> {
-              if (phase == Phase.ENDING) {
-                try {
-                  logFiles(change, blocks.subList(Manifest.MAX_FILE_COUNT, blocks.size()));
-                } catch (WillowException e) {
-                  failJob(e);
-                }
-              }
-            });
-  }
-
-  private void endCommit(Runnable proposal) {
-    proposal.run();
-    changeListener.accept(this);
-  }
-
-  private void proposeCommitted() {
-    proposeEnd(
-        new JobOutcome(JobState.COMMITTED, null, null, getCounters()),
-        new CatalogChange.None(),
-        List.of());
   }
 
   private void failJob(Throwable failure) {
-    JobOutcome outcome;
-    if (failure instanceof WillowException error) {
-      outcome = new JobOutcome(JobState.FAILED, error.code(), error.getMessage(), getCounters());
-    } else if (failure instanceof UncheckedIOException) {
-      outcome =
-          new JobOutcome(
-              JobState.FAILED,
-              null,
-              PreparationAttempts.describeReadFailure(failure),
-              getCounters());
-    } else {
-      LOG.error("Job {} failed", job.id(), failure);
-      outcome = new JobOutcome(JobState.FAILED, null, "Internal error: " + failure, getCounters());
-    }
-    proposeEnd(outcome, new CatalogChange.None(), List.of());
-  }
-
-  private void proposeEnd(JobOutcome outcome, CatalogChange change, List<WrittenBlock> blocks) {
-    context
-        .proposer()
-        .propose(new Command.EndJob(job.id(), assignment.epoch(), outcome, change, blocks));
     phase = Phase.ENDING;
+    commit.failJob(failure);
   }
 
   boolean hasRunnableTask() {
@@ -463,12 +209,11 @@ public final class JobDriver {
   /** A small stage of raised priority does not wait for the tasks of other jobs to free slots. */
   boolean mayExceedSlots() {
     return hasRaisedPriority()
-        && runnableStages.getFirst().getTasks().size()
-            <= context.workers().getCapacity().coreCount();
+        && runnableStages.getFirst().getTasks().size() <= workers.getCapacity().coreCount();
   }
 
   boolean hasRaisedPriority() {
-    return run.spec().priority() > 0;
+    return run.priority() > 0;
   }
 
   boolean acceptsWorker(WorkerSlots worker) {
@@ -493,25 +238,7 @@ public final class JobDriver {
       prepared.execution().onJobAdopted(worker, adopted);
       return;
     }
-    applyIfPrepared(
-        current -> {
-          switch (event) {
-            case WorkerEvent.TaskSucceeded succeeded ->
-                current.execution().onTaskSucceeded(worker, succeeded);
-            case WorkerEvent.TaskFailed failed ->
-                current.retryPolicy().handleFailure(worker, failed);
-            case WorkerEvent.TaskCrashed crash ->
-                current.execution().getIsolation().onTaskCrashed(worker, crash);
-            case WorkerEvent.BlockCorrupt corrupt ->
-                current.execution().onBlockCorrupt(corrupt.blockId());
-            case WorkerEvent.MergeEvent merge ->
-                current.execution().getMerges().onMergeEvent(merge);
-            case WorkerEvent.StageHeld held -> current.execution().onStageHeld(worker, held);
-            case WorkerEvent.JobAdopted adopted ->
-                current.execution().onJobAdopted(worker, adopted);
-            default -> throw new IllegalArgumentException("Not a job event: " + event);
-          }
-        });
+    applyIfPrepared(current -> current.onWorkerEvent(worker, event));
   }
 
   void onWorkerAvailable(WorkerSession worker) {
@@ -573,7 +300,7 @@ public final class JobDriver {
         .sum();
   }
 
-  void setWaitReason(@Nullable String reason) {
+  void setWaitReason(String reason) {
     waitReason = reason;
   }
 
@@ -584,22 +311,9 @@ public final class JobDriver {
 
   /** Returns a query's result, or null while any part of it is missing. */
   public @Nullable QueryOutput findQueryOutput() {
-    if (phase != Phase.RUNNING || prepared == null || !prepared.getGraph().isComplete()) {
-      return null;
-    }
-    // A client may now receive parts, which only this plan can continue.
-    prepared.getGraph().discardFallbacks();
-    return new QueryOutput(
-        prepared.job().result(),
-        prepared.getGraph().getFinalOutputs().stream()
-            .map(
-                output ->
-                    new QueryOutput.Part(
-                        output.worker().getInfo().address(),
-                        output.id(),
-                        output.startPosition(),
-                        output.orderHash()))
-            .toList());
+    return phase == Phase.RUNNING && prepared != null && prepared.getGraph().isComplete()
+        ? prepared.getQueryOutput()
+        : null;
   }
 
   /** Recomputes a part of the query's result that could not be read. */
@@ -609,7 +323,11 @@ public final class JobDriver {
 
   /** Ends a query whose result has been delivered. */
   public void completeQuery() {
-    applyEvent(this::proposeCommitted);
+    applyEvent(
+        () -> {
+          phase = Phase.ENDING;
+          commit.proposeCommitted();
+        });
   }
 
   private JobOutcome.Counters getCounters() {
@@ -624,9 +342,9 @@ public final class JobDriver {
             : text;
     if (prepared == null) {
       return new JobProgress(
-          job.id(), 0, 0, getCounters(), waitReason, List.of(), List.of(), statement);
+          job.id(), 0, 0, getCounters(), findWaitReason(), List.of(), List.of(), statement);
     }
-    long nowMillis = context.loop().getElapsedMillis();
+    long nowMillis = loop.getElapsedMillis();
     List<StageStatus> stages =
         includeStages
             ? prepared.getGraph().listStatuses(stage -> timing.getStatus(stage, nowMillis))
@@ -636,14 +354,18 @@ public final class JobDriver {
         timing.computeFraction(prepared.getGraph().getStages(), nowMillis),
         timing.predictRemainingPathSeconds(prepared.getGraph().getStages(), nowMillis),
         getCounters(),
-        findWaitReason(prepared.execution()),
+        findWaitReason(),
         stages,
         includeStages ? prepared.getGraph().listBusyWorkerIds() : List.of(),
         statement);
   }
 
-  private @Nullable String findWaitReason(JobExecution execution) {
-    String reason = waitReason != null ? waitReason : execution.getWaitReason();
+  private @Nullable String findWaitReason() {
+    if (commit.getWaitReason() instanceof String reason) {
+      return reason;
+    }
+    String reason =
+        waitReason != null || prepared == null ? waitReason : prepared.execution().getWaitReason();
     return reason == null && hasRunnableTask() && !isActive()
         ? "Jobs that rank earlier occupy every task slot, or the memory for shuffle output"
         : reason;
@@ -653,13 +375,8 @@ public final class JobDriver {
     phase = Phase.CLOSED;
     if (prepared != null) {
       prepared.execution().close(hasJobEnded);
-      if (prepared.job().committer() instanceof Committer committer
-          && context.state().getJobs().findJob(job.id()) instanceof Job current
-          && current.outcome() != null
-          && current.getState() != JobState.COMMITTED) {
-        committer.deleteWrittenFiles();
-      }
     }
+    commit.close(prepared == null ? null : prepared.plan().committer());
     changeListener.accept(this);
   }
 }

@@ -1,16 +1,11 @@
 package io.willow.coordinator.driver;
 
-import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.BackgroundQueue;
-import io.willow.coordinator.runtime.EventLoop;
-import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WorkerEvent;
-import io.willow.scheduler.JobRank;
-import io.willow.scheduler.QueueShares;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  * returns, its work is adopted exactly as after a driver failover.
  */
 final class JobExecution {
-  private static final int ATTEMPT_COUNTER_BITS = 24;
 
   private final BackgroundQueue background;
   private final StageGraph graph;
@@ -36,61 +30,34 @@ final class JobExecution {
   private final Runnable changeListener;
 
   JobExecution(
-      DriverContext context,
-      long jobId,
-      long epoch,
-      JobRank rank,
-      QueueShares.Share<?> share,
+      BackgroundQueue background,
       StageGraph graph,
       JobAffinity affinity,
+      WorkerLinks links,
+      PushMerges merges,
+      Forwarding forwarding,
+      CrashIsolation isolation,
+      TaskDivision division,
+      RunningAttempts attempts,
+      AttemptLauncher launcher,
+      TaskOutputs outputs,
+      JobAdoption adoption,
+      ShuffleRetention retention,
       Runnable changeListener) {
+    this.background = background;
     this.graph = graph;
     this.affinity = affinity;
+    this.links = links;
+    this.merges = merges;
+    this.forwarding = forwarding;
+    this.isolation = isolation;
+    this.division = division;
+    this.attempts = attempts;
+    this.launcher = launcher;
+    this.outputs = outputs;
+    this.adoption = adoption;
+    this.retention = retention;
     this.changeListener = changeListener;
-    background = context.background();
-    EventLoop loop = context.loop();
-    ClusterState state = context.state();
-    WorkerRegistry workers = context.workers();
-    // The random session id keeps block ids unique even if a restored catalog reuses job ids.
-    long firstAttemptNumber =
-        ((context.sessionId() + epoch) << ATTEMPT_COUNTER_BITS) & Long.MAX_VALUE;
-    links = new WorkerLinks(jobId, epoch);
-    merges = new PushMerges(context.pushMergePolicy(), links, jobId, firstAttemptNumber);
-    forwarding = new Forwarding(workers, context.pushMergePolicy(), jobId);
-    isolation = new CrashIsolation(loop, workers, graph);
-    division = new TaskDivision(loop, state, workers, graph, links);
-    attempts =
-        new RunningAttempts(
-            loop,
-            context.predictor(),
-            state,
-            workers.getPlacement(),
-            share,
-            links,
-            isolation,
-            changeListener);
-    launcher =
-        new AttemptLauncher(
-            loop,
-            state,
-            workers,
-            context.locator(),
-            jobId,
-            firstAttemptNumber,
-            rank,
-            share,
-            affinity,
-            links,
-            merges,
-            forwarding,
-            isolation,
-            attempts);
-    outputs =
-        new TaskOutputs(
-            loop, state, workers, jobId, graph, links, merges, isolation, division, attempts);
-    adoption = new JobAdoption(epoch, graph, links, division, attempts);
-    retention =
-        new ShuffleRetention(workers, context.sizingOptions(), links, outputs::releaseStage);
   }
 
   StageGraph getGraph() {

@@ -92,7 +92,11 @@ final class PreparationAttempts {
 
   /** Returns why no worker can run the job, or null if one can. */
   @Nullable String findRefusal(List<PreparedStage> stages) {
-    Collection<WorkerInfo> workers = state.getMembers().getWorkers();
+    return findRefusal(state.getMembers(), stages);
+  }
+
+  static @Nullable String findRefusal(Members members, List<PreparedStage> stages) {
+    Collection<WorkerInfo> workers = members.getWorkers();
     for (PreparedStage stage : stages) {
       if (!workers.isEmpty() && workers.stream().noneMatch(stage::fitsWorker)) {
         WorkerInfo largest =

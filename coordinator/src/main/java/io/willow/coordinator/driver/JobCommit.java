@@ -1,0 +1,135 @@
+package io.willow.coordinator.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import io.willow.api.JobState;
+import io.willow.columnar.ErrorCode;
+import io.willow.columnar.WillowException;
+import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.state.CatalogChange;
+import io.willow.coordinator.state.ClusterState;
+import io.willow.coordinator.state.Command;
+import io.willow.coordinator.state.Job;
+import io.willow.coordinator.state.JobOutcome;
+import io.willow.coordinator.state.Manifest;
+import io.willow.rpc.control.WrittenBlock;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Ends one job: commits its output in the cluster or outside it, or logs why it has none. */
+final class JobCommit {
+  private static final Logger LOG = LoggerFactory.getLogger(JobCommit.class);
+
+  private final ClusterState state;
+  private final Proposer proposer;
+  private final ExternalCommit externalCommit;
+  private final Job job;
+  private final Supplier<JobOutcome.Counters> counters;
+  private final long epoch;
+  private boolean isClosed;
+
+  JobCommit(
+      ClusterState state,
+      Proposer proposer,
+      ExternalCommit externalCommit,
+      Job job,
+      Supplier<JobOutcome.Counters> counters) {
+    this.state = state;
+    this.proposer = proposer;
+    this.externalCommit = externalCommit;
+    this.job = job;
+    this.counters = counters;
+    epoch = requireNonNull(job.execution()).epoch();
+  }
+
+  /** Runs {@code onUncommitted} unless an earlier driver's commit has taken effect. */
+  void settleEarlierCommit(Runnable onUncommitted) {
+    externalCommit.settleAttempts(this::proposeCommitted, onUncommitted);
+  }
+
+  @Nullable String getWaitReason() {
+    return externalCommit.getWaitReason();
+  }
+
+  void commitJob(PreparedJob prepared, StageGraph graph) {
+    proposer.propose(new Command.SaveProfiles(graph.collectProfiles(job.spec().getProfileKey())));
+    List<WrittenBlock> blocks =
+        graph.getFinalOutputs().stream().flatMap(output -> output.blocks().stream()).toList();
+    if (prepared.committer() instanceof Committer committer) {
+      externalCommit.commitFiles(committer, blocks, this::proposeCommitted, this::failJob);
+    } else {
+      logFiles(prepared.change(), blocks);
+    }
+  }
+
+  void refuseJob(String reason) {
+    proposeEnd(
+        new JobOutcome(JobState.REFUSED, ErrorCode.LIMIT_EXCEEDED, reason, counters.get()),
+        new CatalogChange.None(),
+        List.of());
+  }
+
+  /** Logs one manifest at a time. The entry with the last one is the commit. */
+  private void logFiles(CatalogChange change, List<WrittenBlock> blocks) {
+    if (blocks.size() <= Manifest.MAX_FILE_COUNT) {
+      proposeEnd(new JobOutcome(JobState.COMMITTED, null, null, counters.get()), change, blocks);
+      return;
+    }
+    proposer.propose(
+        new Command.StageFiles(job.id(), epoch, blocks.subList(0, Manifest.MAX_FILE_COUNT)),
+        () -> {
+          if (!isClosed) {
+            try {
+              logFiles(change, blocks.subList(Manifest.MAX_FILE_COUNT, blocks.size()));
+            } catch (WillowException e) {
+              failJob(e);
+            }
+          }
+        });
+  }
+
+  /** Ends a job that leaves the catalog as it is. */
+  void proposeCommitted() {
+    proposeEnd(
+        new JobOutcome(JobState.COMMITTED, null, null, counters.get()),
+        new CatalogChange.None(),
+        List.of());
+  }
+
+  void failJob(Throwable failure) {
+    JobOutcome outcome;
+    if (failure instanceof WillowException error) {
+      outcome = new JobOutcome(JobState.FAILED, error.code(), error.getMessage(), counters.get());
+    } else if (failure instanceof UncheckedIOException) {
+      outcome =
+          new JobOutcome(
+              JobState.FAILED,
+              null,
+              PreparationAttempts.describeReadFailure(failure),
+              counters.get());
+    } else {
+      LOG.error("Job {} failed", job.id(), failure);
+      outcome = new JobOutcome(JobState.FAILED, null, "Internal error: " + failure, counters.get());
+    }
+    proposeEnd(outcome, new CatalogChange.None(), List.of());
+  }
+
+  private void proposeEnd(JobOutcome outcome, CatalogChange change, List<WrittenBlock> blocks) {
+    proposer.propose(new Command.EndJob(job.id(), epoch, outcome, change, blocks));
+  }
+
+  /** Stops proposing. {@code committer} deletes its files if the job has ended without a commit. */
+  void close(@Nullable Committer committer) {
+    isClosed = true;
+    if (committer != null
+        && state.getJobs().findJob(job.id()) instanceof Job current
+        && current.outcome() != null
+        && current.getState() != JobState.COMMITTED) {
+      committer.deleteWrittenFiles();
+    }
+  }
+}

@@ -1,14 +1,17 @@
 package io.willow.memory;
 
-import io.willow.memory.executor.PooledMemoryManager;
 import java.util.List;
+import java.util.ServiceLoader;
 import org.jspecify.annotations.Nullable;
 
 /** One process's page pool, arbiter, spill disks and task executor. Thread-safe. */
 public interface MemoryManager extends AutoCloseable {
   /** Maps the pool, without touching it, and creates the spill files. */
   static MemoryManager create(MemoryConfig config) {
-    return new PooledMemoryManager(config);
+    return ServiceLoader.load(MemoryManagerProvider.class, MemoryManager.class.getClassLoader())
+        .findFirst()
+        .orElseThrow()
+        .createManager(config);
   }
 
   /**

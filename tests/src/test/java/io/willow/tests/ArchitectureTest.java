@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
-import io.willow.memory.MemoryManager;
-import io.willow.memory.executor.PooledMemoryManager;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.util.List;
@@ -63,15 +61,9 @@ class ArchitectureTest {
         });
   }
 
-  /** The exception is the library's documented factory method, which names its implementation. */
   @Test
   void packagesFormNoCycle() {
-    slices()
-        .matching("io.willow.(**)")
-        .should()
-        .beFreeOfCycles()
-        .ignoreDependency(MemoryManager.class, PooledMemoryManager.class)
-        .check(CLASSES);
+    slices().matching("io.willow.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
   @Test

@@ -14,7 +14,7 @@ from functools import partial
 from pathlib import Path
 
 from faults.deployment import Deployment, Node
-from faults.history import wait_until
+from faults.history import list_coordinator_faults, wait_until
 from faults.network import Network
 from faults.rest_client import RestClient
 
@@ -23,7 +23,7 @@ DURATIONS = (0.05, 0.2, 0.4, 0.6, 0.8, 1.3, 2.4)
 TARGETS = ["worker", "worker", "leader", "coordinator"]
 DISK_FAULTS = ("erased-disk", "old-disk", "flip-stored", "flip-log", "drain", "drain-running", "erased-running-disk")
 WORKER_FAULTS = ("flip-stored", "flip-spilled", "drain", "drain-running", "erased-running-disk")
-RESTARTING_FAULTS = ("kill", "kill-many", "restart", "erased-disk", "old-disk", "flip-log", "drain")
+RESTARTING_FAULTS = ("kill", "kill-many", "restart", "erased-disk", "old-disk", "flip-log", "drain", "drain-running")
 LARGE_QUERY = "SELECT id, repeat('x', 1000) FROM range(100000)"  # Far larger than the socket buffers.
 FROZEN_RESULT_TIMEOUT_SECONDS = 60
 FLIPPED_BLOCK_COUNT = 20
@@ -98,6 +98,7 @@ class FaultInjector:
                 self.actions[kind] = partial(self.partition_node, deployment.network)
         self.default_kinds = list(self.actions)
         self.actions["drain"] = self.drain_worker
+        self.actions["drain-running"] = self.restart_drained_worker
         self.actions["freeze-result"] = self.freeze_during_result
 
     def inject_faults(
@@ -190,12 +191,30 @@ class FaultInjector:
 
     def drain_worker(self, fault: Fault) -> None:
         """A drained worker holds no needed copy, so its disk and another one may be lost together."""
-        self.deployment.cluster.run_command("cluster", "drain", fault.node.id, timeout_seconds=180)
+        self.repeat_cluster_command("drain", fault.node)
         other = fault.generator.choice([node for node in self.deployment.list_workers() if node is not fault.node])
         thread = self.history.start_thread(partial(self.apply_fault, replace(fault, kind="erased-disk", node=other)))
         self.erase_disk(fault)
         thread.join()
-        self.deployment.cluster.run_command("cluster", "undrain", fault.node.id)
+        self.repeat_cluster_command("undrain", fault.node)
+
+    def restart_drained_worker(self, fault: Fault) -> None:
+        self.repeat_cluster_command("drain", fault.node)
+        fault.node.restart_process()
+        self.repeat_cluster_command("undrain", fault.node)
+
+    def repeat_cluster_command(self, command: str, node: Node) -> None:
+        """Repeat `willow cluster COMMAND NODE`, which may fail only while another fault affects a coordinator."""
+
+        def try_command() -> bool:
+            start_time = time.time()
+            result = self.deployment.cluster.run_command("cluster", command, node.id, check=False, timeout_seconds=180)
+            operation = {"start_time": start_time, "time": time.time()}
+            if result.returncode != 0 and not list_coordinator_faults(self.history, operation):
+                raise RuntimeError(f"cluster {command} {node.id} failed although no coordinator did: {result.stderr}")
+            return result.returncode == 0
+
+        wait_until(try_command, f"cluster {command} {node.id} to succeed")
 
     def restore_old_disk(self, fault: Fault) -> None:
         node = fault.node

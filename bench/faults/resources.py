@@ -19,10 +19,9 @@ SAMPLE_INTERVAL_SECONDS = 2
 
 
 def measure_disk_bytes(directory: Path) -> int:
-    """Omit the history, which is meant to grow for longer than a soak lasts and has its own bound."""
     total_bytes = 0
     for parent, _, names in os.walk(directory):
-        for name in set(names) - {"history.mv"}:
+        for name in names:
             with suppress(FileNotFoundError):
                 total_bytes += os.stat(os.path.join(parent, name)).st_blocks * 512
     return total_bytes

@@ -34,6 +34,8 @@ READER_COUNT = 2
 SOAK_QUERY_CLIENT_COUNT = 8
 # A flipped bit in a copy that nobody reads must be found before the next disk is lost.
 SCRUB_OPTIONS = ("--set", "worker.scrub.interval-seconds=5")
+# The history on a coordinator's disk must reach its bound in the first quarter of a soak, or it counts as growth.
+SOAK_OPTIONS = ("--set", "history.max-bytes=8000000")
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -50,7 +52,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--interval", type=float, default=10, help="seconds between faults")
     parser.add_argument(
-        "--kinds", nargs="+", help="the kinds of fault to draw; by default all except drain and freeze-result"
+        "--kinds", nargs="+", help="the kinds of fault to draw; by default all except the drains and freeze-result"
     )
     parser.add_argument("--targets", nargs="+", choices=sorted(set(TARGETS)), default=TARGETS)
     parser.add_argument(
@@ -159,7 +161,11 @@ def main() -> None:
     arguments.out = arguments.out.resolve()
     (arguments.out / "exports").mkdir(parents=True)
     history = History(arguments.out / "history.jsonl")
-    options = (*SCRUB_OPTIONS, *(f"--set={assignment}" for assignment in arguments.set))
+    options = (
+        *SCRUB_OPTIONS,
+        *(SOAK_OPTIONS if arguments.soak_minutes else ()),
+        *(f"--set={assignment}" for assignment in arguments.set),
+    )
     settings = ClusterSettings(
         arguments.workers, arguments.worker_memory_mib, arguments.worker_cores, extra_options=options
     )

@@ -15,7 +15,7 @@ from pathlib import Path
 from engines.willow_cluster import ClusterSettings
 from faults import table_clients
 from faults.deployment import Deployment
-from faults.history import History, wait_until
+from faults.history import History
 from faults.injector import TARGETS, Fault, FaultInjector
 from faults.resources import check_resources, sample_resources
 from faults.rest_client import RestClient
@@ -29,14 +29,6 @@ DISK_DETECTION_SECONDS = 6
 def erase_running_disk(disks: list[Path], fault: Fault) -> None:
     shutil.rmtree(fault.generator.choice(disks) / fault.node.id, ignore_errors=True)
     time.sleep(DISK_DETECTION_SECONDS)
-
-
-def drain_running_worker(deployment: Deployment, fault: Fault) -> None:
-    """A command is repeated because another fault may have stopped the coordinators."""
-    run_command = partial(deployment.cluster.run_command, "cluster", check=False, timeout_seconds=180)
-    wait_until(lambda: run_command("drain", fault.node.id).returncode == 0, f"the drain of {fault.node.id}")
-    fault.node.restart_process()
-    wait_until(lambda: run_command("undrain", fault.node.id).returncode == 0, f"the undrain of {fault.node.id}")
 
 
 def run_clients(client: RestClient, directory: Path, seed: int, inject_faults: Callable[[], None]) -> None:
@@ -78,7 +70,6 @@ def run_on_local_cluster(arguments: argparse.Namespace, history: History) -> Non
             client = RestClient(deployment.cluster.directory, history)
             injector = FaultInjector(deployment, client, arguments.seed, TARGETS)
             injector.actions["erased-running-disk"] = partial(erase_running_disk, disks)
-            injector.actions["drain-running"] = partial(drain_running_worker, deployment)
             stop_event = threading.Event()
             sampler = history.start_thread(partial(sample_resources, deployment, client, stop_event))
             try:

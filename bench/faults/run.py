@@ -58,6 +58,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument(
         "--ledger", choices=TABLE_NAMES, default="managed", help="the kind of table that concurrent writers share"
     )
+    parser.add_argument("--coordinators", type=int, choices=(3, 5), default=3)
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--worker-memory-mib", type=int, default=256)
     parser.add_argument("--worker-cores", type=int, default=2)
@@ -167,7 +168,11 @@ def main() -> None:
         *(f"--set={assignment}" for assignment in arguments.set),
     )
     settings = ClusterSettings(
-        arguments.workers, arguments.worker_memory_mib, arguments.worker_cores, extra_options=options
+        arguments.workers,
+        arguments.worker_memory_mib,
+        arguments.worker_cores,
+        arguments.coordinators,
+        extra_options=options,
     )
     if arguments.cluster is None:
         history.run_recording_errors(partial(run_on_local_cluster, arguments, settings, history))

@@ -26,12 +26,12 @@ WHERE zone_id = 4;
 -- plan: BloomFilter
 SELECT email FROM accounts a WHERE zone_id = 5
   AND NOT EXISTS (SELECT 1 FROM clicks c WHERE c.account_id = a.account_id AND c.duration > a.tier * 200);
-SELECT email, coalesce(account_id IN (SELECT account_id FROM clicks), false) AS a FROM accounts WHERE zone_id = 6;
+SELECT email, /*duckdb coalesce*/(account_id IN (SELECT account_id FROM clicks)/*duckdb , false*/) AS a FROM accounts WHERE zone_id = 6;
 SELECT count(*) AS a, count(email) AS b, sum(length(url)) AS c
 FROM (SELECT * FROM accounts WHERE tier = 1) a FULL JOIN clicks USING (account_id);
 -- plan: Expand 4 projections\], \[ *Aggregate FINAL
 SELECT tier, zone_id, grouping(zone_id) AS g, count(*) AS a, max(email) AS b FROM accounts GROUP BY CUBE (tier, zone_id);
-SELECT tier, zone_id, count(*) AS a, sum(tier) AS b FROM accounts WHERE email = '' GROUP BY ROLLUP (tier, zone_id) HAVING count(*) > 0;
+SELECT tier, zone_id, count(*) AS a, sum(tier) AS b FROM accounts WHERE email = '' GROUP BY ROLLUP (tier, zone_id) /*duckdb HAVING count(*) > 0*/;
 SELECT tier, count(DISTINCT zone_id) AS a, count(DISTINCT account_id) AS b, avg(zone_id) AS c FROM accounts GROUP BY ROLLUP (tier);
 -- The sums of the finest groups overflow BIGINT, but no requested sum does.
 SELECT a, b, sum(v) AS s FROM (SELECT a, b, CASE WHEN a = b THEN 1 ELSE -1 END * 9000000000000000000 AS v
@@ -73,7 +73,7 @@ SELECT tier, count(*) AS a, count(price) AS b FROM (SELECT * FROM clicks WHERE c
 -- plan: Union
 SELECT tier, count(*) AS a FROM (SELECT * FROM clicks WHERE click_id < 9000) c LEFT JOIN (SELECT * FROM accounts WHERE account_id < 2000) a
   ON c.account_id = a.account_id OR (duration = a.account_id AND tier > 0) GROUP BY tier;
-SELECT coalesce((duration, account_id % 3) NOT IN (SELECT zone_id, region FROM zones), false) AS a, count(*) AS b FROM clicks GROUP BY 1;
+SELECT /*duckdb coalesce*/((duration, account_id % 3) NOT IN (SELECT zone_id, region FROM zones)/*duckdb , false*/) AS a, count(*) AS b FROM clicks GROUP BY 1;
 -- plan: (?i)bool_or
 SELECT count(DISTINCT account_id) AS a, count(DISTINCT CASE WHEN duration < 9 THEN account_id END) AS b,
   sum(DISTINCT IF(price > 99, account_id, NULL)) AS c, count(*) AS d FROM clicks GROUP BY click_id % 3;

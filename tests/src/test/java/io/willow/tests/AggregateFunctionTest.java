@@ -8,6 +8,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the aggregate functions through SQL, beside DuckDB queries that spell out their order. */
@@ -32,6 +33,15 @@ class AggregateFunctionTest {
   @AfterAll
   static void closeOracle() throws SQLException {
     oracle.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1", "10, 10", "300, 295", "3000, 2963", "100000, 94954"})
+  void approximateDistinctCountOfConsecutiveIntegersEqualsSparks(int count, String expected) {
+    assertThat(
+            cluster.queryRows(
+                "SELECT approx_count_distinct(int(id DIV 2)) FROM range(" + 2 * count + ")"))
+        .containsExactly(List.of(expected));
   }
 
   @Test

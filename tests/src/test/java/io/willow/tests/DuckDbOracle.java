@@ -14,7 +14,10 @@ import java.util.List;
 import java.util.UUID;
 import org.duckdb.DuckDBConnection;
 
-/** Gives a cluster and an in-process DuckDB the same tables, and compares their results. */
+/**
+ * Gives a cluster and an in-process DuckDB the same tables, and compares their results. Where the
+ * dialects differ, a block comment that starts with {@code duckdb} holds SQL that only DuckDB runs.
+ */
 public final class DuckDbOracle implements AutoCloseable {
   private final TestCluster cluster;
   private final Connection connection;
@@ -72,7 +75,7 @@ public final class DuckDbOracle implements AutoCloseable {
   public List<List<String>> queryRows(String query) throws SQLException {
     try (Connection session = connection.unwrap(DuckDBConnection.class).duplicate();
         Statement statement = session.createStatement();
-        ResultSet result = statement.executeQuery(query)) {
+        ResultSet result = statement.executeQuery(expandComments(query))) {
       List<List<String>> rows = new ArrayList<>();
       while (result.next()) {
         List<String> row = new ArrayList<>();
@@ -85,8 +88,12 @@ public final class DuckDbOracle implements AutoCloseable {
     }
   }
 
+  private static String expandComments(String query) {
+    return query.replaceAll("/\\*duckdb (.*?)\\*/", "$1");
+  }
+
   private void loadRows(String table, String query) throws SQLException {
-    executeSql("CREATE OR REPLACE TABLE " + table + " AS " + query);
+    executeSql("CREATE OR REPLACE TABLE " + table + " AS " + expandComments(query));
     for (List<String> column : queryRows("DESCRIBE " + table)) {
       if (column.get(1).equals("DOUBLE")) {
         executeSql(

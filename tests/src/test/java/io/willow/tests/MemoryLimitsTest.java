@@ -61,6 +61,7 @@ class MemoryLimitsTest {
       strings = {
         "SELECT * FROM large_values ORDER BY s",
         "SELECT DISTINCT c0, c1, c2 FROM wide_rows ORDER BY c1",
+        "SELECT DISTINCT s, upper(s) AS u, repeat(s, 2) AS r FROM large_values",
         "SELECT a.c0, a.c1, a.c2, b.c3 FROM wide_rows a JOIN wide_rows b ON a.i = b.i + 2",
         "SELECT * FROM large_values ORDER BY i LIMIT 5",
         "SELECT i, lag(s) OVER (ORDER BY i) AS p FROM large_values",

@@ -189,6 +189,12 @@ class TextFilesTest {
   }
 
   @Test
+  void numbersHeaderNamesThatDifferOnlyInCaseAsSparkDoes() throws IOException {
+    assertThat(readContent(writeFile("a.csv", "a,A\n1,2\n")))
+        .isEqualTo("[a0 BIGINT, A1 BIGINT][[1, 2]]");
+  }
+
+  @Test
   void appliesOptions() throws IOException {
     Path file =
         Files.writeString(directory.resolve("a.dat"), "x\n7~01/02/2026~1.234~é~-\n", ISO_8859_1);

@@ -102,7 +102,10 @@ final class QueryGenerator {
               ? generateScalarSubquery(source)
               : // An unknown IN is false in Spark, and NULL in DuckDB.
               new Column(
-                  "COALESCE(" + generateSubqueryPredicate(source) + ", FALSE)", ValueType.BOOLEAN));
+                  "/*duckdb COALESCE*/("
+                      + generateSubqueryPredicate(source)
+                      + "/*duckdb , FALSE*/)",
+                  ValueType.BOOLEAN));
     }
     return buildSelect(choices.nextBoolean(15) ? "DISTINCT " : "", outputs, source, "");
   }
@@ -122,7 +125,7 @@ final class QueryGenerator {
               column.type()));
     }
     List<Column> outputs = new ArrayList<>(keys);
-    List<String> conditions = new ArrayList<>();
+    boolean hasTotalRow = false;
     String suffix = "";
     if (!keys.isEmpty() && choices.nextBoolean(15)) {
       suffix =
@@ -130,17 +133,19 @@ final class QueryGenerator {
               + choices
                   .pickOne("ROLLUP (#)", "CUBE (#)", "GROUPING SETS ((#), ())")
                   .replace("#", joinColumns(keys));
-      // Over no rows, DuckDB gives a total row and Spark does not.
-      conditions.add("COUNT(*) > 0");
+      hasTotalRow = true;
       outputs.add(new Column("GROUPING(" + keys.getLast().sql() + ")", ValueType.INTEGER));
     } else if (!keys.isEmpty()) {
       suffix = " GROUP BY " + joinColumns(keys);
     }
     outputs.addAll(choices.generateList(1, 3, aggregates::generateAggregate));
+    // Over no rows, DuckDB gives a total row and Spark does not.
     if (choices.nextBoolean(15)) {
-      conditions.add(new ExpressionGenerator(choices, outputs).generatePredicate());
+      suffix += hasTotalRow ? " HAVING /*duckdb COUNT(*) > 0 AND*/ " : " HAVING ";
+      suffix += new ExpressionGenerator(choices, outputs).generatePredicate();
+    } else if (hasTotalRow) {
+      suffix += " /*duckdb HAVING COUNT(*) > 0*/";
     }
-    suffix += conditions.isEmpty() ? "" : " HAVING " + String.join(" AND ", conditions);
     if (inexact) {
       outputs.add(aggregates.generateInexactAggregate());
     }

@@ -14,6 +14,13 @@ def parse_positive_integer(text: str) -> int:
     return int(text)
 
 
+def parse_setting(text: str) -> tuple[str, str]:
+    key, separator, value = text.partition("=")
+    if not separator:
+        raise argparse.ArgumentTypeError(f"expected KEY=VALUE, got {text!r}")
+    return key, value
+
+
 def parse_output_directory(text: str) -> Path:
     output_directory = Path(text).resolve()
     if output_directory.exists() and any(output_directory.iterdir()):

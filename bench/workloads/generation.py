@@ -8,6 +8,7 @@ import duckdb
 
 ROWS_PER_FILE = 2_000_000
 ROWS_PER_ROW_GROUP = 122_880
+ALL_FILES = slice(None)
 
 
 def build_random_macros(seed: int) -> str:
@@ -34,8 +35,10 @@ def split_row_ranges(partition_count: int, rows_per_partition: int) -> list[tupl
     return list(zip(bounds, bounds[1:]))
 
 
-def write_parquet_tables(tables_directory: Path, tables: dict[str, tuple[str, int, int]], macros: str) -> None:
-    """`tables` maps a name to (query, partition count, rows per partition)."""
+def write_parquet_tables(
+    tables_directory: Path, tables: dict[str, tuple[str, int, int]], macros: str, shard: slice = ALL_FILES
+) -> None:
+    """`tables` maps a name to (query, partition count, rows per partition). `shard` selects among each one's files."""
 
     def write_file(query: str, start: int, end: int, path: Path) -> None:
         # One thread per file keeps row order and row group boundaries deterministic.
@@ -49,7 +52,7 @@ def write_parquet_tables(tables_directory: Path, tables: dict[str, tuple[str, in
         futures = []
         for table, (query, partition_count, rows_per_partition) in tables.items():
             (tables_directory / table).mkdir(parents=True)
-            for index, (start, end) in enumerate(split_row_ranges(partition_count, rows_per_partition)):
+            for index, (start, end) in list(enumerate(split_row_ranges(partition_count, rows_per_partition)))[shard]:
                 path = tables_directory / table / f"part-{index:05d}.parquet"
                 futures.append(executor.submit(write_file, query, start, end, path))
         for future in futures:

@@ -7,7 +7,7 @@ from dataclasses import dataclass
 from datetime import date
 from pathlib import Path
 
-from workloads.generation import build_random_macros, write_parquet_tables
+from workloads.generation import ALL_FILES, build_random_macros, write_parquet_tables
 
 FIRST_DATE = date(2026, 3, 1)
 DAY_COUNT = 14
@@ -151,7 +151,7 @@ COUNTRIES_QUERY = """
     FROM row_indexes"""
 
 
-def write_tables(tables_directory: Path, scale: float, seed: int) -> None:
+def write_tables(tables_directory: Path, scale: float, seed: int, shard: slice = ALL_FILES) -> None:
     cardinalities = compute_cardinalities(scale)
     tables = {
         "events": (build_events_query(cardinalities), DAY_COUNT, cardinalities.events_per_day),
@@ -161,4 +161,4 @@ def write_tables(tables_directory: Path, scale: float, seed: int) -> None:
         "pages": (PAGES_QUERY, 1, PAGE_COUNT),
         "countries": (COUNTRIES_QUERY, 1, COUNTRY_COUNT),
     }
-    write_parquet_tables(tables_directory, tables, build_random_macros(seed) + build_macros(cardinalities))
+    write_parquet_tables(tables_directory, tables, build_random_macros(seed) + build_macros(cardinalities), shard)

@@ -3,19 +3,20 @@ package io.willow.scheduler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
  * Decides which shuffles are pushed to mergers. Pulling takes sources x readers transfers. Pushing
- * takes sources x mergers + readers, but moves each byte twice. See journal/push-merging.md.
+ * arranges the workers as a grid, in which each has about twice the square root of their number as
+ * peers, but it copies each byte once more. See journal/push-merging.md.
  *
  * @param minSourceCount the fewest source workers for which pushing is considered; {@link
  *     Integer#MAX_VALUE} turns it off
  * @param maxFetchBytes a reader pulls if its mean decoded bytes per source exceed this
  * @param minForwardingHostCount the fewest hosts on which maps forward their output
  */
-public record PushMergePolicy(
-    int minSourceCount, long maxFetchBytes, int minReadersPerMerger, int minForwardingHostCount) {
+public record PushMergePolicy(int minSourceCount, long maxFetchBytes, int minForwardingHostCount) {
   /** With fewer sources, a reader mostly has a connection to each of them already. */
   public static final int DEFAULT_MIN_SOURCE_COUNT = 65;
 
@@ -27,11 +28,12 @@ public record PushMergePolicy(
   /** A reader whose partitions belong to two workers finds no copy. */
   private static final int MIN_FORWARDED_PARTITIONS_PER_WORKER = 8;
 
-  private static final long BYTES_PER_MERGER = 128L << 20;
+  /** A small worker keeps 128 idle connections, for its group and for one peer in each other. */
+  private static final int MAX_HOST_GROUP_SIZE = 64;
 
   /** A fetch of 512 KB takes about as long to process as a TLS connection takes to open. */
   public PushMergePolicy(int minSourceCount, int minForwardingHostCount) {
-    this(minSourceCount, 512 << 10, 8, minForwardingHostCount);
+    this(minSourceCount, 512 << 10, minForwardingHostCount);
   }
 
   /**
@@ -48,23 +50,50 @@ public record PushMergePolicy(
   /** Returns whether a stage with this shape may be pushed, before its output size is known. */
   public boolean mayPush(StageShape shape, int workerCount, ClusterCapacity capacity) {
     return Math.min(shape.tasks().size(), workerCount) >= minSourceCount
-        && capacity.poolBytes() / capacity.workerCount() < workerCount * POOL_BYTES_PER_PEER
-        && shape.partitionCount() >= minReadersPerMerger;
+        && capacity.poolBytes() / capacity.workerCount() < workerCount * POOL_BYTES_PER_PEER;
   }
 
   /**
-   * Returns the partition range of each merger, or none if the readers should pull. Ranges consist
-   * of whole readers, and exclude partitions that are split by map task.
+   * Divides workers into the groups within which they push. A group ends with a host if it can, so
+   * that pushes stay off the network.
+   *
+   * @param workers ordered by host
+   */
+  public static <W> List<List<W>> groupWorkers(List<W> workers, Function<W, String> hostGetter) {
+    int squareSize = (int) Math.ceil(Math.sqrt(workers.size()));
+    List<List<W>> groups = new ArrayList<>();
+    for (int first = 0, end = 1; end <= workers.size(); end++) {
+      if (end == workers.size()
+          || end - first >= Math.max(MAX_HOST_GROUP_SIZE, squareSize)
+          || (4 * (end - first) >= 3 * squareSize
+              && !hostGetter
+                  .apply(workers.get(end))
+                  .equals(hostGetter.apply(workers.get(end - 1))))) {
+        groups.add(workers.subList(first, end));
+        first = end;
+      }
+    }
+    return groups;
+  }
+
+  /**
+   * Returns the partition ranges that each group merges, or none if the readers should pull. Ranges
+   * consist of whole readers, and exclude partitions that are split by map task.
    *
    * @param partitionBytes the decoded size of each partition of the producer
    */
   public List<TaskSlice.Partitions> chooseRanges(
-      int sourceCount, long[] partitionBytes, List<TaskSlice> readers) {
+      int sourceCount,
+      int groupCount,
+      int groupSize,
+      long[] partitionBytes,
+      List<TaskSlice> readers) {
+    // A range has a reader for each of its mergers, which then share a column of the grid.
+    int readersPerRange = Math.max(groupCount, Math.ceilDiv(readers.size(), groupSize));
     List<TaskSlice.Partitions> ranges = new ArrayList<>();
-    int readerCount = 0;
-    for (TaskSlice slice : readers) {
-      if (sourceCount < minSourceCount
-          || !(slice instanceof TaskSlice.Partitions reader)
+    int lastRangeIndex = -1;
+    for (int index = 0; index < readers.size() && sourceCount >= minSourceCount; index++) {
+      if (!(readers.get(index) instanceof TaskSlice.Partitions reader)
           || reader.end() > partitionBytes.length) {
         continue;
       }
@@ -72,19 +101,14 @@ public record PushMergePolicy(
       if (bytes > maxFetchBytes * sourceCount) {
         continue;
       }
-      TaskSlice.Partitions last = ranges.isEmpty() ? null : ranges.getLast();
-      if (last != null
-          && last.end() == reader.first()
-          && (readerCount < minReadersPerMerger || last.inputBytes() < BYTES_PER_MERGER)) {
-        ranges.set(
-            ranges.size() - 1,
-            new TaskSlice.Partitions(last.first(), reader.end(), last.inputBytes() + bytes));
-        readerCount++;
+      if (index / readersPerRange == lastRangeIndex && ranges.getLast().end() == reader.first()) {
+        TaskSlice.Partitions last = ranges.removeLast();
+        ranges.add(new TaskSlice.Partitions(last.first(), reader.end(), last.inputBytes() + bytes));
       } else {
         ranges.add(new TaskSlice.Partitions(reader.first(), reader.end(), bytes));
-        readerCount = 1;
       }
+      lastRangeIndex = index / readersPerRange;
     }
-    return readers.size() < minReadersPerMerger ? List.of() : ranges;
+    return ranges;
   }
 }

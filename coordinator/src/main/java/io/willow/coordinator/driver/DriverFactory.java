@@ -122,7 +122,7 @@ public final class DriverFactory {
     // The random session id keeps block ids unique even if a restored catalog reuses job ids.
     long firstAttemptNumber = ((sessionId + epoch) << ATTEMPT_COUNTER_BITS) & Long.MAX_VALUE;
     WorkerLinks links = new WorkerLinks(jobId, epoch);
-    PushMerges merges = new PushMerges(pushMergePolicy, links, jobId, firstAttemptNumber);
+    PushMerges merges = new PushMerges(workers, pushMergePolicy, links, jobId, firstAttemptNumber);
     Forwarding forwarding = new Forwarding(workers, pushMergePolicy, jobId);
     CrashIsolation isolation = new CrashIsolation(loop, workers, graph);
     TaskDivision division = new TaskDivision(loop, state, workers, graph, links);

@@ -2,6 +2,7 @@ package io.willow.coordinator.driver;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.MergeTarget;
@@ -10,54 +11,49 @@ import io.willow.rpc.control.WorkerEvent;
 import io.willow.scheduler.PushMergePolicy;
 import io.willow.scheduler.TaskSlice;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.SortedSet;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The push-based merges of one job. Sources push only after their stage is complete, so a merge has
- * exactly the attempts that a pulling reader would fetch. A merge is only a copy: when it fails or
- * is lost, its readers pull from the sources.
+ * The push-based merges of one job. Workers form a grid: a source pushes each partition range to
+ * one worker of its own row, the <em>group</em>, and a reader fetches from that range's column.
+ *
+ * <p>Sources push only after their stage is complete, so the merges of a range have exactly the
+ * attempts that a pulling reader would fetch. They are only copies: when one fails or is lost, the
+ * readers of its range pull from the sources.
  */
 final class PushMerges {
   private static final Logger LOG = LoggerFactory.getLogger(PushMerges.class);
 
-  private enum State {
-    STARTING,
-    RECEIVING,
-    COMPLETE
-  }
+  private static final Comparator<WorkerSession> HOST_ORDER =
+      Comparator.comparing(PushMerges::getHost).thenComparing(WorkerSession::getId);
 
-  private static final class Merge {
-    final Exchange exchange;
-    final MergeTarget target;
-    final WorkerSession worker;
-    State state = State.STARTING;
-
-    Merge(Exchange exchange, MergeTarget target, WorkerSession worker) {
-      this.exchange = exchange;
-      this.target = target;
-      this.worker = worker;
-    }
-  }
+  private record Merge(Exchange exchange, MergeTarget target, WorkerSession worker) {}
 
   /** The merges of one producer's output. */
   private static final class Exchange {
-    final Map<WorkerSession, List<TaskAttemptId>> sources = new LinkedHashMap<>();
-    final NavigableMap<Integer, Merge> mergesByFirstPartition = new TreeMap<>();
-    boolean hasPushed;
-    boolean isPending;
+    /** For each group that has any, its sources and their outputs. */
+    final List<Map<WorkerSession, List<TaskAttemptId>>> sourcesByGroup = new ArrayList<>();
 
-    boolean hasMergeIn(State state) {
-      return mergesByFirstPartition.values().stream().anyMatch(merge -> merge.state == state);
-    }
+    /** The merges of each range, by group. */
+    final NavigableMap<Integer, List<MergeTarget>> rangesByFirstPartition = new TreeMap<>();
+
+    final Set<TaskAttemptId> startingMerges = new HashSet<>();
+    final Set<TaskAttemptId> unfinishedMerges = new HashSet<>();
+    boolean hasPushed;
   }
 
+  private final WorkerRegistry workers;
   private final PushMergePolicy pushMergePolicy;
   private final WorkerLinks links;
   private final long jobId;
@@ -66,11 +62,20 @@ final class PushMerges {
   private long nextAttemptNumber;
 
   PushMerges(
-      PushMergePolicy pushMergePolicy, WorkerLinks links, long jobId, long firstAttemptNumber) {
+      WorkerRegistry workers,
+      PushMergePolicy pushMergePolicy,
+      WorkerLinks links,
+      long jobId,
+      long firstAttemptNumber) {
+    this.workers = workers;
     this.pushMergePolicy = pushMergePolicy;
     this.links = links;
     this.jobId = jobId;
     nextAttemptNumber = firstAttemptNumber;
+  }
+
+  private static String getHost(WorkerSession worker) {
+    return worker.getInfo().address().host();
   }
 
   /** Starts merging the inputs of {@code consumer} if that pays, and returns whether it may run. */
@@ -80,57 +85,84 @@ final class PushMerges {
       StageExecution producer = consumer.producers.get(index);
       if (producer.mayBePushed && !consumer.plan.exchanges().get(index).isBroadcast()) {
         isReady &=
-            !exchangesByStageId.computeIfAbsent(
-                    producer.plan.id(), _ -> startMerges(producer, consumer))
-                .isPending;
+            exchangesByStageId
+                .computeIfAbsent(producer.plan.id(), _ -> startMerges(producer, consumer))
+                .unfinishedMerges
+                .isEmpty();
       }
     }
     return isReady;
   }
 
   private Exchange startMerges(StageExecution producer, StageExecution consumer) {
-    Exchange exchange = new Exchange();
+    Map<WorkerSession, List<TaskAttemptId>> sources = new LinkedHashMap<>();
     for (Task task : producer.getTasks()) {
       Task.Output output = requireNonNull(task.output);
-      exchange.sources.computeIfAbsent(output.worker(), _ -> new ArrayList<>()).add(output.id());
+      sources.computeIfAbsent(output.worker(), _ -> new ArrayList<>()).add(output.id());
     }
-    List<WorkerSession> workers = List.copyOf(exchange.sources.keySet());
+    // Idle workers keep their position, so that every exchange uses the same connections.
+    SortedSet<WorkerSession> members = new TreeSet<>(HOST_ORDER);
+    members.addAll(sources.keySet());
+    members.addAll(workers.getTopology().getRing());
+    List<List<WorkerSession>> groups =
+        PushMergePolicy.groupWorkers(List.copyOf(members), PushMerges::getHost).stream()
+            .filter(group -> group.stream().anyMatch(sources::containsKey))
+            .toList();
+    Exchange exchange = new Exchange();
+    for (List<WorkerSession> group : groups) {
+      Map<WorkerSession, List<TaskAttemptId>> groupSources = new LinkedHashMap<>();
+      group.stream()
+          .filter(sources::containsKey)
+          .forEach(source -> groupSources.put(source, sources.get(source)));
+      exchange.sourcesByGroup.add(groupSources);
+    }
     List<TaskSlice.Partitions> ranges =
         pushMergePolicy.chooseRanges(
-            workers.size(),
+            sources.size(),
+            groups.size(),
+            groups.stream().mapToInt(List::size).max().orElseThrow(),
             producer.statistics.partitionBytes,
             consumer.getLayout().shape().tasks());
     for (int index = 0; index < ranges.size(); index++) {
-      // A source has the stage's definition, so releasing the stage frees its merges too.
-      WorkerSession worker = workers.get(index % workers.size());
-      MergeTarget target =
-          new MergeTarget(
-              new TaskAttemptId(jobId, producer.plan.id(), 0, ~nextAttemptNumber++),
-              worker.getInfo().address(),
-              ranges.get(index).first(),
-              ranges.get(index).end());
-      Merge merge = new Merge(exchange, target, worker);
-      merges.put(target.outputId(), merge);
-      exchange.mergesByFirstPartition.put(target.firstPartition(), merge);
-      links.startMerge(worker, target, workers.size());
+      // Consumers with few ranges start at different columns.
+      long column = index + jobId + consumer.plan.id();
+      startRange(exchange, producer.plan.id(), ranges.get(index), groups, column);
     }
-    exchange.isPending = !ranges.isEmpty();
     return exchange;
   }
 
-  /** Returns the equivalent of {@code input} in a complete merge, or else {@code input}. */
+  private void startRange(
+      Exchange exchange,
+      int stageId,
+      TaskSlice.Partitions range,
+      List<List<WorkerSession>> groups,
+      long column) {
+    List<MergeTarget> targets = new ArrayList<>();
+    for (List<WorkerSession> group : groups) {
+      WorkerSession worker = group.get(Math.floorMod(column, group.size()));
+      TaskAttemptId outputId =
+          new TaskAttemptId(jobId, stageId, targets.size(), ~nextAttemptNumber++);
+      MergeTarget target =
+          new MergeTarget(outputId, worker.getInfo().address(), range.first(), range.end());
+      links.startMerge(worker, target, exchange.sourcesByGroup.get(targets.size()).size());
+      targets.add(target);
+      merges.put(outputId, new Merge(exchange, target, worker));
+      exchange.startingMerges.add(outputId);
+      exchange.unfinishedMerges.add(outputId);
+    }
+    exchange.rangesByFirstPartition.put(range.first(), targets);
+  }
+
+  /** Returns the equivalent of {@code input} in complete merges, or else {@code input}. */
   TaskInput redirectInput(TaskInput input) {
-    if (input instanceof TaskInput.Shuffle shuffle && !shuffle.isBroadcast()) {
-      Exchange exchange = exchangesByStageId.get(shuffle.stageId());
-      Map.Entry<Integer, Merge> entry =
-          exchange == null
-              ? null
-              : exchange.mergesByFirstPartition.floorEntry(shuffle.firstPartition());
-      if (entry != null
-          && entry.getValue().state == State.COMPLETE
-          && shuffle.endPartition() <= entry.getValue().target.endPartition()) {
+    if (input instanceof TaskInput.Shuffle shuffle
+        && !shuffle.isBroadcast()
+        && exchangesByStageId.get(shuffle.stageId()) instanceof Exchange exchange
+        && exchange.unfinishedMerges.isEmpty()) {
+      var range = exchange.rangesByFirstPartition.floorEntry(shuffle.firstPartition());
+      if (range != null && shuffle.endPartition() <= range.getValue().getFirst().endPartition()) {
         return new TaskInput.Merged(
-            entry.getValue().target, shuffle.firstPartition(), shuffle.endPartition());
+            range.getValue(), shuffle.firstPartition(), shuffle.endPartition());
       }
     }
     return input;
@@ -144,56 +176,75 @@ final class PushMerges {
     if (event instanceof WorkerEvent.MergeEnded ended && ended.error() != null) {
       LOG.info("Merge {} failed, so its readers pull: {}", merge.target, ended.error());
       discardMerge(event.outputId());
+    } else if (event instanceof WorkerEvent.MergeStarted) {
+      merge.exchange.startingMerges.remove(event.outputId());
+      pushIfStarted(merge.exchange);
     } else {
-      merge.state = event instanceof WorkerEvent.MergeStarted ? State.RECEIVING : State.COMPLETE;
-      advanceExchange(merge.exchange);
+      merge.exchange.unfinishedMerges.remove(event.outputId());
     }
   }
 
-  private void advanceExchange(Exchange exchange) {
-    boolean isStarting = exchange.hasMergeIn(State.STARTING);
-    exchange.isPending = isStarting || exchange.hasMergeIn(State.RECEIVING);
-    if (exchange.isPending && !isStarting && !exchange.hasPushed) {
-      exchange.hasPushed = true;
-      LOG.info(
-          "Job {}: {} workers push to {} mergers",
-          jobId,
-          exchange.sources.size(),
-          exchange.mergesByFirstPartition.size());
+  private void pushIfStarted(Exchange exchange) {
+    if (exchange.hasPushed
+        || !exchange.startingMerges.isEmpty()
+        || exchange.unfinishedMerges.isEmpty()) {
+      return;
+    }
+    exchange.hasPushed = true;
+    LOG.info(
+        "Job {}: {} groups of workers push to {} mergers each",
+        jobId,
+        exchange.sourcesByGroup.size(),
+        exchange.rangesByFirstPartition.size());
+    for (int index = 0; index < exchange.sourcesByGroup.size(); index++) {
+      int group = index;
       links.pushOutputs(
-          exchange.sources,
-          exchange.mergesByFirstPartition.values().stream().map(merge -> merge.target).toList());
+          exchange.sourcesByGroup.get(group),
+          exchange.rangesByFirstPartition.values().stream()
+              .map(range -> range.get(group))
+              .toList());
     }
   }
 
-  /** Frees the merge, if {@code outputId} names one. */
+  /** Frees the merges of a range, if {@code outputId} names one of them. */
   void discardMerge(TaskAttemptId outputId) {
-    Merge merge = merges.remove(outputId);
-    if (merge != null) {
-      links.cancelAttempt(merge.worker, outputId);
-      merge.exchange.mergesByFirstPartition.remove(merge.target.firstPartition());
-      advanceExchange(merge.exchange);
+    if (merges.get(outputId) instanceof Merge merge) {
+      freeRange(merge.exchange, merge.target.firstPartition());
+      pushIfStarted(merge.exchange);
     }
   }
 
-  private void discardMerges(Predicate<Merge> filter) {
+  private void freeRange(Exchange exchange, int firstPartition) {
+    for (MergeTarget target :
+        requireNonNull(exchange.rangesByFirstPartition.remove(firstPartition))) {
+      links.cancelAttempt(
+          requireNonNull(merges.remove(target.outputId())).worker, target.outputId());
+      exchange.startingMerges.remove(target.outputId());
+      exchange.unfinishedMerges.remove(target.outputId());
+    }
+  }
+
+  /**
+   * Unfinished merges may wait for the worker, so they start again once their input is complete.
+   */
+  void onWorkerUnavailable(WorkerSession worker) {
+    for (int stageId : List.copyOf(exchangesByStageId.keySet())) {
+      if (!requireNonNull(exchangesByStageId.get(stageId)).unfinishedMerges.isEmpty()) {
+        releaseStage(stageId);
+      }
+    }
     merges.values().stream()
-        .filter(filter)
+        .filter(merge -> merge.worker.equals(worker))
         .map(merge -> merge.target.outputId())
         .toList()
         .forEach(this::discardMerge);
   }
 
-  void onWorkerUnavailable(WorkerSession worker) {
-    discardMerges(
-        merge ->
-            merge.worker.equals(worker)
-                || (merge.state != State.COMPLETE && merge.exchange.sources.containsKey(worker)));
-  }
-
   /** Frees the stage's merges. If its output is needed again, it is merged again. */
   void releaseStage(int stageId) {
-    discardMerges(merge -> merge.target.outputId().stageId() == stageId);
-    exchangesByStageId.remove(stageId);
+    if (exchangesByStageId.remove(stageId) instanceof Exchange exchange) {
+      List.copyOf(exchange.rangesByFirstPartition.keySet())
+          .forEach(first -> freeRange(exchange, first));
+    }
   }
 }

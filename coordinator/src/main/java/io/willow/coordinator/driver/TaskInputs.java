@@ -8,6 +8,7 @@ import io.willow.format.table.FileCatalog;
 import io.willow.plan.ScanSplit;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
+import io.willow.rpc.control.MergeTarget;
 import io.willow.rpc.control.TaskInput;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkerSlots;
@@ -145,7 +146,10 @@ final class TaskInputs {
         .orElse(null);
   }
 
-  /** Returns the workers that store the task's largest input block, or its first map output. */
+  /**
+   * Returns the workers that store the task's largest input block, its first map output, or its
+   * merged input. A merger has connections to the others of its range.
+   */
   List<WorkerSlots> findPreferredWorkers(
       StageExecution stage, TaskSlice slice, Map<Integer, TaskInput> inputs) {
     if (slice instanceof TaskSlice.Maps maps) {
@@ -163,7 +167,9 @@ final class TaskInputs {
     List<WorkerAddress> replicas = List.of();
     long maxBytes = -1;
     for (TaskInput input : inputs.values()) {
-      if (input instanceof TaskInput.Scan scan && !scan.replicas().isEmpty()) {
+      if (input instanceof TaskInput.Merged merged) {
+        replicas = merged.merges().stream().map(MergeTarget::worker).toList();
+      } else if (input instanceof TaskInput.Scan scan && !scan.replicas().isEmpty()) {
         for (ScanSplit split : scan.splits()) {
           BlockId blockId = BlockId.parseLocation(split.file().location());
           if (blockId != null && split.estimatedBytes() > maxBytes) {

@@ -150,6 +150,7 @@ final class WorkerLinks {
   }
 
   void startMerge(WorkerSession worker, MergeTarget target, int sourceCount) {
+    links.computeIfAbsent(worker, _ -> new Link());
     worker.send(
         new WorkerCommand.StartMerge(
             jobId,

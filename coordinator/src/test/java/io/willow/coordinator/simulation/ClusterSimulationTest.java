@@ -61,10 +61,7 @@ class ClusterSimulationTest {
     for (long seed = 0; seed < Long.getLong("willow.simulation.seeds", 100); seed++) {
       SimulatedCluster cluster =
           new SimulatedCluster(
-              seed,
-              ProtocolBug.NONE,
-              new PushMergePolicy(2, 1L << 40, 2, 1),
-              seed % 2 == 0 ? 1 : 16);
+              seed, ProtocolBug.NONE, new PushMergePolicy(2, 1L << 40, 1), seed % 2 == 0 ? 1 : 16);
       assertThatCode(new RandomFaultScenario(cluster)::run)
           .as("seed %d", seed)
           .doesNotThrowAnyException();

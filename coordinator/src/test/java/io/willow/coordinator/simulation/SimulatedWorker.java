@@ -419,21 +419,23 @@ final class SimulatedWorker extends SimulatedNode {
   }
 
   private List<Long> fetchMergedRows(TaskInput.Merged input) {
-    Merge merge = findReachableMerge(input.merge());
-    if (merge == null) {
-      SimulatedWorker merger = cluster.getWorker(input.merge().worker());
-      throw new TaskFailureException(
-          new TaskFailure.InputLost(
-              merger.id, List.of(input.merge().outputId()), !canCall(merger), "fetch failed"));
+    List<Long> rows = new ArrayList<>();
+    for (MergeTarget target : input.merges()) {
+      Merge merge = findReachableMerge(target);
+      if (merge == null) {
+        SimulatedWorker merger = cluster.getWorker(target.worker());
+        throw new TaskFailureException(
+            new TaskFailure.InputLost(
+                merger.id, List.of(target.outputId()), !canCall(merger), "fetch failed"));
+      }
+      merge
+          .rowsByPartition()
+          .subMap(input.firstPartition(), input.endPartition())
+          .values()
+          .forEach(rows::addAll);
     }
     cluster.mergedReadCount++;
-    return merge
-        .rowsByPartition()
-        .subMap(input.firstPartition(), input.endPartition())
-        .values()
-        .stream()
-        .flatMap(List::stream)
-        .toList();
+    return rows;
   }
 
   private WrittenBlock writeReplicas(TaskAssignment task, List<Long> rows) {

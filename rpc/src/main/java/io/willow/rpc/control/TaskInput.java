@@ -5,6 +5,7 @@ import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** The data that one leaf of a stage reads in one task. */
 public sealed interface TaskInput {
@@ -33,22 +34,31 @@ public sealed interface TaskInput {
       boolean isBroadcast)
       implements TaskInput {}
 
-  /** The partitions {@code [firstPartition, endPartition)} of all map tasks, on their merger. */
-  record Merged(MergeTarget merge, int firstPartition, int endPartition) implements TaskInput {
-    /** Returns this input as a read of the single map in {@link #getLocations()}. */
+  /**
+   * The partitions {@code [firstPartition, endPartition)} of all map tasks, on their mergers.
+   *
+   * @param merges one for each group of sources, in the order of their output's task index. All
+   *     have the same partition range
+   */
+  record Merged(List<MergeTarget> merges, int firstPartition, int endPartition)
+      implements TaskInput {
+    /** Returns this input as a read of the maps in {@link #getLocations()}. */
     public Shuffle toShuffle() {
+      MergeTarget merge = merges.getFirst();
       return new Shuffle(
           merge.outputId().stageId(),
           firstPartition - merge.firstPartition(),
           endPartition - merge.firstPartition(),
           0,
-          1,
+          merges.size(),
           false);
     }
 
     public MapLocations getLocations() {
       return new MapLocations(
-          List.of(merge.worker()), new int[1], new long[] {merge.outputId().attempt()});
+          merges.stream().map(MergeTarget::worker).toList(),
+          IntStream.range(0, merges.size()).toArray(),
+          merges.stream().mapToLong(merge -> merge.outputId().attempt()).toArray());
     }
   }
 }

@@ -54,7 +54,7 @@ class PushMergerTest extends ShuffleTestBase {
     sender.pushPartitions(commands.apply(1), target);
     sender.startPushes(commands.apply(sourceCount), events::add);
     assertThat(((WorkerEvent.MergeEnded) events.take()).error()).contains("does not exist");
-    TaskInput.Merged input = new TaskInput.Merged(target, 3, 5);
+    TaskInput.Merged input = new TaskInput.Merged(List.of(target), 3, 5);
     Supplier<List<List<Object>>> mergedReader =
         () -> readInput(input.toShuffle(), input.getLocations(), () -> {});
     assertThatThrownBy(mergedReader::get).hasCauseInstanceOf(InputLostException.class);

@@ -294,8 +294,10 @@ public final class ControlPlane {
       case WorkerEvent.OrphanedJobs orphaned -> releaseEndedJobs(worker, orphaned.jobEpochs());
       case WorkerEvent.BlockList page ->
           runIfLeader(role -> role.inventory().onBlockList(worker, page));
-      case WorkerEvent.BlockReplicated replicated ->
-          runIfLeader(role -> role.repairer().onBlockReplicated(replicated));
+      case WorkerEvent.BlockReplicated replicated -> {
+        drivers.onJobEvent(replicated.blockId().getJobId(), worker, event);
+        runIfLeader(role -> role.repairer().onBlockReplicated(replicated));
+      }
       case WorkerEvent.BlockCorrupt corrupt -> {
         drivers.onJobEvent(corrupt.blockId().getJobId(), worker, event);
         runIfLeader(role -> role.inventory().onBlockCorrupt(worker, corrupt.blockId()));

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class PushMergeTest {
   @ParameterizedTest
   @CsvSource({
-    "coordinator.push-merge-min-sources=2, workers push to",
+    "coordinator.push-merge-min-sources=2, groups of workers push to",
     "coordinator.forwarding-min-hosts=1, forwards its output"
   })
   void pushedAggregateJoinAndSortMatchDuckDb(String property, String expectedLog) throws Exception {

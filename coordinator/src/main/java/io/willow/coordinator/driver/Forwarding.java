@@ -60,7 +60,7 @@ final class Forwarding {
       dividePartitions(stage.getPartitionCount(), ring);
     }
     LOG.info(
-        "Job {}: stage {} forwards its output to {} ring",
+        "Job {}: stage {} forwards its output to {} workers",
         jobId,
         stage.plan.id(),
         targetsByFirstPartition.size());

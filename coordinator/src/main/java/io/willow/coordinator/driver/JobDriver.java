@@ -189,7 +189,7 @@ public final class JobDriver {
     if (phase != Phase.RUNNING) {
       return;
     }
-    if (current.getGraph().isComplete() && !isQuery()) {
+    if (current.execution().isReadyToCommit() && !isQuery()) {
       phase = Phase.ENDING;
       commit.commitJob(current.plan(), current.getGraph());
     } else {

@@ -140,6 +140,14 @@ final class JobExecution {
     outputs.discardOutput(id);
   }
 
+  void onBlockReplicated(WorkerSession source, WorkerEvent.BlockReplicated event) {
+    outputs.onBlockReplicated(source, event);
+  }
+
+  boolean isReadyToCommit() {
+    return graph.isComplete() && !outputs.hasPendingCopies();
+  }
+
   void onBlockCorrupt(BlockId blockId) {
     outputs.onBlockCorrupt(blockId);
   }

@@ -27,6 +27,8 @@ record RunningJob(
       case WorkerEvent.TaskFailed failed -> retryPolicy.handleFailure(worker, failed);
       case WorkerEvent.TaskCrashed crash -> execution.getIsolation().onTaskCrashed(worker, crash);
       case WorkerEvent.BlockCorrupt corrupt -> execution.onBlockCorrupt(corrupt.blockId());
+      case WorkerEvent.BlockReplicated replicated ->
+          execution.onBlockReplicated(worker, replicated);
       case WorkerEvent.MergeEvent merge -> execution.getMerges().onMergeEvent(merge);
       case WorkerEvent.StageHeld held -> execution.onStageHeld(worker, held);
       case WorkerEvent.JobAdopted adopted -> execution.onJobAdopted(worker, adopted);

@@ -32,6 +32,10 @@ final class Task {
       List<WrittenBlock> blocks,
       long startPosition,
       long orderHash) {
+    Output withBlocks(WorkerSession holder, List<WrittenBlock> newBlocks) {
+      return new Output(id, holder, newBlocks, startPosition, orderHash);
+    }
+
     boolean dependsOn(String workerId) {
       for (WrittenBlock block : blocks) {
         if (block.workerIds().contains(workerId)) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.membership.BlockLocator;
 import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
 import io.willow.format.table.FileCatalog;
 import io.willow.plan.ScanSplit;
 import io.willow.rpc.BlockId;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -180,7 +182,9 @@ final class TaskInputs {
       }
     }
     return replicas.stream()
-        .map(address -> requireNonNull(workers.findAvailable(address.id())).getSlots())
+        .map(address -> workers.findAvailable(address.id()))
+        .filter(Objects::nonNull)
+        .map(WorkerSession::getSlots)
         .toList();
   }
 

@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Accepts at most one output for each range of a task, and keeps it until it is lost or freed. */
@@ -31,6 +30,7 @@ final class TaskOutputs {
   private final CrashIsolation isolation;
   private final TaskDivision division;
   private final RunningAttempts attempts;
+  private final UncommittedBlockRepairs repairs;
   private final Set<String> replicaWorkerIds = new HashSet<>();
   private final Set<TaskAttemptId> corruptAttempts = new HashSet<>();
 
@@ -55,6 +55,7 @@ final class TaskOutputs {
     this.isolation = isolation;
     this.division = division;
     this.attempts = attempts;
+    repairs = new UncommittedBlockRepairs(workers);
   }
 
   /** The first success for a range of a task becomes its output. Other attempts are cancelled. */
@@ -170,7 +171,9 @@ final class TaskOutputs {
   /** Frees the stage's attempts and outputs. They are recomputed if a consumer needs them again. */
   void releaseStage(StageExecution stage) {
     attempts.removeAttempts(stage, _ -> true);
-    removeOutputs(stage, _ -> true);
+    stage.getTasks().stream()
+        .filter(task -> task.output != null)
+        .forEach(task -> stage.setOutput(task, null));
     stage.getTasks().forEach(task -> task.failureCount = 0);
     merges.releaseStage(stage.plan.id());
     links.releaseStage(stage.plan.id());
@@ -187,10 +190,21 @@ final class TaskOutputs {
     }
   }
 
-  /** Repair covers only committed blocks, so the task writes this one again. */
+  /** The other copy may be corrupt too, so the task writes the block again. */
   void onBlockCorrupt(BlockId blockId) {
     corruptAttempts.add(blockId.writer());
     discardOutput(blockId.writer());
+  }
+
+  void onBlockReplicated(WorkerSession source, WorkerEvent.BlockReplicated event) {
+    if (repairs.endCopy(source, event)) {
+      discardOutput(event.blockId().writer());
+    }
+  }
+
+  /** Returns whether the outputs name copies that are still being made. */
+  boolean hasPendingCopies() {
+    return repairs.hasPendingCopies();
   }
 
   boolean hasReplicaOn(WorkerSession worker) {
@@ -199,15 +213,16 @@ final class TaskOutputs {
 
   void onWorkerUnavailable(WorkerSession worker) {
     replicaWorkerIds.remove(worker.getId());
+    repairs.abandonCopies(worker.getId());
     for (StageExecution stage : graph.getStages()) {
-      removeOutputs(stage, output -> output.dependsOn(worker.getId()));
-    }
-  }
-
-  private static void removeOutputs(StageExecution stage, Predicate<Task.Output> filter) {
-    for (Task task : stage.getTasks()) {
-      if (task.output != null && filter.test(task.output)) {
-        stage.setOutput(task, null);
+      for (Task task : stage.getTasks()) {
+        if (task.output != null && task.output.dependsOn(worker.getId())) {
+          Task.Output repaired = repairs.repairOutput(task.output, worker.getId());
+          stage.setOutput(task, repaired);
+          if (repaired != null) {
+            repaired.blocks().forEach(block -> replicaWorkerIds.addAll(block.workerIds()));
+          }
+        }
       }
     }
   }

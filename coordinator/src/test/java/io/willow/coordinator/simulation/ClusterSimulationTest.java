@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the production control plane in virtual time. {@code -Dwillow.simulation.seeds=N} sets the
@@ -216,6 +217,32 @@ class ClusterSimulationTest {
       assertThat(cluster.checker.state.getJobs().getJob(2).getState())
           .isEqualTo(JobState.COMMITTED);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void finishedFileThatLosesOneCopyIsCopiedAndNotWrittenAgain(int replicaIndex) {
+    SimulatedCluster cluster = startReplacement();
+    // The other tasks keep the job running until the loss is detected.
+    cluster.workers.forEach(worker -> worker.slowdownFactor = 100);
+    while (cluster.checker.lastBlockId == null || cluster.checker.lastBlockId.getJobId() != 2) {
+      cluster.time.runNextEvent();
+    }
+    BlockId blockId = cluster.checker.lastBlockId;
+    SimulatedWorker victim = cluster.checker.lastBlockReplicas.get(replicaIndex);
+    cluster.time.runFor(50);
+    victim.crash(3_600_000);
+    while (!cluster.checker.state.getJobs().hasEnded(2)) {
+      cluster.time.runNextEvent();
+    }
+
+    assertThat(StoredBlocks.listBlockIds(cluster.checker.state)).contains(blockId);
+    assertThat(
+            cluster.workers.stream()
+                .filter(worker -> !worker.equals(victim) && worker.disk.containsKey(blockId))
+                .map(worker -> worker.failureDomain)
+                .distinct())
+        .hasSize(2);
   }
 
   @Test

@@ -29,6 +29,18 @@ public final class ForwardedCopies {
 
     int endPartition = -1;
     final Set<TaskAttemptId> attempts = new HashSet<>();
+
+    /** The partitions whose readers have started here. They pull what was missing then. */
+    final BitSet readPartitions = new BitSet();
+
+    boolean hasRangeOf(DataRequest.ForwardOutput request) {
+      return firstPartition == request.firstPartition()
+          && endPartition == firstPartition + request.partitionCount();
+    }
+
+    boolean isMostlyUnread() {
+      return 3 * readPartitions.cardinality() <= endPartition - firstPartition;
+    }
   }
 
   private final ShuffleStore store;
@@ -70,6 +82,7 @@ public final class ForwardedCopies {
         || request.endPartition() > stage.endPartition) {
       return new Division(null, source);
     }
+    stage.readPartitions.set(request.firstPartition(), request.endPartition());
     BitSet copiedIndexes = new BitSet();
     for (int index = 0; index < request.getOutputCount(); index++) {
       copiedIndexes.set(index, store.hasOutput(getCopyId(request.getAttemptId(index))));
@@ -143,7 +156,7 @@ public final class ForwardedCopies {
     }
   }
 
-  /** Returns null if the stage is not open here, or has pieces of another range. */
+  /** Returns null if the stage is not open here, has pieces of another range, or needs no more. */
   private synchronized @Nullable StageCopies findStage(DataRequest.ForwardOutput request) {
     StageCopies stage = stages.get(StageKey.of(request.attemptId()));
     int endPartition = request.firstPartition() + request.partitionCount();
@@ -151,17 +164,13 @@ public final class ForwardedCopies {
       stage.firstPartition = request.firstPartition();
       stage.endPartition = endPartition;
     }
-    return stage != null
-            && stage.firstPartition == request.firstPartition()
-            && stage.endPartition == endPartition
-        ? stage
-        : null;
+    return stage != null && stage.hasRangeOf(request) && stage.isMostlyUnread() ? stage : null;
   }
 
   private synchronized boolean tryAddPiece(
       DataRequest.ForwardOutput request, List<ShuffleSpool> spools) {
-    StageCopies stage = findStage(request);
-    if (stage == null || !stage.attempts.add(request.attemptId())) {
+    StageCopies stage = stages.get(StageKey.of(request.attemptId()));
+    if (stage == null || !stage.hasRangeOf(request) || !stage.attempts.add(request.attemptId())) {
       return false;
     }
     store.addOutput(

@@ -78,10 +78,8 @@ public final class TaskService {
                   define.stageId(), _ -> new HeldStage(define, records, environment));
           blockingSteps.add(() -> stage.plan.storeContent(define.encodedStage()));
         }
-        case WorkerCommand.SetMapLocations set -> {
-          job.mapLocations.put(set.stageId(), set.locations());
-          forwarder.stopSending(set.jobId(), set.stageId());
-        }
+        case WorkerCommand.SetMapLocations set ->
+            job.mapLocations.put(set.stageId(), set.locations());
         case WorkerCommand.ForwardOutputs forward -> forwarder.startStage(forward);
         case WorkerCommand.StartTasks start ->
             start.tasks().forEach(task -> startAttempt(job, task, blockingSteps));

@@ -93,8 +93,7 @@ public final class OutputForwarder {
     }
   }
 
-  /** Once readers run, they pull what is missing, so sending it too would only load the link. */
-  public synchronized void stopSending(long jobId, int stageId) {
+  private synchronized void stopSending(long jobId, int stageId) {
     ForwardedStage stage = stages.remove(new StageKey(jobId, stageId));
     if (stage != null) {
       pendingOutputs.removeIf(output -> output.stage == stage);

@@ -75,6 +75,21 @@ class OutputForwarderTest extends ShuffleTestBase {
   }
 
   @Test
+  void copiesAreAcceptedUntilAThirdOfTheRangeIsRead() throws IOException {
+    startNodes(false);
+    for (int map = 0; map < 3; map++) {
+      writeRows(1, 12, generateRows(random, 2000), random);
+    }
+    startForwarder(0);
+    OutputForwarder sender = startForwarder(1);
+    assertThat(sender.sendPiece(getMapId(0), getTarget())).isTrue();
+    readPartitions(3, 5);
+    assertThat(sender.sendPiece(getMapId(1), getTarget())).isTrue();
+    readPartitions(5, 6);
+    assertThat(sender.sendPiece(getMapId(2), getTarget())).isFalse();
+  }
+
+  @Test
   void workerWithoutSpareMemoryDeclinesCopies() throws IOException {
     startNodes(false);
     writeRows(1, 12, generateRows(random, 100), random);

@@ -1,0 +1,93 @@
+package io.willow.coordinator.driver;
+
+import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.membership.WorkerSession;
+import io.willow.rpc.BlockId;
+import io.willow.rpc.control.WorkerCommand;
+import io.willow.rpc.control.WorkerEvent;
+import io.willow.rpc.control.WrittenBlock;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the lost copies of one job's finished table files, which costs far less than running
+ * their tasks again. The leader repairs only committed blocks. The job's commit waits for these
+ * copies, since it already names their targets.
+ */
+final class UncommittedBlockRepairs {
+  private record Copy(String sourceId, String targetId) {}
+
+  private final WorkerRegistry workers;
+  private final Map<BlockId, Copy> pendingCopies = new HashMap<>();
+
+  /** A block is copied at most once, so that no reply can belong to an earlier copy. */
+  private final Set<BlockId> copiedBlocks = new HashSet<>();
+
+  UncommittedBlockRepairs(WorkerRegistry workers) {
+    this.workers = workers;
+  }
+
+  boolean hasPendingCopies() {
+    return !pendingCopies.isEmpty();
+  }
+
+  /** Returns {@code output} with other workers in place of the lost one, or null if it is lost. */
+  Task.@Nullable Output repairOutput(Task.Output output, String lostWorkerId) {
+    List<WrittenBlock> blocks = new ArrayList<>();
+    for (WrittenBlock block : output.blocks()) {
+      boolean isIntact = block.externalFile() == null && !block.workerIds().contains(lostWorkerId);
+      WrittenBlock repaired = isIntact ? block : tryStartCopy(block, lostWorkerId);
+      if (repaired == null) {
+        return null;
+      }
+      blocks.add(repaired);
+    }
+    WorkerSession holder =
+        blocks.isEmpty() ? null : workers.findAvailable(blocks.getFirst().workerIds().getFirst());
+    return holder == null ? null : output.withBlocks(holder, blocks);
+  }
+
+  private @Nullable WrittenBlock tryStartCopy(WrittenBlock block, String lostWorkerId) {
+    WorkerSession source =
+        block.workerIds().stream()
+            .filter(workerId -> !workerId.equals(lostWorkerId))
+            .findFirst()
+            .map(workers::findAvailable)
+            .orElse(null);
+    if (source == null || !copiedBlocks.add(block.blockId())) {
+      return null;
+    }
+    List<WorkerSession> targets =
+        workers.chooseReplicaTargets(source, Set.of(source.getInfo().failureDomain()), 1);
+    if (targets.isEmpty()) {
+      return null;
+    }
+    WorkerSession target = targets.getFirst();
+    pendingCopies.put(block.blockId(), new Copy(source.getId(), target.getId()));
+    source.send(new WorkerCommand.ReplicateBlock(block.blockId(), target.getInfo().address()));
+    return new WrittenBlock(
+        block.blockId(),
+        block.sizeBytes(),
+        block.rowCount(),
+        block.partitionValues(),
+        List.of(source.getId(), target.getId()));
+  }
+
+  /** Returns whether a copy that was started here has failed. */
+  boolean endCopy(WorkerSession source, WorkerEvent.BlockReplicated event) {
+    return pendingCopies.remove(event.blockId(), new Copy(source.getId(), event.targetWorkerId()))
+        && event.error() != null;
+  }
+
+  /** The outputs of these copies name the worker, and are lost because they have had their copy. */
+  void abandonCopies(String workerId) {
+    pendingCopies
+        .values()
+        .removeIf(copy -> copy.sourceId.equals(workerId) || copy.targetId.equals(workerId));
+  }
+}

@@ -9,8 +9,10 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Callable
+from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from engines.willow_cluster import ClusterSettings
 from faults import table_clients
@@ -19,11 +21,13 @@ from faults.history import History
 from faults.injector import TARGETS, Fault, FaultInjector
 from faults.resources import check_resources, sample_resources
 from faults.rest_client import RestClient
-from lake.services import start_catalog
+from faults.spark_clients import SparkClients
+from lake.services import start_catalog, start_spark
 
 FAULT_KINDS = ["kill", "kill-many", "freeze", "restart", "drain-running", "erased-running-disk"]
 # The interval of a worker's disk checks is 2 s. Until it has noticed, the cluster counts the lost copies.
 DISK_DETECTION_SECONDS = 6
+SPARK_SETTINGS = {"spark.master": "local[2]", "spark.sql.shuffle.partitions": "2"}
 
 
 def erase_running_disk(disks: list[Path], fault: Fault) -> None:
@@ -31,7 +35,7 @@ def erase_running_disk(disks: list[Path], fault: Fault) -> None:
     time.sleep(DISK_DETECTION_SECONDS)
 
 
-def run_clients(client: RestClient, directory: Path, seed: int, inject_faults: Callable[[], None]) -> None:
+def run_clients(client: RestClient, directory: Path, seed: int, inject_faults: Callable[[], None], spark: Any) -> None:
     stop_event = threading.Event()
     create_clients = partial(table_clients.TableClients, client, stop_event, seed=seed)
     changing_clients = [
@@ -39,6 +43,8 @@ def run_clients(client: RestClient, directory: Path, seed: int, inject_faults: C
         create_clients("iceberg_", lambda table: f"USING iceberg LOCATION '{directory / table}'"),
         create_clients("lake.db.", lambda _: ""),
     ]
+    if spark is not None:
+        changing_clients.append(SparkClients(client, stop_event, seed, spark))
     directory_clients = create_clients("directory_", lambda table: f"USING parquet LOCATION '{directory / table}'")
     expected = table_clients.compute_expensive_digest(client)
     actions: list[Callable[[], None]] = [
@@ -63,7 +69,11 @@ def run_on_local_cluster(arguments: argparse.Namespace, history: History) -> Non
     directory, disks = arguments.out / "tables", [arguments.out / f"disk-{index}" for index in range(2)]
     for path in (directory, *disks):
         path.mkdir()
-    with start_catalog(directory / "warehouse") as uri:
+    with ExitStack() as services:
+        uri = services.enter_context(start_catalog(directory / "warehouse"))
+        spark = arguments.runtime_jar and services.enter_context(
+            start_spark(uri, arguments.runtime_jar, SPARK_SETTINGS)
+        )
         options = [f"--set={assignment}" for assignment in (f"catalog.lake.uri={uri}", *arguments.set)]
         settings = ClusterSettings(4, 256, 2, extra_options=(*options, *(f"--data-dir={disk}" for disk in disks)))
         with Deployment(arguments.out, settings, [directory]) as deployment:
@@ -74,7 +84,7 @@ def run_on_local_cluster(arguments: argparse.Namespace, history: History) -> Non
             sampler = history.start_thread(partial(sample_resources, deployment, client, stop_event))
             try:
                 inject_faults = partial(injector.inject_faults, arguments.faults, arguments.interval, arguments.kinds)
-                run_clients(client, directory, arguments.seed, inject_faults)
+                run_clients(client, directory, arguments.seed, inject_faults, spark)
             finally:
                 stop_event.set()
                 sampler.join()
@@ -88,6 +98,7 @@ def main() -> None:
     parser.add_argument("--interval", type=float, default=8, help="seconds between faults")
     parser.add_argument("--kinds", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a node property")
+    parser.add_argument("--runtime-jar", type=Path, help="iceberg-spark-runtime: adds Spark as a concurrent writer")
     arguments = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # Unwinding stops the nodes.
     arguments.out = arguments.out.resolve()

@@ -68,6 +68,8 @@ def change_rows(table: str, writer: int, version: int, rows: dict[int, int], gen
 class TableClients:
     """The clients of one kind of table. `name_prefix` and `build_storage_clause` select that kind."""
 
+    partition_column = "part"
+
     def __init__(
         self,
         client: RestClient,
@@ -90,7 +92,13 @@ class TableClients:
     def create_accounts(self) -> None:
         source = f"range({WRITER_COUNT}) w CROSS JOIN range({ROW_COUNT}) r"
         query = f"SELECT w.id AS writer, r.id, r.id + 1 AS amount, r.id % 4 AS part FROM {source}"
-        self.create_table(self.accounts, "part", query)
+        self.create_table(self.accounts, self.partition_column, query)
+
+    def execute_change(self, writer: int, sql: str, request_id: str) -> None:
+        self.client.execute_sql(sql, request_id)
+
+    def execute_maintenance(self, sql: str) -> None:
+        self.client.execute_sql(sql)
 
     def run_row_writer(self, writer: int) -> None:
         generator = random.Random(f"{self.seed}-{self.accounts}-{writer}")
@@ -101,7 +109,7 @@ class TableClients:
             if self.stop_event.wait(0.1):
                 return
             sql, start_time = change_rows(self.accounts, writer, version, rows, generator), time.time()
-            self.client.execute_sql(sql, f"{self.accounts}-{writer}-{version}")
+            self.execute_change(writer, sql, f"{self.accounts}-{writer}-{version}")
             times = {"start_time": start_time, "end_time": time.time()}
             self.history.record_event("row-change", **fields, digest=compute_digest(rows), **times, sql=sql)
 
@@ -118,7 +126,7 @@ class TableClients:
     def run_maintenance(self) -> None:
         while not self.stop_event.wait(3):
             for call in ("rewrite_data_files(table => '{}')", "expire_snapshots(table => '{}', older_than => now())"):
-                self.client.execute_sql(f"CALL system.{call.format(self.accounts)}")
+                self.execute_maintenance(f"CALL system.{call.format(self.accounts)}")
                 self.history.record_event("maintenance", table=self.accounts)
 
     def run_backfills(self) -> None:

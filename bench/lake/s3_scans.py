@@ -1,6 +1,6 @@
 """Time scans and writes on local files and through s3_server.py, and disturb jobs with throttling and expired keys.
 
-    python s3_scans.py --launcher ../bin/willow --directory DIR [--only narrow,wide] [--disturb-seconds 120]
+    python -m lake.s3_scans --launcher ../bin/willow --directory DIR [--only narrow,wide] [--disturb-seconds 120]
 
 The first run generates the data in DIR. Each line has the seconds of every repetition, alternating between the two.
 """

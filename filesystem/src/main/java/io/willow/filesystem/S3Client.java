@@ -54,7 +54,12 @@ final class S3Client {
 
   private static final int MAX_DOCUMENT_BYTES = 16 << 20;
   private static final int MAX_ERROR_BYTES = 4096;
-  private static final Pattern ERROR_CODE = Pattern.compile("<Code>(\\w+)</Code>");
+  private static final Pattern ERROR_CODE = Pattern.compile("<Code>([\\w.]+)</Code>");
+
+  /** Errors that pass, although some servers and KMS send them with status 400. */
+  private static final Pattern TRANSIENT_CODE =
+      Pattern.compile(
+          "RequestTimeout|BadDigest|IncompleteBody|SlowDown|.*(Throttl|TooManyRequests|LimitExceeded).*");
 
   static {
     // The default keeps five idle connections, so most concurrent requests would need a handshake.
@@ -252,8 +257,10 @@ final class S3Client {
     String code = matcher.find() ? matcher.group(1) : "";
     String status = ("status " + statusCode + " " + code).strip();
     String refusal = "S3 refused the request for " + location + " (" + status + "); ";
+    if (TRANSIENT_CODE.matcher(code).matches()) {
+      return new IOException(status);
+    }
     return switch (code) {
-      case "RequestTimeout", "BadDigest", "IncompleteBody" -> new IOException(status);
       case "ExpiredToken", "TokenRefreshRequired" -> {
         if (hasProvider) {
           yield new IOException(status);

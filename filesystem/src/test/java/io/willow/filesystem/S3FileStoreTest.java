@@ -77,6 +77,12 @@ class S3FileStoreTest {
   }
 
   @Test
+  void retriesThrottlingThatHasStatus400() throws IOException {
+    replies.addAll(List.of(newError(400, "KMS.ThrottlingException"), newListing("logs/a", false)));
+    assertThat(listFiles("s3://bucket/logs")).containsExactly(FILE);
+  }
+
+  @Test
   void reportsAChangedObject() {
     replies.add(new Reply(412, "changed", 0));
 

@@ -72,6 +72,10 @@ public record FileOptions(SortedMap<String, String> values) {
       Map.ofEntries(
           entry(FORMAT, "parquet|csv|json|text|textfile"),
           entry(PARTITION_INFERENCE, FLAG),
+          entry("compression", ANY),
+          entry("extension", "[a-zA-Z]{3}"),
+          entry("quoteall", FLAG),
+          entry("escapequotes", FLAG),
           entry("sep", "(?s).+"),
           entry("quote", ".?"),
           entry("escape", ".?"),
@@ -125,15 +129,26 @@ public record FileOptions(SortedMap<String, String> values) {
 
   private static final Map<String, String> SPARK_ALIASES =
       Map.of(
-          "delimiter", "sep",
-          "charset", "encoding",
-          "serialization.encoding", "encoding",
-          "line.delim", "linesep",
-          "colelction.delim", "collection.delim",
-          "spark.sql.files.ignorecorruptfiles", "ignorecorruptfiles",
-          "spark.sql.files.ignoremissingfiles", "ignoremissingfiles",
-          "spark.sql.parquet.binaryasstring", "binaryasstring",
-          "spark.sql.parquet.mergeschema", "mergeschema");
+          "codec",
+          "compression",
+          "delimiter",
+          "sep",
+          "charset",
+          "encoding",
+          "serialization.encoding",
+          "encoding",
+          "line.delim",
+          "linesep",
+          "colelction.delim",
+          "collection.delim",
+          "spark.sql.files.ignorecorruptfiles",
+          "ignorecorruptfiles",
+          "spark.sql.files.ignoremissingfiles",
+          "ignoremissingfiles",
+          "spark.sql.parquet.binaryasstring",
+          "binaryasstring",
+          "spark.sql.parquet.mergeschema",
+          "mergeschema");
 
   /** Allows one more extension, that of a codec. */
   private static final Pattern TEXT_EXTENSION =

@@ -49,7 +49,13 @@ public final class HeapEstimate {
         stage.findNodes(PlanNode.Scan.class).stream()
             .mapToLong(scan -> splits.apply(scan).size())
             .sum();
-    return estimatePlanBytes(stage) + splitCount * SPLIT_BYTES + textBytes;
+    return estimatePlanBytes(stage)
+        + splitCount * SPLIT_BYTES
+        + textBytes
+        + (stage.output() instanceof StageOutput.Table table
+                && table.target().text() instanceof TableTarget.Text text
+            ? text.encoderHeapBytes()
+            : 0);
   }
 
   private static long estimatePlanBytes(Stage stage) {

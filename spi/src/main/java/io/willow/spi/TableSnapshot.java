@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One job's unchanging view of a table. Used by one thread at a time. */
 public interface TableSnapshot {
@@ -20,6 +21,7 @@ public interface TableSnapshot {
    * @param rowCount may be an estimate, like {@code sizeBytes}
    * @param isColumnar whether a scan may name a struct field as {@code column.field}
    * @param properties shown by DESCRIBE
+   * @param directoryFormat the format of a plain directory's files, or null for another table
    */
   record Metadata(
       Schema schema,
@@ -27,7 +29,18 @@ public interface TableSnapshot {
       long rowCount,
       long sizeBytes,
       boolean isColumnar,
-      Map<String, String> properties) {}
+      Map<String, String> properties,
+      @Nullable String directoryFormat) {
+    public Metadata(
+        Schema schema,
+        List<PartitionField> partitionFields,
+        long rowCount,
+        long sizeBytes,
+        boolean isColumnar,
+        Map<String, String> properties) {
+      this(schema, partitionFields, rowCount, sizeBytes, isColumnar, properties, null);
+    }
+  }
 
   /** One state in a table's history. */
   record SnapshotInfo(long id, Instant committedAt, long rowCount, long fileCount) {}

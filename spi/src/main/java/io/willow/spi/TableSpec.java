@@ -2,6 +2,7 @@ package io.willow.spi;
 
 import io.willow.columnar.Schema;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -19,4 +20,11 @@ public record TableSpec(
     String format,
     @Nullable String location,
     Map<String, String> properties,
-    boolean hasQuery) {}
+    boolean hasQuery) {
+  public static final String COLUMN_PROPERTY_PREFIX = "willow.column.";
+
+  /** Returns the name of the table property that holds the rule {@code key} of a column. */
+  public static String formatColumnProperty(String column, String key) {
+    return (COLUMN_PROPERTY_PREFIX + column + "." + key).toLowerCase(Locale.ROOT);
+  }
+}

@@ -10,11 +10,14 @@ import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.filesystem.OutputFileFactory;
 import io.willow.format.HivePartitions;
+import io.willow.format.RowWriter;
 import io.willow.format.parquet.write.ParquetWriter;
+import io.willow.format.text.TextWriter;
 import io.willow.memory.NativeMemory;
 import io.willow.plan.ColumnMetrics;
 import io.willow.plan.FieldMapping;
 import io.willow.plan.StageOutput;
+import io.willow.plan.TableTarget;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,11 +26,11 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /**
- * Writes a task's rows as Parquet files. One file is open at a time, and a new one starts whenever
- * the partition changes, so the input of a partitioned table should be clustered by partition.
+ * Writes a task's rows as files. One file is open at a time, and a new one starts whenever the
+ * partition changes, so the input of a partitioned table should be clustered by partition.
  */
 public final class TableWriter {
-  private final ParquetWriter writer;
+  private final RowWriter writer;
   private final Schema schema;
   private final int[] partitionColumns;
   private final int[] fileColumns;
@@ -38,7 +41,7 @@ public final class TableWriter {
   private final RequiredFields requiredFields;
   private Map<String, String> currentPartition = Map.of();
 
-  private TableWriter(ParquetWriter writer, StageOutput.Table table, int[] fileColumns) {
+  private TableWriter(RowWriter writer, StageOutput.Table table, int[] fileColumns) {
     this.writer = writer;
     this.fileColumns = fileColumns;
     schema = table.schema();
@@ -68,8 +71,10 @@ public final class TableWriter {
             .toArray();
     Schema fileSchema =
         new Schema(Arrays.stream(fileColumns).mapToObj(table.schema()::field).toList());
-    try (ParquetWriter writer =
-        new ParquetWriter(context.task(), fileSchema, fields, files, metricsListener)) {
+    try (RowWriter writer =
+        table.target().text() instanceof TableTarget.Text text
+            ? new TextWriter(context.task(), fileSchema.names(), text, files)
+            : new ParquetWriter(context.task(), fileSchema, fields, files, metricsListener)) {
       TableWriter tableWriter = new TableWriter(writer, table, fileColumns);
       input.produce(
           table.partitionColumns().isEmpty()

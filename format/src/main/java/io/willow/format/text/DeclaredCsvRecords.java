@@ -1,6 +1,7 @@
 package io.willow.format.text;
 
 import com.univocity.parsers.common.TextParsingException;
+import com.univocity.parsers.csv.CsvFormat;
 import com.univocity.parsers.csv.CsvParser;
 import com.univocity.parsers.csv.CsvParserSettings;
 import com.univocity.parsers.csv.UnescapedQuoteHandling;
@@ -30,12 +31,7 @@ final class DeclaredCsvRecords {
     boolean isMultiLine = options.getFlag("multiline", false);
     comment = getCharacter(options, "comment", '\0');
     CsvParserSettings settings = new CsvParserSettings();
-    settings.getFormat().setDelimiter(unescapeDelimiter(options.get("sep").orElse(",")));
-    settings.getFormat().setQuote(getCharacter(options, "quote", '"'));
-    settings.getFormat().setQuoteEscape(getCharacter(options, "escape", '\\'));
-    options
-        .get("chartoescapequoteescaping")
-        .ifPresent(text -> settings.getFormat().setCharToEscapeQuoteEscaping(text.charAt(0)));
+    configureFormat(settings.getFormat(), options);
     settings.getFormat().setComment(comment);
     settings.setCommentProcessingEnabled(comment != '\0');
     settings.setIgnoreLeadingWhitespaces(options.getFlag("ignoreleadingwhitespace", false));
@@ -58,6 +54,18 @@ final class DeclaredCsvRecords {
     lines = isMultiLine ? null : new LineReader(input);
     if (isMultiLine) {
       parser.beginParsing(input);
+    }
+  }
+
+  static void configureFormat(CsvFormat format, FileOptions options) {
+    format.setDelimiter(unescapeDelimiter(options.get("sep").orElse(",")));
+    format.setQuote(getCharacter(options, "quote", '"'));
+    format.setQuoteEscape(getCharacter(options, "escape", '\\'));
+    options
+        .get("chartoescapequoteescaping")
+        .ifPresent(text -> format.setCharToEscapeQuoteEscaping(text.charAt(0)));
+    if (options.has("comment")) {
+      format.setComment(getCharacter(options, "comment", '\0'));
     }
   }
 

@@ -12,7 +12,6 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,39 +19,21 @@ import org.jspecify.annotations.Nullable;
  * missing or invalid value is NULL.
  */
 final class HiveTextReader implements RecordReader {
-  /** Hive's default separators of nested values are the control characters from 1 to 8. */
-  private static final int SEPARATOR_COUNT = 8;
-
   private final LineReader lines;
   private final TextScan scan;
   private final int[] fieldIndexes;
-  private final char[] separators = new char[SEPARATOR_COUNT];
-  private final int escape;
-  private final String nullText;
+  private final HiveDialect dialect;
 
   HiveTextReader(TextInput input, TextScan scan, boolean isFileStart) {
     this.scan = scan;
     lines = new LineReader(input);
     fieldIndexes = scan.getFieldIndexes();
     FileOptions options = scan.options();
-    List<String> names = List.of("field.delim", "collection.delim", "mapkey.delim");
-    for (int level = 0; level < SEPARATOR_COUNT; level++) {
-      separators[level] =
-          (level < names.size() ? options.get(names.get(level)) : Optional.<String>empty())
-              .map(HiveTextReader::parseSeparator)
-              .orElse((char) (level + 1));
-    }
-    escape = options.get("escape.delim").map(text -> (int) parseSeparator(text)).orElse(-1);
-    nullText = options.get("serialization.null.format").orElse("\\N");
+    dialect = HiveDialect.ofOptions(options);
     int headerLines = Integer.parseInt(options.get("skip.header.line.count").orElse("0"));
     for (int count = 0; isFileStart && count < headerLines; count++) {
       var _ = lines.readLine();
     }
-  }
-
-  /** Hive takes a number as a byte value, and otherwise the first character. */
-  private static char parseSeparator(String text) {
-    return text.matches("\\d{1,3}") ? (char) Integer.parseInt(text) : text.charAt(0);
   }
 
   @Override
@@ -70,16 +51,16 @@ final class HiveTextReader implements RecordReader {
   }
 
   private List<String> splitText(String text, int level, int maxCount) {
-    if (level >= SEPARATOR_COUNT) {
+    if (level >= dialect.separators().length()) {
       throw new MalformedDataException(
-          "a delimited value has more than " + SEPARATOR_COUNT + " levels");
+          "a delimited value has more than " + dialect.separators().length() + " levels");
     }
     List<String> parts = new ArrayList<>();
     int start = 0;
     for (int index = 0; index < text.length() && parts.size() + 1 < maxCount; index++) {
-      if (text.charAt(index) == escape) {
+      if (text.charAt(index) == dialect.escape()) {
         index++;
-      } else if (text.charAt(index) == separators[level]) {
+      } else if (text.charAt(index) == dialect.separators().charAt(level)) {
         parts.add(text.substring(start, index));
         start = index + 1;
       }
@@ -89,12 +70,12 @@ final class HiveTextReader implements RecordReader {
   }
 
   private @Nullable Object parseField(DataType type, List<String> fields, int index, int level) {
-    if (index < 0 || index >= fields.size() || fields.get(index).equals(nullText)) {
+    if (index < 0 || index >= fields.size() || fields.get(index).equals(dialect.nullText())) {
       return null;
     }
     String text = fields.get(index);
     if (!type.isNested()) {
-      return parseScalar(type, escape < 0 ? text : removeEscapes(text));
+      return parseScalar(type, dialect.escape() < 0 ? text : removeEscapes(text));
     }
     List<String> parts =
         text.isEmpty() && type.kind() != TypeKind.STRUCT
@@ -140,7 +121,7 @@ final class HiveTextReader implements RecordReader {
   private String removeEscapes(String text) {
     StringBuilder plain = new StringBuilder();
     for (int index = 0; index < text.length(); index++) {
-      boolean isEscaped = text.charAt(index) == escape && index + 1 < text.length();
+      boolean isEscaped = text.charAt(index) == dialect.escape() && index + 1 < text.length();
       char character = text.charAt(isEscaped ? ++index : index);
       plain.append(
           isEscaped && character == 'n' ? '\n' : isEscaped && character == 'r' ? '\r' : character);

@@ -3,14 +3,21 @@ package io.willow.format.text;
 import io.airlift.compress.v3.lz4.Lz4HadoopStreams;
 import io.airlift.compress.v3.snappy.SnappyHadoopStreams;
 import io.airlift.compress.v3.zstd.ZstdInputStream;
+import io.airlift.compress.v3.zstd.ZstdOutputStream;
+import io.willow.format.FileOptions;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.zip.DeflaterOutputStream;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import java.util.zip.InflaterInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 
 /** The compression of a whole text file. Snappy and LZ4 have Hadoop's framing. */
 public enum TextCodec {
@@ -55,6 +62,47 @@ public enum TextCodec {
 
   private boolean hasMagic() {
     return !magic.pattern().isEmpty();
+  }
+
+  /** Returns the codec of written files, which Spark names by an alias or by Hadoop's class. */
+  static TextCodec ofOptions(FileOptions options) {
+    String value = options.get("compression").orElse("none");
+    return switch (value
+        .toLowerCase(Locale.ROOT)
+        .replaceFirst("^org\\.apache\\.hadoop\\.io\\.compress\\.(\\w+)codec$", "$1")) {
+      case "none", "uncompressed" -> NONE;
+      case "gzip" -> GZIP;
+      case "deflate", "default" -> DEFLATE;
+      case "zstd", "zstandard" -> ZSTD;
+      case "bzip2" -> BZIP2;
+      case "snappy" -> SNAPPY;
+      case "lz4" -> LZ4;
+      default ->
+          throw FileOptions.newOptionError(
+              "compression",
+              value,
+              "the codecs are none, gzip, deflate, zstd, bzip2, snappy and lz4");
+    };
+  }
+
+  String getSuffix() {
+    return this == NONE ? "" : "." + extensions.pattern().split("\\|", 2)[0];
+  }
+
+  int getEncoderHeapBytes() {
+    return this == BZIP2 ? 9 << 20 : heapBytes;
+  }
+
+  OutputStream createContent(OutputStream bytes) throws IOException {
+    return switch (this) {
+      case NONE -> bytes;
+      case GZIP -> new GZIPOutputStream(bytes, BUFFER_BYTES);
+      case DEFLATE -> new DeflaterOutputStream(bytes);
+      case ZSTD -> new ZstdOutputStream(bytes);
+      case BZIP2 -> new BZip2CompressorOutputStream(bytes);
+      case SNAPPY -> new SnappyHadoopStreams().createOutputStream(bytes);
+      case LZ4 -> new Lz4HadoopStreams().createOutputStream(bytes);
+    };
   }
 
   int getHeapBytes() {

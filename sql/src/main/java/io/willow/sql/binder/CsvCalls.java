@@ -19,7 +19,6 @@ import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.parser.TypeParser;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -131,42 +130,37 @@ final class CsvCalls {
   }
 
   private Expression formatField(Expression value) {
-    DataType type = value.type();
-    if (type.isNested() || type.equals(DataType.BINARY)) {
-      throw Errors.createUnsupported("to_csv with a field of type " + type);
-    }
-    Expression text;
-    if (type.equals(DataType.TIMESTAMP_NTZ)) {
-      text =
-          Dialect.getCurrent()
-              .withTimeZone(EvaluationMode.UTC)
-              .runInScope(
-                  () ->
-                      createCall(
-                          ScalarFunction.DATE_FORMAT,
-                          value,
-                          createString("yyyy-MM-dd'T'HH:mm:ss.SSS")));
-    } else if (type.isDatetime()) {
-      text =
-          createCall(
-              ScalarFunction.DATE_FORMAT,
-              value,
-              createString(
-                  Objects.toString(
-                      findPattern(type),
-                      type.isTimestamp()
-                          ? "yyyy-MM-dd'T'HH:mm:ss.SSS"
-                              + (Dialect.getCurrent().usesLegacyPatterns() ? "XXX" : "XXXXX")
-                          : "yyyy-MM-dd")));
-    } else {
-      text =
-          Dialect.getCurrent()
-              .withAnsi(false)
-              .runInScope(() -> createCast(value, DataType.VARCHAR));
-    }
     return createCall(
         ScalarFunction.COALESCE,
-        createCall(ScalarFunction.QUOTE_CSV, text, separator),
+        createCall(ScalarFunction.QUOTE_CSV, formatValue(value, options), separator),
         createString(options.getOrDefault("nullValue", "")));
+  }
+
+  /** Returns the text of a field, without quotes. The keys of {@code options} ignore case. */
+  static Expression formatValue(Expression value, Map<String, String> options) {
+    DataType type = value.type();
+    if (type.isNested() || type.equals(DataType.BINARY)) {
+      throw Errors.createUnsupported("CSV with a field of type " + type);
+    }
+    Dialect dialect = Dialect.getCurrent();
+    String local = "yyyy-MM-dd'T'HH:mm:ss.SSS";
+    return switch (type.kind()) {
+      case DATE -> formatTime(value, options.getOrDefault("dateFormat", "yyyy-MM-dd"));
+      case TIMESTAMP ->
+          formatTime(
+              value,
+              options.getOrDefault(
+                  "timestampFormat", local + (dialect.usesLegacyPatterns() ? "XXX" : "XXXXX")));
+      case TIMESTAMP_NTZ ->
+          dialect
+              .withTimeZone(EvaluationMode.UTC)
+              .runInScope(
+                  () -> formatTime(value, options.getOrDefault("timestampNTZFormat", local)));
+      default -> dialect.withAnsi(false).runInScope(() -> createCast(value, DataType.VARCHAR));
+    };
+  }
+
+  private static Expression formatTime(Expression value, String pattern) {
+    return createCall(ScalarFunction.DATE_FORMAT, value, createString(pattern));
   }
 }

@@ -27,7 +27,7 @@ final class JsonCalls {
   private static final String TIME_ZONE = "timeZone";
   private static final String IGNORE_NULL_FIELDS = "ignoreNullFields";
 
-  private static final Set<String> OPTIONS =
+  static final Set<String> OPTIONS =
       Set.copyOf(Lists.concat(PATTERN_OPTIONS, List.of(TIME_ZONE, IGNORE_NULL_FIELDS)));
 
   /** The options that only state what Willow does anyway. */

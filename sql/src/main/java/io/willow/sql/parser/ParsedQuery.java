@@ -17,10 +17,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The syntax tree of a query, with the text and the session that it was parsed in. */
 public final class ParsedQuery {
+  private static final Pattern SINGLE_FILE_HINT =
+      Pattern.compile("(?i)\\b(coalesce|repartition)\\s*\\(\\s*1\\s*[,)]");
+
   private final QueryNode root;
   private final SourceText source;
   private final SessionSettings settings;
@@ -51,6 +55,14 @@ public final class ParsedQuery {
     return settings.unknownQuotedNamesAreStrings()
         && name.isSimple()
         && source.text().startsWith("\"", name.span().start());
+  }
+
+  /** Returns whether the statement has the hint COALESCE(1) or REPARTITION(1). */
+  public boolean hasSingleFileHint() {
+    return source.text().contains("/*+")
+        && source.readTokens().stream()
+            .filter(SourceText::isPartitionHint)
+            .anyMatch(hint -> SINGLE_FILE_HINT.matcher(hint.getText()).find());
   }
 
   public SessionSettings getSettings() {

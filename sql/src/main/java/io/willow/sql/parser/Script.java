@@ -122,8 +122,9 @@ public final class Script {
   private static String blankComments(String script, List<Token> tokens) {
     char[] characters = script.toCharArray();
     for (Token token : tokens) {
+      boolean isBlanked = SourceText.isComment(token) && !SourceText.isPartitionHint(token);
       for (int offset = token.getStartIndex();
-          SourceText.isComment(token) && offset <= token.getStopIndex();
+          isBlanked && offset <= token.getStopIndex();
           offset++) {
         characters[offset] = characters[offset] == '\n' ? '\n' : ' ';
       }

@@ -67,7 +67,13 @@ final class Session {
     Matcher matcher = VARIABLE.matcher(text);
     // Variables can double each other. SourceText reports a text that has grown too long.
     while (result.length() <= SourceText.MAX_CHARACTERS && matcher.find()) {
-      matcher.appendReplacement(result, Matcher.quoteReplacement(getVariable(matcher.group(1))));
+      String name = matcher.group(1);
+      boolean isUnsetInHint =
+          !variables.containsKey(name)
+              && !parameters.containsKey(name)
+              && text.lastIndexOf("/*+", matcher.start()) > text.lastIndexOf("*/", matcher.start());
+      matcher.appendReplacement(
+          result, isUnsetInHint ? "" : Matcher.quoteReplacement(getVariable(name)));
     }
     Map<String, String> settings = new HashMap<>(parameters);
     settings.putAll(variables);

@@ -4,12 +4,15 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.antlr.v4.runtime.Token;
 import org.apache.spark.sql.catalyst.parser.SqlBaseLexer;
 
 /** The text of a script or statement, whose offsets locate tokens and errors. */
 record SourceText(String text) {
   static final int MAX_CHARACTERS = 4 << 20;
+  private static final Pattern PARTITION_HINT =
+      Pattern.compile("(?is)/\\*\\+.*?\\b(coalesce|repartition)\\b");
 
   SourceText {
     if (text.length() > MAX_CHARACTERS) {
@@ -23,7 +26,7 @@ record SourceText(String text) {
   List<Token> readTokens() {
     SqlBaseLexer lexer =
         new SqlBaseLexer(new UpperCaseCharStream(text)) {
-          // Hints have no effect, so they are comments wherever they stand.
+          // No hint changes a result, so they are comments wherever they stand.
           @Override
           public boolean isHint() {
             return false;
@@ -59,6 +62,11 @@ record SourceText(String text) {
       }
     }
     return tokens;
+  }
+
+  /** Returns whether {@code token} is a hint that sets the number of partitions. */
+  static boolean isPartitionHint(Token token) {
+    return isComment(token) && PARTITION_HINT.matcher(token.getText()).lookingAt();
   }
 
   static boolean isComment(Token token) {

@@ -37,6 +37,7 @@ public final class PhysicalPlanner {
   private final StageOutput output;
   private final @Nullable InPlaceRewrite rewrite;
   private StageBuilder stages = new StageBuilder();
+  private boolean sortsInOneTask;
 
   /** Sends {@code values}, which are expressions over the relation, to {@code output} in order. */
   public PhysicalPlanner(
@@ -52,6 +53,11 @@ public final class PhysicalPlanner {
     this.order = order;
     this.output = output;
     this.rewrite = rewrite;
+  }
+
+  /** Makes one task produce all of an ordered output, whatever its size. */
+  public void setSortsInOneTask(boolean value) {
+    sortsInOneTask = value;
   }
 
   public JobPlan planJob(Relation relation, Schema schema) {
@@ -117,7 +123,8 @@ public final class PhysicalPlanner {
         fragment = fragment.withNode(fragment.node(), List.of());
       }
       boolean isSmall =
-          fragment.distribution().isSingle()
+          sortsInOneTask
+              || fragment.distribution().isSingle()
               || planner.estimator().estimateBytes(relation, fragment.columns())
                   <= MAX_SINGLE_SORT_BYTES;
       fragment =

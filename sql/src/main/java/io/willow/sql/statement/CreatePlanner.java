@@ -72,6 +72,9 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
             declared.location(),
             properties,
             declared.hasQuery());
+    if (!isIceberg && spec.location() != null) {
+      planner.setDirectoryFormat(spec.format(), properties, session);
+    }
     return new PlannedStatement.CreateTable(
         spec.hasQuery()
             ? planner.planWrite(

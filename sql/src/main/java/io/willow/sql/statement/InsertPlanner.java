@@ -65,6 +65,9 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
       }
       row = replaceEmptyPartitions(row, table.schema(), table.partitionFields());
     }
+    if (table.directoryFormat() instanceof String format) {
+      planner.setDirectoryFormat(format, table.properties(), session);
+    }
     boolean isStatic =
         constants.size() == table.partitionFields().size()
             || (insert.overwrite() && overwritesStatically(insert.target(), table));

@@ -23,6 +23,7 @@ import io.willow.sql.binder.BoundQuery;
 import io.willow.sql.binder.ColumnValues;
 import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.binder.QueryBinder;
+import io.willow.sql.binder.TextFields;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
@@ -39,6 +40,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one query into the stages of a job that returns or writes its rows. */
@@ -50,6 +52,8 @@ final class JobPlanner {
   private final ColumnAllocator allocator = new ColumnAllocator();
 
   private final @Nullable InPlaceRewrite rewrite;
+  private @Nullable TextFields textFields;
+  private boolean writesOneFile;
 
   JobPlanner(PlanningContext context) {
     this(context, null);
@@ -58,6 +62,15 @@ final class JobPlanner {
   JobPlanner(PlanningContext context, @Nullable InPlaceRewrite rewrite) {
     this.rewrite = rewrite;
     this.context = context;
+  }
+
+  /** Makes {@link #planWrite} write a directory of files in {@code format}. */
+  void setDirectoryFormat(String format, Map<String, String> options, ParsedQuery statement) {
+    writesOneFile = statement.hasSingleFileHint();
+    textFields =
+        format.matches("csv|json|text|textfile")
+            ? new TextFields(format, options, statement.getSettings())
+            : null;
   }
 
   BoundQuery bindQuery(ParsedQuery query) {
@@ -128,18 +141,36 @@ final class JobPlanner {
       }
     }
     List<SortKey> order = query.order();
-    if (partitionIndexes.stream()
-        .anyMatch(index -> index >= schema.size() || !findColumns(values.get(index)).isEmpty())) {
+    if (writesOneFile
+        || partitionIndexes.stream()
+            .anyMatch(
+                index -> index >= schema.size() || !findColumns(values.get(index)).isEmpty())) {
       // A range sort gives each task few partitions, and the further key splits a large partition.
       order =
           Lists.concat(
               Lists.map(partitionIndexes, index -> SortKey.createAscending(columns.get(index))),
               order.isEmpty() ? List.of(SortKey.createAscending(columns.getFirst())) : order);
     }
+    List<Expression> row = new ArrayList<>(columns);
+    if (textFields != null) {
+      // The partition columns of a directory are the last ones, and not in its files.
+      int count = fields.size() - partitionIndexes.size();
+      List<Expression> texts =
+          textFields.convertValues(
+              List.copyOf(fields.subList(0, count)), List.copyOf(row.subList(0, count)));
+      fields =
+          Lists.concat(
+              IntStream.range(0, texts.size())
+                  .mapToObj(index -> new Field(schema.field(index).name(), texts.get(index).type()))
+                  .toList(),
+              fields.subList(count, fields.size()));
+      row = Lists.concat(texts, row.subList(count, row.size()));
+      partitionIndexes.replaceAll(index -> index - count + texts.size());
+    }
     return planJob(
         Relation.Project.appendColumns(
             Relation.Project.appendColumns(query.relation(), casts), transforms),
-        List.copyOf(columns),
+        row,
         order,
         new StageOutput.Table(new Schema(fields), partitionIndexes),
         schema);
@@ -156,15 +187,17 @@ final class JobPlanner {
       StageOutput output,
       Schema schema) {
     Estimator estimator = new Estimator(context);
+    PhysicalPlanner planner =
+        new PhysicalPlanner(allocator, estimator, values, order, output, rewrite);
+    planner.setSortsInOneTask(writesOneFile);
     return Dialect.getCurrent()
         .retainReadSettings()
         .runInScope(
             () ->
-                new PhysicalPlanner(allocator, estimator, values, order, output, rewrite)
-                    .planJob(
-                        new Optimizer(allocator, estimator)
-                            .optimize(relation, findColumns(values.stream())),
-                        schema));
+                planner.planJob(
+                    new Optimizer(allocator, estimator)
+                        .optimize(relation, findColumns(values.stream())),
+                    schema));
   }
 
   static List<Expression> listValues(BoundQuery query) {

@@ -1,6 +1,6 @@
 package io.willow.sql.syntax;
 
-import java.util.Locale;
+import io.willow.spi.TableSpec;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,7 @@ public record ColumnRules(
     boolean isRequired,
     @Nullable String defaultValue,
     @Nullable String comment) {
-  public static final String PROPERTY_PREFIX = "willow.column.";
+  public static final String PROPERTY_PREFIX = TableSpec.COLUMN_PROPERTY_PREFIX;
 
   /** Outside Iceberg, the property {@code comment} is the CSV option that marks comment lines. */
   public static final String TABLE_COMMENT = "willow.comment";
@@ -41,7 +41,7 @@ public record ColumnRules(
     COMMENT;
 
     public String formatProperty(String column) {
-      return (PROPERTY_PREFIX + column + "." + name()).toLowerCase(Locale.ROOT);
+      return TableSpec.formatColumnProperty(column, name());
     }
   }
 

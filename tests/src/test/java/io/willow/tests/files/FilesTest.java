@@ -9,7 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Users' files through the command line, on 256 MB workers. */
 class FilesTest {
@@ -32,6 +36,13 @@ class FilesTest {
 
       oracle.assertTableMatches("files_recent", rows + " WHERE i % 3 > 0");
     }
+  }
+
+  @Test
+  void refusesToAttachAnEmptyCsvFile() throws IOException {
+    Path file = Files.createFile(cluster.getFilesDirectory().resolve("no-bytes.csv"));
+    assertThat(cluster.tryCommand("table", "attach", "files_no_bytes", file).errors())
+        .contains("no-bytes.csv is empty");
   }
 
   @Test
@@ -80,6 +91,53 @@ class FilesTest {
                     .formatted(text.getParent())))
         .flatMap(row -> row)
         .containsExactly("{1, [a, b], {k -> 2}}", "{2, null, null}");
+  }
+
+  /** The expected bytes are those of Spark 4.1.2. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      quoteCharacter = '`',
+      textBlock =
+          """
+    USING csv OPTIONS (header true) ~ .csv ~ id,s,d$1,"a,\\"b",2026-01-02$2,"",$
+    USING json ~ .json ~ {"id":1,"s":"a,\\"b","d":"2026-01-02"}${"id":2,"s":""}$
+    ROW FORMAT DELIMITED FIELDS TERMINATED BY '|' ~ `` ~ 1|a,"b|2026-01-02$2||\\N$
+    """)
+  void writesTextAsSparkDoes(String format, String suffix, String expected) throws IOException {
+    Path directory = cluster.getFilesDirectory().resolve("text" + suffix.length());
+    cluster.queryRows(
+        "INSERT OVERWRITE DIRECTORY '%s' %s SELECT * FROM VALUES (1, 'a,\"b', DATE '2026-01-02'), (2, '', NULL) AS v (id, s, d)"
+            .formatted(directory, format));
+    Path file = findOnlyPart(directory);
+    assertThat(file.toString()).endsWith(suffix);
+    assertThat(Files.readString(file)).isEqualTo(expected.replace('$', '\n'));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"gzip", "bzip2", "zstd", "snappy", "lz4", "deflate"})
+  void writesOneCompressedFileForTheHintCoalesce(String codec) throws IOException {
+    Path directory = cluster.getFilesDirectory().resolve("one_" + codec);
+    List<List<String>> rows =
+        cluster.queryRows(
+            """
+            SET count = 1;
+            INSERT OVERWRITE DIRECTORY '%s' USING csv OPTIONS (compression '%s')
+            SELECT /*+ COALESCE(${count}) */ id FROM (SELECT id FROM range(200000) UNION ALL SELECT DISTINCT -id FROM range(3));
+            SELECT count(*), sum(CAST(_c0 AS BIGINT)) FROM csv.`%1$s`
+            """
+                .formatted(directory, codec));
+    assertThat(rows).containsExactly(List.of("200003", "19999899997"));
+    assertThat(findOnlyPart(directory).toString()).contains(".csv.");
+  }
+
+  private static Path findOnlyPart(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      List<Path> parts =
+          files.filter(file -> file.getFileName().toString().startsWith("part-")).toList();
+      assertThat(parts).hasSize(1);
+      return parts.getFirst();
+    }
   }
 
   @Test

@@ -206,6 +206,31 @@ class IcebergTest {
   }
 
   @Test
+  void writesDecimalsAndDefaultsAsTheSpecificationSays() throws Exception {
+    execute(
+        "CREATE TABLE lake.db.decimals (a DECIMAL(2, 1), b DECIMAL(10, 0), c DECIMAL(20, 18), s STRING) TBLPROPERTIES ('format-version' = '3')");
+    server
+        .loadTable("decimals")
+        .updateSchema()
+        .updateColumnDefault("s", org.apache.iceberg.expressions.Literal.of("it's"))
+        .commit();
+    execute(
+        "INSERT INTO lake.db.decimals (a, b, c) VALUES (-9.9, 1, -99.999999999999999999), (9.9, 2, 99.000000000000000001)");
+    String file = listFiles(server.loadTable("decimals")).getFirst().location();
+    assertThat(
+            duckDb.queryRows(
+                "SELECT concat(type, type_length) FROM parquet_schema('"
+                    + file
+                    + "') WHERE precision > 0"))
+        .flatMap(row -> row)
+        .containsExactly("INT32", "INT64", "FIXED_LEN_BYTE_ARRAY9");
+    assertThat(duckDb.queryRows("SELECT concat(a, ' ', c) FROM '" + file + "' WHERE a < 0"))
+        .containsExactly(List.of("-9.9 -99.999999999999999999"));
+    assertRows(
+        "SELECT a, c, s FROM lake.db.decimals WHERE a > 0", "9.9|99.000000000000000001|it's");
+  }
+
+  @Test
   void emptyStringAndNullAreDifferentPartitions() {
     String table = "lake.db.empty_text";
     execute(

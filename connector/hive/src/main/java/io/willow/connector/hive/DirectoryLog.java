@@ -144,9 +144,7 @@ final class DirectoryLog {
             .map(file -> new DataFile(relativize(file.location()), file.length(), file.version()))
             .toList();
     List<Move> markers =
-        moves.size() + deletions.size() > 1
-            ? stageMarkers(id, listChangedDirectories(moves, deletions))
-            : List.of();
+        moves.size() + deletions.size() > 1 ? stageMarkers(id, moves, deletions) : List.of();
     DirectoryCommit commit = new DirectoryCommit(id, markers, moves, deletions);
     long version = baseVersion + 1;
     if (store.writeIfAbsent(getEntryLocation(version, "commit"), commit.encode())) {
@@ -165,15 +163,19 @@ final class DirectoryLog {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  private List<Move> stageMarkers(String id, Set<String> directories) throws IOException {
+  private List<Move> stageMarkers(String id, List<Move> added, List<DataFile> removed)
+      throws IOException {
+    Set<String> directories = listChangedDirectories(added, removed);
+    // A reader of text would take the marker for a row, unless it fails to decompress it.
+    String file = added.isEmpty() ? removed.getFirst().location() : added.getFirst().target();
+    String suffix = file.endsWith(".parquet") ? ".parquet" : ".gz";
     String stagingPath = relativize(getStagingDirectory(id));
     List<Move> markers =
         directories.stream()
             .map(
                 path ->
                     new Move(
-                        stagingPath + "/" + UUID.randomUUID(),
-                        path + MARKER_PREFIX + id + ".parquet"))
+                        stagingPath + "/" + UUID.randomUUID(), path + MARKER_PREFIX + id + suffix))
             .toList();
     ConcurrentIo.forEach(
         markers.stream(),

@@ -9,6 +9,7 @@ import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.format.parquet.write.ParquetWriter;
+import io.willow.format.text.TextWriter;
 import io.willow.plan.DataFile;
 import io.willow.plan.TableTarget;
 import io.willow.plan.WrittenFile;
@@ -94,8 +95,17 @@ final class DirectoryWrite implements ExternalTransaction {
     if (!table.options().isSparkDialect()) {
       return "an attached table is read-only. Import it, or define it with CREATE TABLE ... LOCATION";
     }
-    if (!table.options().isParquet()) {
-      return "only Parquet is written, but the format is " + table.options().getFormat();
+    if (table.options().has("skip.header.line.count")
+        && !table.options().get("skip.header.line.count").equals(Optional.of("0"))) {
+      return "readers would skip the first rows of each file for skip.header.line.count";
+    }
+    if (!table
+            .schema()
+            .names()
+            .subList(table.getDataColumns().size(), table.schema().size())
+            .equals(table.partitionColumns())
+        && !table.options().isParquet()) {
+      return "its partition columns are not its last columns";
     }
     if (root == null
         ? PathGlobs.isPattern(table.location())
@@ -202,7 +212,8 @@ final class DirectoryWrite implements ExternalTransaction {
     return new TableTarget(
         new TableTarget.Directory(log.getStagingDirectory(job.id()), "", "", false),
         true,
-        List.of());
+        List.of(),
+        table.options().isParquet() ? null : TextWriter.createFormat(table.options()));
   }
 
   @Override
@@ -225,11 +236,15 @@ final class DirectoryWrite implements ExternalTransaction {
     }
   }
 
+  private String getSuffix() {
+    return table.options().isParquet() ? ".parquet" : TextWriter.getSuffix(table.options());
+  }
+
   /** Returns the staged files by their final paths. Name order is row order. */
   private SequencedMap<String, String> nameFiles(List<WrittenFile> files) throws IOException {
     int digitCount = Math.max(5, Integer.toString(files.size()).length());
     String pattern =
-        "part-%0" + digitCount + "d" + (kind == Kind.EXPORT ? "" : "-" + job.id()) + ".parquet";
+        "part-%0" + digitCount + "d" + (kind == Kind.EXPORT ? "" : "-" + job.id()) + getSuffix();
     List<Field> columns = table.getPartitionFields();
     ZoneId zone = table.getPartitionZone(job);
     SequencedMap<String, String> paths = new LinkedHashMap<>();
@@ -241,8 +256,11 @@ final class DirectoryWrite implements ExternalTransaction {
     }
     if (paths.isEmpty() && kind != Kind.INSERT && (columns.isEmpty() || kind == Kind.EXPORT)) {
       String location = log.getStagingDirectory(job.id()) + "/" + UUID.randomUUID();
-      store.writeFile(
-          location, new ByteArrayInputStream(ParquetWriter.encodeEmptyFile(table.schema())));
+      byte[] content =
+          table.options().isParquet()
+              ? ParquetWriter.encodeEmptyFile(table.schema())
+              : TextWriter.encodeEmptyFile(table.options(), table.getDataColumns().names());
+      store.writeFile(location, new ByteArrayInputStream(content));
       paths.put(pattern.formatted(0), location);
     }
     return paths;

@@ -152,7 +152,8 @@ final class HiveTable implements TableSnapshot {
         Math.round(sizeBytes * rowsPerByte),
         sizeBytes,
         definition.options().isParquet(),
-        properties);
+        properties,
+        definition.options().getFormat());
   }
 
   @Override

@@ -85,6 +85,11 @@ final class TableInference {
           sample,
           0);
     }
+    if (roots.size() == 1
+        && !roots.getFirst().isDirectory()
+        && roots.getFirst().entry().length() == 0) {
+      throw new WillowException(ErrorCode.CORRUPT_FILE, location + " is empty");
+    }
     if (sample.getFiles().isEmpty()) {
       throw new WillowException(
           ErrorCode.FILE_NOT_FOUND,

@@ -17,6 +17,7 @@ import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
 import java.time.Instant;
@@ -82,6 +83,13 @@ final class IcebergTable implements TableSnapshot {
   public Metadata getMetadata() {
     Map<String, String> properties = new TreeMap<>(metadata.properties());
     properties.keySet().removeIf(key -> key.startsWith(FencedOperations.MARK_PREFIX));
+    for (Types.NestedField column : files.schema().columns()) {
+      if (column.writeDefault() instanceof Object value) {
+        properties.putIfAbsent(
+            TableSpec.formatColumnProperty(column.name(), "default"),
+            IcebergTypes.formatConstant(column.type(), value));
+      }
+    }
     properties.put("provider", IcebergConnector.NAME);
     properties.put("format-version", Integer.toString(metadata.formatVersion()));
     properties.put(TableRecord.LOCATION, metadata.location());

@@ -2,6 +2,7 @@ package io.willow.connector.iceberg;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
@@ -17,6 +18,7 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -26,6 +28,7 @@ import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
+import org.apache.iceberg.util.ByteBuffers;
 import org.apache.iceberg.util.DateTimeUtil;
 import org.jspecify.annotations.Nullable;
 
@@ -188,13 +191,24 @@ final class IcebergTypes {
         : toInternalValue(type, requireNonNull(ColumnStatistics.toBound(value)));
   }
 
+  /** Returns a SQL constant that casts to the value. */
+  static String formatConstant(Type type, Object value) {
+    if (value instanceof ByteBuffer bytes) {
+      return "X'" + HexFormat.of().formatHex(ByteBuffers.toByteArray(bytes)) + "'";
+    }
+    String text =
+        requireNonNullElse(formatValue(type, value), value.toString())
+            + (type.equals(Types.TimestampType.withZone()) ? "Z" : "");
+    return "'" + text.replace("\\", "\\\\").replace("'", "\\'") + "'";
+  }
+
   /** Returns null if the value has no text that identifies it. */
   static @Nullable String formatValue(Type type, @Nullable Object value) {
     if (value == null) {
       return ScanSplit.NULL_PARTITION_VALUE;
     }
     return switch (type.typeId()) {
-      case BOOLEAN, INTEGER, LONG, DECIMAL -> HivePartitions.formatValue(value);
+      case BOOLEAN, INTEGER, LONG, FLOAT, DOUBLE, DECIMAL -> HivePartitions.formatValue(value);
       case DATE -> LocalDate.ofEpochDay((Integer) value).toString();
       case TIMESTAMP -> HivePartitions.formatValue(DateTimeUtil.timestampFromMicros((Long) value));
       case STRING ->

@@ -3,10 +3,12 @@ package io.willow.format.parquet.write;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.plan.FieldMapping;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Type;
 
 /**
  * Applies {@link FieldMapping}s, one for each column or none at all, to the schema of a new file.
@@ -30,6 +32,16 @@ final class FieldIds {
     return renamed;
   }
 
+  /** Iceberg's specification requires the narrowest type, where other files keep Willow's own. */
+  private static void narrowDecimal(SchemaElement element) {
+    if (element.isSetPrecision() && element.getPrecision() <= 9) {
+      element.setType(Type.INT32);
+    } else if (element.isSetPrecision() && element.isSetType_length()) {
+      element.setType_length(
+          BigInteger.TEN.pow(element.getPrecision()).bitLength() / Byte.SIZE + 1);
+    }
+  }
+
   /** {@code elements} is the flattened schema, in preorder from its root. */
   static void assignIds(List<SchemaElement> elements, List<FieldMapping> mappings) {
     assignIds(elements.listIterator(1), mappings);
@@ -40,6 +52,7 @@ final class FieldIds {
       SchemaElement element = elements.next();
       if (mapping.id() != FieldMapping.NO_ID) {
         element.setField_id(mapping.id());
+        narrowDecimal(element);
       }
       if (element.getNum_children() > 0 && element.isSetLogicalType()) {
         // The repeated group inside a list or a map has no id.

@@ -15,6 +15,7 @@ import org.apache.parquet.format.Statistics;
 /** Encodes integers as deltas, which leaves the codec little to do, and other numbers as PLAIN. */
 final class FixedWidthEncoder implements ValueEncoder {
   private final PhysicalType type;
+  private final int storedWidth;
   private final Buffer buffer;
 
   /** INT32 is buffered as longs, so that one delta encoder serves both integer types. */
@@ -25,7 +26,9 @@ final class FixedWidthEncoder implements ValueEncoder {
   // Floating-point bounds are held as integers of the same order.
   private final LongBounds bounds = new LongBounds();
 
-  FixedWidthEncoder(PhysicalType type, Buffer buffer) {
+  /** {@code storedWidth} is less than the width of {@code type} only for a decimal. */
+  FixedWidthEncoder(PhysicalType type, int storedWidth, Buffer buffer) {
+    this.storedWidth = storedWidth;
     this.type = type;
     this.buffer = buffer;
     bufferedWidth = type == PhysicalType.INT32 ? Long.BYTES : type.byteWidth();
@@ -73,7 +76,7 @@ final class FixedWidthEncoder implements ValueEncoder {
       case BOOLEAN -> BitPacker.encodeBooleans(values, count, target);
       case INT32, INT64 -> {
         bounds.observe(values, count);
-        yield BitPacker.encodeDeltas(values, count, 8 * type.byteWidth(), temporary, target);
+        yield BitPacker.encodeDeltas(values, count, 8 * storedWidth, temporary, target);
       }
       case FLOAT, DOUBLE -> {
         updateFloatingPointBounds(values, count);
@@ -85,12 +88,17 @@ final class FixedWidthEncoder implements ValueEncoder {
     };
   }
 
-  private static long encodeBigEndian(long values, int count, long target) {
-    for (long offset = 0; offset < 16L * count; offset += Long.BYTES) {
+  private long encodeBigEndian(long values, int count, long target) {
+    int omittedBits = Byte.SIZE * (16 - storedWidth);
+    for (int index = 0; index < count; index++) {
+      long value = values + 16L * index;
+      long field = target + (long) storedWidth * index;
       NativeMemory.putLong(
-          target + offset, Long.reverseBytes(NativeMemory.getLong(values + (offset ^ Long.BYTES))));
+          field, Long.reverseBytes(NativeMemory.getLong(value + Long.BYTES) << omittedBits));
+      NativeMemory.putLong(
+          field + storedWidth - Long.BYTES, Long.reverseBytes(NativeMemory.getLong(value)));
     }
-    return target + 16L * count;
+    return target + (long) storedWidth * count;
   }
 
   private void updateFloatingPointBounds(long values, int count) {
@@ -134,7 +142,7 @@ final class FixedWidthEncoder implements ValueEncoder {
 
   private byte[] encodeBound(long bits) {
     ByteBuffer bytes = ByteBuffer.allocate(Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
-    return Arrays.copyOf(bytes.putLong(bits).array(), type.byteWidth());
+    return Arrays.copyOf(bytes.putLong(bits).array(), storedWidth);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.willow.columnar.StringView;
 import io.willow.columnar.Vector;
 import io.willow.format.buffer.Buffer;
 import io.willow.format.buffer.BufferAllocator;
+import io.willow.format.buffer.FileSink;
 import io.willow.format.parquet.ColumnNode.Leaf;
 import io.willow.format.parquet.write.PageSpool.SpooledPage;
 import io.willow.memory.NativeMemory;
@@ -60,7 +61,7 @@ final class LeafWriter {
     encoder =
         isDictionaryOpen
             ? new PlainStringEncoder(allocator.newBuffer())
-            : new FixedWidthEncoder(type, allocator.newBuffer());
+            : new FixedWidthEncoder(type, leaf.storedWidth(), allocator.newBuffer());
     dictionary = new DictionaryEncoder(allocator);
     definitionLevels = allocator.newBuffer();
     repetitionLevels = allocator.newBuffer();

@@ -1,5 +1,6 @@
 package io.willow.format.parquet.write;
 
+import io.willow.format.buffer.FileSink;
 import io.willow.format.buffer.PagedBytes;
 import io.willow.format.codec.Zstd;
 import io.willow.format.parquet.Thrift;

@@ -3,7 +3,9 @@ package io.willow.format.parquet.write;
 import io.willow.columnar.Batch;
 import io.willow.columnar.Schema;
 import io.willow.filesystem.OutputFileFactory;
+import io.willow.format.RowWriter;
 import io.willow.format.buffer.BufferAllocator;
+import io.willow.format.buffer.FileSink;
 import io.willow.format.buffer.PagedBytes;
 import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.ColumnNode.Group;
@@ -33,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Writes a task's rows to a sequence of Parquet files. It pins one page buffer and dictionary per
  * column, which are revocable; the compressed pages of the current row group are unpinned.
  */
-public final class ParquetWriter implements AutoCloseable {
+public final class ParquetWriter implements RowWriter {
   private static final int MAX_ROW_GROUP_ROWS = 256 << 10;
   private static final int MAX_ROW_GROUP_BYTES = 16 << 20;
 
@@ -128,12 +130,13 @@ public final class ParquetWriter implements AutoCloseable {
     return bytes.toByteArray();
   }
 
-  /** Ends the current file. Later rows go to files of the partition with {@code values}. */
+  @Override
   public void startPartition(Map<String, String> values) {
     finishFile();
     partitionValues = values;
   }
 
+  @Override
   public void writeBatch(Batch batch) {
     Scratch scratch = task.scratch();
     long mark = scratch.mark();
@@ -212,7 +215,7 @@ public final class ParquetWriter implements AutoCloseable {
     rowGroupCount++;
   }
 
-  /** Completes the current file, if it has rows. Call this after the last batch. */
+  @Override
   public void finishFile() {
     if (rowGroupRowCount > 0) {
       finishRowGroup();
@@ -237,7 +240,6 @@ public final class ParquetWriter implements AutoCloseable {
     rowGroupCount = 0;
   }
 
-  /** Frees all memory, and discards an unfinished file. */
   @Override
   public void close() {
     allocator.close();

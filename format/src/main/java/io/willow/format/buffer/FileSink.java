@@ -1,8 +1,6 @@
-package io.willow.format.parquet.write;
+package io.willow.format.buffer;
 
 import io.willow.filesystem.OutputFile;
-import io.willow.format.buffer.PagedBytes;
-import io.willow.format.buffer.RangeCopier;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
 import io.willow.memory.TaskContext;
@@ -10,7 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 
 /** Collects a file's bytes into large aligned writes, during which the task gives up its core. */
-final class FileSink implements AutoCloseable {
+public final class FileSink implements AutoCloseable {
   @FunctionalInterface
   private interface FileAction {
     void run() throws IOException;
@@ -23,14 +21,14 @@ final class FileSink implements AutoCloseable {
   private int bufferedBytes;
   private long position;
 
-  FileSink(TaskContext task, OutputFile file, Page buffer) {
+  public FileSink(TaskContext task, OutputFile file, Page buffer) {
     this.task = task;
     this.file = file;
     this.fixedBuffer = buffer;
     this.buffer = buffer;
   }
 
-  long getPosition() {
+  public long getPosition() {
     return position;
   }
 
@@ -38,7 +36,7 @@ final class FileSink implements AutoCloseable {
    * Runs {@code writes} with {@code largeBuffer}, whose size is a multiple of the fixed buffer's.
    * The task then gives up its core, and waits for another, once for many writes.
    */
-  void runWithBuffer(Page largeBuffer, Runnable writes) {
+  public void runWithBuffer(Page largeBuffer, Runnable writes) {
     switchBuffer(largeBuffer, 0);
     writes.run();
     int wholeBytes = bufferedBytes - bufferedBytes % fixedBuffer.sizeBytes();
@@ -54,15 +52,19 @@ final class FileSink implements AutoCloseable {
     buffer = target;
   }
 
-  void write(PagedBytes source, long offset, long bytes) {
+  public void write(PagedBytes source, long offset, long bytes) {
     writeRange(bytes, (done, target, count) -> source.read(offset + done, target, count));
   }
 
-  void write(byte[] source) {
+  public void write(byte[] source) {
+    write(source, 0, source.length);
+  }
+
+  public void write(byte[] source, int offset, int length) {
     writeRange(
-        source.length,
+        length,
         (done, target, count) ->
-            NativeMemory.copyFromArray(source, (int) done, target, (int) count));
+            NativeMemory.copyFromArray(source, offset + (int) done, target, (int) count));
   }
 
   private void writeRange(long bytes, RangeCopier source) {
@@ -93,7 +95,7 @@ final class FileSink implements AutoCloseable {
     }
   }
 
-  void finish(long rowCount) {
+  public void finish(long rowCount) {
     runBlocking(
         () -> {
           flushBuffer();

@@ -1,0 +1,31 @@
+package io.willow.format.text;
+
+import io.willow.format.FileOptions;
+import java.util.List;
+
+/**
+ * The options of {@code ROW FORMAT DELIMITED}.
+ *
+ * @param separators one character for each level of nesting, starting with that of the columns
+ * @param escape a character, or -1
+ */
+record HiveDialect(String separators, int escape, String nullText) {
+  static HiveDialect ofOptions(FileOptions options) {
+    StringBuilder separators = new StringBuilder("\1\2\3\4\5\6\7\10");
+    List<String> names = List.of("field.delim", "collection.delim", "mapkey.delim");
+    for (int level = 0; level < names.size(); level++) {
+      if (options.values().get(names.get(level)) instanceof String text) {
+        separators.setCharAt(level, parseSeparator(text));
+      }
+    }
+    return new HiveDialect(
+        separators.toString(),
+        options.get("escape.delim").map(text -> (int) parseSeparator(text)).orElse(-1),
+        options.get("serialization.null.format").orElse("\\N"));
+  }
+
+  /** Hive takes a number as a byte value, and otherwise the first character. */
+  private static char parseSeparator(String text) {
+    return text.matches("\\d{1,3}") ? (char) Integer.parseInt(text) : text.charAt(0);
+  }
+}

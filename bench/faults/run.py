@@ -73,7 +73,10 @@ def parse_arguments() -> argparse.Namespace:
         metavar="DIR",
         help="use this running, empty cluster; the caller injects faults and then creates the file OUT/stop",
     )
-    return parser.parse_args()
+    arguments = parser.parse_args()
+    if arguments.namespaces and arguments.ledger == "iceberg":
+        parser.error("--ledger iceberg serves its catalog on loopback, which hosts of --namespaces cannot reach")
+    return arguments
 
 
 def run_clients(

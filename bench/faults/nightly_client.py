@@ -49,7 +49,8 @@ class NightlyClient:
         self.shares_file_system = shares_file_system
         self.round_indexes = count()
 
-    def run_rounds(self, stop_event: threading.Event) -> None:
+    def run_rounds(self, stop_event: threading.Event, delay_seconds: float) -> None:
+        stop_event.wait(delay_seconds)
         while not stop_event.is_set():
             round_index, _ = self.run_round()
             self.record_outputs(round_index)

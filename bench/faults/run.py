@@ -6,6 +6,7 @@ import random
 import signal
 import sys
 import threading
+import time
 from collections import Counter
 from collections.abc import Callable
 from contextlib import ExitStack
@@ -85,14 +86,18 @@ def run_clients(
     history, stop_event = client.history, threading.Event()
     cluster.attach_tables(arguments.workload)
     nightly = NightlyClient(cluster, client, arguments.workload, arguments.out / "exports", arguments.cluster is None)
+    start_time = time.monotonic()
     undisturbed_round, _ = nightly.run_round()
     nightly.record_outputs(undisturbed_round)
+    # Remote digests take longer than a round. If all copies started together, most faults would hit no job.
+    stagger_seconds = (time.monotonic() - start_time) / 2 if arguments.cluster is not None else 0
     ledger = Ledger(client, history, stop_event, arguments.ledger)
     ledger.create_table(arguments.out / "exports" / "ledger")
     downloader = Downloader(cluster, client, arguments.out / "exports" if arguments.cluster is None else None)
 
     actions: list[Callable[[], None]] = [ledger.run_reader] * READER_COUNT
-    actions += [partial(nightly.run_rounds, stop_event)] * arguments.concurrent_rounds
+    for index in range(arguments.concurrent_rounds):
+        actions.append(partial(nightly.run_rounds, stop_event, index * stagger_seconds))
     actions.append(partial(run_canceller, client, stop_event, random.Random(arguments.seed)))
     actions += [partial(run_scripts, client, stop_event), partial(downloader.run_downloads, stop_event)]
     if arguments.soak_minutes:

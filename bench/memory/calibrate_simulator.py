@@ -28,6 +28,8 @@ INITIAL_COSTS = {
     "table_spill_fraction": 1.0,
     "disk_wait_factor": 2.0,
     "small_worker_slowdown": 0.2,
+    "symbol_nanos_per_byte": 6.0,
+    "text_nanos_per_byte": 1.5,
 }
 GENERATION_COUNT = 6
 CANDIDATE_COUNT = 48

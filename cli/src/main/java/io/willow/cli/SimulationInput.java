@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulationInput {
   private static final long ASSUMED_SCAN_TASK_BYTES = 128L << 20;
   private static final long ASSUMED_MINIMUM_BYTES = 2L << 20;
-  private static final long MIN_TEXT_ROW_BYTES = 256;
+
   private static final double MIN_MEMORY_SPREAD = 0.1;
   private static final double MAX_MEMORY_SPREAD = 0.5;
 
@@ -131,7 +131,7 @@ final class SimulationInput {
             segmentCount,
             meanDemand,
             writesTable ? stage.outputBytes() / taskCount : 0,
-            usage.encodedOutputBytes() > MIN_TEXT_ROW_BYTES * stage.outputRows()),
+            (double) usage.encodedOutputBytes() / Math.max(1, stage.outputRows())),
         Math.clamp(memorySkew / inputSkew - 1, MIN_MEMORY_SPREAD, MAX_MEMORY_SPREAD),
         usage.minimumTaskBytes(),
         hasOperator(stage, "Window"));

@@ -7,7 +7,9 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Support for O_DIRECT files, which bypass the page cache. */
 public final class DirectIo {
@@ -16,6 +18,9 @@ public final class DirectIo {
 
   /** Left for logs, and for the Raft log of a coordinator on the same file system. */
   private static final long MIN_USABLE_BYTES = 32 << 20;
+
+  /** Finding a file's store parses the mount table, which takes half a millisecond. */
+  private static final Map<Path, Boolean> SUPPORT_BY_DIRECTORY = new ConcurrentHashMap<>();
 
   private DirectIo() {}
 
@@ -32,7 +37,13 @@ public final class DirectIo {
   }
 
   public static boolean isSupported(Path file) throws IOException {
-    return Files.getFileStore(findExistingAncestor(file)).getBlockSize() <= Page.MIN_BYTES;
+    Path directory = findExistingAncestor(file.toAbsolutePath().resolveSibling(""));
+    Boolean isSupported = SUPPORT_BY_DIRECTORY.get(directory);
+    if (isSupported == null) {
+      isSupported = Files.getFileStore(directory).getBlockSize() <= Page.MIN_BYTES;
+      SUPPORT_BY_DIRECTORY.put(directory, isSupported);
+    }
+    return isSupported;
   }
 
   /** Returns {@code path} if it exists. */

@@ -37,6 +37,9 @@ public interface MemoryManager extends AutoCloseable {
   /** Returns the standard page size. */
   int pageBytes();
 
+  /** Returns whether spill writes have been measured, and are not slow for this many cores. */
+  boolean hasFastDisks();
+
   /** Returns the capacity of each of the executor's scratch regions. */
   long scratchBytes();
 

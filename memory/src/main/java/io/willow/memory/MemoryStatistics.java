@@ -76,7 +76,18 @@ public record MemoryStatistics(
       long readBytes,
       long usedBytes,
       long budgetBytes,
-      long writeBytesPerSecond) {}
+      long writeBytesPerSecond) {
+    /**
+     * At this rate, writing and reading a byte idles the cores for 30 ns, about twice what it costs
+     * to avoid it by compression or by smaller tasks. See journal/job-packing.md.
+     */
+    private static final long SLOW_BYTES_PER_CORE_SECOND = 64 << 20;
+
+    /** Returns whether {@code bytesPerSecond} is known, and too little for {@code coreCount}. */
+    public static boolean isSlow(long bytesPerSecond, int coreCount) {
+      return bytesPerSecond > 0 && bytesPerSecond < coreCount * SLOW_BYTES_PER_CORE_SECOND;
+    }
+  }
 
   /**
    * Latency distributions.

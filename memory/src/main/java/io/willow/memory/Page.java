@@ -74,6 +74,20 @@ public interface Page {
     }
   }
 
+  /**
+   * Hints that the unpinned {@code pages} of one pool stay unread for long, so that they are
+   * written before all others. Under LRU, a lasting excess of any size would send every page to the
+   * disk.
+   */
+  static void evictFirst(List<Page> pages) {
+    if (!pages.isEmpty()) {
+      pages.getFirst().evictFirstInPool(pages);
+    }
+  }
+
+  /** Does {@link #evictFirst} for {@code pages} of this page's pool. */
+  void evictFirstInPool(List<Page> pages);
+
   /** Does {@link #prefetchAll} for {@code pages} of this page's pool. */
   void prefetchInPool(List<Page> pages);
 

@@ -20,6 +20,9 @@ public record TaskSpec(
     long privateScratchBytes,
     TaskDemand demand,
     double heapShare) {
+  /** A task takes the core of one whose rank is higher by more than this, if both fit in memory. */
+  public static final long PREEMPTION_RANK_GAP = 5_000;
+
   public TaskSpec {
     if (minimumBytes < 0 || privateScratchBytes < 0) {
       throw new IllegalArgumentException(

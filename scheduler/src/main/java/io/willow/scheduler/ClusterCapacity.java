@@ -15,6 +15,15 @@ public record ClusterCapacity(int workerCount, int coreCount, long poolBytes) {
   public ClusterCapacity getJobShare(int runningJobCount) {
     int shareCores =
         Math.max(MIN_JOB_CORES, coreCount * OVERSUBSCRIPTION / Math.max(1, runningJobCount));
+    return getCoreShare(shareCores);
+  }
+
+  /** Returns about {@code fraction} of this capacity, and at least one core. */
+  public ClusterCapacity scaleBy(double fraction) {
+    return getCoreShare((int) Math.ceil(fraction * coreCount));
+  }
+
+  private ClusterCapacity getCoreShare(int shareCores) {
     return shareCores >= coreCount
         ? this
         : new ClusterCapacity(

@@ -49,6 +49,17 @@ public record DemandPredictor(boolean usesStagePeak, boolean usesHistory, double
             (long) (history.maxCpuNanos() * errorFactor));
   }
 
+  /** Predicts by how much the memory of a stage's largest task exceeds twice the mean. */
+  public long predictSkewBytes(StageProfile history) {
+    return history.taskCount() == 0 || !usesHistory
+        ? 0
+        : (long)
+            (errorFactor
+                * Math.max(
+                    0,
+                    history.maxPeakBytes() - 2 * history.totalPeakBytes() / history.taskCount()));
+  }
+
   /** Predicts a stage's shuffle output like {@link #predictWork}. */
   public long predictOutputBytes(StageProfile history, long estimatedInputBytes) {
     return history.taskCount() == 0 || !usesHistory || errorFactor == 0

@@ -13,6 +13,7 @@ public record SizingOptions(long maxTaskBytes, long poolPercent, Set<Packing> pa
       new SizingOptions(Long.MAX_VALUE, 100, Set.of(Packing.values()));
 
   private static final int MIN_POOL_DIVISOR = 4;
+  private static final double FOOTPRINT_MARGIN = 1.1;
   private static final double MAX_TASK_CPU_NANOS = 10e9;
   private static final long MIN_TASK_OUTPUT_BYTES = 16 << 20;
 
@@ -22,11 +23,8 @@ public record SizingOptions(long maxTaskBytes, long poolPercent, Set<Packing> pa
    * @param footprintBytes the shuffle data that is in the pools while its tasks run
    */
   public StageSizing createSizing(
-      ClusterCapacity capacity,
-      long footprintBytes,
-      long inputBytes,
-      long cpuNanos,
-      long outputBytes) {
+      ShuffleBudget budget, long footprintBytes, long inputBytes, long cpuNanos, long outputBytes) {
+    ClusterCapacity capacity = budget.capacity();
     long poolBytes = capacity.poolBytes() * poolPercent / 100;
     double minTaskCount = Math.max(1, cpuNanos / MAX_TASK_CPU_NANOS);
     if (packing.contains(Packing.SIZE)) {
@@ -36,7 +34,16 @@ public record SizingOptions(long maxTaskBytes, long poolPercent, Set<Packing> pa
               MIN_TASK_OUTPUT_BYTES,
               capacity.poolBytes() / capacity.coreCount() / MIN_POOL_DIVISOR);
       minTaskCount = Math.max(minTaskCount, outputBytes / maxOutputBytes);
-      poolBytes = Math.max(poolBytes / MIN_POOL_DIVISOR, poolBytes - 2 * footprintBytes);
+      // Each further task costs about 10 ms, which only a slow disk repays. Other jobs fill the
+      // budget.
+      if (budget.hasSlowDisks()) {
+        poolBytes =
+            Math.max(
+                poolBytes / MIN_POOL_DIVISOR,
+                poolBytes
+                    - (long)
+                        (Math.max(footprintBytes, budget.getBudgetBytes()) * FOOTPRINT_MARGIN));
+      }
     }
     return new StageSizing(
             new ClusterCapacity(capacity.workerCount(), capacity.coreCount(), poolBytes),

@@ -5,33 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Eight cores with 1,000 MB, of which 600 are for shuffle output. */
+/** Eight cores with 1,200 MB, of which 600 are for shuffle output. */
 class ShuffleBudgetTest {
   private static final long MEGABYTE = 1 << 20;
   private static final long SECOND_NANOS = 1_000_000_000;
 
-  private static ShuffleBudget createBudget(long diskMegabytesPerSecond) {
+  static ShuffleBudget createBudget(long diskMegabytesPerSecond) {
     return new ShuffleBudget(
-        new ClusterCapacity(2, 8, 1000 * MEGABYTE), diskMegabytesPerSecond * MEGABYTE);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    // Job MB, held MB, disk MB/s, idle core seconds, admitted
-    "300, 300, 100, 0, true",
-    "500, 500, 100, 0, false",
-    "500, 500, 100, 70, true",
-    "500, 500, 4000, 0, true",
-    "5000, 0, 100, 0, true",
-    "20, 5000, 100, 0, true"
-  })
-  void jobWaitsOnlyWhileSpillingWouldCostMore(
-      long jobMegabytes, long heldMegabytes, long diskRate, long idleSeconds, boolean expected) {
-    ShuffleBudget.Claim job = new ShuffleBudget.Claim(jobMegabytes * MEGABYTE, 20 * SECOND_NANOS);
-    assertThat(
-            createBudget(diskRate)
-                .admitsJob(job, heldMegabytes * MEGABYTE, idleSeconds * SECOND_NANOS))
-        .isEqualTo(expected);
+        new ClusterCapacity(2, 8, 1200 * MEGABYTE), diskMegabytesPerSecond * MEGABYTE);
   }
 
   @ParameterizedTest

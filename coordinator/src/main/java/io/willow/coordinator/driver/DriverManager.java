@@ -151,6 +151,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
     drivers.remove(driver.getJobId());
     deferredDrivers.remove(driver);
     diskPressure.removeDriver(driver);
+    memoryAdmission.removeDriver(driver);
     driver.close(hasJobEnded);
     shares.removeJob(driver.getShare());
     updateShares();

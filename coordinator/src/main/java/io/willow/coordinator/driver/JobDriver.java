@@ -13,7 +13,8 @@ import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.scheduler.JobQueue;
 import io.willow.scheduler.QueueShares;
-import io.willow.scheduler.ShuffleBudget;
+import io.willow.scheduler.ShuffleAdmission;
+import io.willow.scheduler.ShuffleClaim;
 import io.willow.scheduler.WorkEstimate;
 import io.willow.scheduler.WorkerSlots;
 import java.util.List;
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  *   any of these -> ENDING (the commit or failure has begun) -> CLOSED (the job ended or has a new driver)
  * </pre>
  */
-public final class JobDriver {
+public final class JobDriver implements ShuffleAdmission.Job {
   private static final int MAX_REPORTED_SQL_LENGTH = 64 << 10;
 
   private enum Phase {
@@ -109,11 +110,21 @@ public final class JobDriver {
     }
   }
 
-  /** Returns the shuffle output that the job will hold, given what it has consumed. */
-  ShuffleBudget.Claim getShuffleClaim() {
-    StageGraph graph = requireNonNull(prepared).getGraph();
-    return new ShuffleBudget.Claim(
-        graph.predictPeakShuffleBytes(), graph.getRemainingWork().cpuNanos());
+  @Override
+  public ShuffleClaim getShuffleClaim() {
+    return phase == Phase.RUNNING
+        ? requireNonNull(prepared).getGraph().getShuffleClaim()
+        : ShuffleClaim.ZERO;
+  }
+
+  @Override
+  public boolean isNextTaskGrowing() {
+    return runnableStages.getFirst().isGrowing();
+  }
+
+  @Override
+  public long getRemainingCpuNanos() {
+    return requireNonNull(prepared).getGraph().getRemainingWork().cpuNanos();
   }
 
   /** Returns how many outputs the stages that have a layout hold, or will. */

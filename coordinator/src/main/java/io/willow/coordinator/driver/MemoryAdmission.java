@@ -5,15 +5,15 @@ import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.Packing;
+import io.willow.scheduler.ShuffleAdmission;
 import io.willow.scheduler.ShuffleBudget;
 import io.willow.scheduler.SizingOptions;
 import java.util.Collection;
 import java.util.concurrent.TimeUnit;
-import java.util.function.ToLongFunction;
 
 /**
- * Applies the {@link ShuffleBudget}, and a limit on the number of outputs, to the first task of
- * each job of this coordinator.
+ * Applies {@link ShuffleAdmission} to the tasks of this coordinator's jobs, and a limit on the
+ * number of outputs to each job's first task. Other coordinators' jobs are assumed to be alike.
  */
 final class MemoryAdmission {
   /** Summing the claims of all jobs for every task start would take too long. */
@@ -25,14 +25,13 @@ final class MemoryAdmission {
   private final EventLoop loop;
   private final ClusterState state;
   private final WorkerRegistry workers;
-  private final SizingOptions sizingOptions;
+  private final boolean plansShuffles;
   private final Collection<JobDriver> drivers;
-  private ShuffleBudget budget = new ShuffleBudget(new ClusterCapacity(0, 0, 0), 0);
-  private long heldBytes;
+  private final ShuffleAdmission<JobDriver> shuffles = new ShuffleAdmission<>();
+  private long maxOutputCount;
   private long heldOutputCount;
   private long updatedAtMillis = Long.MIN_VALUE / 2;
   private long lastTickMillis;
-  private long idleCoreNanos;
 
   MemoryAdmission(
       EventLoop loop,
@@ -43,38 +42,31 @@ final class MemoryAdmission {
     this.loop = loop;
     this.state = state;
     this.workers = workers;
-    this.sizingOptions = sizingOptions;
+    this.plansShuffles = sizingOptions.packing().contains(Packing.ADMIT);
     this.drivers = drivers;
   }
 
   boolean admitsTask(JobDriver driver) {
-    if (driver.isActive() || isExempt(driver)) {
-      return true;
-    }
     if (loop.getElapsedMillis() - updatedAtMillis > drivers.size() / DRIVERS_PER_CACHE_MILLI) {
-      updateBudget();
+      updateClaims();
     }
-    return fitsHeaps(driver)
-        && (!sizingOptions.packing().contains(Packing.ADMIT)
-            || budget.admitsJob(driver.getShuffleClaim(), heldBytes, idleCoreNanos));
+    return isExempt(driver) || (fitsHeaps(driver) && shuffles.admitsTask(driver));
+  }
+
+  boolean admitsBackfill(JobDriver driver) {
+    return isExempt(driver) || (fitsHeaps(driver) && shuffles.admitsBackfill(driver));
   }
 
   /**
    * Every task output has an entry on its worker's heap until its job ends, however small it is.
    */
   private boolean fitsHeaps(JobDriver driver) {
-    long maxOutputCount = budget.capacity().poolBytes() / POOL_BYTES_PER_OUTPUT;
+    if (driver.isActive() || heldOutputCount <= maxOutputCount / 2) {
+      return true;
+    }
     int outputCount = driver.countOutputs();
-    return heldOutputCount <= maxOutputCount / 2
-        || heldOutputCount + outputCount <= maxOutputCount
-        || outputCount <= budget.capacity().coreCount();
-  }
-
-  /** A job overtakes one that waits only if it delays that one by little. */
-  boolean admitsBackfill(JobDriver driver) {
-    return driver.isActive()
-        || isExempt(driver)
-        || (budget.isSmall(driver.getShuffleClaim()) && fitsHeaps(driver));
+    return heldOutputCount + outputCount <= maxOutputCount
+        || outputCount <= workers.getCapacity().coreCount();
   }
 
   private static boolean isExempt(JobDriver driver) {
@@ -83,39 +75,35 @@ final class MemoryAdmission {
 
   /** Call before each task start. */
   void onStartingTask(JobDriver driver) {
+    shuffles.onStartingTask(driver);
     if (!driver.isActive()) {
-      ShuffleBudget.Claim claim = driver.getShuffleClaim();
-      if (!budget.admitsJob(claim, heldBytes, 0)) {
-        idleCoreNanos = 0;
-      }
-      heldBytes += claim.peakBytes();
       heldOutputCount += driver.countOutputs();
     }
+  }
+
+  void removeDriver(JobDriver driver) {
+    shuffles.removeJob(driver);
+    updatedAtMillis = Long.MIN_VALUE / 2;
   }
 
   /** {@code idleCoreCount} cores have been idle while a job waits for memory. */
   void onTick(int idleCoreCount) {
     long nowMillis = loop.getElapsedMillis();
-    idleCoreNanos =
-        idleCoreCount == 0
-            ? idleCoreNanos / 2
-            : idleCoreNanos
-                + idleCoreCount * TimeUnit.MILLISECONDS.toNanos(nowMillis - lastTickMillis);
+    shuffles.addIdleTime(idleCoreCount * TimeUnit.MILLISECONDS.toNanos(nowMillis - lastTickMillis));
     lastTickMillis = nowMillis;
   }
 
-  private void updateBudget() {
+  private void updateClaims() {
     updatedAtMillis = loop.getElapsedMillis();
     ClusterCapacity capacity = workers.getCapacity();
-    budget = new ShuffleBudget(capacity, workers.estimateSpillBytesPerSecond());
-    heldBytes = sumActiveJobs(driver -> driver.getShuffleClaim().peakBytes());
-    heldOutputCount = sumActiveJobs(JobDriver::countOutputs);
-  }
-
-  /** The jobs of other coordinators are assumed to be alike. */
-  private long sumActiveJobs(ToLongFunction<JobDriver> measure) {
-    double ownTotal =
-        (double) drivers.stream().filter(JobDriver::isActive).mapToLong(measure).sum();
-    return (long) (ownTotal * state.getJobs().getRunningJobCount() / drivers.size());
+    double ownFraction =
+        Math.min(1, (double) drivers.size() / state.getJobs().getRunningJobCount());
+    ClusterCapacity share = capacity.scaleBy(ownFraction);
+    maxOutputCount = share.poolBytes() / POOL_BYTES_PER_OUTPUT;
+    heldOutputCount =
+        drivers.stream().filter(JobDriver::isActive).mapToLong(JobDriver::countOutputs).sum();
+    shuffles.updateClaims(
+        new ShuffleBudget(capacity, plansShuffles ? workers.estimateSpillBytesPerSecond() : 0)
+            .getShare(share));
   }
 }

@@ -114,8 +114,7 @@ final class ShuffleRetention {
       return;
     }
     int passCount =
-        new ShuffleBudget(capacity, workers.estimateSpillBytesPerSecond())
-            .choosePassCount(outputBytes, stage.predictCpuNanos());
+        workers.getShuffleBudget().choosePassCount(outputBytes, stage.predictCpuNanos());
     if (passCount > 1) {
       keepPartitions(stage, 0, Math.ceilDiv(stage.getPartitionCount(), passCount));
       links.freePartitions(stage.plan.id(), stage.getDroppedPartitions());

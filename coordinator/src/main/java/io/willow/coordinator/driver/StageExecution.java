@@ -11,9 +11,10 @@ import io.willow.plan.InputRange;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.ForwardTarget;
 import io.willow.rpc.control.MapLocations;
-import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.ProfileStore;
+import io.willow.scheduler.ShuffleBudget;
+import io.willow.scheduler.ShuffleClaim;
 import io.willow.scheduler.SizingOptions;
 import io.willow.scheduler.StageProfile;
 import io.willow.scheduler.StageSizing;
@@ -35,7 +36,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The tasks of one stage and which of them have an output. It sends no messages. */
-final class StageExecution {
+final class StageExecution implements ShuffleClaim.Stage {
 
   /** Matches the literals in a plan's text, and the digits in table names, but no column index. */
   private static final Pattern LITERAL = Pattern.compile("'[^']*'|(?<![#\\d])\\d+");
@@ -76,6 +77,7 @@ final class StageExecution {
   private long meanInputBytes;
   private BitSet droppedPartitions = new BitSet();
   private long expectedOutputBytes;
+  private long expectedSkewBytes;
   private int outputCount;
   private int outputVersion;
 
@@ -115,6 +117,7 @@ final class StageExecution {
     StageProfile history = profiles.getProfile(profileKey);
     work = predictor.predictWork(history, estimatedInputBytes);
     expectedOutputBytes = predictor.predictOutputBytes(history, estimatedInputBytes);
+    expectedSkewBytes = predictor.predictSkewBytes(history);
   }
 
   WorkEstimate getPredictedWork() {
@@ -181,8 +184,8 @@ final class StageExecution {
         .toList();
   }
 
-  /** Predicts the encoded size of the whole shuffle output. */
-  long predictOutputBytes() {
+  @Override
+  public long predictOutputBytes() {
     StageProfile profile = statistics.profile;
     if (plan.output() == PreparedStage.Output.TABLE) {
       return 0;
@@ -204,24 +207,29 @@ final class StageExecution {
                 1, (double) meanInputBytes * getSliceCount() / Math.max(1, statistics.inputBytes)));
   }
 
-  StageSizing createSizing(SizingOptions options, ClusterCapacity capacity) {
+  StageSizing createSizing(SizingOptions options, ShuffleBudget budget) {
     return options.createSizing(
-        capacity,
-        getShuffleFootprint(),
-        estimatedInputBytes,
-        work.cpuNanos(),
-        predictOutputBytes());
+        budget, getShuffleFootprint(), estimatedInputBytes, work.cpuNanos(), predictOutputBytes());
   }
 
-  /** Returns the part of the inputs that tasks have yet to consume. */
-  long predictUnreadBytes() {
-    long bytes = producers.stream().mapToLong(StageExecution::predictOutputBytes).sum();
-    return hasLayout() ? bytes * (tasks.size() - outputCount) / tasks.size() : bytes;
+  @Override
+  public List<StageExecution> getProducers() {
+    return producers;
   }
 
-  /** Returns the larger of the stage's shuffle input and output. */
-  long getShuffleFootprint() {
-    return Math.max(predictUnreadBytes(), predictOutputBytes());
+  @Override
+  public long predictSkewBytes() {
+    return expectedSkewBytes;
+  }
+
+  @Override
+  public double getStartedFraction() {
+    return hasLayout() ? 1 - (double) pendingTasks.size() / tasks.size() : 0;
+  }
+
+  @Override
+  public double getConsumedFraction() {
+    return hasLayout() ? (double) outputCount / tasks.size() : 0;
   }
 
   long getMeanInputBytes() {
@@ -295,7 +303,8 @@ final class StageExecution {
     return outputVersion;
   }
 
-  boolean isComplete() {
+  @Override
+  public boolean isComplete() {
     return layout != null && outputCount == tasks.size();
   }
 

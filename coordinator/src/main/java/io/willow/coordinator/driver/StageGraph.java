@@ -9,6 +9,7 @@ import io.willow.rpc.TaskAttemptId;
 import io.willow.scheduler.AdaptiveSlicing;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.ProfileStore;
+import io.willow.scheduler.ShuffleClaim;
 import io.willow.scheduler.StageProfile;
 import io.willow.scheduler.StageShape;
 import io.willow.scheduler.StageSizing;
@@ -254,13 +255,10 @@ final class StageGraph {
     return work;
   }
 
-  /** Predicts the most shuffle output that the job holds at once from now on. */
-  long predictPeakShuffleBytes() {
-    return stages.values().stream()
-        .filter(stage -> stage.isNeeded && !stage.isComplete())
-        .mapToLong(StageExecution::getShuffleFootprint)
-        .max()
-        .orElse(0);
+  ShuffleClaim getShuffleClaim() {
+    return stages.isEmpty()
+        ? ShuffleClaim.ZERO
+        : ShuffleClaim.of(stages.sequencedValues().getLast());
   }
 
   /** Returns the profile of each stage, and the size of the whole job under {@code jobKey}. */

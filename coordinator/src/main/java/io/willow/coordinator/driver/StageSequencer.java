@@ -127,7 +127,10 @@ final class StageSequencer {
   private void fixLayout(StageExecution stage, ClusterCapacity capacity) {
     stage.setLayout(
         new StageLayout(
-            epoch, graph.chooseShape(stage, stage.createSizing(sizingOptions, capacity))));
+            epoch,
+            graph.chooseShape(
+                stage,
+                stage.createSizing(sizingOptions, workers.getShuffleBudget().getShare(capacity)))));
     stage.mayBePushed =
         pushMergePolicy.mayPush(
             stage.getLayout().shape(), execution.getAffinity().getWorkerCount(), capacity);

@@ -7,6 +7,7 @@ import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WorkerInfo;
 import io.willow.scheduler.ClusterCapacity;
+import io.willow.scheduler.ShuffleBudget;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.WorkerReport;
 import java.util.ArrayList;
@@ -164,6 +165,10 @@ public final class WorkerRegistry {
                 .average()
                 .orElse(0)
             * getCapacity().workerCount());
+  }
+
+  public ShuffleBudget getShuffleBudget() {
+    return new ShuffleBudget(getCapacity(), estimateSpillBytesPerSecond());
   }
 
   public boolean hasFullDisk() {

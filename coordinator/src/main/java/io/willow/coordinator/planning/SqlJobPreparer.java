@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,13 +47,14 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
           """);
 
   /** After a failover every running job is planned again, which must not delay a new statement. */
-  private record QueuedPreparation(Request request, Runnable action) implements Runnable {
+  private record QueuedPreparation(int priority, long sequence, Runnable action)
+      implements Runnable {
     static final Comparator<Runnable> ORDER =
         Comparator.comparing(
-            queued -> ((QueuedPreparation) queued).request(),
-            Comparator.comparingInt((Request request) -> request.run().priority())
+            QueuedPreparation.class::cast,
+            Comparator.comparingInt(QueuedPreparation::priority)
                 .reversed()
-                .thenComparingLong(request -> request.job().id()));
+                .thenComparingLong(QueuedPreparation::sequence));
 
     @Override
     public void run() {
@@ -68,6 +70,10 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
           TimeUnit.SECONDS,
           new PriorityBlockingQueue<>(THREAD_COUNT, QueuedPreparation.ORDER),
           Thread.ofPlatform().name("planner-", 0).daemon().factory());
+
+  /** Requests arrive in the order of admission, which has the small jobs first. */
+  private final AtomicLong nextSequence = new AtomicLong();
+
   private final Connectors connectors;
   private final SubqueryRunner subqueryRunner;
 
@@ -97,7 +103,10 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
         () ->
             PlanningHeap.SHARED.callWithinBudget(
                 request.job().spec().describeStatement(), () -> planJob(request)),
-        action -> executor.execute(new QueuedPreparation(request, action)));
+        action ->
+            executor.execute(
+                new QueuedPreparation(
+                    request.run().priority(), nextSequence.getAndIncrement(), action)));
   }
 
   private PreparedJob planJob(Request request) {

@@ -33,6 +33,7 @@ final class AdmissionPolicy {
   private final TaskTable tasks;
   private final Forecaster forecaster;
   private final LongSupplier clock;
+  private long protectedBytes;
 
   AdmissionPolicy(
       ArbiterSettings settings,
@@ -45,6 +46,11 @@ final class AdmissionPolicy {
     this.tasks = tasks;
     this.forecaster = forecaster;
     this.clock = clock;
+  }
+
+  /** Sets the size of the unpinned pages that no task beyond one per core may displace. */
+  void setProtectedBytes(long bytes) {
+    protectedBytes = bytes;
   }
 
   /** Returns the irrevocable reservation of a task, given the budget for all tasks. */
@@ -131,6 +137,13 @@ final class AdmissionPolicy {
     return true;
   }
 
+  /** Returns whether the queued {@code task} would take a core at once if it were admitted. */
+  boolean wouldPreempt(ScheduledTask task) {
+    return tasks.outranksRunningTask(task)
+        || (tasks.preemptsRunningTask(task)
+            && tasks.getAdmittedTasks().countOlderTasks(task) < settings.cores());
+  }
+
   /** One task of raised priority per core starts without waiting for a long task to end. */
   private boolean hasPrecedence(ScheduledTask task) {
     return tasks.outranksRunningTask(task)
@@ -197,8 +210,9 @@ final class AdmissionPolicy {
   private long predictOverflowBytes(ScheduledTask task) {
     // If all peaks fit at once, the curves need no overlay, whose cost grows with the task count.
     long peakBytes = tasks.getAdmittedPeakBytes() + task.spec.predictedPeakBytes();
+    long excludedBytes = tasks.getAdmittedTasks().size() < settings.cores() ? 0 : protectedBytes;
     if (task.minimumBytes + forecaster.predictMaxGrowthBytes(peakBytes)
-        <= arbiter.getUnclaimedBytes()) {
+        <= arbiter.getUnclaimedBytes() - excludedBytes) {
       return 0;
     }
     // An idle core makes every scheduler call ask again, so the answer is kept while it is current.
@@ -209,7 +223,7 @@ final class AdmissionPolicy {
       task.overflowExpiryNanos = nowNanos + OVERFLOW_LIFETIME_NANOS;
       task.overflowBytes = computeOverflowBytes(task);
     }
-    return task.overflowBytes;
+    return task.overflowBytes + excludedBytes;
   }
 
   private long computeOverflowBytes(ScheduledTask task) {

@@ -320,8 +320,7 @@ public final class TaskScheduler {
       }
       dispatch(next);
     }
-    if (tasks.countTasks(QUEUED) > 0
-        && tasks.outranksRunningTask(tasks.getTasks(QUEUED).getFirst())) {
+    if (tasks.countTasks(QUEUED) > 0 && admission.wouldPreempt(tasks.getTasks(QUEUED).getFirst())) {
       admitNextTask();
     }
     preemptForUrgentTasks();
@@ -425,7 +424,7 @@ public final class TaskScheduler {
     int waitingCount = 0;
     for (ScheduledTask task : tasks.getTasks(RUNNABLE)) {
       if (!task.urgent
-          && (hasPrecedence(task) || tasks.outranksRunningTask(task))
+          && (hasPrecedence(task) || tasks.preemptsRunningTask(task))
           && canGetScratchRegion(task)) {
         waitingCount++;
       }
@@ -483,9 +482,11 @@ public final class TaskScheduler {
         + Math.max(reachableBytes, arbiter.getElasticBytes() / competitorCount);
   }
 
-  /** Reports the size of the unpinned pages, in memory or on disk, that are still to be read. */
-  public void setRetainedBytes(long bytes) {
-    retainedBytes = settings.policy() == MemoryPolicy.ELASTIC ? bytes : 0;
+  /** Reports the size of the unpinned pages that are still to be read. */
+  public void setRetainedBytes(long residentBytes, long diskBytes, boolean hasSlowDisks) {
+    retainedBytes = settings.policy() == MemoryPolicy.ELASTIC ? residentBytes + diskBytes : 0;
+    // The margin covers the write-back share, and the output of the running tasks.
+    admission.setProtectedBytes(hasSlowDisks ? residentBytes + settings.capacityBytes() / 8 : 0);
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.willow.memory.arbiter;
 
 import io.willow.memory.MemoryStatistics;
+import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskState;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -10,8 +11,8 @@ import java.util.stream.Stream;
 final class TaskTable {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
 
-  /** Ages that differ by less are of one priority class, within which tasks do not preempt. */
-  private static final long PREEMPTION_RANK_GAP = 300_000;
+  /** Ranks that differ by less are of one priority class. */
+  private static final long PRIORITY_RANK_GAP = 300_000;
 
   /** Heap shares are summed as multiples of this, so that no rounding error accumulates. */
   private static final double HEAP_UNIT = 0x1p-40;
@@ -75,11 +76,19 @@ final class TaskTable {
         && clock.getAsLong() - waitingTasks.getFirst().getStateStartNanos() >= stallNanos;
   }
 
-  /** Returns whether {@code task} is so much older than a running task that it takes its core. */
+  /** Returns whether {@code task} has a higher priority class than a running task. */
   boolean outranksRunningTask(ScheduledTask task) {
+    return getRankLead(task) > PRIORITY_RANK_GAP;
+  }
+
+  /** Returns whether {@code task}, once it is admitted, takes the core of a running task. */
+  boolean preemptsRunningTask(ScheduledTask task) {
+    return getRankLead(task) > TaskSpec.PREEMPTION_RANK_GAP;
+  }
+
+  private long getRankLead(ScheduledTask task) {
     TaskSet running = getTasks(TaskState.RUNNING);
-    return !running.isEmpty()
-        && running.getLast().spec.rank() - task.spec.rank() > PREEMPTION_RANK_GAP;
+    return running.isEmpty() ? 0 : running.getLast().spec.rank() - task.spec.rank();
   }
 
   void transition(ScheduledTask task, TaskState newState) {

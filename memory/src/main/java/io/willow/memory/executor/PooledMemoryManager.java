@@ -116,6 +116,12 @@ public final class PooledMemoryManager implements MemoryManager {
   }
 
   @Override
+  public boolean hasFastDisks() {
+    long rate = pool.getSpillStatistics().writeBytesPerSecond();
+    return rate > 0 && !MemoryStatistics.Spill.isSlow(rate, config.cores());
+  }
+
+  @Override
   public int pageBytes() {
     return config.pageBytes();
   }
@@ -212,11 +218,15 @@ public final class PooledMemoryManager implements MemoryManager {
     long lastWatchdogNanos = 0;
     while (!tickerStopped) {
       boolean wasIdle = tickerIdle;
-      long retainedBytes =
-          pool.getPageStatistics().unpinnedBytes() + pool.getSpillStatistics().usedBytes();
+      MemoryStatistics.Spill spill = pool.getSpillStatistics();
+      boolean hasSlowDisks =
+          MemoryStatistics.Spill.isSlow(spill.writeBytesPerSecond(), config.cores());
+      pool.setSlowDisks(hasSlowDisks);
+      long unpinnedBytes = pool.getPageStatistics().unpinnedBytes();
+
       schedulerLock.run(
           scheduler -> {
-            scheduler.setRetainedBytes(retainedBytes);
+            scheduler.setRetainedBytes(unpinnedBytes, spill.usedBytes(), hasSlowDisks);
             scheduler.tick();
             tickerIdle = scheduler.isIdle();
           });

@@ -3,7 +3,7 @@ package io.willow.memory.pool;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** An intrusive FIFO queue of frames that tracks their total size. Not thread-safe. */
+/** An intrusive queue of frames that tracks their total size. Not thread-safe. */
 final class FrameQueue {
   private @Nullable Frame head;
   private @Nullable Frame tail;
@@ -31,6 +31,19 @@ final class FrameQueue {
       tail.next = frame;
     }
     tail = frame;
+    totalBytes += frame.sizeBytes();
+  }
+
+  void addFirst(Frame frame) {
+    assert frame.queue == null;
+    frame.queue = this;
+    frame.next = head;
+    if (head == null) {
+      tail = frame;
+    } else {
+      head.previous = frame;
+    }
+    head = frame;
     totalBytes += frame.sizeBytes();
   }
 

@@ -143,6 +143,13 @@ final class FrameTable {
     serveWaitingFrames();
   }
 
+  void evictFirst(PoolPage page) {
+    if (page.frame instanceof Frame frame && queues.getDirtyFrames().equals(frame.queue)) {
+      frame.leaveQueue();
+      queues.getDirtyFrames().addFirst(frame);
+    }
+  }
+
   void startPrefetches(List<Page> pages) {
     long nowNanos = System.nanoTime();
     queues.expirePrefetches(nowNanos);

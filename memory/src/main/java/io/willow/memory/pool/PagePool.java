@@ -178,6 +178,15 @@ public final class PagePool implements AutoCloseable {
     }
   }
 
+  void evictFirst(List<Page> pages) {
+    lock.run(() -> pages.reversed().forEach(page -> frames.evictFirst((PoolPage) page)));
+  }
+
+  /** See {@link SpanAllocator#setRetainsLargeRanges}. */
+  public void setSlowDisks(boolean hasSlowDisks) {
+    lock.run(() -> allocator.setRetainsLargeRanges(!hasSlowDisks));
+  }
+
   CompletableFuture<?> getReadCompletion(PoolPage page) {
     return lock.<CompletableFuture<?>>call(
         () ->

@@ -89,6 +89,11 @@ sealed class PoolPage implements Page permits PoolGatherPage {
   }
 
   @Override
+  public void evictFirstInPool(List<Page> pages) {
+    pool.evictFirst(pages);
+  }
+
+  @Override
   public void prefetchInPool(List<Page> pages) {
     PagePool.prefetchAll(pages);
   }

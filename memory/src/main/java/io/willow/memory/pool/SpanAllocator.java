@@ -43,6 +43,7 @@ final class SpanAllocator implements AutoCloseable {
    */
   private final ArrayDeque<Long> recentSpanOffsets = new ArrayDeque<>();
 
+  private long maxRetainedBytes = MAX_RETAINED_BYTES;
   private long capacityBytes;
   private long allocatedBytes;
   private long residentBytes;
@@ -83,8 +84,12 @@ final class SpanAllocator implements AutoCloseable {
 
   /** Returns the free bytes that are worth keeping for large spans at the cost of evictions. */
   long getRetainedBytes() {
-    return Math.min(
-        largeSpanRanges.getTotalBytes(), Math.min(capacityBytes / 3, MAX_RETAINED_BYTES));
+    return Math.min(largeSpanRanges.getTotalBytes(), Math.min(capacityBytes / 3, maxRetainedBytes));
+  }
+
+  /** Retained ranges save page faults, which cost far less than an eviction to a slow disk. */
+  void setRetainsLargeRanges(boolean retainsRanges) {
+    maxRetainedBytes = retainsRanges ? MAX_RETAINED_BYTES : 0;
   }
 
   long getPeakResidentBytes() {

@@ -38,6 +38,20 @@ class PredictedAdmissionTest {
   }
 
   @Test
+  void onlyOneTaskPerCoreDisplacesPagesToASlowDisk() {
+    scheduler.setRetainedBytes(600, 0, true);
+    for (int index = 0; index < 4; index++) {
+      scheduler.suspend(
+          submitTask(MemoryCurve.ofConstant(100), 1), TaskState.WAITING_FOR_DISK, true);
+    }
+    ScheduledTask task = submitTask(MemoryCurve.ofConstant(100), 1);
+    assertThat(task.getState()).isEqualTo(TaskState.QUEUED);
+    scheduler.setRetainedBytes(600, 0, false);
+    scheduler.tick();
+    assertThat(task.getState()).isEqualTo(TaskState.RUNNING);
+  }
+
+  @Test
   void loneTaskStartsWhateverItsPrediction() {
     assertThat(submitTask(MemoryCurve.ofConstant(50_000), 100).getState())
         .isEqualTo(TaskState.RUNNING);

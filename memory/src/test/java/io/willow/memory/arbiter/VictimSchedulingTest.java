@@ -91,6 +91,18 @@ class VictimSchedulingTest {
   }
 
   @Test
+  void taskOfAMuchSmallerJobTakesTheCoreIfItFits() {
+    ScheduledTask running = startTask(0);
+    ScheduledTask small =
+        scheduler.createTask(
+            new TaskSpec("small", -2 * TaskSpec.PREEMPTION_RANK_GAP, 0, 0, 0), new PassiveDriver());
+    scheduler.submit(small);
+    assertThat(running.isYieldRequested()).isTrue();
+    scheduler.suspend(running, TaskState.RUNNABLE, true);
+    assertThat(small.getState()).isEqualTo(TaskState.RUNNING);
+  }
+
+  @Test
   void onePriorityTaskPerCoreIsAdmittedBeyondTheSlots() {
     List<ScheduledTask> waiting = Stream.generate(() -> startWaitingTask(0)).limit(8).toList();
     scheduler.wake(waiting.getFirst());

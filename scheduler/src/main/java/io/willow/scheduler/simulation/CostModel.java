@@ -14,6 +14,8 @@ package io.willow.scheduler.simulation;
  * @param diskWaitFactor the time that a task waits for the disk, relative to the transfer time
  * @param smallWorkerSlowdown with 16 MB of pool per core, from smaller buffers and more garbage
  *     collections. It is inversely proportional to that size
+ * @param symbolNanosPerByte of encoding and decoding shuffle output with symbol tables
+ * @param textNanosPerByte of compressing and decompressing long strings
  */
 public record CostModel(
     double taskNanos,
@@ -24,9 +26,11 @@ public record CostModel(
     double scanShortageSlowdown,
     double tableSpillFraction,
     double diskWaitFactor,
-    double smallWorkerSlowdown) {
+    double smallWorkerSlowdown,
+    double symbolNanosPerByte,
+    double textNanosPerByte) {
   public static final CostModel DEFAULT =
-      new CostModel(6_900_000, 110_000, 3.2, 2.4, 1.8, 1.0, 0.83, 4.3, 0.2);
+      new CostModel(6_900_000, 110_000, 3.2, 2.4, 1.8, 1.0, 0.83, 4.3, 0.2, 6, 1.5);
 
   /** Returns the part of a task's CPU time that does not depend on the size of its input. */
   double computeFixedNanos(int segmentCount) {

@@ -9,7 +9,7 @@ import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.JobQueue;
 import io.willow.scheduler.Packing;
-import io.willow.scheduler.ShuffleBudget;
+import io.willow.scheduler.ShuffleAdmission;
 import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.TaskPlacement;
 import io.willow.scheduler.TaskSlice;
@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 /** Admits jobs and places their tasks. Every decision is that of a production class. */
 final class SimulatedCoordinator {
   private static final String RUN_ID = "simulation";
+  private static final long TICK_NANOS = 250_000_000;
+  private static final long CLAIM_CACHE_NANOS_PER_JOB = 62_500;
 
   private final ClusterModel cluster;
   private final ClusterCapacity capacity;
@@ -33,6 +35,7 @@ final class SimulatedCoordinator {
   private final LongSupplier clock;
   private final DemandPredictor predictor;
   private final TaskPlacement placement;
+  private final ShuffleAdmission<SimulatedJob> shuffles = new ShuffleAdmission<>();
   private final AdmissionQueue admission = new AdmissionQueue();
   private final JobQueue<SimulatedJob> runningJobs = new JobQueue<>();
   private final Map<WorkerSlots, SimulatedWorker> workers = new HashMap<>();
@@ -42,10 +45,8 @@ final class SimulatedCoordinator {
   private int unfinishedTaskCount;
   private long startedTaskCount;
   private long scannedBytes;
-  private long heldBytes;
-  private long idleCoreNanos;
-  private long lastRoundNanos;
-  private int lastTaskCount;
+  private long lastTickNanos;
+  private long lastUpdateNanos;
   private boolean isWaitingForMemory;
 
   SimulatedCoordinator(
@@ -107,11 +108,7 @@ final class SimulatedCoordinator {
       job.choosePartitionCount(createSizing(runningJobCount));
       advanceJob(job);
     }
-    idleCoreNanos +=
-        isWaitingForMemory
-            ? Math.max(0, capacity.coreCount() - lastTaskCount)
-                * (clock.getAsLong() - lastRoundNanos)
-            : 0;
+    updateShuffleAdmission();
     isWaitingForMemory = false;
     while (!isWaitingForMemory
         && !runningJobs.getRunnableJobs().isEmpty()
@@ -119,39 +116,34 @@ final class SimulatedCoordinator {
       SimulatedJob job = chooseJob();
       isWaitingForMemory = job == null;
       if (job != null) {
-        if (!job.hasStarted) {
-          job.hasStarted = true;
-          updateClaim(job);
-        }
+        shuffles.onStartingTask(job);
         startTask(job);
       }
     }
-    lastRoundNanos = clock.getAsLong();
-    lastTaskCount = unfinishedTaskCount;
+  }
+
+  private void updateShuffleAdmission() {
+    long nowNanos = clock.getAsLong();
+    if (nowNanos - lastTickNanos >= TICK_NANOS) {
+      int idleCoreCount = isWaitingForMemory ? placement.countIdleCores() : 0;
+      shuffles.addIdleTime(idleCoreCount * (nowNanos - lastTickNanos));
+      lastTickNanos = nowNanos;
+    }
+    if (cluster.usesPacking(Packing.ADMIT)
+        && nowNanos - lastUpdateNanos >= runningJobCount * CLAIM_CACHE_NANOS_PER_JOB) {
+      shuffles.updateClaims(cluster.createShuffleBudget());
+      lastUpdateNanos = nowNanos;
+    }
   }
 
   private @Nullable SimulatedJob chooseJob() {
     SimulatedJob next = runningJobs.getNextJob(capacity.coreCount());
-    ShuffleBudget budget = cluster.createShuffleBudget();
-    if (next.hasStarted
-        || !cluster.usesPacking(Packing.ADMIT)
-        || budget.admitsJob(next.getShuffleClaim(), heldBytes, 0)) {
-      return next;
-    }
-    if (budget.admitsJob(next.getShuffleClaim(), heldBytes, idleCoreNanos)) {
-      idleCoreNanos = 0;
-      return next;
-    }
-    return runningJobs.getRunnableJobs().stream()
-        .filter(job -> job.hasStarted || budget.isSmall(job.getShuffleClaim()))
-        .findFirst()
-        .orElse(null);
-  }
-
-  private void updateClaim(SimulatedJob job) {
-    long bytes = job.getShuffleClaim().peakBytes();
-    heldBytes += bytes - job.claimedBytes;
-    job.claimedBytes = bytes;
+    return shuffles.admitsTask(next)
+        ? next
+        : runningJobs.getRunnableJobs().stream()
+            .filter(shuffles::admitsBackfill)
+            .findFirst()
+            .orElse(null);
   }
 
   private void startTask(SimulatedJob job) {
@@ -176,7 +168,7 @@ final class SimulatedCoordinator {
           unfinishedTaskCount--;
           placement.removeTask(worker.slots, predicted);
           job.recordFinishedTask(stage, observation);
-          updateClaim(job);
+
           if (stage.isComplete()) {
             advanceJob(job);
           }
@@ -202,6 +194,7 @@ final class SimulatedCoordinator {
     }
     runningJobCount--;
     runningJobs.removeJob(job.index);
+    shuffles.removeJob(job);
     admission.removeJob(job.index, RUN_ID);
     finishedJobs.add(job.createResult(clock.getAsLong() / 1e9));
     for (SimulatedJob dependent : job.dependents) {

@@ -4,7 +4,8 @@ import io.willow.scheduler.AdaptiveSlicing;
 import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.JobRank;
 import io.willow.scheduler.Packing;
-import io.willow.scheduler.ShuffleBudget;
+import io.willow.scheduler.ShuffleAdmission;
+import io.willow.scheduler.ShuffleClaim;
 import io.willow.scheduler.SizingOptions;
 import io.willow.scheduler.StageSizing;
 import io.willow.scheduler.TaskObservation;
@@ -17,13 +18,11 @@ import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The stages of one job of a {@link NightSimulation}. */
-final class SimulatedJob {
+final class SimulatedJob implements ShuffleAdmission.Job {
   final int index;
   final JobRank rank;
   final List<SimulatedJob> dependents = new ArrayList<>();
   int unfinishedPredecessorCount;
-  boolean hasStarted;
-  long claimedBytes;
 
   private final JobModel model;
   private final ClusterModel cluster;
@@ -99,7 +98,7 @@ final class SimulatedJob {
     SizingOptions options = cluster.createSizingOptions();
     StageSizing sizing =
         options.createSizing(
-            share,
+            cluster.createShuffleBudget().getShare(share),
             stage.getShuffleFootprint(),
             stage.history.inputBytes(),
             stage.history.cpuNanos(),
@@ -137,14 +136,19 @@ final class SimulatedJob {
     return work.addDependents(downstreamBytes, coreCount);
   }
 
-  ShuffleBudget.Claim getShuffleClaim() {
-    return new ShuffleBudget.Claim(
-        stages.stream()
-            .filter(stage -> !stage.isComplete())
-            .mapToLong(SimulatedStage::getShuffleFootprint)
-            .max()
-            .orElse(0),
-        getRemainingWork(1).cpuNanos());
+  @Override
+  public ShuffleClaim getShuffleClaim() {
+    return stages.isEmpty() ? ShuffleClaim.ZERO : ShuffleClaim.of(stages.getLast());
+  }
+
+  @Override
+  public boolean isNextTaskGrowing() {
+    return findRunnableStage() instanceof SimulatedStage stage && stage.isGrowing();
+  }
+
+  @Override
+  public long getRemainingCpuNanos() {
+    return getRemainingWork(1).cpuNanos();
   }
 
   /** Decides the tasks of each stage whose inputs are complete, and frees consumed output. */

@@ -3,6 +3,7 @@ package io.willow.scheduler.simulation;
 import io.willow.memory.TaskDemand;
 import io.willow.scheduler.AdaptiveSlicing;
 import io.willow.scheduler.Packing;
+import io.willow.scheduler.ShuffleClaim;
 import io.willow.scheduler.StageProfile;
 import io.willow.scheduler.TaskObservation;
 import io.willow.scheduler.TaskSlice;
@@ -18,7 +19,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
 /** The progress of one stage of a {@link SimulatedJob}, as its driver sees it. */
-final class SimulatedStage {
+final class SimulatedStage implements ShuffleClaim.Stage {
   /** The assumed ratio of a table's decoded size to its stored size. */
   private static final int DECODED_SIZE_FACTOR = 3;
 
@@ -99,7 +100,8 @@ final class SimulatedStage {
     return hasLayout;
   }
 
-  boolean isComplete() {
+  @Override
+  public boolean isComplete() {
     return hasLayout && profile.taskCount() == taskCount;
   }
 
@@ -211,12 +213,31 @@ final class SimulatedStage {
     }
   }
 
-  /** Returns the larger of the shuffle input that is still to be read and the shuffle output. */
-  long getShuffleFootprint() {
-    long inputBytes =
-        producers.stream().mapToLong(producer -> producer.history.outputBytes()).sum();
-    return Math.max(
-        history.outputBytes(), inputBytes * (taskCount - profile.taskCount()) / taskCount);
+  @Override
+  public List<SimulatedStage> getProducers() {
+    return producers;
+  }
+
+  @Override
+  public long predictOutputBytes() {
+    return profile.taskCount() == 0
+        ? history.outputBytes()
+        : profile.outputBytes() / profile.taskCount() * taskCount;
+  }
+
+  @Override
+  public long predictSkewBytes() {
+    return cluster.createPredictor().predictSkewBytes(history);
+  }
+
+  @Override
+  public double getStartedFraction() {
+    return hasLayout ? 1 - (double) pendingSlices.size() / taskCount : 0;
+  }
+
+  @Override
+  public double getConsumedFraction() {
+    return (double) profile.taskCount() / taskCount;
   }
 
   /** Returns whether this stage's only partitioned input is all of {@code producer}'s keys. */

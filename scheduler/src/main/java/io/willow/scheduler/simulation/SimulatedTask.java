@@ -18,9 +18,6 @@ final class SimulatedTask implements TaskDriver {
   /** An operator that runs out of memory spills at least this fraction of its state. */
   private static final double MIN_SPILLED_FRACTION = 0.5;
 
-  /** Assumed, because a run with ample memory does not compress its shuffles. */
-  private static final int TEXT_COMPRESSION_RATIO = 4;
-
   private final SimulatedWorker worker;
   private final TaskScheduler scheduler;
   private final ScheduledTask scheduled;
@@ -29,6 +26,7 @@ final class SimulatedTask implements TaskDriver {
   private final List<SimulatedTable> tables;
   private final Consumer<TaskObservation> completionListener;
   private final long outputBytes;
+  private final double compressionNanos;
   private int phase;
   private long peakUsedBytes;
   private long usedBytes;
@@ -49,8 +47,17 @@ final class SimulatedTask implements TaskDriver {
     this.scheduler = worker.scheduler;
     this.work = work;
     this.demand = work.demand();
-    boolean compresses = work.stage().model.meanTask().hasTextOutput() && worker.isSpillLikely();
-    this.outputBytes = demand.outputBytes() / (compresses ? TEXT_COMPRESSION_RATIO : 1);
+    StageModel.MeasuredTask measured = work.stage().model.meanTask();
+    double fraction =
+        worker.isSpillLikely() ? measured.getCompressedFraction(worker.hasSlowDisk) : 1;
+    this.outputBytes = (long) (demand.outputBytes() * fraction);
+    this.compressionNanos =
+        fraction == 1
+            ? 0
+            : demand.outputBytes()
+                * (measured.getCompressedFraction(false) < 1
+                    ? worker.costs.textNanosPerByte()
+                    : worker.costs.symbolNanosPerByte());
     this.tables = worker.openTables(work.stage());
     this.completionListener = completionListener;
     this.scheduled = scheduler.createTask(spec, this);
@@ -171,6 +178,7 @@ final class SimulatedTask implements TaskDriver {
     long busyNanos =
         (long)
             (demand.cpuNanos() * (1.0 / PHASE_COUNT + slowdown)
+                + compressionNanos / PHASE_COUNT
                 + stateBytes * costs.stateSpillNanosPerByte()
                 + spilledBytes * costs.diskNanosPerByte()
                 + networkBytes * costs.networkNanosPerByte());

@@ -31,6 +31,7 @@ final class SimulatedWorker {
   final TaskScheduler scheduler;
   final EventQueue events = new EventQueue();
   final CostModel costs;
+  final boolean hasSlowDisk;
   final SimulatedDevice disk;
   final SimulatedDevice input;
   final SimulatedDevice network;
@@ -41,7 +42,7 @@ final class SimulatedWorker {
   private final List<Consumer<SimulatedCoordinator>> messages = new ArrayList<>();
   private final Map<SimulatedStage, List<SimulatedTable>> tables = new HashMap<>();
 
-  /** The shuffle output in memory, in the order in which it is written out. */
+  /** The shuffle output in memory, of which the newest is written out first. */
   private final SequencedMap<SimulatedStage, Long> residentOutputs = new LinkedHashMap<>();
 
   private long residentOutputBytes;
@@ -54,6 +55,7 @@ final class SimulatedWorker {
     costs = cluster.costs();
     grantableBytes = layout.grantableBytes();
     diskBytesPerSecond = cluster.bandwidths().disk();
+    hasSlowDisk = cluster.createShuffleBudget().hasSlowDisks();
     slots = new WorkerSlots(id, config.cores(), config.taskSlots(), config.poolBytes());
     disk = new SimulatedDevice(events, diskBytesPerSecond);
     input = new SimulatedDevice(events, cluster.bandwidths().input());
@@ -82,6 +84,7 @@ final class SimulatedWorker {
   }
 
   private void runTick() {
+    scheduler.setRetainedBytes(residentOutputBytes, 0, hasSlowDisk);
     scheduler.tick();
     isTicking = !scheduler.isIdle();
     if (!isTicking || ++tickCount % TICKS_PER_HEARTBEAT == 0) {
@@ -127,18 +130,18 @@ final class SimulatedWorker {
 
   /** Stores output of {@code stage}, and returns how much output no longer fits in memory. */
   long storeOutput(SimulatedStage stage, long bytes) {
-    residentOutputs.merge(stage, bytes, Long::sum);
+    residentOutputs.putLast(stage, residentOutputs.getOrDefault(stage, 0L) + bytes);
     residentOutputBytes += bytes;
     long evictedBytes =
         Math.clamp(stateBytes + residentOutputBytes - grantableBytes, 0, residentOutputBytes);
     residentOutputBytes -= evictedBytes;
     for (long missingBytes = evictedBytes; missingBytes > 0; ) {
-      Map.Entry<SimulatedStage, Long> oldest = residentOutputs.pollFirstEntry();
-      long partBytes = Math.min(missingBytes, oldest.getValue());
-      oldest.getKey().spilledOutputBytes.addAndGet(partBytes);
+      Map.Entry<SimulatedStage, Long> newest = residentOutputs.pollLastEntry();
+      long partBytes = Math.min(missingBytes, newest.getValue());
+      newest.getKey().spilledOutputBytes.addAndGet(partBytes);
       missingBytes -= partBytes;
-      if (partBytes < oldest.getValue()) {
-        residentOutputs.putFirst(oldest.getKey(), oldest.getValue() - partBytes);
+      if (partBytes < newest.getValue()) {
+        residentOutputs.putLast(newest.getKey(), newest.getValue() - partBytes);
       }
     }
     return evictedBytes;

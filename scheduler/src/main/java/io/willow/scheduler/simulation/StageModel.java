@@ -30,6 +30,12 @@ public record StageModel(
   private static final long SPLIT_BYTES = 4L << 20;
   private static final int MAX_SPLIT_COUNT = 100_000;
 
+  // A run with ample memory does not compress. These are typical of the workloads in bench/.
+  private static final double NUMERIC_ROW_BYTES = 12;
+  private static final double SYMBOL_COMPRESSED_FRACTION = 0.3;
+  private static final double MIN_TEXT_ROW_BYTES = 256;
+  private static final double TEXT_COMPRESSED_FRACTION = 0.17;
+
   /** Bounds the fixed costs that are subtracted from the CPU time of very short measured tasks. */
   private static final double MAX_FIXED_FRACTION = 0.75;
 
@@ -38,14 +44,24 @@ public record StageModel(
    *
    * @param segmentCount the number of map tasks from which it read
    * @param tableBytes the size of the table files that it wrote
-   * @param hasTextOutput whether its shuffle output consists of long strings
+   * @param encodedRowBytes the mean size of a row of its shuffle output, without compression
    */
   public record MeasuredTask(
       long inputBytes,
       int segmentCount,
       TaskDemand demand,
       long tableBytes,
-      boolean hasTextOutput) {}
+      double encodedRowBytes) {
+    /** Returns the part of the output that compression keeps. The row size stands for its kind. */
+    double getCompressedFraction(boolean usesSymbolTables) {
+      if (encodedRowBytes > MIN_TEXT_ROW_BYTES) {
+        return TEXT_COMPRESSED_FRACTION;
+      }
+      return usesSymbolTables && encodedRowBytes > NUMERIC_ROW_BYTES
+          ? 1 - (1 - SYMBOL_COMPRESSED_FRACTION) * (1 - NUMERIC_ROW_BYTES / encodedRowBytes)
+          : 1;
+    }
+  }
 
   /** Returns the partitioned inputs. {@code mapCounts} maps a stage index to its task count. */
   List<AdaptiveSlicing.Input> createInputs(

@@ -19,8 +19,8 @@ class NightSimulationTest {
 
   private MemoryPolicy policy = MemoryPolicy.ELASTIC;
   private Divisibility divisibility = Divisibility.NONE;
-  private CostModel costs = new CostModel(0, 0, 0, 0, 20, 1, 1, 0, 0);
-  private boolean hasTextOutput;
+  private CostModel costs = new CostModel(0, 0, 0, 0, 20, 1, 1, 0, 0, 0, 0);
+  private double encodedRowBytes;
   private boolean hasWindow;
   private int workerCount = 2;
   private long poolBytes = 1_100 * MEGABYTE;
@@ -39,7 +39,7 @@ class NightSimulationTest {
   @Test
   void fixedCostsOfTheMeasuredTasksAreNotChargedTwice() {
     poolBytes = AMPLE_POOL_BYTES; // Its tasks have the measured sizes.
-    costs = new CostModel(1e8, 1e6, 0, 0, 20, 1, 1, 0, 0);
+    costs = new CostModel(1e8, 1e6, 0, 0, 20, 1, 1, 0, 0, 0, 0);
     assertThat(simulateJob(DataScale.MEASURED).makespanSeconds()).isBetween(74.0, 79.0);
   }
 
@@ -98,7 +98,7 @@ class NightSimulationTest {
   @Test
   void textOutputIsCompressedOnceItIsLikelyToSpill() {
     long uncompressedBytes = simulateJob(DataScale.MEASURED).spilledBytes();
-    hasTextOutput = true;
+    encodedRowBytes = 1000;
     assertThat(simulateJob(DataScale.MEASURED).spilledBytes()).isLessThan(uncompressedBytes / 2);
   }
 
@@ -125,7 +125,7 @@ class NightSimulationTest {
             0,
             new TaskDemand(SECOND, MemoryCurve.ofConstant(MEGABYTE), 1, 20 * MEGABYTE),
             0,
-            hasTextOutput),
+            encodedRowBytes),
         0.15,
         MEGABYTE,
         false);
@@ -139,7 +139,7 @@ class NightSimulationTest {
             List.of(
                 new ExchangeModel.Shuffle(0, 400 * 64 * MEGABYTE, 449 * MEGABYTE, divisibility)),
             new StageModel.MeasuredTask(
-                64 * MEGABYTE, 200, new TaskDemand(SECOND, 50 * MEGABYTE), 0, false),
+                64 * MEGABYTE, 200, new TaskDemand(SECOND, 50 * MEGABYTE), 0, 0),
             0.15,
             MEGABYTE,
             hasWindow);

@@ -110,6 +110,10 @@ public final class ShuffleSpool {
     }
   }
 
+  void evictFirst() {
+    Page.evictFirst(Arrays.asList(pages));
+  }
+
   boolean isFreed() {
     return isFreed;
   }

@@ -138,10 +138,11 @@ public final class ShuffleStore implements AutoCloseable {
 
   /**
    * Returns whether strings should get symbol tables. An encrypted link costs more CPU time per
-   * byte than they do, however fast it is, and so does a disk. See journal/shuffle-compression.md.
+   * byte than they do, however fast it is, and so does a slow disk. See
+   * journal/shuffle-compression.md.
    */
   public boolean shouldCompress() {
-    return spansHosts || isSpillLikely();
+    return spansHosts || (isSpillLikely() && !memory.hasFastDisks());
   }
 
   /** Returns whether pages leave enough of the pool for the state of tasks. */
@@ -169,6 +170,7 @@ public final class ShuffleStore implements AutoCloseable {
 
   /** Takes ownership of {@code output}. */
   public void addOutput(TaskAttemptId attemptId, TaskOutput output) {
+    output.spools().forEach(ShuffleSpool::evictFirst);
     outputs.put(attemptId, output);
   }
 

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 from harness.workload import read_named_queries, write_job_files
+from workloads.matrix.expressions import FACT_EXPRESSIONS
 from workloads.matrix.tables import DISTRIBUTIONS, KEY_TYPES
 
 WIDE_COLUMNS = "id, quantity, score, amount, event_time, note"
@@ -105,6 +106,7 @@ def list_queries() -> dict[str, str]:
                     )
     for prefix, texts in (("h2o", H2O_QUERIES), ("click", CLICK_QUERIES)):
         queries |= {f"{prefix}_{index:02d}": text for index, text in enumerate(texts, start=1)}
+    queries |= {f"scalar_{name}": f"SELECT MAX({text}) AS m FROM facts" for name, text in FACT_EXPRESSIONS.items()}
     return queries | read_named_queries(Path(__file__).with_name("reports.sql"))
 
 

@@ -48,12 +48,12 @@ record WorkerCompilerOptions(long limitBytes, int cores) {
    * because more compilation raises the resident size.
    */
   private int getThresholdDivisor() {
-    return limitBytes < 2L << 30 ? 1 : Math.clamp((long) cores * cores / 16, 1, 16);
+    return limitBytes < 2L << 30 ? 1 : Math.clamp((long) cores * cores / 8, 1, 16);
   }
 
   /** The native overhead grows by one compilation's 64 MB memory limit per 8 GB of limitBytes. */
   private int getThreadCount() {
-    return Math.clamp(Math.min(cores / 2, 2 + limitBytes / (8L << 30)), 2, 8);
+    return Math.clamp(Math.min(cores * 3 / 4, 2 + limitBytes / (8L << 30)), 2, 8);
   }
 
   List<String> listFlags() {
@@ -62,22 +62,23 @@ record WorkerCompilerOptions(long limitBytes, int cores) {
     Collections.addAll(
         flags,
         "-XX:CICompilerCount=" + getThreadCount(),
-        // Per-row loops reach these thresholds within milliseconds. Per-batch code mostly does not,
-        // and does not inline compiled loops again.
-        "-XX:Tier4InvocationThreshold=" + 100_000 / thresholdDivisor,
-        "-XX:Tier4MinInvocationThreshold=" + 200 / thresholdDivisor,
-        "-XX:Tier4CompileThreshold=" + 300_000 / thresholdDivisor,
-        "-XX:Tier4BackEdgeThreshold=" + 600_000 / thresholdDivisor,
-        // Kernels are short and called often, so calls trigger their compilation. Loops would
-        // compile
-        // each a second time, for on-stack replacement, which now only a long loop gets.
-        "-XX:Tier0InvokeNotifyFreqLog=4",
+        // Per-row code reaches these thresholds within milliseconds. Per-batch code mostly does
+        // not, and does not inline compiled loops again.
+        "-XX:Tier4InvocationThreshold=" + 80_000 / thresholdDivisor,
+        "-XX:Tier4CompileThreshold=" + 160_000 / thresholdDivisor,
+        // A kernel costs tens of times more while it is profiled, so its loop asks for the
+        // compilation after a few batches. Only a very long loop gets an on-stack replacement,
+        // which would compile the kernel a second time.
+        "-XX:Tier4MinInvocationThreshold=16",
+        "-XX:Tier4BackEdgeThreshold=30000000",
+        "-XX:Tier3BackEdgeThreshold=3000000",
         "-XX:Tier3MinInvocationThreshold=10",
+        "-XX:Tier0InvokeNotifyFreqLog=4",
         "-XX:Tier2InvokeNotifyFreqLog=8",
         "-XX:Tier3InvokeNotifyFreqLog=8",
-        "-XX:Tier0BackedgeNotifyFreqLog=18",
-        "-XX:Tier2BackedgeNotifyFreqLog=26",
-        "-XX:Tier3BackedgeNotifyFreqLog=26",
+        "-XX:Tier0BackedgeNotifyFreqLog=13",
+        "-XX:Tier2BackedgeNotifyFreqLog=14",
+        "-XX:Tier3BackedgeNotifyFreqLog=14",
         "-XX:InlineSmallCode=800",
         "-XX:CompileCommand=quiet");
 

@@ -8,9 +8,9 @@ import org.junit.jupiter.api.Test;
 class WorkerJvmOptionsTest {
   @Test
   void keepsHighCompileThresholdsWithLittleMemoryOrFewCores() {
-    String[] expectedFlags = {"-XX:CICompilerCount=2", "-XX:Tier4BackEdgeThreshold=600000"};
+    String[] expectedFlags = {"-XX:CICompilerCount=2", "-XX:Tier4CompileThreshold=160000"};
     assertThat(new WorkerJvmOptions(256L << 20, 16).listFlags(List.of())).contains(expectedFlags);
-    assertThat(new WorkerJvmOptions(16L << 30, 4).listFlags(List.of())).contains(expectedFlags);
+    assertThat(new WorkerJvmOptions(16L << 30, 2).listFlags(List.of())).contains(expectedFlags);
   }
 
   @Test
@@ -25,6 +25,6 @@ class WorkerJvmOptionsTest {
   @Test
   void lowersCompileThresholdsWithManyCores() {
     assertThat(new WorkerJvmOptions(16L << 30, 16).listFlags(List.of()))
-        .contains("-XX:CICompilerCount=4", "-XX:Tier4BackEdgeThreshold=37500");
+        .contains("-XX:CICompilerCount=4", "-XX:Tier4CompileThreshold=10000");
   }
 }

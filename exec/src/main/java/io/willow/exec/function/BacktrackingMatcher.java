@@ -20,7 +20,7 @@ final class BacktrackingMatcher implements RegexMatcher {
   private static final int MAX_STACK_DEPTH = 4000;
 
   private static final int READS_PER_DEPTH_CHECK = 256;
-  private static final Pattern REPEATED_GROUP = Pattern.compile("\\)[*+{]");
+  static final Pattern REPEATED_GROUP = Pattern.compile("\\)[*+{]");
 
   private final char[] characters;
   private final int[] offsets;

@@ -8,11 +8,8 @@ import io.willow.columnar.IntervalField;
 import io.willow.columnar.IntervalUnits;
 import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.PhysicalType;
-import io.willow.columnar.Selection;
 import io.willow.columnar.StringView;
 import io.willow.columnar.TypeKind;
-import io.willow.columnar.Vector;
-import io.willow.columnar.Vectors;
 import io.willow.columnar.ZoneConverter;
 import io.willow.memory.NativeMemory;
 import io.willow.plan.EvaluationMode.ErrorMode;
@@ -77,7 +74,7 @@ public final class Casts {
       return loop;
     }
     Conversion conversion = new Casts(cast).createConversion(source, target);
-    RowFunction general =
+    return (RowFunction)
         call -> {
           if (!conversion.tryConvert(
               call.getAddress(0), call.getResultAddress(), call.getBuffer())) {
@@ -88,33 +85,6 @@ public final class Casts {
             call.setNull();
           }
         };
-    if (source.kind() != TypeKind.BIGINT || target.kind() != TypeKind.INTEGER) {
-      return general;
-    }
-    return (arguments, result, scratch) -> {
-      Vector input = arguments.column(0);
-      long indexes = Vectors.valueIndexes(input, arguments, scratch);
-      if (!tryNarrowLongs(
-          input.values(),
-          indexes,
-          Selection.toArray(arguments.selection()),
-          arguments.rowCount(),
-          result.values())) {
-        general.apply(arguments, result, scratch);
-      }
-    };
-  }
-
-  /** Every rank takes this cast. Returns false if a value overflows. */
-  private static boolean tryNarrowLongs(
-      long values, long indexes, long rows, int count, long results) {
-    long lostBits = 0;
-    for (int i = 0; i < count; i++) {
-      long value = NativeMemory.getLong(values + 8L * Selection.get(indexes, i));
-      lostBits |= value ^ (int) value;
-      NativeMemory.putInt(results + 4L * Selection.get(rows, i), (int) value);
-    }
-    return lostBits == 0;
   }
 
   /** Returns whether a value without a counterpart is NULL in ANSI mode too. */

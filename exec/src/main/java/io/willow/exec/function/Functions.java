@@ -31,7 +31,7 @@ public final class Functions {
     for (Family family : FAMILIES) {
       Kernel kernel = family.create(call);
       if (kernel != null) {
-        return kernel;
+        return NumericKernel.accelerate(call, kernel);
       }
     }
     throw new IllegalArgumentException("No kernel implements " + call);

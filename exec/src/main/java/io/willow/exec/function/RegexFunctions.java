@@ -6,7 +6,9 @@ import io.willow.columnar.NestedEncoding;
 import io.willow.columnar.StringView;
 import io.willow.memory.NativeMemory;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.regex.PatternSyntaxException;
 import org.jspecify.annotations.Nullable;
 import org.safere.Pattern;
@@ -53,7 +55,11 @@ final class RegexFunctions {
 
   static @Nullable RowFunction create(BoundCall bound) {
     return switch (bound.function()) {
-      case REGEXP_LIKE -> withMatcher((call, matcher) -> call.setBoolean(matcher.find()));
+      case REGEXP_LIKE -> {
+        // Without positions to report, the linear-time matcher runs as a DFA.
+        ParsedArgument<Regex> regex = new ParsedArgument<>(1, RegexFunctions::compile);
+        yield call -> call.setBoolean(regex.get(call).createMatcher(call, call.getBytes(0)).find());
+      }
       case REGEXP_EXTRACT -> withMatcher(RegexFunctions::extractFirst);
       case REGEXP_EXTRACT_ALL -> withMatcher(RegexFunctions::extractAll);
       case REGEXP_SUBSTR -> withMatcher(RegexFunctions::extractMatch);
@@ -79,7 +85,18 @@ final class RegexFunctions {
 
   private static RowFunction withMatcher(BiConsumer<Invocation, RegexMatcher> body) {
     ParsedArgument<Regex> regex = new ParsedArgument<>(1, RegexFunctions::compile);
-    return call -> body.accept(call, regex.get(call).createMatcher(call, call.getBytes(0)));
+    ParsedArgument<Optional<ShortTextMatcher>> shortText =
+        new ParsedArgument<>(1, ShortTextMatcher::tryCompile);
+    return call -> {
+      Regex general = regex.get(call);
+      Supplier<RegexMatcher> factory = () -> general.createMatcher(call, call.getBytes(0));
+      ShortTextMatcher fast = shortText.get(call).orElse(null);
+      body.accept(
+          call,
+          fast != null && fast.tryReset(call.getData(0), call.getLength(0), factory)
+              ? fast
+              : factory.get());
+    };
   }
 
   private static Regex compile(String pattern) {

@@ -26,6 +26,12 @@ final class Rounding implements RowFunction {
     this.mode = mode;
   }
 
+  /** Returns whether the nearest integer is also that of the decimal for which this stands. */
+  static boolean isFarFromTie(double scaled) {
+    return Math.abs(scaled) < MAX_FAST_MAGNITUDE
+        && Math.abs(scaled - Math.rint(scaled)) < 0.5 - MARGIN;
+  }
+
   @Override
   public void compute(Invocation call) {
     DataType type = call.getType(0);

@@ -137,6 +137,23 @@ class KernelModelTest {
   }
 
   @Test
+  void replacingMatchesTheJdkWhicheverMatcherTakesTheRow() {
+    List<DataType> types = List.of(DataType.VARCHAR, DataType.VARCHAR, DataType.VARCHAR);
+    // The last two exceed the budget of reads after some matches.
+    List<String> patterns = List.of("(a+)b?", "(b*)", "^(.)|a$", "(b)|a*a*a*a*c", "(a?)a*a*a*b");
+    for (int trial = 0; trial < TRIAL_COUNT / 10; trial++) {
+      String text = nextString("ab", 6) + nextString(trial % 2 == 0 ? "a" : "aaaabé", 40);
+      for (String pattern : patterns) {
+        assertThat(
+                apply(
+                    ScalarFunction.REGEXP_REPLACE, DataType.VARCHAR, types, text, pattern, "<$1>"))
+            .as("%s in %s", pattern, text)
+            .isEqualTo(text.replaceAll(pattern, "<$1>"));
+      }
+    }
+  }
+
+  @Test
   void searchingMatchesStringAndRegularExpressions() {
     List<DataType> types = List.of(DataType.VARCHAR, DataType.VARCHAR);
     for (int trial = 0; trial < TRIAL_COUNT; trial++) {

@@ -217,7 +217,10 @@ final class TaskOutputs {
     for (StageExecution stage : graph.getStages()) {
       for (Task task : stage.getTasks()) {
         if (task.output != null && task.output.dependsOn(worker.getId())) {
-          Task.Output repaired = repairs.repairOutput(task.output, worker.getId());
+          Task.Output repaired =
+              stage.plan.output() == PreparedStage.Output.TABLE
+                  ? repairs.repairOutput(task.output, worker.getId())
+                  : null;
           stage.setOutput(task, repaired);
           if (repaired != null) {
             repaired.blocks().forEach(block -> replicaWorkerIds.addAll(block.workerIds()));

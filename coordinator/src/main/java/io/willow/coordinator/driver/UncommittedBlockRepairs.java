@@ -36,19 +36,24 @@ final class UncommittedBlockRepairs {
     return !pendingCopies.isEmpty();
   }
 
-  /** Returns {@code output} with other workers in place of the lost one, or null if it is lost. */
+  /**
+   * Returns a table stage's {@code output} with other workers in place of the lost one, or null if
+   * it is lost. Files outside the cluster need no worker.
+   */
   Task.@Nullable Output repairOutput(Task.Output output, String lostWorkerId) {
+    if (output.blocks().stream().allMatch(block -> block.externalFile() != null)) {
+      return output;
+    }
     List<WrittenBlock> blocks = new ArrayList<>();
     for (WrittenBlock block : output.blocks()) {
-      boolean isIntact = block.externalFile() == null && !block.workerIds().contains(lostWorkerId);
-      WrittenBlock repaired = isIntact ? block : tryStartCopy(block, lostWorkerId);
+      WrittenBlock repaired =
+          block.workerIds().contains(lostWorkerId) ? tryStartCopy(block, lostWorkerId) : block;
       if (repaired == null) {
         return null;
       }
       blocks.add(repaired);
     }
-    WorkerSession holder =
-        blocks.isEmpty() ? null : workers.findAvailable(blocks.getFirst().workerIds().getFirst());
+    WorkerSession holder = workers.findAvailable(blocks.getFirst().workerIds().getFirst());
     return holder == null ? null : output.withBlocks(holder, blocks);
   }
 

@@ -14,7 +14,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongUnaryOperator;
-import java.util.function.ToLongFunction;
 
 /**
  * Schedules all spill I/O. However many tasks spill, each disk sees one file, large writes and a
@@ -103,18 +102,22 @@ public final class SpillStore<T> implements AutoCloseable {
     disks.forEach(disk -> executor.execute(disk::reclaimScarceSpace));
   }
 
+  /** Runs on every tick and before every map task, mostly in code that is not yet optimized. */
   public MemoryStatistics.Spill getStatistics() {
+    long writtenBytes = 0;
+    long readBytes = 0;
+    long usedBytes = 0;
+    long budgetBytes = 0;
+    long bytesPerSecond = 0;
+    for (Disk disk : disks) {
+      writtenBytes += disk.file.getWrittenBytes();
+      readBytes += disk.file.readBytes();
+      usedBytes += disk.file.getUsedBytes();
+      budgetBytes += disk.getBudgetBytes();
+      bytesPerSecond += disk.writer.getBytesPerSecond();
+    }
     return new MemoryStatistics.Spill(
-        spilledBytes.get(),
-        sumOverFiles(SpillFile::getWrittenBytes),
-        sumOverFiles(SpillFile::readBytes),
-        sumOverFiles(SpillFile::getUsedBytes),
-        disks.stream().mapToLong(Disk::getBudgetBytes).sum(),
-        disks.stream().mapToLong(disk -> disk.writer.getBytesPerSecond()).sum());
-  }
-
-  private long sumOverFiles(ToLongFunction<SpillFile> getter) {
-    return disks.stream().map(disk -> disk.file).mapToLong(getter).sum();
+        spilledBytes.get(), writtenBytes, readBytes, usedBytes, budgetBytes, bytesPerSecond);
   }
 
   private boolean haveAllDisksFailed() {

@@ -14,6 +14,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +57,10 @@ public final class Connection implements AutoCloseable {
     SSLEngine engine =
         context.createSSLEngine(plain.getInetAddress().getHostAddress(), plain.getPort());
     engine.setUseClientMode(isClient);
-    engine.setEnabledProtocols(new String[] {"TLSv1.3"});
+    SSLParameters parameters = new SSLParameters(null, new String[] {"TLSv1.3"});
+    // By default a client also generates a P-256 key share, which no node would choose.
+    parameters.setNamedGroups(new String[] {"x25519"});
+    engine.setSSLParameters(parameters);
     tls = new TlsChannel(socket, engine, buffers);
     readStartNanos = System.nanoTime();
     try {

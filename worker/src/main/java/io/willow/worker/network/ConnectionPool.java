@@ -28,7 +28,7 @@ public final class ConnectionPool {
       Math.clamp(Runtime.getRuntime().maxMemory() >> 19, MIN_IDLE_LIMIT, 4096);
 
   /** Servers close a connection that is idle for this long. A TLS handshake costs 4 to 16 ms. */
-  public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(2);
+  public static final Duration IDLE_TIMEOUT = Duration.ofMinutes(5);
 
   private static final long MAX_IDLE_NANOS = IDLE_TIMEOUT.toNanos() * 3 / 4;
 

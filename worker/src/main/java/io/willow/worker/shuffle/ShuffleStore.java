@@ -85,10 +85,10 @@ public final class ShuffleStore implements AutoCloseable {
     return pushMerger;
   }
 
-  /** Makes the stage's writers use no dictionary, until the returned action is run. */
-  public Runnable disableDictionary(long jobId, int stageId) {
+  /** Makes the stage's packets self-contained, until the returned action is run. */
+  public Runnable embedDictionary(long jobId, int stageId) {
     StageDictionary dictionary = dictionaries.retainOrCreate(new StageKey(jobId, stageId));
-    dictionary.disable();
+    dictionary.embedInPackets();
     return dictionary::release;
   }
 

@@ -66,7 +66,7 @@ public final class TaskOutput {
   }
 
   public boolean usesDictionary() {
-    return dictionary != null && dictionary.getPage() != null;
+    return dictionary != null && dictionary.getPage() != null && !dictionary.isEmbedded();
   }
 
   public long getEncodedBytes() {

@@ -64,7 +64,7 @@ final class HeldStage {
     this.resources = new StageResources(environment.memory());
     this.dictionaryRelease =
         definition.mayBePushed()
-            ? environment.shuffle().disableDictionary(definition.jobId(), definition.stageId())
+            ? environment.shuffle().embedDictionary(definition.jobId(), definition.stageId())
             : () -> {};
   }
 }

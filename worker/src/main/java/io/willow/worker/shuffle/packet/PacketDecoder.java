@@ -112,9 +112,16 @@ public final class PacketDecoder {
   }
 
   private long decodeCodes(long source, int count, long views, int flags) {
-    long literals = PackedIntegers.decode(source, count, views, StringView.BYTES);
+    boolean hasEntries = (flags & PacketFormat.HAS_ENTRIES) != 0;
+    long entries = hasEntries ? EmbeddedDictionary.getEntries(source) : dictionary;
+    long literals =
+        PackedIntegers.decode(
+            hasEntries ? EmbeddedDictionary.getEnd(source) : source,
+            count,
+            views,
+            StringView.BYTES);
     long literalRows = scratch.allocate(4L * count);
-    int literalCount = resolveCodes(views, count, literalRows);
+    int literalCount = resolveCodes(entries, views, count, literalRows);
     if (literalCount == 0) {
       return literals;
     }
@@ -126,7 +133,7 @@ public final class PacketDecoder {
   }
 
   /** Replaces the code in each view by its string, and lists the rows that have none. */
-  private int resolveCodes(long views, int count, long literalRows) {
+  private static int resolveCodes(long entries, long views, int count, long literalRows) {
     int literalCount = 0;
     for (int i = 0; i < count; i++) {
       long view = views + 16L * i;
@@ -134,7 +141,7 @@ public final class PacketDecoder {
       if (code == StageDictionary.NO_CODE) {
         Selection.set(literalRows, literalCount++, i);
       } else {
-        long string = StageDictionary.getStringAddress(dictionary, code);
+        long string = StageDictionary.getStringAddress(entries, code);
         StringView.setFromPool(view, string, StageDictionary.getStringLength(string));
       }
     }

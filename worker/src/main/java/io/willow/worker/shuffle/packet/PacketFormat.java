@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *            | its size in words (2) | column...
  * column   = flags (1) | validity bitmap, if HAS_NULLS | values
  * values   = packed                                 fixed-width types; INT128 has two
- *          | packed codes, if HAS_CODES | literals  strings; literals are those without a code
+ *          | codes, if HAS_CODES | literals         strings; literals are those without a code
+ * codes    = {@link EmbeddedDictionary}, if HAS_ENTRIES | packed
  * literals = packed lengths | common prefix length (1) | common prefix | suffixes
  *          | packed lengths | IS_COMPRESSED (1) | compressed
  *          | packed lengths | code of a symbol table (2) | symbols, if HAS_SYMBOLS
@@ -35,6 +36,7 @@ public final class PacketFormat {
   public static final int HAS_NULLS = 1;
   public static final int HAS_CODES = 2;
   public static final int HAS_SYMBOLS = 4;
+  public static final int HAS_ENTRIES = 8;
 
   public static final int MAX_PREFIX_BYTES = 32;
 

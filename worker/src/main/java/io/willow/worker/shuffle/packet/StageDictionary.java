@@ -23,7 +23,7 @@ public final class StageDictionary {
   public static final int NO_CODE = 0;
 
   /** An entry is a length byte and the string, at the offset {@code code * ALIGNMENT}. */
-  private static final int ALIGNMENT = 8;
+  static final int ALIGNMENT = 8;
 
   private static final int MAX_STRING_BYTES = 255;
 
@@ -50,7 +50,7 @@ public final class StageDictionary {
   private final StageSymbolTables symbolTables = new StageSymbolTables(this);
   private int entryCount;
   private int stringBytes;
-  private boolean isDisabled;
+  private volatile boolean isEmbedded;
 
   /** Guarded by the registry. */
   int referenceCount;
@@ -145,7 +145,7 @@ public final class StageDictionary {
     long entries = getAddress();
     long slot = findSlot(entries, view, usedBytes);
     int code = readCode(slot);
-    int end = usedBytes + (length + ALIGNMENT) / ALIGNMENT * ALIGNMENT;
+    int end = usedBytes + getEntryBytes(length);
     if (code == NO_CODE
         && end <= MAX_STRING_ENTRY_BYTES
         && stringBytes <= budgetBytes.get()
@@ -177,17 +177,28 @@ public final class StageDictionary {
     }
   }
 
-  /** Keeps this dictionary empty, if it still is. */
-  public synchronized void disable() {
-    isDisabled = true;
+  /** Makes later writers copy the entries that a packet uses into it, and use no symbol table. */
+  public void embedInPackets() {
+    isEmbedded = true;
   }
 
-  public synchronized boolean isDisabled() {
-    return isDisabled;
+  public boolean isEmbedded() {
+    return isEmbedded;
+  }
+
+  /** Copies the entry of {@code code}, and returns its size. */
+  int copyEntry(int code, long target) {
+    int entryBytes = getEntryBytes(getStringLength(getStringAddress(getAddress(), code)));
+    NativeMemory.copy(getEntryAddress(getAddress(), code), target, entryBytes);
+    return entryBytes;
+  }
+
+  private static int getEntryBytes(int stringLength) {
+    return (stringLength + ALIGNMENT) / ALIGNMENT * ALIGNMENT;
   }
 
   synchronized boolean tryAcquirePage() {
-    if (page == null && !isDisabled) {
+    if (page == null) {
       Page acquired = registry.pollFreePage();
       if (acquired != null) {
         NativeMemory.fill(

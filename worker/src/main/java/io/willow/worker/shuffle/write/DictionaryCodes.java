@@ -28,7 +28,7 @@ final class DictionaryCodes {
    */
   private static final int LITERAL_COST_FACTOR = 8;
 
-  /** A worker fetches a dictionary once, and a shuffle among more workers is pushed without one. */
+  /** A worker fetches a dictionary once, and a shuffle among more workers embeds it instead. */
   private static final int MAX_FETCH_COUNT = 64;
 
   private static final int LENGTH_SAMPLE_SIZE = 64;

@@ -7,6 +7,7 @@ import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.RangeChecksum;
 import io.willow.memory.Scratch;
+import io.willow.worker.shuffle.packet.EmbeddedDictionary;
 import io.willow.worker.shuffle.packet.LiteralCompressor;
 import io.willow.worker.shuffle.packet.PackedIntegers;
 import io.willow.worker.shuffle.packet.PacketFormat;
@@ -51,7 +52,12 @@ final class PacketEncoder {
     this.maxRowCount =
         Math.clamp(PacketFormat.TARGET_BYTES / layout.getRowBytes(), 1, Batch.MAX_ROWS);
     this.dictionary = dictionary;
-    this.strings = new StringEncoder(maxRowCount, scratch, compressor);
+    this.strings =
+        new StringEncoder(
+            maxRowCount,
+            scratch,
+            compressor,
+            dictionary.isEmbedded() ? new EmbeddedDictionary(dictionary) : null);
     this.rows = scratch.allocate(8L * maxRowCount);
     this.values = scratch.allocate(8L * maxRowCount);
     this.bitmap = scratch.allocate(Validity.byteSize(maxRowCount));
@@ -87,7 +93,12 @@ final class PacketEncoder {
     }
     int length = (int) (position - packet);
     PacketFormat.writeHeader(
-        packet, length, rowCount, (int) rowBytes, usesDictionary ? dictionary : null, checksum);
+        packet,
+        length,
+        rowCount,
+        (int) rowBytes,
+        usesDictionary && !dictionary.isEmbedded() ? dictionary : null,
+        checksum);
     boolean isAppended = output.tryAppendPacket(packet, length);
     scratch.release(mark);
     if (isAppended) {

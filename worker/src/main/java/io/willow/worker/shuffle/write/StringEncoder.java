@@ -3,11 +3,13 @@ package io.willow.worker.shuffle.write;
 import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
+import io.willow.worker.shuffle.packet.EmbeddedDictionary;
 import io.willow.worker.shuffle.packet.LiteralCompressor;
 import io.willow.worker.shuffle.packet.PackedIntegers;
 import io.willow.worker.shuffle.packet.PacketFormat;
 import io.willow.worker.shuffle.packet.PaddedCopy;
 import io.willow.worker.shuffle.packet.StageDictionary;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a string column of buffered rows in the {@link PacketFormat}. Lives in scratch. */
 final class StringEncoder {
@@ -21,10 +23,16 @@ final class StringEncoder {
 
   private final PackedIntegers integers = new PackedIntegers();
   private final LiteralCompressor compressor;
+  private final @Nullable EmbeddedDictionary embedded;
   private long literalBytes;
 
-  StringEncoder(int maxRowCount, Scratch scratch, LiteralCompressor compressor) {
+  StringEncoder(
+      int maxRowCount,
+      Scratch scratch,
+      LiteralCompressor compressor,
+      @Nullable EmbeddedDictionary embedded) {
     this.compressor = compressor;
+    this.embedded = embedded;
     this.addresses = scratch.allocate(8L * maxRowCount);
     this.lengths = scratch.allocate(8L * maxRowCount);
     this.codes = scratch.allocate(8L * maxRowCount);
@@ -40,14 +48,18 @@ final class StringEncoder {
       int column, long rows, int count, int offset, int tableCode, long flags, long target) {
     int literalCount = separateLiterals(rows, count, offset);
     if (literalCount < count) {
-      NativeMemory.putByte(flags, (byte) (NativeMemory.getByte(flags) | PacketFormat.HAS_CODES));
+      addFlag(flags, PacketFormat.HAS_CODES);
+      if (embedded != null) {
+        addFlag(flags, PacketFormat.HAS_ENTRIES);
+        target = embedded.writeEntries(codes, count, target);
+      }
       target = integers.encode(codes, count, target);
     }
     if (literalCount == 0) {
       return target;
     }
     if (tableCode != StageDictionary.NO_CODE) {
-      NativeMemory.putByte(flags, (byte) (NativeMemory.getByte(flags) | PacketFormat.HAS_SYMBOLS));
+      addFlag(flags, PacketFormat.HAS_SYMBOLS);
       splitDescriptors(literalCount);
       target = integers.encode(codes, literalCount, target);
       NativeMemory.putShort(target, (short) tableCode);
@@ -64,6 +76,10 @@ final class StringEncoder {
     NativeMemory.putByte(target, (byte) prefixLength);
     PaddedCopy.copyString(LongArrays.get(addresses, 0), target + 1, prefixLength);
     return copySuffixes(literalCount, prefixLength, target + 1 + prefixLength);
+  }
+
+  private static void addFlag(long flags, int flag) {
+    NativeMemory.putByte(flags, (byte) (NativeMemory.getByte(flags) | flag));
   }
 
   /** Sets each row's code, lists the strings that have none, and returns their number. */

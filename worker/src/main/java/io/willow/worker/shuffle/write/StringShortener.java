@@ -82,7 +82,7 @@ final class StringShortener {
     this.states = new ColumnState[layout.getColumnCount()];
     for (int column : columns) {
       ColumnState state = new ColumnState();
-      state.isCompressible = usesSymbolTables && !dictionary.isDisabled();
+      state.isCompressible = usesSymbolTables && !dictionary.isEmbedded();
       state.symbols = state.isCompressible ? tables.findLatest(column) : null;
       states[column] = state;
     }

@@ -3,6 +3,11 @@ package io.willow.worker.shuffle.send;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.willow.columnar.Batch;
+import io.willow.columnar.DataType;
+import io.willow.columnar.Selection;
+import io.willow.columnar.Vector;
+import io.willow.columnar.testing.TestBatches;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.MergeTarget;
 import io.willow.rpc.control.TaskInput;
@@ -12,12 +17,15 @@ import io.willow.worker.DataNode;
 import io.willow.worker.shuffle.InputLostException;
 import io.willow.worker.shuffle.ShuffleTestBase;
 import io.willow.worker.shuffle.SpoolMerge;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,7 +39,7 @@ class PushMergerTest extends ShuffleTestBase {
     long idlePageCount = merger.memory.getStatistics().pages().liveCount();
     Random random = new Random(1);
     int sourceCount = 70;
-    var _ = nodes.get(1).shuffle.disableDictionary(1, 0);
+    var _ = nodes.get(1).shuffle.embedDictionary(1, 0);
     for (int map = 0; map < sourceCount; map++) {
       writeRows(1, 6, generateRows(random, map == 5 ? 3_000 : random.nextInt(20)), random);
     }
@@ -66,13 +74,63 @@ class PushMergerTest extends ShuffleTestBase {
     assertThat(merger.memory.getStatistics().pages().liveCount()).isEqualTo(idlePageCount);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 1000})
+  void pushedPacketsCarryTheirDictionaryEntries(int entryCount) throws Exception {
+    startNodes(false);
+    types = List.of(DataType.VARCHAR);
+    var _ = nodes.get(1).shuffle.embedDictionary(1, 0);
+    List<List<Object>> entries = new ArrayList<>();
+    entries.add(Collections.singletonList(null));
+    entries.add(List.of("too long for a code".repeat(20)));
+    IntStream.range(2, entryCount)
+        .forEach(index -> entries.add(List.of(index + "-repeated-string".repeat(1 + index % 3))));
+    List<List<Object>> expected = new ArrayList<>();
+    Random random = new Random(1);
+    writeMap(
+        1,
+        2,
+        (task, sink) -> {
+          long indices = task.scratch().allocate(4L * Batch.MAX_ROWS);
+          IntStream.range(0, Batch.MAX_ROWS)
+              .forEach(
+                  row ->
+                      Selection.set(indices, row, row < 2 ? row : random.nextInt(2, entryCount)));
+          Vector values = TestBatches.fromRows(types, entries, task.scratch()).column(0);
+          Batch batch =
+              new Batch(
+                  new Vector[] {
+                    Vector.dictionary(values, entryCount, Vector.newDictionaryId(), indices)
+                  },
+                  Batch.MAX_ROWS);
+          expected.addAll(TestBatches.toRows(batch));
+          sink.push(batch);
+        });
+    DataNode merger = nodes.getFirst();
+    MergeTarget target = new MergeTarget(new TaskAttemptId(1, 0, 0, -1), merger.address, 0, 2);
+    merger
+        .shuffle
+        .pushMerger()
+        .startMerge(new WorkerCommand.StartMerge(1, 1, target.outputId(), 2, 1), _ -> {});
+    new PushSender(nodes.get(1).shuffle, nodes.get(1).connections)
+        .pushPartitions(
+            new WorkerCommand.PushOutputs(1, 1, 0, new int[1], new long[1], List.of(target)),
+            target);
+
+    TaskInput.Merged input = new TaskInput.Merged(List.of(target), 0, 2);
+    assertThat(countRows(readInput(input.toShuffle(), input.getLocations(), () -> {})))
+        .isEqualTo(countRows(expected));
+    assertThat(nodes.get(1).shuffle.getOutput(getMapId(0)).getEncodedBytes())
+        .isLessThan(Batch.MAX_ROWS + 400L + 80L * entryCount);
+  }
+
   /** The sender repeats the failed push, and the merger acknowledges it as a duplicate. */
   @Test
   void mergerReportsSpoolsThatItCannotCombine() throws Exception {
     startNodes(false);
     DataNode merger = nodes.getFirst();
     Random random = new Random(1);
-    var _ = nodes.get(1).shuffle.disableDictionary(1, 0);
+    var _ = nodes.get(1).shuffle.embedDictionary(1, 0);
     writeRows(1, 2, generateRows(random, 10), random);
     MergeTarget target = new MergeTarget(new TaskAttemptId(1, 0, 0, -1), merger.address, 0, 2);
     BlockingQueue<WorkerEvent> events = new LinkedBlockingQueue<>();

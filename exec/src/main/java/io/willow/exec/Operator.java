@@ -23,4 +23,7 @@ public interface Operator {
    * {@link OperatorContext#maxRowBytes} until that call returns. An operator may use or ignore it.
    */
   default void offerRowMemory(Reservation reservation) {}
+
+  /** Offers {@code demand} before {@link #produce}. An operator may follow or ignore it. */
+  default void offerRowDemand(RowDemand demand) {}
 }

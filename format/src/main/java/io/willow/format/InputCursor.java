@@ -1,6 +1,5 @@
 package io.willow.format;
 
-import io.willow.columnar.Batch;
 import io.willow.plan.InputCoverage;
 import io.willow.plan.InputRange;
 import java.util.Arrays;
@@ -11,30 +10,27 @@ import java.util.stream.LongStream;
  * Leads one run of a task through its {@link InputRange} in steps of rows, and ends it early
  * between two steps. Steps shrink as rows get expensive, so that such a point is always near.
  *
- * <p>The input is a sequence of segments, which are the splits of the task's scans or else one
- * stream of rows. A position is a segment's index and a row's index in it. Row counts are only
- * estimates, for dividing the remainder. Used by the task's thread, except for {@link #requestEnd}.
+ * <p>The input is a sequence of segments, such as the splits of the task's scans. A position is a
+ * segment's index and a row's index in it. Row counts are only estimates, for dividing the
+ * remainder. Used by the task's thread.
  */
 public final class InputCursor {
+  public static final int MAX_PHASE_SEGMENT_COUNT = 1 << 15;
+
   private static final int ROW_BITS = 40;
-  private static final long NO_REQUEST = -1;
-  private static final long TARGET_STEP_NANOS = 20_000_000;
-  private static final int MAX_STEP_FACTOR = 8;
-
-  /** The first step takes this fraction of the rows, so that large inputs start at full speed. */
-  private static final int FIRST_STEP_DIVISOR = 1024;
-
   private static final long MIN_PART_NANOS = 150_000_000;
   private static final int MAX_PART_COUNT = 512;
 
-  /** About what it costs to sort a row, or to parse it, only to skip it. */
-  private static final long SKIP_NANOS_PER_ROW = 150;
-
-  /** Earlier, a slow rate may only show that the code is not compiled yet. */
-  private static final long MIN_RESTART_NANOS = 500_000_000;
-
   /** Keeps the work that a checkpoint repeats below 7%. */
-  private static final int MIN_CHECKPOINT_TO_SETUP_RATIO = 15;
+  private static final int CHECKPOINT_TO_SETUP_RATIO = 15;
+
+  /** Holds instead for parts that idle cores take, and for a checkpoint that is overdue. */
+  private static final int MIN_PART_TO_SETUP_RATIO = 3;
+
+  private static final double OVERDUE_INTERVAL_COUNT = 1.5;
+
+  /** The rate of a segment whose rows take this many times as long says nothing about the next. */
+  private static final int HOT_SEGMENT_FACTOR = 8;
 
   /**
    * When a run ends without a request.
@@ -44,40 +40,51 @@ public final class InputCursor {
    */
   public record Policy(long checkpointNanos, boolean endsAtRandom) {
     public static final Policy NEVER = new Policy(Long.MAX_VALUE, false);
+
+    /** Returns the time beyond which a run should have ended even at a higher cost. */
+    public long getOverdueNanos() {
+      return (long) (OVERDUE_INTERVAL_COUNT * checkpointNanos);
+    }
   }
 
   private final InputRange range;
   private final Policy policy;
+  private final EndRequest request;
   private final long startNanos = System.nanoTime();
+
+  /** The first position of the range's phase. */
+  private final long basePosition;
 
   /** The estimated number of rows before each segment, and then in all. */
   private final long[] rowOffsets;
 
-  private volatile long requestedRemainingNanos = NO_REQUEST;
+  private final StepTimer timer;
+
   private long end;
   private long randomEndPosition = Long.MAX_VALUE;
   private long segmentPosition;
-  private boolean repeatsSkippedRows;
-  private boolean isUnordered;
-  private int stepRowCount;
-  private long stepNanos;
-  private long setupNanos;
-  private int stepCount;
-  private long steppedRowCount;
-  private double lastNanosPerRow;
-  private long orderHash;
+  private long skipNanosPerRow;
 
-  /** The last of {@code segmentRowCounts} may be corrected by {@link #finishStream}. */
-  public InputCursor(InputRange range, long[] segmentRowCounts, Policy policy) {
+  // The timer's totals before the current segment.
+  private long earlierNanos;
+  private long earlierRowCount;
+
+  /** The least work that justifies a part of the continuation. */
+  private long minPartNanos = MIN_PART_NANOS;
+
+  public InputCursor(InputRange range, long[] segmentRowCounts, Policy policy, EndRequest request) {
     this.range = range;
     this.policy = policy;
+    this.request = request;
+    basePosition = InputRange.ofPhase(range.getPhaseNumber()).start();
+    segmentPosition = basePosition;
     end = range.end();
     rowOffsets = new long[segmentRowCounts.length + 1];
     for (int index = 0; index < segmentRowCounts.length; index++) {
       rowOffsets[index + 1] = rowOffsets[index] + Math.max(1, segmentRowCounts[index]);
     }
     long rowCount = countRows(range.start(), end);
-    stepRowCount = Math.clamp(rowCount / FIRST_STEP_DIVISOR, 1, Batch.MAX_ROWS);
+    timer = new StepTimer(rowCount);
     if (policy.endsAtRandom()
         && (range.equals(InputRange.ALL) || ThreadLocalRandom.current().nextInt(3) == 0)) {
       randomEndPosition =
@@ -87,35 +94,25 @@ public final class InputCursor {
 
   /** Returns a cursor that reads everything in full batches. */
   public static InputCursor createUnlimited() {
-    return new InputCursor(InputRange.ALL, new long[] {1L << ROW_BITS}, Policy.NEVER);
-  }
-
-  /**
-   * Ends the run after its current step if the rest takes {@code minRemainingNanos} more than its
-   * continuation repeats. With 0 it ends in any case, unless that discards its output. Thread-safe.
-   */
-  public void requestEnd(long minRemainingNanos) {
-    requestedRemainingNanos = minRemainingNanos;
+    return new InputCursor(
+        InputRange.ALL, new long[] {1L << ROW_BITS}, Policy.NEVER, new EndRequest());
   }
 
   /**
    * Makes row indexes refer to a segment, and returns whether the range includes any of it.
    *
-   * @param isSeekable false if a continuation has to produce the rows that it skips
+   * @param newSkipNanosPerRow what each of its rows costs a continuation that starts within it
    */
-  public boolean enterSegment(int segmentIndex, boolean isSeekable) {
-    segmentPosition = (long) segmentIndex << ROW_BITS;
-    repeatsSkippedRows = !isSeekable;
-    return getStartRow() < Math.min(getEndRow(), 1L << ROW_BITS);
-  }
-
-  /** Declares that rows arrive in no reproducible order, so ending early discards the output. */
-  public void markUnordered() {
-    isUnordered = true;
-  }
-
-  public boolean isUnordered() {
-    return isUnordered;
+  public boolean enterSegment(int segmentIndex, long newSkipNanosPerRow) {
+    long position = basePosition + ((long) segmentIndex << ROW_BITS);
+    if (position >= end || position + (1L << ROW_BITS) <= range.start()) {
+      return false;
+    }
+    segmentPosition = position;
+    skipNanosPerRow = newSkipNanosPerRow;
+    earlierNanos = timer.getTotalNanos();
+    earlierRowCount = timer.getTotalRowCount();
+    return true;
   }
 
   public long getStartRow() {
@@ -127,117 +124,114 @@ public final class InputCursor {
     return end - segmentPosition;
   }
 
+  public int getStepRowCount() {
+    return timer.getStepRowCount();
+  }
+
   /** Returns how many rows from {@code row} on the next step may take; 0 at the end. */
   public int claimRows(long row) {
     long position = segmentPosition + row;
-    if (position < end && stepNanos > 0 && shouldEnd(position)) {
+    if (position < end && timer.getTotalNanos() > 0 && shouldEnd(position)) {
       end = position;
     }
     long limit = position < randomEndPosition ? Math.min(end, randomEndPosition) : end;
-    return Math.clamp(limit - position, 0, stepRowCount);
+    return Math.clamp(limit - position, 0, timer.getStepRowCount());
   }
 
   /** Records that {@code rowCount} rows were processed since {@code stepStartNanos}. */
   public void finishStep(long rowCount, long stepStartNanos) {
-    long nanos = Math.max(1, System.nanoTime() - stepStartNanos);
-    stepNanos += nanos;
-    stepCount++;
-    steppedRowCount += rowCount;
-    lastNanosPerRow = (double) nanos / Math.max(1, rowCount);
-    if (nanos > TARGET_STEP_NANOS || rowCount >= stepRowCount / 2) {
-      stepRowCount =
-          Math.clamp(
-              rowCount * TARGET_STEP_NANOS / nanos,
-              Math.ceilDiv(stepRowCount, MAX_STEP_FACTOR),
-              Math.min(stepRowCount * MAX_STEP_FACTOR, Batch.MAX_ROWS));
+    timer.addStep(rowCount, System.nanoTime() - stepStartNanos);
+  }
+
+  /** Counts all time since {@code segmentStartNanos} as work that no continuation repeats. */
+  public void finishSegment(long segmentStartNanos) {
+    timer.addNanos(System.nanoTime() - segmentStartNanos - (timer.getTotalNanos() - earlierNanos));
+  }
+
+  /** Ends the run before {@code row}, unless it would then cover nothing. */
+  public boolean tryEndAt(long row) {
+    if (segmentPosition + row <= range.start()) {
+      return false;
     }
+    end = Math.min(end, segmentPosition + row);
+    return true;
   }
 
   private boolean shouldEnd(long position) {
-    long minRemainingNanos = requestedRemainingNanos;
-    long checkpointNanos =
-        policy.checkpointNanos() / (isUnordered ? MIN_CHECKPOINT_TO_SETUP_RATIO : 1);
-    if (position >= randomEndPosition) {
+    if (position >= randomEndPosition || request.isUnconditional()) {
       return true;
     }
-    if (minRemainingNanos == NO_REQUEST
-        ? stepNanos < checkpointNanos
-        : minRemainingNanos > 0 && stepCount < 2) {
+    long workNanos = timer.getTotalNanos();
+    boolean isRequested = request.appliesTo(timer);
+    if (!isRequested && workNanos < policy.checkpointNanos()) {
       return false;
     }
-    requestedRemainingNanos = NO_REQUEST;
-    long processedRows = Math.max(Math.max(1, steppedRowCount), countRows(range.start(), position));
-    long remainingRows = countRows(position, range.end());
-    if (remainingRows == 0 && repeatsSkippedRows) {
-      remainingRows = processedRows; // The estimate was too low.
+    long setupNanos = System.nanoTime() - startNanos - workNanos;
+    if (position > segmentPosition) {
+      setupNanos += skipNanosPerRow * countRows(segmentPosition, getSegmentEnd());
     }
-    double remainingRatio = (double) remainingRows / processedRows;
-    double remainingNanos = predictNanos(remainingRows, processedRows);
-    setupNanos = System.nanoTime() - startNanos - stepNanos;
-    if (repeatsSkippedRows) {
-      setupNanos +=
-          (long) (setupNanos * remainingRatio)
-              + SKIP_NANOS_PER_ROW * (processedRows + remainingRows);
+    long remainingNanos = predictRemainder(position).nanos;
+    if (isRequested && remainingNanos > request.getMinRemainingNanos() + 4 * setupNanos) {
+      minPartNanos = Math.max(MIN_PART_NANOS, MIN_PART_TO_SETUP_RATIO * setupNanos);
+      return true;
     }
-    long repeatedNanos = setupNanos + (isUnordered ? stepNanos : 0);
-    if (minRemainingNanos == NO_REQUEST) {
-      return isUnordered
-          ? remainingNanos > MIN_CHECKPOINT_TO_SETUP_RATIO * repeatedNanos
-          : stepNanos > MIN_CHECKPOINT_TO_SETUP_RATIO * repeatedNanos
-              && remainingNanos > checkpointNanos / 4.0;
-    }
-    if (isUnordered) {
-      return minRemainingNanos > 0
-          && stepNanos > MIN_RESTART_NANOS
-          && remainingNanos > minRemainingNanos + 4.0 * setupNanos + stepNanos / 2.0;
-    }
-    return minRemainingNanos == 0 || remainingNanos > minRemainingNanos + 4.0 * setupNanos;
+    long requiredNanos =
+        Math.max(
+            MIN_PART_TO_SETUP_RATIO * setupNanos,
+            Math.min(CHECKPOINT_TO_SETUP_RATIO * setupNanos, policy.getOverdueNanos()));
+    minPartNanos = Math.max(MIN_PART_NANOS, requiredNanos);
+    return workNanos > Math.max(policy.checkpointNanos(), requiredNanos)
+        && remainingNanos > policy.checkpointNanos() / 4;
   }
 
-  /** Records the size and the hash of the only segment, which are known once it has been read. */
-  public void finishStream(long rowCount, long hash) {
-    rowOffsets[1] = Math.max(1, rowCount);
-    orderHash = hash;
-    setupNanos = System.nanoTime() - startNanos - stepNanos + SKIP_NANOS_PER_ROW * rowCount;
+  private long getSegmentEnd() {
+    return segmentPosition + (1L << ROW_BITS);
   }
 
-  public boolean hasEndedEarly() {
-    return end < range.end();
+  /** The next {@code rowCount} rows take {@code nanos}, and any later ones little. */
+  private record Remainder(long rowCount, long nanos) {}
+
+  private Remainder predictRemainder(long position) {
+    long segmentNanos = timer.getTotalNanos() - earlierNanos;
+    double segmentRate =
+        timer.predictNanosPerRow(segmentNanos, timer.getTotalRowCount() - earlierRowCount);
+    long processedRows = Math.max(timer.getTotalRowCount(), countRows(range.start(), position));
+    boolean isHot =
+        earlierRowCount > 0
+            && segmentNanos > MIN_PART_NANOS / 4
+            && segmentRate > (double) HOT_SEGMENT_FACTOR * earlierNanos / earlierRowCount;
+    long remainderEnd = isHot ? Math.min(range.end(), getSegmentEnd()) : range.end();
+    long rowCount = countRows(position, remainderEnd);
+    // Without such rows the estimate was too low.
+    long predictedRows =
+        rowCount == 0 && skipNanosPerRow > 0 && range.end() >= getSegmentEnd()
+            ? Math.max(0, position - segmentPosition - countRows(segmentPosition, getSegmentEnd()))
+            : rowCount;
+    double rate =
+        isHot ? segmentRate : timer.predictNanosPerRow(timer.getTotalNanos(), processedRows);
+    return new Remainder(rowCount, (long) (predictedRows * rate));
   }
 
   /** Returns what the run's output covers, and its continuation. */
   public InputCoverage getCoverage() {
-    long coveredEnd = isUnordered && hasEndedEarly() ? range.start() : end;
-    long remainingRows = countRows(coveredEnd, range.end());
-    long remainingNanos =
-        (long) predictNanos(remainingRows, Math.max(1, countRows(range.start(), end)));
+    Remainder remainder = predictRemainder(end);
     long partCount =
         Math.min(
-            remainingRows,
+            remainder.rowCount,
             policy.endsAtRandom()
                 ? 2
-                : Math.clamp(
-                    remainingNanos / Math.max(MIN_PART_NANOS, 2 * setupNanos),
-                    isUnordered ? 2 : 1,
-                    MAX_PART_COUNT));
+                : Math.clamp(remainder.nanos / minPartNanos, 1, MAX_PART_COUNT));
     return new InputCoverage(
-        new InputRange(range.start(), coveredEnd),
-        range.start() == 0 && coveredEnd == Long.MAX_VALUE
+        new InputRange(range.start(), end),
+        range.start() == 0 && end == Long.MAX_VALUE
             ? 1
-            : (double) countRows(range.start(), coveredEnd) / rowOffsets[rowOffsets.length - 1],
-        orderHash,
+            : (double) countRows(range.start(), end) / rowOffsets[rowOffsets.length - 1],
+        0,
         LongStream.range(1, partCount)
-            .map(part -> toPosition(toOrdinal(coveredEnd) + remainingRows * part / partCount))
+            .map(part -> toPosition(toOrdinal(end) + remainder.rowCount * part / partCount))
             .boxed()
             .toList(),
-        remainingNanos);
-  }
-
-  /**
-   * The first steps also load and compile code, and any step may wait, so the lower rate counts.
-   */
-  private double predictNanos(long remainingRows, long processedRows) {
-    return remainingRows * Math.min(lastNanosPerRow, (double) stepNanos / processedRows);
+        remainder.nanos);
   }
 
   private long countRows(long startPosition, long endPosition) {
@@ -246,7 +240,7 @@ public final class InputCursor {
 
   /** Returns the estimated number of rows before {@code position}. */
   private long toOrdinal(long position) {
-    int segment = (int) (position >> ROW_BITS);
+    int segment = (int) ((position - basePosition) >> ROW_BITS);
     return segment >= rowOffsets.length - 1
         ? rowOffsets[rowOffsets.length - 1]
         : Math.min(
@@ -256,6 +250,6 @@ public final class InputCursor {
   private long toPosition(long ordinal) {
     int index = Arrays.binarySearch(rowOffsets, ordinal);
     int segment = index >= 0 ? index : -index - 2;
-    return ((long) segment << ROW_BITS) + ordinal - rowOffsets[segment];
+    return basePosition + ((long) segment << ROW_BITS) + ordinal - rowOffsets[segment];
   }
 }

@@ -6,10 +6,5 @@ public enum FallbackTrigger {
   HOT_PARTITION,
 
   /** A join's broadcast input is large. The fallback plan partitions both inputs. */
-  LARGE_BROADCAST,
-  /**
-   * A task that joins and then aggregates runs far longer than its input explains. The fallback
-   * plan shuffles partial aggregates instead, so that the join can be divided.
-   */
-  EXPANDING_JOIN
+  LARGE_BROADCAST
 }

@@ -7,15 +7,24 @@ import java.util.List;
  * continuation.
  *
  * @param share the estimated fraction of the task's input in {@code range}
- * @param orderHash a hash of the rows at all positions. Outputs may be combined only if it is equal
+ * @param fingerprint identifies the rows at all positions of the phase. Outputs of one phase may be
+ *     combined only if it is equal
  * @param cutPositions divide the continuation into parts of equal size, each worth a task
  * @param remainingNanos the predicted time for the continuation
  */
 public record InputCoverage(
-    InputRange range, double share, long orderHash, List<Long> cutPositions, long remainingNanos) {
+    InputRange range,
+    double share,
+    long fingerprint,
+    List<Long> cutPositions,
+    long remainingNanos) {
   public static final InputCoverage ALL = new InputCoverage(InputRange.ALL, 1, 0, List.of(), 0);
 
   public InputCoverage withoutContinuation() {
-    return new InputCoverage(range, share, orderHash, List.of(), 0);
+    return new InputCoverage(range, share, fingerprint, List.of(), 0);
+  }
+
+  public InputCoverage withFingerprint(long newFingerprint) {
+    return new InputCoverage(range, share, newFingerprint, cutPositions, remainingNanos);
   }
 }

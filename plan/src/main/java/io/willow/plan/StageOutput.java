@@ -14,11 +14,16 @@ public sealed interface StageOutput {
   /** One partition, which one task reads or which is broadcast. */
   record Single() implements StageOutput {}
 
-  /** Table files; task order is row order. Rows arrive sorted by the partition columns, if any. */
-  record Table(Schema schema, List<Integer> partitionColumns, TableTarget target)
+  /**
+   * Table files; task order is row order. Rows arrive sorted by the partition columns, if any.
+   *
+   * @param hasOneWriter whether the stage's only task must not write its files in parts
+   */
+  record Table(
+      Schema schema, List<Integer> partitionColumns, TableTarget target, boolean hasOneWriter)
       implements StageOutput {
     public Table(Schema schema, List<Integer> partitionColumns) {
-      this(schema, partitionColumns, TableTarget.STORE);
+      this(schema, partitionColumns, TableTarget.STORE, false);
     }
   }
 

@@ -61,14 +61,17 @@ class ContinuationTest {
   }
 
   @Test
-  void expandingJoinBelowAnAggregationByItsKeySwitchesPlans() throws SQLException {
+  void expandingJoinBelowAnAggregationByItsKeyIsDivided() throws SQLException {
     oracle.createTable("hot_pairs", "SELECT if(i < 25000, 0, i) AS k, i FROM range(2500000) t(i)");
     String query =
         "SELECT sum(m) AS s FROM (SELECT max(a.i % (b.i + 1)) AS m FROM hot_pairs a JOIN hot_pairs b ON a.k = b.k GROUP BY a.k)";
     assertThat(cluster.queryRows("EXPLAIN " + query).toString()).contains("Aggregate SINGLE");
     var job = cluster.runJobs("CREATE TABLE pair_sum AS " + query).jobs().getFirst();
-    assertThat(cluster.getClient().getJob(job.id()).stages().toString())
-        .contains("Aggregate FINAL keys=[0]");
+    assertThat(cluster.getClient().getJob(job.id()).stages())
+        .filteredOn(stage -> stage.plan().contains("Aggregate SINGLE"))
+        .singleElement()
+        .satisfies(
+            stage -> assertThat(stage.maxTaskCpuSeconds()).isLessThan(stage.cpuSeconds() / 2));
     assertThat(cluster.queryRows("SELECT s FROM pair_sum"))
         .containsExactly(List.of(Long.toString(LongStream.range(24_999, 2_500_000).sum())));
   }

@@ -110,6 +110,7 @@ class WorkerTest {
                       id,
                       inputs,
                       InputRange.ALL,
+                      null,
                       true,
                       Map.of(),
                       new TaskResources(0, 0, new TaskDemand(0, 0), false),

@@ -60,6 +60,7 @@ final class AttemptLauncher {
   private final PushMerges merges;
   private final CrashIsolation isolation;
   private final RunningAttempts attempts;
+  private final TaskDivision division;
   private final TaskInputs taskInputs;
   private final TaskLocality locality;
   private @Nullable String waitReason;
@@ -81,7 +82,8 @@ final class AttemptLauncher {
       PushMerges merges,
       Forwarding forwarding,
       CrashIsolation isolation,
-      RunningAttempts attempts) {
+      RunningAttempts attempts,
+      TaskDivision division) {
     this.loop = loop;
     this.state = state;
     this.workers = workers;
@@ -95,6 +97,7 @@ final class AttemptLauncher {
     this.merges = merges;
     this.isolation = isolation;
     this.attempts = attempts;
+    this.division = division;
     taskInputs = new TaskInputs(workers, locator);
     locality = new TaskLocality(state, workers, taskInputs, forwarding);
   }
@@ -123,7 +126,7 @@ final class AttemptLauncher {
         sumStages(graph, statistics -> statistics.spilledBytes),
         sumStages(graph, statistics -> statistics.shrinkCount),
         sumStages(graph, statistics -> statistics.pauseCount),
-        sumStages(graph, statistics -> statistics.profile.cpuNanos()),
+        sumStages(graph, statistics -> statistics.getCpuNanos()),
         StageTiming.computeCriticalPathNanos(
             graph.getStages(), stage -> stage.statistics.maxActiveNanos));
   }
@@ -173,7 +176,9 @@ final class AttemptLauncher {
       @Nullable WorkerSlots chosen,
       Predicate<WorkerSession> filter) {
     Map<Integer, TaskInput> inputs = taskInputs.createInputs(stage, task.slice);
-    if (task.slice instanceof TaskSlice.Partitions) {
+    TaskPhases phases = stage.findPhases(task.index);
+    // The positions of a phase count maps, which a merged input does not have.
+    if (task.slice instanceof TaskSlice.Partitions && phases == null) {
       inputs.replaceAll((_, input) -> merges.redirectInput(input));
     }
     BlockId unavailable = TaskInputs.findUnavailableBlock(inputs);
@@ -231,6 +236,7 @@ final class AttemptLauncher {
             id,
             inputs,
             task.range,
+            phases == null ? null : phases.listEarlierOutputs(task),
             stage.isDivisible,
             TaskInputs.estimateRowCounts(stage, task.slice),
             new TaskResources(
@@ -249,6 +255,9 @@ final class AttemptLauncher {
     }
     task.startCount++;
     attempts.addAttempt(stage, task, id, worker, /* isAdopted= */ false);
+    if (phases != null) {
+      division.divideIfCoresAreIdle(stage, task);
+    }
     return null;
   }
 
@@ -280,8 +289,8 @@ final class AttemptLauncher {
           || !isolation.mayStartTask(stage)) {
         continue;
       }
-      for (Task task : stage.getTasks()) {
-        if (task.attempts.size() != 1) {
+      for (Task task : stage.listAllParts()) {
+        if (task.attempts.size() != 1 || !stage.isInCurrentPhase(task)) {
           continue;
         }
         Task.Attempt attempt = task.attempts.getFirst();

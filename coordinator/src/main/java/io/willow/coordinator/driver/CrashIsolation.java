@@ -54,7 +54,7 @@ final class CrashIsolation {
   void onWorkerUnavailable(WorkerSession worker, Runnable onDelayEnd) {
     long nowMillis = loop.getElapsedMillis();
     for (StageExecution stage : graph.getStages()) {
-      for (Task task : stage.getTasks()) {
+      for (Task task : stage.listAllParts()) {
         if (worker.isClosed()
             && task.attempts.stream()
                 .anyMatch(
@@ -117,7 +117,7 @@ final class CrashIsolation {
       return false;
     }
     return !suspectStages.contains(stage)
-        || stage.getTasks().stream()
+        || stage.listAllParts().stream()
             .flatMap(task -> task.attempts.stream())
             .noneMatch(Task.Attempt::isIsolated);
   }

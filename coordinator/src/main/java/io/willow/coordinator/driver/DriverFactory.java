@@ -151,7 +151,8 @@ public final class DriverFactory {
             merges,
             forwarding,
             isolation,
-            attempts);
+            attempts,
+            division);
     TaskOutputs outputs =
         new TaskOutputs(
             loop, state, workers, jobId, graph, links, merges, isolation, division, attempts);

@@ -172,9 +172,12 @@ final class JobExecution {
         releaseStage(stage);
         continue;
       }
-      for (Task task : stage.getTasks()) {
+      for (Task task : stage.listAllParts()) {
         attempts.cancelAttempts(stage, task);
         task.failureCount = 0;
+        if (task.range.isIntermediate() && task.output != null) {
+          outputs.discardOutput(task.output.id());
+        }
       }
     }
   }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 /**
  * What a driver needs to know about a stage. The operator tree is opaque to it.
  *
+ * @param intermediatePhaseCount how many phases precede the last one in a divided task
  * @param minimumBytes a task's minimum reservation as a function of the worker's page size
  */
 public record PreparedStage(
@@ -22,6 +23,7 @@ public record PreparedStage(
     Output output,
     List<Scan> scans,
     List<Exchange> exchanges,
+    int intermediatePhaseCount,
     IntToLongFunction minimumBytes) {
   /** Bounds the splits in a task's message and on its worker's heap. */
   private static final long MAX_ASSIGNMENT_BYTES = 48 << 10;

@@ -9,7 +9,22 @@ import java.util.List;
 public record QueryOutput(PreparedJob.Result result, List<Part> parts) {
   /** The output of one task of the last stage. */
   public record Part(
-      WorkerAddress worker, TaskAttemptId attemptId, long startPosition, long orderHash) {}
+      WorkerAddress worker, TaskAttemptId attemptId, long startPosition, long fingerprint) {}
+
+  /**
+   * Returns the end of the parts from {@code index} on that a client must receive together. Those
+   * of a task with phases have other rows once these are recomputed.
+   */
+  public int findGroupEnd(int index) {
+    Part first = parts.get(index);
+    int end = index + 1;
+    while (end < parts.size()
+        && first.fingerprint() != 0
+        && parts.get(end).attemptId().taskIndex() == first.attemptId().taskIndex()) {
+      end++;
+    }
+    return end;
+  }
 
   /**
    * Returns the index of the part that starts where {@code lostPart} of an earlier output did. Its
@@ -21,8 +36,7 @@ public record QueryOutput(PreparedJob.Result result, List<Part> parts) {
     for (int index = 0; index < parts.size(); index++) {
       Part part = parts.get(index);
       if (part.attemptId().taskIndex() == lostPart.attemptId().taskIndex()
-          && part.startPosition() == lostPart.startPosition()
-          && (part.startPosition() == 0 || part.orderHash() == lostPart.orderHash())) {
+          && part.startPosition() == lostPart.startPosition()) {
         return index;
       }
     }

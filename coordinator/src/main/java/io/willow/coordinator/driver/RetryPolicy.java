@@ -3,7 +3,6 @@ package io.willow.coordinator.driver;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
-import io.willow.plan.InputCoverage;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerEvent;
 import java.util.HashMap;
@@ -42,8 +41,8 @@ final class RetryPolicy {
       return;
     }
     StageExecution stage = execution.getGraph().getStage(attempt.id().stageId());
-    if (event.failure() instanceof TaskFailure.Divided(InputCoverage coverage)) {
-      execution.getOutputs().onTaskDivided(stage, task, attempt, coverage);
+    if (event.failure() instanceof TaskFailure.Abandoned abandoned) {
+      execution.getOutputs().onAttemptAbandoned(stage, task, attempt, abandoned.reason());
       return;
     }
     LOG.info(
@@ -55,7 +54,7 @@ final class RetryPolicy {
             stage, task, BASE_DELAY_MILLIS << Math.min(task.failureCount++, MAX_DELAY_DOUBLINGS));
     switch (event.failure()) {
       case TaskFailure.UserError error -> throw new WillowException(error.code(), error.message());
-      case TaskFailure.Divided _ -> throw new AssertionError(event);
+      case TaskFailure.Abandoned _ -> throw new AssertionError(event);
       case TaskFailure.InputLost lost -> {
         execution.getRetention().restoreFreedInput(stage, task);
         handleLostInput(worker, task, lost);

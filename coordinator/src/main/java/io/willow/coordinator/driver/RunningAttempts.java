@@ -89,7 +89,7 @@ final class RunningAttempts {
 
   /** Forgets attempts without a message to their workers. */
   void removeAttempts(StageExecution stage, Predicate<Task.Attempt> filter) {
-    for (Task task : stage.getTasks()) {
+    for (Task task : stage.listAllParts()) {
       for (int index = task.attempts.size() - 1; index >= 0; index--) {
         if (filter.test(task.attempts.get(index))) {
           removeAttempt(stage, task, task.attempts.get(index));

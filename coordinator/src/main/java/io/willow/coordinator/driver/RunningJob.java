@@ -49,7 +49,7 @@ record RunningJob(
                         output.worker().getInfo().address(),
                         output.id(),
                         output.startPosition(),
-                        output.orderHash()))
+                        output.fingerprint()))
             .toList());
   }
 }

@@ -76,7 +76,7 @@ final class ShuffleRetention {
   private boolean isWorthFreeing(StageExecution stage) {
     ClusterCapacity capacity = workers.getCapacity();
     return stage.statistics.outputBytes > capacity.poolBytes() * RETAINED_POOL_FRACTION
-        && stage.statistics.profile.cpuNanos() < MAX_RECOMPUTE_NANOS * capacity.coreCount();
+        && stage.statistics.getCpuNanos() < MAX_RECOMPUTE_NANOS * capacity.coreCount();
   }
 
   /** The state of the remaining readers then displaces no input that is still to be read. */

@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -64,6 +65,9 @@ final class StageExecution implements ShuffleClaim.Stage {
   /** Ordered by index and then by range, which is the order of their output. */
   private final List<Task> tasks = new ArrayList<>();
 
+  /** By the index of each task that runs in phases. */
+  private final Map<Integer, TaskPhases> phasesByIndex = new TreeMap<>();
+
   /** By task index. The parts of a task share a counter, which keeps their attempt IDs apart. */
   private int[] attemptCounts = new int[0];
 
@@ -84,10 +88,7 @@ final class StageExecution implements ShuffleClaim.Stage {
   /** Whether the job's result, or a consumer task that has yet to start, needs this stage. */
   boolean isNeeded;
 
-  /** Whether a task has declined to end early for so long that another plan may be faster. */
-  boolean hasIndivisibleStraggler;
-
-  /** Cleared if two parts of a task saw their rows in different orders. */
+  /** Cleared if a part of a task has rows that only a whole task can process. */
   boolean isDivisible = true;
 
   /** Whether {@link PushMerges} may merge the output. Set before the first task starts. */
@@ -160,7 +161,7 @@ final class StageExecution implements ShuffleClaim.Stage {
 
   void setDroppedPartitions(BitSet partitions) {
     droppedPartitions = partitions;
-    consumers.forEach(consumer -> consumer.tasks.forEach(consumer::updatePending));
+    consumers.forEach(consumer -> consumer.listAllParts().forEach(consumer::updatePending));
   }
 
   /** Returns false if {@code task} waits for a later pass of a producer. */
@@ -248,9 +249,64 @@ final class StageExecution implements ShuffleClaim.Stage {
     return getLayout().shape().partitionCount();
   }
 
-  /** Returns every part of every task. */
+  /** Returns the parts of every task that write the stage's output. */
   List<Task> getTasks() {
     return tasks;
+  }
+
+  /** Returns {@link #getTasks} and the intermediate parts. */
+  List<Task> listAllParts() {
+    return phasesByIndex.isEmpty()
+        ? tasks
+        : Stream.concat(
+                phasesByIndex.values().stream().flatMap(phases -> phases.parts.stream()),
+                tasks.stream())
+            .toList();
+  }
+
+  /** Returns the parts of all phases of the task {@code taskIndex}, in order. */
+  List<Task> listAllParts(int taskIndex) {
+    return phasesByIndex.get(taskIndex) instanceof TaskPhases phases
+        ? Stream.concat(phases.parts.stream(), getParts(taskIndex).stream()).toList()
+        : getParts(taskIndex);
+  }
+
+  @Nullable TaskPhases findPhases(int taskIndex) {
+    return phasesByIndex.get(taskIndex);
+  }
+
+  boolean isInCurrentPhase(Task part) {
+    return !(findPhases(part.index) instanceof TaskPhases phases) || phases.isCurrent(part);
+  }
+
+  /** Makes later attempts of the task run in phases, unless its scans divide it. */
+  void startPhases(int taskIndex) {
+    if (plan.scans().isEmpty() && !phasesByIndex.containsKey(taskIndex)) {
+      phasesByIndex.put(
+          taskIndex, new TaskPhases(getParts(taskIndex).getFirst(), plan.intermediatePhaseCount()));
+      updateCurrentPhase(taskIndex);
+    }
+  }
+
+  /** Replaces all parts of a task, which have neither attempts nor outputs, by the whole task. */
+  void mergeParts(int taskIndex) {
+    if (phasesByIndex.remove(taskIndex) instanceof TaskPhases phases) {
+      phases.parts.forEach(this::retirePart);
+    }
+    List<Task> parts = List.copyOf(getParts(taskIndex));
+    replaceParts(parts, List.of(new Task(taskIndex, parts.getFirst().slice, InputRange.ALL, 1)));
+  }
+
+  private void retirePart(Task part) {
+    part.isReplaced = true;
+    pendingTasks.remove(part);
+  }
+
+  private void updateCurrentPhase(int taskIndex) {
+    if (phasesByIndex.get(taskIndex) instanceof TaskPhases phases
+        && phases.updateCurrentPhase(getParts(taskIndex))) {
+      listAllParts(taskIndex).forEach(this::updatePending);
+    }
   }
 
   /** Returns the number of task indexes, which no division changes. */
@@ -279,12 +335,13 @@ final class StageExecution implements ShuffleClaim.Stage {
 
   /** Replaces adjacent parts, which have neither attempts nor outputs, by others of their range. */
   void replaceParts(List<Task> oldParts, List<Task> newParts) {
-    List<Task> siblings = getParts(oldParts.getFirst().index);
-    int offset = siblings.indexOf(oldParts.getFirst());
-    for (Task part : oldParts) {
-      part.isReplaced = true;
-      pendingTasks.remove(part);
-    }
+    Task first = oldParts.getFirst();
+    List<Task> siblings =
+        first.range.isIntermediate()
+            ? requireNonNull(phasesByIndex.get(first.index)).parts
+            : getParts(first.index);
+    int offset = siblings.indexOf(first);
+    oldParts.forEach(this::retirePart);
     siblings.subList(offset, offset + oldParts.size()).clear();
     siblings.addAll(offset, newParts);
     newParts.forEach(this::updatePending);
@@ -334,10 +391,13 @@ final class StageExecution implements ShuffleClaim.Stage {
   }
 
   void setOutput(Task task, Task.@Nullable Output output) {
-    outputCount += (output == null ? 0 : 1) - (task.output == null ? 0 : 1);
+    if (!task.range.isIntermediate()) {
+      outputCount += (output == null ? 0 : 1) - (task.output == null ? 0 : 1);
+      locations = null;
+      outputVersion++;
+    }
     task.output = output;
-    locations = null;
-    outputVersion++;
+    updateCurrentPhase(task.index);
     updatePending(task);
   }
 
@@ -346,7 +406,11 @@ final class StageExecution implements ShuffleClaim.Stage {
     if (task.isReplaced) {
       return;
     }
-    if (task.output == null && task.attempts.isEmpty() && !task.isBackingOff && hasInput(task)) {
+    if (task.output == null
+        && task.attempts.isEmpty()
+        && !task.isBackingOff
+        && hasInput(task)
+        && isInCurrentPhase(task)) {
       pendingTasks.add(task);
     } else {
       pendingTasks.remove(task);
@@ -392,11 +456,11 @@ final class StageExecution implements ShuffleClaim.Stage {
         plan.description(),
         producers.stream().map(producer -> producer.plan.id()).toList(),
         tasks.size(),
-        (int) tasks.stream().filter(task -> !task.attempts.isEmpty()).count(),
+        (int) listAllParts().stream().filter(task -> !task.attempts.isEmpty()).count(),
         statistics.profile.taskCount(),
         statistics.outputRows,
         statistics.outputBytes,
-        statistics.profile.cpuNanos() / 1e9,
+        statistics.getCpuNanos() / 1e9,
         statistics.activeNanos / 1e9 / Math.max(1, statistics.profile.taskCount()),
         statistics.maxActiveNanos / 1e9,
         statistics.profile.maxCpuNanos() / 1e9,

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.StageStatus;
 import io.willow.coordinator.state.StageLayout;
-import io.willow.plan.FallbackTrigger;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.scheduler.AdaptiveSlicing;
 import io.willow.scheduler.DemandPredictor;
@@ -110,8 +109,6 @@ final class StageGraph {
     return fallbacks.stream()
         .filter(fallback -> !fallback.hasStage(stage.plan.id()))
         .filter(
-            fallback -> !stage.hasLayout() || fallback.trigger() == FallbackTrigger.EXPANDING_JOIN)
-        .filter(
             fallback ->
                 fallback.thresholdBytes()
                     < switch (fallback.trigger()) {
@@ -119,7 +116,6 @@ final class StageGraph {
                           AdaptiveSlicing.findStragglerBytes(
                               listPartitionedInputs(stage), jobCoreCount, clusterCoreCount);
                       case LARGE_BROADCAST -> findLargestBroadcastBytes(stage);
-                      case EXPANDING_JOIN -> stage.hasIndivisibleStraggler ? Long.MAX_VALUE : 0;
                     })
         .findFirst();
   }
@@ -152,7 +148,7 @@ final class StageGraph {
   /** Returns no parts for an attempt under a plan or layout that this driver does not have. */
   List<Task> listParts(TaskAttemptId id) {
     StageExecution stage = stages.get(id.stageId());
-    return stage == null ? List.of() : stage.getParts(id.taskIndex());
+    return stage == null ? List.of() : stage.listAllParts(id.taskIndex());
   }
 
   /** Returns the task that has {@code id} as a running attempt or as its output. */
@@ -278,7 +274,7 @@ final class StageGraph {
 
   List<String> listBusyWorkerIds() {
     return stages.values().stream()
-        .flatMap(stage -> stage.getTasks().stream())
+        .flatMap(stage -> stage.listAllParts().stream())
         .flatMap(task -> task.attempts.stream())
         .map(attempt -> attempt.worker().getId())
         .distinct()

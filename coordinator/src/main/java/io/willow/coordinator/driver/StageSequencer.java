@@ -68,11 +68,7 @@ final class StageSequencer {
       }
     }
     graph.getStages().forEach(execution.getRetention()::startNextPassIfDue);
-    for (StageExecution stage : graph.getStages()) {
-      if (stage.hasIndivisibleStraggler && !stage.isComplete() && trySwitchPlan(stage)) {
-        break;
-      }
-    }
+
     List<StageExecution> runnableStages =
         capacity.workerCount() == 0 ? List.of() : graph.findRunnableStages();
     for (StageExecution stage : runnableStages) {

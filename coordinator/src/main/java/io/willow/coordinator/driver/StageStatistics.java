@@ -3,6 +3,7 @@ package io.willow.coordinator.driver;
 import io.willow.api.StageActivity;
 import io.willow.api.StageUsage;
 import io.willow.memory.MemoryCurve;
+import io.willow.memory.TaskStatistics;
 import io.willow.rpc.control.HotKey;
 import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.control.WorkerEvent;
@@ -40,6 +41,7 @@ final class StageStatistics {
   long encodedBytes;
 
   long maxRowBytes;
+  private long intermediateCpuNanos;
   long activeNanos;
   long maxActiveNanos;
   long pauseCount;
@@ -115,6 +117,18 @@ final class StageStatistics {
       }
     }
     spilledBytes += task.spilledBytes();
+  }
+
+  /** Counts the time of a part whose output only its own task reads. */
+  void addIntermediatePart(TaskStatistics task) {
+    intermediateCpuNanos += task.cpuNanos();
+    pauseCount += task.pauseCount();
+    shrinkCount += task.shrinkCount();
+    spilledBytes += task.spilledBytes();
+  }
+
+  long getCpuNanos() {
+    return profile.cpuNanos() + intermediateCpuNanos;
   }
 
   /** Returns the most frequent key of the output, if it has a twentieth of the rows. */

@@ -4,6 +4,7 @@ import io.willow.coordinator.membership.WorkerSession;
 import io.willow.memory.TaskDemand;
 import io.willow.plan.InputRange;
 import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.control.WrittenBlock;
 import io.willow.scheduler.TaskSlice;
 import java.util.ArrayList;
@@ -31,9 +32,9 @@ final class Task {
       WorkerSession worker,
       List<WrittenBlock> blocks,
       long startPosition,
-      long orderHash) {
+      long fingerprint) {
     Output withBlocks(WorkerSession holder, List<WrittenBlock> newBlocks) {
-      return new Output(id, holder, newBlocks, startPosition, orderHash);
+      return new Output(id, holder, newBlocks, startPosition, fingerprint);
     }
 
     boolean dependsOn(String workerId) {
@@ -49,7 +50,7 @@ final class Task {
   final int index;
   final TaskSlice slice;
 
-  /** The ranges of the parts with one {@code index} tile {@link InputRange#ALL}. */
+  /** The ranges of the parts with one {@code index} tile the positions of each phase. */
   final InputRange range;
 
   /** The estimated fraction of the slice's input in {@code range}. */
@@ -57,6 +58,11 @@ final class Task {
 
   final List<Attempt> attempts = new ArrayList<>(1);
   @Nullable Output output;
+
+  // The size of an intermediate part's output.
+  PartitionSizes outputSizes = PartitionSizes.NONE;
+  long outputRowCount;
+
   int startCount;
   int failureCount;
   int internalFailureCount;

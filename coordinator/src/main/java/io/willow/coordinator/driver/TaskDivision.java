@@ -34,11 +34,6 @@ final class TaskDivision {
   /** Parts of this size finish without another checkpoint, and on different workers. */
   private static final long MAX_PART_NANOS = TimeUnit.SECONDS.toNanos(15);
 
-  // A task is a straggler at a twenty-fifth of the usual speed, beside this many idle cores.
-  private static final long MIN_FALLBACK_MILLIS = 1_500;
-  private static final long MIN_BYTES_PER_MILLI = 10_000;
-  private static final int MIN_FALLBACK_IDLE_CORES = 3;
-
   private final EventLoop loop;
   private final ClusterState state;
   private final WorkerRegistry workers;
@@ -63,6 +58,9 @@ final class TaskDivision {
 
   /** Returns the part that lacks an output for all of {@code range}, or null. */
   @Nullable Task findUncoveredPart(TaskAttemptId id, InputRange range) {
+    if (!range.equals(InputRange.ALL) && !graph.listParts(id).isEmpty()) {
+      graph.getStage(id.stageId()).startPhases(id.taskIndex()); // An earlier driver may have.
+    }
     for (Task part : graph.listParts(id)) {
       if (part.output == null && part.range.contains(range)) {
         return part;
@@ -129,7 +127,7 @@ final class TaskDivision {
         continue;
       }
       long minMillis = getMinAttemptMillis(stage);
-      for (Task task : stage.getTasks()) {
+      for (Task task : stage.listAllParts()) {
         if (requestCount < maxCount
             && !task.attempts.isEmpty()
             && nowMillis >= task.nextEndRequestMillis) {
@@ -139,11 +137,6 @@ final class TaskDivision {
             // An attempt that declines leaves its turn to the others.
             task.nextEndRequestMillis = nowMillis + Math.min(elapsedMillis / 2, 2_000);
             links.endAttemptEarly(attempt, MIN_REMAINING_MILLIS);
-            stage.hasIndivisibleStraggler |=
-                task.range.equals(InputRange.ALL)
-                    && maxCount >= MIN_FALLBACK_IDLE_CORES
-                    && elapsedMillis
-                        > MIN_FALLBACK_MILLIS + task.slice.inputBytes() / MIN_BYTES_PER_MILLI;
             requestCount++;
           }
         }
@@ -151,6 +144,15 @@ final class TaskDivision {
     }
     lastRequestCount = requestCount > 0 ? requestCount : lastRequestCount;
     return requestCount;
+  }
+
+  /** Spares a phase that has just started as one part the wait for {@link #divideStragglers}. */
+  void divideIfCoresAreIdle(StageExecution stage, Task part) {
+    if (part.range.equals(InputRange.ofPhase(part.range.getPhaseNumber()))
+        && workers.getPlacement().countIdleCores() > stage.getPendingTaskCount()) {
+      lastRequestCount = 1;
+      links.endAttemptEarly(part.attempts.getLast(), MIN_REMAINING_MILLIS);
+    }
   }
 
   private long getMinAttemptMillis(StageExecution stage) {
@@ -167,7 +169,7 @@ final class TaskDivision {
   void evacuateDrainingWorkers() {
     graph.getStages().stream()
         .filter(stage -> stage.isDivisible && !stage.isComplete())
-        .flatMap(stage -> stage.getTasks().stream())
+        .flatMap(stage -> stage.listAllParts().stream())
         .flatMap(task -> task.attempts.stream())
         .filter(attempt -> state.getMembers().isDraining(attempt.worker().getId()))
         .forEach(attempt -> links.endAttemptEarly(attempt, 0));

@@ -10,6 +10,7 @@ import io.willow.plan.InputCoverage;
 import io.willow.plan.InputRange;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
+import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.rpc.control.WrittenBlock;
 import java.util.HashSet;
@@ -81,16 +82,23 @@ final class TaskOutputs {
             .allMatch(
                 block ->
                     block.externalFile() != null
-                        || isDurable(block, worker, getEarliestStartMillis(attempt)))
-        || !checkRowOrder(stage, id, coverage)) {
-      freeUnusedOutput(worker, id);
+                        || isDurable(block, worker, getEarliestStartMillis(attempt)))) {
+      freeUnusedOutput(worker, id, coverage.range());
       return;
     }
+    discardInconsistentParts(stage, id, coverage);
     attempts.cancelAttempts(stage, uncovered);
     Task task = requireNonNull(division.extractPart(stage, uncovered, coverage));
     stage.setOutput(
         task,
-        new Task.Output(id, worker, result.blocks(), task.range.start(), coverage.orderHash()));
+        new Task.Output(id, worker, result.blocks(), task.range.start(), coverage.fingerprint()));
+    if (task.range.isIntermediate()) {
+      task.outputSizes = result.partitionSizes();
+      task.outputRowCount = result.rowCount();
+      stage.statistics.addIntermediatePart(result.statistics());
+      return;
+    }
+    freePhasesIfComplete(stage, task.index);
     result.blocks().forEach(block -> replicaWorkerIds.addAll(block.workerIds()));
     if (!task.isCounted) {
       task.isCounted = true;
@@ -101,36 +109,51 @@ final class TaskOutputs {
   }
 
   /**
-   * Returns whether the other parts of the task saw the same rows at the same positions. If not, a
-   * recomputed input may differ in its partial aggregates, and the task starts again undivided.
+   * Discards the outputs of the phase whose positions stood for other rows, because an earlier
+   * phase was recomputed in between.
    */
-  private boolean checkRowOrder(StageExecution stage, TaskAttemptId id, InputCoverage coverage) {
-    List<Task> parts = List.copyOf(stage.getParts(id.taskIndex()));
-    if (parts.stream()
-        .allMatch(part -> part.output == null || part.output.orderHash() == coverage.orderHash())) {
-      return true;
+  private void discardInconsistentParts(
+      StageExecution stage, TaskAttemptId id, InputCoverage coverage) {
+    for (Task part : stage.listAllParts(id.taskIndex())) {
+      if (part.output != null
+          && part.range.getPhaseNumber() == coverage.range().getPhaseNumber()
+          && part.output.fingerprint() != coverage.fingerprint()) {
+        discardOutput(part.output.id());
+      }
     }
+  }
+
+  private void freePhasesIfComplete(StageExecution stage, int taskIndex) {
+    if (stage.findPhases(taskIndex) instanceof TaskPhases phases
+        && stage.getParts(taskIndex).stream().allMatch(part -> part.output != null)) {
+      discardParts(stage, phases.parts);
+    }
+  }
+
+  private void discardParts(StageExecution stage, List<Task> parts) {
     for (Task part : parts) {
       attempts.cancelAttempts(stage, part);
       if (part.output != null) {
         discardOutput(part.output.id());
       }
     }
-    stage.isDivisible = false;
-    stage.replaceParts(
-        parts, List.of(new Task(id.taskIndex(), parts.getFirst().slice, InputRange.ALL, 1)));
-    return false;
   }
 
-  /** Replaces an attempt that had no positions to end at by parts of its whole range. */
-  void onTaskDivided(
-      StageExecution stage, Task task, Task.Attempt attempt, InputCoverage coverage) {
+  void onAttemptAbandoned(
+      StageExecution stage, Task task, Task.Attempt attempt, TaskFailure.Abandoned.Reason reason) {
     attempts.removeAttempt(stage, task, attempt);
-    if (coverage.cutPositions().isEmpty()) {
-      stage.isDivisible = false;
-    } else {
-      attempts.cancelAttempts(stage, task);
-      division.extractPart(stage, task, coverage);
+    task.startCount = 0; // The next attempt is no retry.
+    switch (reason) {
+      case LONG_TASK -> {
+        attempts.cancelAttempts(stage, task);
+        stage.startPhases(task.index);
+      }
+      case LONG_PAUSE -> task.failedWorkerId = attempt.worker().getId();
+      case WIDE_ROW -> {
+        stage.isDivisible = false;
+        discardParts(stage, stage.listAllParts(task.index));
+        stage.mergeParts(task.index);
+      }
     }
   }
 
@@ -160,10 +183,11 @@ final class TaskOutputs {
   /**
    * Running readers may still name a replaced output, so it then stays until its stage is released.
    */
-  private void freeUnusedOutput(WorkerSession worker, TaskAttemptId id) {
-    if (graph.getStage(id.stageId()).consumers.stream()
-        .flatMap(consumer -> consumer.getTasks().stream())
-        .allMatch(reader -> reader.attempts.isEmpty())) {
+  private void freeUnusedOutput(WorkerSession worker, TaskAttemptId id, InputRange range) {
+    if (range.isIntermediate()
+        || graph.getStage(id.stageId()).consumers.stream()
+            .flatMap(consumer -> consumer.listAllParts().stream())
+            .allMatch(reader -> reader.attempts.isEmpty())) {
       links.cancelAttempt(worker, id);
     }
   }
@@ -171,10 +195,10 @@ final class TaskOutputs {
   /** Frees the stage's attempts and outputs. They are recomputed if a consumer needs them again. */
   void releaseStage(StageExecution stage) {
     attempts.removeAttempts(stage, _ -> true);
-    stage.getTasks().stream()
+    stage.listAllParts().stream()
         .filter(task -> task.output != null)
         .forEach(task -> stage.setOutput(task, null));
-    stage.getTasks().forEach(task -> task.failureCount = 0);
+    stage.listAllParts().forEach(task -> task.failureCount = 0);
     merges.releaseStage(stage.plan.id());
     links.releaseStage(stage.plan.id());
   }
@@ -184,7 +208,7 @@ final class TaskOutputs {
     merges.discardMerge(id);
     Task task = graph.findTask(id);
     if (task != null && task.output != null && task.output.id().equals(id)) {
-      freeUnusedOutput(task.output.worker(), id);
+      freeUnusedOutput(task.output.worker(), id, task.range);
       task.failedWorkerId = task.output.worker().getId();
       graph.getStage(id.stageId()).setOutput(task, null);
     }
@@ -215,7 +239,7 @@ final class TaskOutputs {
     replicaWorkerIds.remove(worker.getId());
     repairs.abandonCopies(worker.getId());
     for (StageExecution stage : graph.getStages()) {
-      for (Task task : stage.getTasks()) {
+      for (Task task : stage.listAllParts()) {
         if (task.output != null && task.output.dependsOn(worker.getId())) {
           Task.Output repaired =
               stage.plan.output() == PreparedStage.Output.TABLE

@@ -11,6 +11,7 @@ import io.willow.plan.FallbackTrigger;
 import io.willow.plan.HeapEstimate;
 import io.willow.plan.JobPlan;
 import io.willow.plan.MemoryMinimums;
+import io.willow.plan.PhasePlan;
 import io.willow.plan.PlanNode;
 import io.willow.plan.PlanPrinter;
 import io.willow.plan.RangeTable;
@@ -88,7 +89,8 @@ final class StagePreparation {
         ? new Stage(
             stage.id(),
             stage.root(),
-            new StageOutput.Table(table.schema(), table.partitionColumns(), target))
+            new StageOutput.Table(
+                table.schema(), table.partitionColumns(), target, table.hasOneWriter()))
         : stage;
   }
 
@@ -131,6 +133,7 @@ final class StagePreparation {
                         exchange.broadcast(),
                         AdaptiveSlicing.findDivisibility(stage.root(), exchange)))
             .toList(),
+        PhasePlan.countIntermediatePhases(stage),
         pageBytes ->
             minimumsByPageSize.computeIfAbsent(
                 pageBytes,

@@ -70,15 +70,18 @@ final class QuerySession implements AutoCloseable {
 
   /** Copies the rows in task order. A part that cannot be read completely is recomputed. */
   void copyRows(DataClient dataClient, OutputStream target) throws IOException {
-    List<QueryOutput.Part> parts = awaitOutput().parts();
+    QueryOutput output = awaitOutput();
     int failureCount = 0;
-    for (int index = 0; index < parts.size(); ) {
-      QueryOutput.Part part = parts.get(index);
+    for (int index = 0; index < output.parts().size(); ) {
+      QueryOutput.Part first = output.parts().get(index);
       PartBuffer buffer = new PartBuffer(target);
+      QueryOutput.Part part = first;
       try (buffer) {
-        dataClient.readResult(part.worker(), part.attemptId(), buffer);
+        for (int end = output.findGroupEnd(index); index < end; index++) {
+          part = output.parts().get(index);
+          dataClient.readResult(part.worker(), part.attemptId(), buffer);
+        }
         buffer.forwardRows();
-        index++;
         failureCount = 0;
       } catch (IOException e) {
         if (buffer.isForwarding()
@@ -87,9 +90,8 @@ final class QuerySession implements AutoCloseable {
           throw e;
         }
         discardPart(part);
-        QueryOutput output = awaitOutput();
-        parts = output.parts();
-        index = output.findReplacement(part);
+        output = awaitOutput();
+        index = output.findReplacement(first);
       }
     }
   }

@@ -3,14 +3,23 @@ package io.willow.coordinator.simulation;
 import io.willow.plan.InputCoverage;
 import io.willow.plan.InputRange;
 import io.willow.rpc.control.TaskAssignment;
+import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.TaskInput;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** Ends the tasks of the model workers at random rows. A position is an index into the rows. */
+/**
+ * Ends the tasks of the model workers at random rows. A position is an index into the rows. An
+ * intermediate phase copies its rows in a random order, which then defines the next one's
+ * positions.
+ */
 final class ModelContinuations {
+  static final int INTERMEDIATE_PHASE_COUNT = 2;
+
   private final SimulatedCluster cluster;
+
   boolean isEnabled;
   int earlyEndCount;
   int dividedCount;
@@ -19,33 +28,53 @@ final class ModelContinuations {
     this.cluster = cluster;
   }
 
-  /** Also puts {@code rows} in the order of their positions. */
+  private boolean shouldEndEarly(TaskAssignment task) {
+    return isEnabled && task.mayEndEarly() && cluster.random.nextBoolean();
+  }
+
+  private static boolean hasPositions(TaskAssignment task) {
+    return task.phaseOutputs() != null
+        || task.inputs().values().stream().anyMatch(TaskInput.Scan.class::isInstance);
+  }
+
+  /** Returns null if the attempt is not abandoned. */
+  TaskFailure chooseAbandonment(TaskAssignment task) {
+    if (task.phaseOutputs() != null && cluster.drawFault(0.005)) {
+      return new TaskFailure.Abandoned(TaskFailure.Abandoned.Reason.WIDE_ROW);
+    }
+    if (hasPositions(task) || !shouldEndEarly(task)) {
+      return null;
+    }
+    dividedCount++;
+    return new TaskFailure.Abandoned(
+        cluster.drawFault(0.2)
+            ? TaskFailure.Abandoned.Reason.LONG_PAUSE
+            : TaskFailure.Abandoned.Reason.LONG_TASK);
+  }
+
+  /** Also puts the {@code rows} of a first phase in an order that no recomputation changes. */
   InputCoverage chooseCoverage(TaskAssignment task, List<Long> rows) {
     InputRange range = task.range();
-    boolean isScan = task.inputs().values().stream().anyMatch(TaskInput.Scan.class::isInstance);
-    boolean isUnordered = !isScan && range.equals(InputRange.ALL);
-    long orderHash = 0;
-    if (!isScan && !isUnordered) {
-      // The reverse order stands for an input that was recomputed with other partial aggregates.
-      rows.sort(cluster.drawFault(0.05) ? Comparator.reverseOrder() : Comparator.naturalOrder());
-      orderHash = cluster.bug == ProtocolBug.IGNORE_ROW_ORDER ? 0 : rows.hashCode();
+    if (List.of().equals(task.phaseOutputs())) {
+      rows.sort(null);
     }
-    long endRow = Math.min(range.end(), rows.size());
-    if (!isEnabled
-        || !task.mayEndEarly()
-        || endRow - range.start() < 2
-        || cluster.random.nextBoolean()) {
-      return new InputCoverage(range, 1, orderHash, List.of(), 0);
+    long fingerprint = cluster.bug == ProtocolBug.IGNORE_ROW_ORDER ? 0 : task.computeFingerprint();
+    long rowsEnd = Math.min(range.end(), getBasePosition(range) + rows.size());
+    if (!hasPositions(task) || rowsEnd - range.start() < 2 || !shouldEndEarly(task)) {
+      return new InputCoverage(range, 1, fingerprint, List.of(), 0);
     }
-    earlyEndCount += isUnordered ? 0 : 1;
-    dividedCount += isUnordered ? 1 : 0;
-    long end = isUnordered ? 0 : cluster.random.nextLong(range.start() + 1, endRow);
+    earlyEndCount++;
+    long end = cluster.random.nextLong(range.start() + 1, rowsEnd);
     return new InputCoverage(
         new InputRange(range.start(), end),
         (double) (end - range.start()) / rows.size(),
-        orderHash,
-        LongStream.range(end + 1, endRow).boxed().toList(),
+        fingerprint,
+        LongStream.range(end + 1, rowsEnd).boxed().toList(),
         0);
+  }
+
+  private static long getBasePosition(InputRange range) {
+    return InputRange.ofPhase(range.getPhaseNumber()).start();
   }
 
   List<Long> selectRows(TaskAssignment task, InputCoverage coverage, List<Long> rows) {
@@ -55,6 +84,14 @@ final class ModelContinuations {
     } else if (end < task.range().end() && cluster.bug == ProtocolBug.CONTINUATION_DROPS_ROW) {
       end--;
     }
-    return rows.subList((int) coverage.range().start(), (int) Math.min(end, rows.size()));
+    long base = getBasePosition(task.range());
+    List<Long> selected =
+        new ArrayList<>(
+            rows.subList(
+                (int) (coverage.range().start() - base), (int) Math.min(end - base, rows.size())));
+    if (task.range().isIntermediate()) {
+      Collections.shuffle(selected, cluster.random);
+    }
+    return selected;
   }
 }

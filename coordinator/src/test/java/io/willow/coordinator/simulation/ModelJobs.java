@@ -115,7 +115,15 @@ final class ModelJobs {
       PreparedStage.Output output,
       List<PreparedStage.Scan> scans,
       PreparedStage.Exchange... exchanges) {
-    return new PreparedStage(id, new byte[0], "", output, scans, List.of(exchanges), _ -> 1 << 20);
+    return new PreparedStage(
+        id,
+        new byte[0],
+        "",
+        output,
+        scans,
+        List.of(exchanges),
+        scans.isEmpty() ? ModelContinuations.INTERMEDIATE_PHASE_COUNT : 0,
+        _ -> 1 << 20);
   }
 
   static List<Long> generateSourceRows(int splitIndex) {

@@ -9,6 +9,7 @@ import io.willow.rpc.BlockId;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.MapLocations;
 import io.willow.rpc.control.MergeTarget;
+import io.willow.rpc.control.PhaseOutput;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.TaskInput;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** A model of the worker's side of the control protocol, which computes {@link ModelJobs}. */
 final class SimulatedWorker extends SimulatedNode {
@@ -264,7 +266,8 @@ final class SimulatedWorker extends SimulatedNode {
           attempt);
       return;
     }
-    int partitionCount = job.stages.get(attempt.stageId()).partitionCount();
+    int partitionCount =
+        task.range().isIntermediate() ? 1 : job.stages.get(attempt.stageId()).partitionCount();
     Map<Integer, MapLocations> locations = Map.copyOf(job.locations);
     job.running.put(attempt, task.range());
     process.schedule(
@@ -308,28 +311,47 @@ final class SimulatedWorker extends SimulatedNode {
             .addAll(fetchRows(attempt.jobId(), shuffle, locations.get(shuffle.stageId())));
       }
     }
-    InputCoverage coverage = cluster.continuations.chooseCoverage(task, inputRows);
-    if (coverage.range().end() == coverage.range().start()) {
-      throw new TaskFailureException(new TaskFailure.Divided(coverage));
+    if (cluster.continuations.chooseAbandonment(task) instanceof TaskFailure failure) {
+      throw new TaskFailureException(failure);
     }
+    if (task.phaseOutputs() != null && !task.phaseOutputs().isEmpty()) {
+      inputRows.clear();
+      inputRows.addAll(fetchPhaseRows(attempt, task.phaseOutputs().getLast()));
+    }
+    InputCoverage coverage = cluster.continuations.chooseCoverage(task, inputRows);
+    List<Long> selectedRows = cluster.continuations.selectRows(task, coverage, inputRows);
+    boolean isIntermediate = task.range().isIntermediate();
     List<Long> rows =
-        ModelJobs.transformRows(
-            attempt.jobId(),
-            cluster.continuations.selectRows(task, coverage, inputRows),
-            broadcastRows);
+        isIntermediate
+            ? selectedRows
+            : ModelJobs.transformRows(attempt.jobId(), selectedRows, broadcastRows);
     if (getSpillBytes() + rows.size() * ROW_BYTES > spillBudgetBytes) {
       throw new TaskFailureException(new TaskFailure.DiskFull("spill budget exceeded"));
     }
     long[] partitionBytes = new long[partitionCount];
     rows.forEach(row -> partitionBytes[Math.floorMod(row, partitionCount)] += ROW_BYTES);
     List<WrittenBlock> blocks =
-        attempt.stageId() == ModelJobs.WRITE_STAGE ? List.of(writeReplicas(task, rows)) : List.of();
+        attempt.stageId() == ModelJobs.WRITE_STAGE && !isIntermediate
+            ? List.of(writeReplicas(task, rows))
+            : List.of();
     return new Output(
         rows,
         partitionCount,
         StubMessages.createSuccess(
             attempt, partitionBytes, blocks, coverage, cluster.isMemoryShort ? 20 : 1),
         new BitSet());
+  }
+
+  private List<Long> fetchPhaseRows(TaskAttemptId reader, PhaseOutput output) {
+    int partCount = output.attempts().length;
+    return fetchRows(
+        reader.jobId(),
+        new TaskInput.Shuffle(reader.stageId(), 0, 1, 0, Integer.MAX_VALUE, false),
+        new MapLocations(
+            output.workers(),
+            IntStream.range(0, partCount).map(_ -> reader.taskIndex()).toArray(),
+            IntStream.range(0, partCount).toArray(),
+            output.attempts()));
   }
 
   private List<Long> readSplit(TaskInput.Scan scan, ScanSplit split) {
@@ -365,10 +387,11 @@ final class SimulatedWorker extends SimulatedNode {
       Output output = job == null ? null : job.outputs.get(attempt);
       if (output == null
           || !canCall(source)
-          || !output
-              .freedPartitions()
-              .get(shuffle.firstPartition(), shuffle.endPartition())
-              .isEmpty()) {
+          || !(output.event().coverage().range().isIntermediate()
+              || output
+                  .freedPartitions()
+                  .get(shuffle.firstPartition(), shuffle.endPartition())
+                  .isEmpty())) {
         cluster.missingOutputCount += output == null ? 1 : 0;
         throw new TaskFailureException(
             new TaskFailure.InputLost(

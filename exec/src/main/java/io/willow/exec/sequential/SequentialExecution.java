@@ -4,8 +4,7 @@ import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.TaskSources;
 import io.willow.exec.stage.OperatorFactory;
-import io.willow.exec.stage.StageInput;
-import io.willow.format.InputCursor;
+import io.willow.exec.stage.ScanInput;
 import io.willow.memory.MinimumTooSmallException;
 import io.willow.memory.Page;
 import io.willow.memory.Reservation;
@@ -38,7 +37,7 @@ public final class SequentialExecution implements AutoCloseable {
   private final long maxExchangeRowBytes;
   private final Reservation spoolReservation;
   private final List<BatchSpool> spools = new ArrayList<>();
-  private final IdentityHashMap<PlanNode, BatchSpool> cursorSpools = new IdentityHashMap<>();
+  private final IdentityHashMap<PlanNode, BatchSpool> scanSpools = new IdentityHashMap<>();
 
   /** {@code maxExchangeRowBytes} is the size of the widest row in the task's shuffled inputs. */
   public SequentialExecution(TaskContext task, TaskSources sources, long maxExchangeRowBytes) {
@@ -50,11 +49,8 @@ public final class SequentialExecution implements AutoCloseable {
 
   /** Passes the stage's rows to {@code writer}, which is called again if its memory is short. */
   public <T> T runStage(
-      Stage stage,
-      StageInput input,
-      InputCursor cursor,
-      BiFunction<OperatorContext, Operator, T> writer) {
-    PlanNode root = materializeCursorNodes(stage.root(), input, cursor);
+      Stage stage, ScanInput input, BiFunction<OperatorContext, Operator, T> writer) {
+    PlanNode root = materializeScans(stage.root(), input);
     BatchSpool rows = materializeNode(NodeSplitter.splitNodes(root), (_, operator) -> operator);
     RowSizeError error = new RowSizeError();
     error.addCandidate(rows.maxRowBytes(), rows.describeWidestRow(stage.root()));
@@ -67,23 +63,19 @@ public final class SequentialExecution implements AutoCloseable {
         context -> writer.apply(context, new SpoolOperator(rows, context.task())));
   }
 
-  /** Replaces each cursor node with a leaf that stands for the spool of its selected rows. */
-  private PlanNode materializeCursorNodes(PlanNode node, StageInput input, InputCursor cursor) {
-    if (!input.isCursorNode(node)) {
-      return node.mapInputs(child -> materializeCursorNodes(child, input, cursor));
+  /** Replaces each scan with a leaf that stands for the spool of its rows in the task's range. */
+  private PlanNode materializeScans(PlanNode node, ScanInput input) {
+    if (!(node instanceof PlanNode.Scan scan)) {
+      return node.mapInputs(child -> materializeScans(child, input));
     }
     PlanNode leaf = new PlanNode.Values(node.types(), List.of());
-    cursorSpools.put(
-        leaf,
-        materializeNode(
-            NodeSplitter.splitNodes(input.getSource(node)),
-            (context, source) -> input.attachCursor(node, context, source, cursor)));
+    scanSpools.put(leaf, materializeNode(scan, (_, source) -> input.attachCursor(scan, source)));
     return leaf;
   }
 
   private BatchSpool materializeNode(
       PlanNode node, BiFunction<OperatorContext, Operator, Operator> selectRows) {
-    if (cursorSpools.get(node) instanceof BatchSpool spool) {
+    if (scanSpools.get(node) instanceof BatchSpool spool) {
       return spool;
     }
     IdentityHashMap<PlanNode, BatchSpool> inputs = new IdentityHashMap<>();

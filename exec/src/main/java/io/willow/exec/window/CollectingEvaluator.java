@@ -42,7 +42,7 @@ final class CollectingEvaluator implements WindowEvaluator {
   private final boolean joinsStrings;
   private final @Nullable FrameSet set;
   private long resultRow;
-  private long resultStart;
+  private long resultStart = Long.MAX_VALUE;
   private long resultEnd;
 
   CollectingEvaluator(
@@ -103,6 +103,11 @@ final class CollectingEvaluator implements WindowEvaluator {
               : LongArrays.get(results, row - 1));
     }
     return RowGather.gatherColumn(resultLayout, 0, results, batch.getRowCount(), scratch);
+  }
+
+  @Override
+  public boolean canStartAtAnyRow() {
+    return true;
   }
 
   @Override

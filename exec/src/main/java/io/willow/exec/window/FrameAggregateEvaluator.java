@@ -111,6 +111,11 @@ final class FrameAggregateEvaluator implements WindowEvaluator {
   }
 
   @Override
+  public boolean canStartAtAnyRow() {
+    return true;
+  }
+
+  @Override
   public long getScratchBytesPerRow(long maxPartitionRows) {
     long stateBytes =
         (long) accumulator.getStateBytes() + accumulator.getBufferBytes(arguments.getMaxRowBytes());

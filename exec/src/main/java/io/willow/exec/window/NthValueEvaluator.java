@@ -89,6 +89,11 @@ final class NthValueEvaluator implements WindowEvaluator {
   }
 
   @Override
+  public boolean canStartAtAnyRow() {
+    return true;
+  }
+
+  @Override
   public long getScratchBytesPerRow(long maxPartitionRows) {
     return 2L * Scratch.ALIGNMENT + values.getMaxRowBytes();
   }

@@ -88,6 +88,11 @@ final class PercentileEvaluator implements WindowEvaluator {
   }
 
   @Override
+  public boolean canStartAtAnyRow() {
+    return true;
+  }
+
+  @Override
   public long getScratchBytesPerRow(long maxPartitionRows) {
     return 4L * Long.BYTES;
   }

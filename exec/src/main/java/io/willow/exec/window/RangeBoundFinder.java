@@ -45,7 +45,7 @@ final class RangeBoundFinder {
     for (int row = 0; row < batch.getRowCount(); row++) {
       long partitionStart = LongArrays.get(batch.partitionStarts(), row);
       long partitionEnd = LongArrays.get(batch.partitionEnds(), row);
-      if (batch.firstRowIndex() + row == partitionStart) {
+      if (batch.firstRowIndex() + row == partitionStart || position < partitionStart) {
         position = partitionStart;
       }
       long previousPosition = position;

@@ -22,4 +22,9 @@ interface WindowEvaluator {
   default long getScratchBytesPerRow(long maxPartitionRows) {
     return StringView.BYTES;
   }
+
+  /** Returns whether the first call of {@link #evaluate} may skip collected rows. */
+  default boolean canStartAtAnyRow() {
+    return false;
+  }
 }

@@ -2,6 +2,7 @@ package io.willow.exec.window;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
+import io.willow.columnar.Values;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
 import io.willow.columnar.row.LongArrays;
@@ -11,12 +12,14 @@ import io.willow.columnar.row.RowSpool;
 import io.willow.columnar.row.RowSpoolReader;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.exec.BatchSink;
+import io.willow.exec.RowDemand;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import io.willow.plan.PlanNode;
 import io.willow.plan.WindowCall;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives the evaluators of a window operator.
@@ -32,6 +35,8 @@ final class WindowProcessor {
   private final WindowStorage storage;
   private final Scratch scratch;
   private final BatchSink sink;
+  private final List<WindowCall> calls;
+  private final @Nullable RowDemand demand;
   private final List<WindowEvaluator> evaluators;
   private final boolean streaming;
   private final boolean usesPeers;
@@ -43,11 +48,18 @@ final class WindowProcessor {
   private final RowSpoolReader reader;
   private long rowCount;
 
-  WindowProcessor(WindowStorage storage, PlanNode.Window node, BatchSink sink) {
+  /** The next output rows that the consumer discards. */
+  private long skippedRowCount;
+
+  WindowProcessor(
+      WindowStorage storage, PlanNode.Window node, @Nullable RowDemand demand, BatchSink sink) {
     List<DataType> types = node.input().types();
     this.storage = storage;
     this.scratch = storage.getScratch();
     this.sink = sink;
+    this.calls = node.calls();
+    this.demand = demand;
+    this.skippedRowCount = demand == null ? 0 : demand.getSkippedRowCount();
     this.evaluators =
         node.calls().stream().map(new EvaluatorFactory(storage, node)::createEvaluator).toList();
     this.streaming = node.calls().stream().allMatch(WindowCall::isStreaming);
@@ -86,7 +98,12 @@ final class WindowProcessor {
         Math.min(getMaxEvaluatedRows(), RowGather.getMaxBatchRows(spool.getLayout(), scratch));
     while (reader.getRemainingRowCount() > 0) {
       long mark = scratch.mark();
-      replayBlock(maxRows);
+      replayBlock(
+          demand == null
+              ? maxRows
+              : (int)
+                  Math.min(
+                      maxRows, skippedRowCount > 0 ? skippedRowCount : demand.getStepRowCount()));
       scratch.release(mark);
       storage.getTask().safePoint();
     }
@@ -163,8 +180,13 @@ final class WindowProcessor {
     int inputColumnCount = batch.rows().columnCount();
     Vector[] columns = Arrays.copyOf(batch.rows().columns(), inputColumnCount + evaluators.size());
     for (int index = 0; index < evaluators.size(); index++) {
-      columns[inputColumnCount + index] = evaluators.get(index).evaluate(batch);
+      WindowEvaluator evaluator = evaluators.get(index);
+      columns[inputColumnCount + index] =
+          skippedRowCount >= batch.getRowCount() && evaluator.canStartAtAnyRow()
+              ? Values.constant(calls.get(index).type(), null, scratch)
+              : evaluator.evaluate(batch);
     }
+    skippedRowCount = Math.max(0, skippedRowCount - batch.getRowCount());
     sink.push(batch.rows().withColumns(columns));
   }
 

@@ -24,6 +24,9 @@ import java.util.function.Consumer;
 
 /** The entry point for reading splits of any format. */
 public final class SplitScanner {
+  /** A continuation has to parse the rows of a text file that it skips. */
+  private static final long TEXT_SKIP_NANOS_PER_ROW = 150;
+
   private SplitScanner() {}
 
   /**
@@ -66,7 +69,8 @@ public final class SplitScanner {
           ScanSplit split = splits.get(index);
           int splitIndex = index;
           if (cursor.enterSegment(
-              firstSegment + index, !(split.format() instanceof FileFormat.Text))) {
+              firstSegment + index,
+              split.format() instanceof FileFormat.Text ? TEXT_SKIP_NANOS_PER_ROW : 0)) {
             scanSplit(context, opener, split, () -> files.openSplit(splitIndex));
           }
         }

@@ -1,16 +1,21 @@
 package io.willow.rpc.control;
 
+import io.willow.columnar.Hashing;
 import io.willow.plan.InputRange;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to run.
  *
  * @param inputs the input of each leaf of the stage, by plan node ID
  * @param range the part of those inputs to process
+ * @param phaseOutputs of all earlier phases, or null if the task does not run in phases
  * @param exchangeRowCounts the estimated row count of each exchange, by plan node ID
  * @param replicaCandidates for a table write, workers in other failure domains in order of
  *     preference. Each file is copied to the first that works; empty means one copy only
@@ -19,7 +24,24 @@ public record TaskAssignment(
     TaskAttemptId attemptId,
     Map<Integer, TaskInput> inputs,
     InputRange range,
+    @Nullable List<PhaseOutput> phaseOutputs,
     boolean mayEndEarly,
     Map<Integer, Long> exchangeRowCounts,
     TaskResources resources,
-    List<WorkerAddress> replicaCandidates) {}
+    List<WorkerAddress> replicaCandidates) {
+
+  /**
+   * Returns the {@link io.willow.plan.InputCoverage#fingerprint}. A phase's positions depend on the
+   * attempts that wrote its input and on their sizes, but not on the workers that have them.
+   */
+  public long computeFingerprint() {
+    return Stream.ofNullable(phaseOutputs)
+        .flatMap(List::stream)
+        .flatMapToLong(
+            output ->
+                Stream.of(
+                        output.attempts(), new long[] {~output.rowCount()}, output.partitionBytes())
+                    .flatMapToLong(Arrays::stream))
+        .reduce(0, (hash, value) -> Hashing.hashLong(hash + Hashing.hashLong(value) + 1));
+  }
+}

@@ -1,7 +1,6 @@
 package io.willow.rpc.control;
 
 import io.willow.columnar.ErrorCode;
-import io.willow.plan.InputCoverage;
 import io.willow.rpc.TaskAttemptId;
 import java.util.List;
 
@@ -28,11 +27,21 @@ public sealed interface TaskFailure {
   /** No replica of an input block is readable now, or no disk can take a copy. Retry later. */
   record ReplicaUnavailable(String message) implements TaskFailure {}
 
-  /** The attempt gave up so that its input can be divided; it has no output. */
-  record Divided(InputCoverage coverage) implements TaskFailure {
+  /** The attempt gave up without an error, and has no output. */
+  record Abandoned(Reason reason) implements TaskFailure {
+    /** What the driver should do instead. */
+    public enum Reason {
+      /** The task is long, so it should run in phases. */
+      LONG_TASK,
+      /** The task was paused for far longer than it had run, so it should start again. */
+      LONG_PAUSE,
+      /** A part's rows are too wide for its operators to run together, so the whole task should. */
+      WIDE_ROW
+    }
+
     @Override
     public String message() {
-      return "The task is divided";
+      return "The attempt was abandoned: " + reason;
     }
   }
 

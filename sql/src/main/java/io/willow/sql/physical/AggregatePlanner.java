@@ -2,7 +2,6 @@ package io.willow.sql.physical;
 
 import io.willow.plan.AggregateCall;
 import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.FallbackTrigger;
 import io.willow.plan.PlanNode;
 import io.willow.plan.PlanNode.Aggregate.Step;
 import io.willow.sql.logical.Lists;
@@ -55,10 +54,7 @@ final class AggregatePlanner {
               branches,
               branch -> branch.withNode(deduplicateBeforeExpand(branch.node()), List.of()));
     }
-    if (branches.size() == 1
-        && branches.getFirst().distribution().colocates(keys)
-        && !(planner.trigger() == FallbackTrigger.EXPANDING_JOIN
-            && endsWithJoin(branches.getFirst().node()))) {
+    if (branches.size() == 1 && branches.getFirst().distribution().colocates(keys)) {
       return new Fragment(
           new PlanNode.Aggregate(branches.getFirst().node(), keyIndexes, calls, Step.SINGLE),
           outputs,
@@ -109,14 +105,5 @@ final class AggregatePlanner {
                       Step.PARTIAL));
       default -> node;
     };
-  }
-
-  /**
-   * Returns whether {@code node} is a join, below operators that could get any part of its rows.
-   */
-  static boolean endsWithJoin(PlanNode node) {
-    return node instanceof PlanNode.Join
-        || ((node instanceof PlanNode.Project || node instanceof PlanNode.Filter)
-            && endsWithJoin(node.inputs().getFirst()));
   }
 }

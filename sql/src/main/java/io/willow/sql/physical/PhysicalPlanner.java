@@ -7,7 +7,6 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.FallbackTrigger;
 import io.willow.plan.JobPlan;
-import io.willow.plan.PlanNode;
 import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
 import io.willow.sql.logical.ColumnAllocator;
@@ -70,21 +69,12 @@ public final class PhysicalPlanner {
     Map<FallbackTrigger, List<Stage>> fallbacks = new EnumMap<>(FallbackTrigger.class);
     boolean isLarge = Estimator.findLargestTableRows(relation) >= MIN_FALLBACK_TABLE_ROWS;
     for (FallbackTrigger trigger : FallbackTrigger.values()) {
-      if (trigger == FallbackTrigger.EXPANDING_JOIN ? aggregatesJoinInPlace(primary) : isLarge) {
+      if (isLarge) {
         fallbacks.put(trigger, planStages(relation, trigger));
       }
     }
     fallbacks.values().removeIf(primary::equals);
     return new JobPlan(primary, fallbacks, schema);
-  }
-
-  private static boolean aggregatesJoinInPlace(List<Stage> plan) {
-    return plan.stream()
-        .flatMap(stage -> stage.findNodes(PlanNode.Aggregate.class).stream())
-        .anyMatch(
-            aggregate ->
-                aggregate.step() == PlanNode.Aggregate.Step.SINGLE
-                    && AggregatePlanner.endsWithJoin(aggregate.input()));
   }
 
   private List<Stage> planStages(Relation relation, @Nullable FallbackTrigger trigger) {

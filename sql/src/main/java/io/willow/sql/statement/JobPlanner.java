@@ -16,6 +16,7 @@ import io.willow.plan.Expression.Literal;
 import io.willow.plan.JobPlan;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.StageOutput;
+import io.willow.plan.TableTarget;
 import io.willow.spi.PartitionField;
 import io.willow.spi.TableSnapshot;
 import io.willow.sql.PlanningContext;
@@ -172,7 +173,8 @@ final class JobPlanner {
             Relation.Project.appendColumns(query.relation(), casts), transforms),
         row,
         order,
-        new StageOutput.Table(new Schema(fields), partitionIndexes),
+        new StageOutput.Table(
+            new Schema(fields), partitionIndexes, TableTarget.STORE, writesOneFile),
         schema);
   }
 

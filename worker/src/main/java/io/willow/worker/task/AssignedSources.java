@@ -1,17 +1,23 @@
 package io.willow.worker.task;
 
+import static java.util.Objects.requireNonNull;
+
+import io.willow.columnar.DataType;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.StageResources;
-import io.willow.exec.TaskSources;
+import io.willow.exec.stage.PhaseSources;
 import io.willow.filesystem.InputFile;
 import io.willow.plan.DataFile;
 import io.willow.plan.PlanNode;
 import io.willow.plan.ScanSplit;
 import io.willow.rpc.BlockId;
+import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.MapLocations;
+import io.willow.rpc.control.PhaseOutput;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskInput;
+import io.willow.worker.shuffle.InputLostException;
 import io.willow.worker.shuffle.read.ShuffleReader;
 import java.io.IOException;
 import java.util.List;
@@ -23,7 +29,7 @@ record AssignedSources(
     Map<Integer, MapLocations> mapLocations,
     StageResources stageResources,
     TaskEnvironment environment)
-    implements TaskSources {
+    implements PhaseSources {
   private <T extends TaskInput> T getInput(int leafId, Class<T> type) {
     TaskInput input = assignment.inputs().get(leafId);
     if (!type.isInstance(input)) {
@@ -41,24 +47,96 @@ record AssignedSources(
   @Override
   public Operator createExchangeReader(OperatorContext context, PlanNode.Exchange exchange) {
     if (assignment.inputs().get(exchange.id()) instanceof TaskInput.Merged merged) {
-      return createReader(context, exchange, merged.toShuffle(), merged.getLocations());
+      return createReader(context, exchange.types(), merged.toShuffle(), merged.getLocations());
     }
+    return createReader(
+        context, exchange.types(), getInput(exchange.id(), TaskInput.Shuffle.class));
+  }
+
+  @Override
+  public int getMapCount(PlanNode.Exchange exchange) {
     TaskInput.Shuffle input = getInput(exchange.id(), TaskInput.Shuffle.class);
+    return input.endMap() - input.firstMap();
+  }
+
+  @Override
+  public Operator createMapReader(
+      OperatorContext context, PlanNode.Exchange exchange, int firstMap, int endMap) {
+    TaskInput.Shuffle input = getInput(exchange.id(), TaskInput.Shuffle.class);
+    return createReader(
+        context,
+        exchange.types(),
+        new TaskInput.Shuffle(
+            input.stageId(),
+            input.firstPartition(),
+            input.endPartition(),
+            input.firstMap() + firstMap,
+            input.firstMap() + endMap,
+            false));
+  }
+
+  private PhaseOutput getPhaseOutput(int phaseIndex) {
+    return requireNonNull(assignment.phaseOutputs()).get(phaseIndex);
+  }
+
+  @Override
+  public long[] getPartitionBytes(int phaseIndex) {
+    return getPhaseOutput(phaseIndex).partitionBytes();
+  }
+
+  @Override
+  public long getRowCount(int phaseIndex) {
+    return getPhaseOutput(phaseIndex).rowCount();
+  }
+
+  @Override
+  public Operator createPhaseReader(
+      OperatorContext context,
+      List<DataType> types,
+      int phaseIndex,
+      int firstPartition,
+      int endPartition) {
+    TaskAttemptId id = assignment.attemptId();
+    PhaseOutput output = getPhaseOutput(phaseIndex);
+    // This map range is never a stage's whole, so no source reorders the rows by merging spools.
+    TaskInput.Shuffle input =
+        new TaskInput.Shuffle(
+            id.stageId(), firstPartition, endPartition, 0, Integer.MAX_VALUE, false);
+    return sink -> {
+      for (int part = 0; part < output.attempts().length; part++) {
+        MapLocations location =
+            new MapLocations(
+                List.of(output.workers().get(part)),
+                new int[] {id.taskIndex()},
+                new int[1],
+                new long[] {output.attempts()[part]});
+        createReader(context, types, input, location).produce(sink);
+      }
+    };
+  }
+
+  @Override
+  public boolean isInputLoss(RuntimeException failure) {
+    return failure instanceof InputLostException;
+  }
+
+  private Operator createReader(
+      OperatorContext context, List<DataType> types, TaskInput.Shuffle input) {
     MapLocations locations = mapLocations.get(input.stageId());
     if (locations == null) {
       throw new IllegalStateException("Stage " + input.stageId() + " has no map locations");
     }
-    return createReader(context, exchange, input, locations);
+    return createReader(context, types, input, locations);
   }
 
   private Operator createReader(
       OperatorContext context,
-      PlanNode.Exchange exchange,
+      List<DataType> types,
       TaskInput.Shuffle input,
       MapLocations locations) {
     return new ShuffleReader(
         context,
-        exchange.types(),
+        types,
         assignment.attemptId(),
         input,
         locations,

@@ -10,8 +10,10 @@ import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WrittenBlock;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** A stage's definition and attempts on this worker. Guarded by the {@link TaskService}. */
 final class HeldStage {
@@ -45,6 +47,9 @@ final class HeldStage {
 
   /** The encoded {@link Success} of each output. */
   final Map<TaskAttemptId, byte[]> succeededAttempts = new HashMap<>();
+
+  /** Those of them that hold a task's state, whose partitions are not the stage's. */
+  final Set<TaskAttemptId> intermediateAttempts = new HashSet<>();
 
   /** Freed in each output as it arrives. Replaced, never modified. */
   BitSet freedPartitions = new BitSet();

@@ -11,6 +11,7 @@ import io.willow.plan.InputRange;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.PartitionSizes;
 import io.willow.rpc.control.TaskAssignment;
+import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.TaskResources;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.worker.shuffle.TaskOutput;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * exceeds the pool, its operators run one after another. Thread-safe.
  */
 final class TaskAttempt {
+  private static final int MIN_PAUSE_TO_WORK_RATIO = 10;
+
   private final TaskAttemptId id;
   private final InputRange range;
   private final TaskResources resources;
@@ -37,6 +40,7 @@ final class TaskAttempt {
   private boolean isCancelled;
 
   private volatile @Nullable TaskRunner startedRunner;
+  private volatile boolean isAbandoned;
 
   TaskAttempt(TaskAssignment assignment, TaskEnvironment environment, CrashRecorder crashes) {
     id = assignment.attemptId();
@@ -119,7 +123,10 @@ final class TaskAttempt {
 
   private void resubmitOrFail(TaskRunner runner, TaskSizing sizing, Throwable failure) {
     TaskSizing larger = sizing.growAfter(failure);
-    if (larger == null) {
+    if (isAbandoned) {
+      outcome.completeExceptionally(
+          new AttemptAbandonedException(TaskFailure.Abandoned.Reason.LONG_PAUSE));
+    } else if (larger == null) {
       outcome.completeExceptionally(failure);
     } else {
       submit(runner, larger);
@@ -176,11 +183,21 @@ final class TaskAttempt {
     return runner != null && runner.requestEnd(minRemainingNanos);
   }
 
-  /** Ends a paused attempt early if it can, which frees its minimum, its stack and its slot. */
+  /**
+   * Ends a paused attempt, which frees its minimum, its stack and its slot. One that cannot keep
+   * its output ends only if it has done little work.
+   */
   void endIfPausedFor(long minPausedNanos) {
     TaskHandle<TaskResult> current = getHandle();
-    if (current != null && current.getCurrentPauseNanos() > minPausedNanos && requestEnd(0)) {
+    long pauseNanos = current == null ? 0 : current.getCurrentPauseNanos();
+    if (current == null || pauseNanos <= minPausedNanos) {
+      return;
+    }
+    if (requestEnd(0)) {
       current.resume();
+    } else if (pauseNanos > MIN_PAUSE_TO_WORK_RATIO * current.getStatistics().cpuNanos()) {
+      isAbandoned = true;
+      current.cancel();
     }
   }
 

@@ -2,6 +2,7 @@ package io.willow.worker.task;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
+import io.willow.exec.stage.DivisionRequiredException;
 import io.willow.memory.AdmissionRefusedException;
 import io.willow.memory.DirectIo;
 import io.willow.memory.SpillDiskFullException;
@@ -31,7 +32,9 @@ final class TaskFailures {
       case AdmissionRefusedException _ ->
           new TaskFailure.UserError(
               ErrorCode.LIMIT_EXCEEDED, "A row is too large for the worker's memory. " + message);
-      case TaskDividedException divided -> divided.getFailure();
+      case AttemptAbandonedException abandoned -> abandoned.getFailure();
+      case DivisionRequiredException _ ->
+          new TaskFailure.Abandoned(TaskFailure.Abandoned.Reason.LONG_TASK);
       case InputLostException lost -> lost.getFailure();
       case ReplicaUnavailableException _, DiskFaultException _ ->
           new TaskFailure.ReplicaUnavailable(message);

@@ -5,19 +5,29 @@ import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.sequential.SequentialExecution;
 import io.willow.exec.sort.RangePartitioner;
+import io.willow.exec.stage.MeteredInput;
+import io.willow.exec.stage.PhaseInput;
+import io.willow.exec.stage.ScanInput;
 import io.willow.exec.stage.StageInput;
 import io.willow.exec.write.TableWriter;
+import io.willow.format.EndRequest;
 import io.willow.format.InputCursor;
 import io.willow.memory.TaskContext;
 import io.willow.plan.HeapEstimate;
+import io.willow.plan.InputRange;
 import io.willow.plan.MemoryMinimums;
+import io.willow.plan.PhasePlan;
+import io.willow.plan.PlanNode;
 import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
 import io.willow.plan.TableTarget;
 import io.willow.rpc.BlockId;
+import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.codec.RecordCodec;
 import io.willow.rpc.control.MapLocations;
 import io.willow.rpc.control.TaskAssignment;
+import io.willow.rpc.control.TaskFailure;
+import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.shuffle.write.HashPartitioner;
 import io.willow.worker.shuffle.write.OutputWriter;
 import io.willow.worker.shuffle.write.Partitioner;
@@ -28,8 +38,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Connects a stage's operators to one attempt's inputs and output. It may run more than once. */
 final class TaskRunner implements AutoCloseable {
@@ -38,7 +48,7 @@ final class TaskRunner implements AutoCloseable {
   private static final long TASK_HEAP_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
   private final HeldStage heldStage;
-  private final int partitionCount;
+
   private final Map<Integer, MapLocations> mapLocations;
   private final TaskEnvironment environment;
 
@@ -50,10 +60,10 @@ final class TaskRunner implements AutoCloseable {
 
   private long writtenRowCount;
 
-  private volatile @Nullable InputCursor cursor;
+  private final EndRequest endRequest = new EndRequest();
 
-  /** A request that arrived while the task was queued. */
-  private volatile boolean mustEndEarly;
+  /** Whether the current run keeps its output if it ends early. */
+  private volatile boolean hasPositions;
 
   TaskRunner(
       HeldStage heldStage,
@@ -64,7 +74,7 @@ final class TaskRunner implements AutoCloseable {
     this.heldStage = heldStage;
     this.mapLocations = mapLocations;
     this.environment = environment;
-    partitionCount = heldStage.definition.partitionCount();
+
     storedAssignment = records.createEntry(ASSIGNMENT_CODEC);
     storedAssignment.storeValue(assignment);
   }
@@ -81,66 +91,90 @@ final class TaskRunner implements AutoCloseable {
 
   long computeMinimumBytes(long maxRowBytes) {
     Stage stage = heldStage.plan.loadValue();
-    AssignedSources sources = createSources(storedAssignment.loadValue());
-    MemoryMinimums minimums = new MemoryMinimums(environment.memory().pageBytes(), maxRowBytes);
-    return minimums.getTaskBytes(stage, sources::getSplits)
-        + new StageInput(stage, sources, sources.assignment().range())
-            .getExtraMinimumBytes(minimums);
+    TaskAssignment assignment = storedAssignment.loadValue();
+    return new MemoryMinimums(environment.memory().pageBytes(), maxRowBytes)
+        .getTaskBytes(
+            assignment.phaseOutputs() != null
+                ? getPhaseStage(PhasePlan.of(stage), assignment)
+                : stage,
+            createSources(assignment)::getSplits);
+  }
+
+  private static boolean hasScan(Stage stage) {
+    return !stage.findNodes(PlanNode.Scan.class).isEmpty();
+  }
+
+  private static Stage getPhaseStage(PhasePlan plan, TaskAssignment assignment) {
+    return plan.getPhase(assignment.range().getPhaseNumber()).stage();
   }
 
   TaskResult run(OperatorContext context) throws IOException {
     Stage stage = heldStage.plan.loadValue(context.task());
     TaskAssignment assignment = storedAssignment.loadValue(context.task());
     AssignedSources sources = createSources(assignment);
-    StageInput input = new StageInput(stage, sources, assignment.range());
-    boolean mayEndEarly = assignment.mayEndEarly() && input.isDivisible();
-    InputCursor newCursor =
-        input.createCursor(
-            assignment.exchangeRowCounts(),
-            mayEndEarly ? environment.checkpointPolicy() : InputCursor.Policy.NEVER);
-    cursor = mayEndEarly ? newCursor : null;
-    if (mustEndEarly) {
-      requestEnd(0);
+    InputRange range = assignment.range();
+    InputCursor.Policy policy =
+        assignment.mayEndEarly() ? environment.checkpointPolicy() : InputCursor.Policy.NEVER;
+    EndRequest request = assignment.mayEndEarly() ? endRequest : new EndRequest();
+    hasPositions =
+        assignment.mayEndEarly() && (assignment.phaseOutputs() != null || hasScan(stage));
+    if (assignment.phaseOutputs() != null) {
+      PhasePlan plan = PhasePlan.of(stage);
+      PhaseInput input = new PhaseInput(plan, sources, range, policy, request);
+      return writeRows(
+              getPhaseStage(plan, assignment),
+              sources,
+              context,
+              input.createOperator(context),
+              bounds -> input.createReader(context, bounds))
+          .withCoverage(input.getCoverage().withFingerprint(assignment.computeFingerprint()));
     }
-    Operator root = input.createOperator(context, newCursor);
-    Operator checkedRoot =
-        sink -> {
-          root.produce(sink);
-          if (newCursor.isUnordered() && newCursor.hasEndedEarly()) {
-            throw new TaskDividedException(newCursor.getCoverage());
-          }
-        };
-    return writeRows(stage, sources, context, checkedRoot).withCoverage(newCursor.getCoverage());
+    StageInput input =
+        hasScan(stage)
+            ? new ScanInput(stage, sources, range, policy, request)
+            : new MeteredInput(stage, sources, assignment.exchangeRowCounts(), policy, request);
+    return writeRows(
+            stage,
+            sources,
+            context,
+            input.createOperator(context),
+            bounds -> sources.createExchangeReader(context, bounds))
+        .withCoverage(input.getCoverage());
   }
 
   /** Runs one operator at a time, each with the task's whole minimum. It never ends early. */
   TaskResult runSequentially(TaskContext task) throws IOException {
     Stage stage = heldStage.plan.loadValue(task);
     TaskAssignment assignment = storedAssignment.loadValue(task);
+    if (assignment.phaseOutputs() != null) {
+      throw new AttemptAbandonedException(TaskFailure.Abandoned.Reason.WIDE_ROW);
+    }
+    hasPositions = false;
     AssignedSources sources = createSources(assignment);
-    StageInput input = new StageInput(stage, sources, assignment.range());
-    InputCursor newCursor =
-        input.createCursor(assignment.exchangeRowCounts(), InputCursor.Policy.NEVER);
-    cursor = null;
+    ScanInput input =
+        new ScanInput(
+            stage, sources, assignment.range(), InputCursor.Policy.NEVER, new EndRequest());
     try (SequentialExecution execution =
         new SequentialExecution(task, sources, assignment.resources().maxRowBytes())) {
       return execution
           .runStage(
-              stage, input, newCursor, (context, root) -> writeRows(stage, sources, context, root))
-          .withCoverage(newCursor.getCoverage());
+              stage,
+              input,
+              (context, root) ->
+                  writeRows(
+                      stage,
+                      sources,
+                      context,
+                      root,
+                      bounds -> sources.createExchangeReader(context, bounds)))
+          .withCoverage(input.getCoverage());
     }
   }
 
-  /** See {@link InputCursor#requestEnd}. Returns whether ending now would keep its output. */
+  /** See {@link EndRequest#requestEnd}. Returns whether ending now would keep its output. */
   boolean requestEnd(long minRemainingNanos) {
-    if (minRemainingNanos == 0) {
-      mustEndEarly = true;
-    }
-    InputCursor current = cursor;
-    if (current != null) {
-      current.requestEnd(minRemainingNanos);
-    }
-    return current != null && !current.isUnordered();
+    endRequest.requestEnd(minRemainingNanos);
+    return hasPositions;
   }
 
   @Override
@@ -149,10 +183,19 @@ final class TaskRunner implements AutoCloseable {
   }
 
   private TaskResult writeRows(
-      Stage stage, AssignedSources sources, OperatorContext context, Operator root) {
+      Stage stage,
+      AssignedSources sources,
+      OperatorContext context,
+      Operator root,
+      Function<PlanNode.Exchange, Operator> boundsReaders) {
     List<DataType> types = stage.root().types();
+    int partitionCount =
+        !sources.assignment().range().isIntermediate()
+            ? heldStage.definition.partitionCount()
+            : stage.output() instanceof StageOutput.Single ? 1 : PhasePlan.PARTITION_COUNT;
     return switch (stage.output()) {
-      case StageOutput.Single _ -> writeShuffle(sources, context, root, types, Partitioner.SINGLE);
+      case StageOutput.Single _ ->
+          writeShuffle(sources, context, root, types, Partitioner.SINGLE, partitionCount);
       case StageOutput.Hash hash -> {
         int[] keyColumns = hash.keys().stream().mapToInt(Integer::intValue).toArray();
         HotKeySampler sampler =
@@ -160,26 +203,24 @@ final class TaskRunner implements AutoCloseable {
                 new HashPartitioner(keyColumns, partitionCount, context.getScratch()),
                 keyColumns,
                 context.getScratch());
-        yield writeShuffle(sources, context, root, types, sampler).withHotKey(sampler.findHotKey());
+        yield writeShuffle(sources, context, root, types, sampler, partitionCount)
+            .withHotKey(sampler.findHotKey());
       }
-      case StageOutput.Range range -> writeRanges(sources, context, root, types, range);
+      case StageOutput.Range range -> {
+        try (RangePartitioner partitioner =
+            RangePartitioner.create(
+                context,
+                boundsReaders.apply(range.bounds()),
+                types,
+                range.keys(),
+                partitionCount)) {
+          yield writeShuffle(sources, context, root, types, partitioner::partition, partitionCount);
+        }
+      }
       case StageOutput.Result _ ->
           writeOutput(root, new ResultWriter(context.task(), environment.shuffle()));
       case StageOutput.Table table -> writeTable(sources, context, root, table);
     };
-  }
-
-  private TaskResult writeRanges(
-      AssignedSources sources,
-      OperatorContext context,
-      Operator root,
-      List<DataType> types,
-      StageOutput.Range range) {
-    Operator bounds = sources.createExchangeReader(context, range.bounds());
-    try (RangePartitioner partitioner =
-        RangePartitioner.create(context, bounds, types, range.keys(), partitionCount)) {
-      return writeShuffle(sources, context, root, types, partitioner::partition);
-    }
   }
 
   private TaskResult writeShuffle(
@@ -187,16 +228,24 @@ final class TaskRunner implements AutoCloseable {
       OperatorContext context,
       Operator root,
       List<DataType> types,
-      Partitioner partitioner) {
-    return writeOutput(
-        root,
-        new ShuffleWriter(
-            context,
-            types,
-            sources.assignment().attemptId(),
-            partitioner,
-            partitionCount,
-            environment.shuffle()));
+      Partitioner partitioner,
+      int partitionCount) {
+    TaskAttemptId id = sources.assignment().attemptId();
+    ShuffleStore store = environment.shuffle();
+    if (!sources.assignment().range().isIntermediate()) {
+      return writeOutput(
+          root, new ShuffleWriter(context, types, id, partitioner, partitionCount, store));
+    }
+    // The stage's dictionary is for the columns of its own output.
+    TaskAttemptId writerId =
+        new TaskAttemptId(id.jobId(), ~id.stageId(), id.taskIndex(), id.attempt());
+    Runnable dictionaryRelease = store.disableDictionary(writerId.jobId(), writerId.stageId());
+    try {
+      return writeOutput(
+          root, new ShuffleWriter(context, types, writerId, partitioner, partitionCount, store));
+    } finally {
+      dictionaryRelease.run();
+    }
   }
 
   private static TaskResult writeOutput(Operator root, OutputWriter writer) {

@@ -100,7 +100,10 @@ public final class TaskService {
         }
         case WorkerCommand.FreePartitions free -> {
           if (job.stages.get(free.stageId()) instanceof HeldStage stage) {
-            List<TaskAttemptId> outputIds = List.copyOf(stage.succeededAttempts.keySet());
+            List<TaskAttemptId> outputIds =
+                stage.succeededAttempts.keySet().stream()
+                    .filter(id -> !stage.intermediateAttempts.contains(id))
+                    .toList();
             BitSet partitions = BitSet.valueOf(free.partitions());
             partitions.or(stage.freedPartitions);
             stage.freedPartitions = partitions;
@@ -186,11 +189,16 @@ public final class TaskService {
                   event.blocks(),
                   event.statistics(),
                   event.coverage().withoutContinuation())));
-      if (!stage.freedPartitions.isEmpty()) {
+      boolean isIntermediate = event.coverage().range().isIntermediate();
+      if (isIntermediate) {
+        stage.intermediateAttempts.add(attempt.getId());
+      } else if (!stage.freedPartitions.isEmpty()) {
         environment.shuffle().freePartitions(List.of(attempt.getId()), stage.freedPartitions);
       }
       job.sendToDriver(event);
-      forwarder.forwardOutput(attempt.getId());
+      if (!isIntermediate) {
+        forwarder.forwardOutput(attempt.getId());
+      }
     }
   }
 
@@ -203,6 +211,7 @@ public final class TaskService {
     if (attempt != null) {
       blockingSteps.add(attempt::cancel);
     } else if (stage.succeededAttempts.remove(id) != null) {
+      stage.intermediateAttempts.remove(id);
       environment.shuffle().removeOutput(id);
     }
   }

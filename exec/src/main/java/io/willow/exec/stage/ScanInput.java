@@ -1,0 +1,64 @@
+package io.willow.exec.stage;
+
+import io.willow.exec.Operator;
+import io.willow.exec.OperatorContext;
+import io.willow.exec.TaskSources;
+import io.willow.exec.scan.ScanOperator;
+import io.willow.format.EndRequest;
+import io.willow.format.InputCursor;
+import io.willow.plan.InputCoverage;
+import io.willow.plan.InputRange;
+import io.willow.plan.PlanNode;
+import io.willow.plan.ScanSplit;
+import io.willow.plan.Stage;
+import java.util.List;
+
+/** The input of a task whose scans number their rows, so that it can end at any of them. */
+public final class ScanInput implements StageInput {
+  private final Stage stage;
+  private final TaskSources sources;
+  private final List<PlanNode.Scan> scans;
+  private final InputCursor cursor;
+
+  public ScanInput(
+      Stage stage,
+      TaskSources sources,
+      InputRange range,
+      InputCursor.Policy policy,
+      EndRequest request) {
+    this.stage = stage;
+    this.sources = sources;
+    scans = stage.findNodes(PlanNode.Scan.class);
+    long[] rowCounts =
+        scans.stream()
+            .flatMap(scan -> sources.getSplits(scan).stream())
+            .mapToLong(ScanSplit::estimatedRowCount)
+            .toArray();
+    cursor = new InputCursor(range, rowCounts, policy, request);
+  }
+
+  @Override
+  public Operator createOperator(OperatorContext context) {
+    OperatorFactory factory = new OperatorFactory(context, sources);
+    scans.forEach(
+        scan -> factory.replaceNode(scan, attachCursor(scan, factory.createOperator(scan))));
+    return factory.createOperator(stage.root());
+  }
+
+  /** Limits {@code operator}, which is that of {@code scan}, to the task's range. */
+  public Operator attachCursor(PlanNode.Scan scan, Operator operator) {
+    ((ScanOperator) operator)
+        .setCursor(
+            cursor,
+            scans.stream()
+                .takeWhile(earlier -> earlier.id() != scan.id())
+                .mapToInt(earlier -> sources.getSplits(earlier).size())
+                .sum());
+    return operator;
+  }
+
+  @Override
+  public InputCoverage getCoverage() {
+    return cursor.getCoverage();
+  }
+}

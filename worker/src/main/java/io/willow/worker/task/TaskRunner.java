@@ -239,7 +239,7 @@ final class TaskRunner implements AutoCloseable {
     // The stage's dictionary is for the columns of its own output.
     TaskAttemptId writerId =
         new TaskAttemptId(id.jobId(), ~id.stageId(), id.taskIndex(), id.attempt());
-    Runnable dictionaryRelease = store.disableDictionary(writerId.jobId(), writerId.stageId());
+    Runnable dictionaryRelease = store.embedDictionary(writerId.jobId(), writerId.stageId());
     try {
       return writeOutput(
           root, new ShuffleWriter(context, types, writerId, partitioner, partitionCount, store));

@@ -42,6 +42,11 @@ SCANS = {
     "gzip": ("gzip", select_sums(NARROW_COLUMNS)),
     "tiny": ("tiny", select_sums(NARROW_COLUMNS)),
     "write": ("narrow", "INSERT OVERWRITE DIRECTORY '{output}' USING parquet SELECT * FROM {table} WHERE c0 % 2 = 0"),
+    "iceberg-write": (
+        "narrow",
+        "CREATE OR REPLACE TABLE {table}_copy USING iceberg LOCATION '{output}-iceberg' AS SELECT * FROM {table}"
+        " WHERE c0 % 2 = 0",
+    ),
 }
 
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,12 @@ public final class ConcurrentIo {
     void accept(T item) throws IOException;
   }
 
+  /** An operation without parameters or a result. */
+  @FunctionalInterface
+  public interface Step {
+    void run() throws IOException;
+  }
+
   private ConcurrentIo() {}
 
   public static <T extends @Nullable Object> T callUnchecked(Call<T> call) {
@@ -39,6 +46,18 @@ public final class ConcurrentIo {
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
+  }
+
+  /**
+   * Runs {@code call} on a thread of its own. An I/O error becomes {@link UncheckedIOException}.
+   */
+  public static <T extends @Nullable Object> CompletableFuture<T> startCall(Call<T> call) {
+    return CompletableFuture.supplyAsync(() -> callUnchecked(call), Thread::startVirtualThread);
+  }
+
+  /** Runs {@code steps} concurrently, and returns when all have ended. */
+  public static void runAll(Step... steps) throws IOException {
+    forEach(Stream.of(steps), Step::run);
   }
 
   /** Maps lazily and in order. Reports I/O errors as {@link UncheckedIOException}. */

@@ -111,6 +111,16 @@ public final class ExternalStorage implements FileStore {
   }
 
   @Override
+  public OutputFile createStagedFile(String location, String target) throws IOException {
+    return getStore(location).createStagedFile(location, target);
+  }
+
+  @Override
+  public byte @Nullable [] findContent(String location) throws IOException {
+    return getStore(location).findContent(location);
+  }
+
+  @Override
   public boolean writeIfAbsent(String location, byte[] content) throws IOException {
     return getStore(location).writeIfAbsent(location, content);
   }

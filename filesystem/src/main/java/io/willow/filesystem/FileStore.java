@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * create its parent directories.
  */
 public interface FileStore extends FileOpener {
+  String PENDING_SUFFIX = ".willow-upload";
+
   /** Returns {@code location} as it is spelled at the start of its files' locations. */
   String normalizeLocation(String location);
 
@@ -29,6 +31,21 @@ public interface FileStore extends FileOpener {
 
   /** Starts a file at a location that nobody else uses. It is durable once it is finished. */
   OutputFile createFile(String location) throws IOException;
+
+  /**
+   * Starts a file that {@link #moveFile} may later move to {@code target}. An object store would
+   * have to copy it. So it keeps a large file as an incomplete upload to {@code target}, for which
+   * a small file at {@code location + PENDING_SUFFIX} stands in: moving that completes the upload,
+   * and deleting it aborts the upload.
+   */
+  default OutputFile createStagedFile(String location, String target) throws IOException {
+    return createFile(location);
+  }
+
+  /** Returns the content of a small file whose length is unknown, or null if it does not exist. */
+  default byte @Nullable [] findContent(String location) throws IOException {
+    return findEntry(location) instanceof FileEntry entry ? readFile(entry.toDataFile()) : null;
+  }
 
   /**
    * Atomically and durably creates a small file, unless one exists. After false or an exception,

@@ -19,6 +19,13 @@ public interface OutputFile extends Closeable {
   /** Marks the file as complete. */
   void finish(long rowCount) throws IOException;
 
+  /**
+   * Returns whether a finished file is a pending upload; see {@link FileStore#createStagedFile}.
+   */
+  default boolean isPending() {
+    return false;
+  }
+
   /** Discards the file unless it is finished. */
   @Override
   void close() throws IOException;

@@ -20,6 +20,7 @@ import java.net.HttpURLConnection;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.net.URL;
 import java.time.Duration;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
@@ -41,6 +42,17 @@ import software.amazon.awssdk.identity.spi.AwsSessionCredentialsIdentity;
  */
 final class S3Client {
   static final String SCHEME = "s3://";
+
+  /** The buffer of a transfer. Each use is a system call, but a small heap has 64 transfers. */
+  static final int COPY_BYTES =
+      (int) Math.clamp(Runtime.getRuntime().maxMemory() >> 10, 32 << 10, 128 << 10);
+
+  /** S3 accepts a signature for 15 minutes. */
+  private static final Duration SIGNATURE_LIFETIME = Duration.ofMinutes(1);
+
+  /** A signed request, which serves all ranges of an object. */
+  record Signature(
+      URL url, SdkHttpRequest request, S3Credentials credentials, long createdMillis) {}
 
   /** An endpoint that never answers is more likely a wrong setting than an outage. */
   private static final int MAX_ATTEMPTS_WITHOUT_REPLY = 6;
@@ -208,6 +220,29 @@ final class S3Client {
   }
 
   private HttpURLConnection openConnection(S3Request request) throws IOException {
+    S3Credentials current = getCredentials();
+    Signature signature = request.signature.get();
+    if (signature == null
+        || !signature.credentials.equals(current)
+        || Math.abs(System.currentTimeMillis() - signature.createdMillis)
+            > SIGNATURE_LIFETIME.toMillis()) {
+      signature = signRequest(request, current);
+      request.signature.set(signature);
+    }
+    HttpURLConnection connection = (HttpURLConnection) signature.url.openConnection();
+    connection.setRequestMethod(request.method.name());
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout(TIMEOUT_MILLIS);
+    connection.setReadTimeout(TIMEOUT_MILLIS);
+    signature.request.forEachHeader(
+        (name, values) -> connection.setRequestProperty(name, values.getFirst()));
+    if (request.range != null) {
+      connection.setRequestProperty("Range", request.range);
+    }
+    return connection;
+  }
+
+  private Signature signRequest(S3Request request, S3Credentials keys) throws IOException {
     SdkHttpRequest.Builder unsigned =
         SdkHttpRequest.builder()
             .uri(endpoint)
@@ -215,7 +250,11 @@ final class S3Client {
             .method(request.method);
     request.parameters.forEach(unsigned::putRawQueryParameter);
     request.headers.forEach(unsigned::putHeader);
-    AwsCredentialsIdentity identity = getIdentity();
+    AwsCredentialsIdentity identity =
+        keys.sessionToken().isEmpty()
+            ? AwsCredentialsIdentity.create(keys.accessKey(), keys.secretKey())
+            : AwsSessionCredentialsIdentity.create(
+                keys.accessKey(), keys.secretKey(), keys.sessionToken());
     SdkHttpRequest signed =
         signer
             .sign(
@@ -229,25 +268,16 @@ final class S3Client {
                         .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
                         .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false))
             .request();
-    HttpURLConnection connection = (HttpURLConnection) signed.getUri().toURL().openConnection();
-    connection.setRequestMethod(request.method.name());
-    connection.setInstanceFollowRedirects(false);
-    connection.setConnectTimeout(TIMEOUT_MILLIS);
-    connection.setReadTimeout(TIMEOUT_MILLIS);
-    signed.forEachHeader((name, values) -> connection.setRequestProperty(name, values.getFirst()));
-    return connection;
+    return new Signature(signed.getUri().toURL(), signed, keys, System.currentTimeMillis());
   }
 
-  private AwsCredentialsIdentity getIdentity() throws IOException {
+  private S3Credentials getCredentials() throws IOException {
     S3Credentials current = credentials.get();
     if (current == null) {
       throw new IOException(
           "the provider in s3.credentials has not returned any; the coordinator's log has the cause");
     }
-    return current.sessionToken().isEmpty()
-        ? AwsCredentialsIdentity.create(current.accessKey(), current.secretKey())
-        : AwsSessionCredentialsIdentity.create(
-            current.accessKey(), current.secretKey(), current.sessionToken());
+    return current;
   }
 
   /** Throws an error that fails the job, and returns any other. */

@@ -9,6 +9,7 @@ import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
 import io.willow.columnar.WillowException;
 import io.willow.filesystem.S3Client.ConditionFailedException;
 import io.willow.plan.DataFile;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.URLDecoder;
 import java.time.Instant;
@@ -62,8 +63,11 @@ final class S3FileStore implements FileStore {
       return FileEntry.ofDirectory(path);
     }
     // A key sorts before all other keys that start with it.
-    Optional<FileEntry> entry =
-        listEntries(path, 1).findFirst().filter(first -> first.location().equals(path));
+    Optional<FileEntry> first = listEntries(path, 1).findFirst();
+    if (first.isEmpty()) {
+      return null;
+    }
+    Optional<FileEntry> entry = first.filter(candidate -> candidate.location().equals(path));
     // Some tools mark a directory with an empty object of its name.
     if (entry.isPresent() && (entry.get().isDirectory() || entry.get().length() > 0)) {
       return entry.get();
@@ -146,7 +150,55 @@ final class S3FileStore implements FileStore {
   @Override
   public OutputFile createFile(String location) throws IOException {
     checkAllowed(location);
-    return new S3Upload(client, location);
+    return new S3Upload(client, location, location);
+  }
+
+  @Override
+  public OutputFile createStagedFile(String location, String target) throws IOException {
+    checkAllowed(location);
+    checkAllowed(target);
+    return new S3Upload(client, location, target);
+  }
+
+  @Override
+  public byte @Nullable [] findContent(String location) throws IOException {
+    checkAllowed(location);
+    try {
+      return client.sendRequest(
+          () -> new S3Request(GET, location),
+          (connection, body) -> {
+            byte[] content = body.readAllBytes();
+            if (content.length < connection.getContentLengthLong()) {
+              throw new EOFException("The reply ends after " + content.length + " bytes");
+            }
+            return content;
+          });
+    } catch (ConditionFailedException _) {
+      return null;
+    }
+  }
+
+  private @Nullable PendingUpload findPendingUpload(String location) throws IOException {
+    if (!(findContent(location) instanceof byte[] content)) {
+      return null;
+    }
+    PendingUpload upload = PendingUpload.decode(content, location);
+    checkAllowed(upload.location());
+    return upload;
+  }
+
+  /** Returns false if {@code source} is gone, or if its upload was completed before. */
+  private boolean completeUpload(String source) throws IOException {
+    if (!(findPendingUpload(source) instanceof PendingUpload upload)) {
+      return false;
+    }
+    try {
+      client.requestDocument(upload.createCompletion());
+    } catch (ConditionFailedException _) {
+      return false;
+    }
+    sendDeletion(new S3Request(DELETE, source));
+    return true;
   }
 
   @Override
@@ -171,6 +223,9 @@ final class S3FileStore implements FileStore {
   public boolean moveFile(String source, String target) throws IOException {
     checkAllowed(source);
     checkAllowed(target);
+    if (source.endsWith(PENDING_SUFFIX)) {
+      return completeUpload(source);
+    }
     try {
       client.requestDocument(
           new S3Request(PUT, target).withHeader("x-amz-copy-source", S3Request.encodePath(source)));
@@ -189,6 +244,10 @@ final class S3FileStore implements FileStore {
 
   @Override
   public void deleteFile(String location) throws IOException {
+    if (location.endsWith(PENDING_SUFFIX)
+        && findPendingUpload(location) instanceof PendingUpload upload) {
+      sendDeletion(upload.createAbortion());
+    }
     sendDeletion(new S3Request(DELETE, location));
   }
 

@@ -3,11 +3,11 @@ package io.willow.filesystem;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
 import io.willow.plan.DataFile;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import org.apache.commons.io.IOUtils;
 import software.amazon.awssdk.http.SdkHttpMethod;
 
 /** One version of an object. Each read is one request, and reads may be concurrent. */
@@ -16,10 +16,15 @@ final class S3InputFile implements InputFile {
 
   private final S3Client client;
   private final DataFile file;
+  private final S3Request request;
 
   S3InputFile(S3Client client, DataFile file) {
     this.client = client;
     this.file = file;
+    request = new S3Request(SdkHttpMethod.GET, file.location());
+    if (!file.version().isEmpty()) {
+      request.headers.put("If-Match", file.version());
+    }
   }
 
   /** A retry requests only the bytes that {@code target} still lacks. */
@@ -31,10 +36,10 @@ final class S3InputFile implements InputFile {
     long end = position + target.remaining();
     try {
       client.sendRequest(
-          () -> createRequest(end - target.remaining(), end),
+          () -> new S3Request(request, end - target.remaining(), end),
           (connection, body) -> {
             checkReply(connection, end - target.remaining());
-            IOUtils.readFully(Channels.newChannel(body), target);
+            copyBody(body, target);
             return target;
           });
     } catch (S3Client.ConditionFailedException e) {
@@ -45,11 +50,15 @@ final class S3InputFile implements InputFile {
     }
   }
 
-  private S3Request createRequest(long start, long end) {
-    S3Request request =
-        new S3Request(SdkHttpMethod.GET, file.location())
-            .withHeader("Range", "bytes=" + start + "-" + (end - 1));
-    return file.version().isEmpty() ? request : request.withHeader("If-Match", file.version());
+  private static void copyBody(InputStream body, ByteBuffer target) throws IOException {
+    byte[] buffer = new byte[Math.min(S3Client.COPY_BYTES, target.remaining())];
+    while (target.hasRemaining()) {
+      int count = body.read(buffer, 0, Math.min(buffer.length, target.remaining()));
+      if (count < 0) {
+        throw new EOFException("The reply lacks " + target.remaining() + " bytes");
+      }
+      target.put(buffer, 0, count);
+    }
   }
 
   private void checkReply(HttpURLConnection connection, long start) throws IOException {

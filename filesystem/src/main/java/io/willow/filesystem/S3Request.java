@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.http.SdkHttpMethod;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
@@ -19,12 +21,25 @@ final class S3Request {
   final String location;
   final Map<String, String> parameters = new LinkedHashMap<>();
   final Map<String, String> headers = new LinkedHashMap<>();
+  final AtomicReference<S3Client.@Nullable Signature> signature;
+  final @Nullable String range;
   long bodyLength;
   Body body = _ -> {};
 
   S3Request(SdkHttpMethod method, String location) {
     this.method = method;
     this.location = location;
+    signature = new AtomicReference<>();
+    range = null;
+  }
+
+  /** Requests the bytes from {@code start} to {@code end}, under the signature of {@code whole}. */
+  S3Request(S3Request whole, long start, long end) {
+    method = whole.method;
+    location = whole.location;
+    headers.putAll(whole.headers);
+    signature = whole.signature;
+    range = "bytes=" + start + "-" + (end - 1);
   }
 
   S3Request withParameter(String name, String value) {

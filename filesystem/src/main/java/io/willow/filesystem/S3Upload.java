@@ -1,8 +1,6 @@
 package io.willow.filesystem;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static software.amazon.awssdk.http.SdkHttpMethod.DELETE;
 import static software.amazon.awssdk.http.SdkHttpMethod.HEAD;
 import static software.amazon.awssdk.http.SdkHttpMethod.POST;
 import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
@@ -38,13 +36,14 @@ final class S3Upload implements OutputFile {
   /** S3's limit of 10,000 parts allows 48 GB, and files have 128 MB. */
   private static final int PART_BYTES = 5 << 20;
 
-  private static final int COPY_BYTES = 32 << 10;
+  private static final int COPY_BYTES = S3Client.COPY_BYTES;
 
   /** Bounds the sockets and copy buffers of this process. */
   private static final Semaphore REQUEST_PERMITS = new Semaphore(64, true);
 
   private final S3Client client;
   private final String location;
+  private final String target;
   private final Path spoolPath;
   private final LocalOutputFile spool;
   private final ExecutorService uploads = Executors.newVirtualThreadPerTaskExecutor();
@@ -58,7 +57,12 @@ final class S3Upload implements OutputFile {
   private long length;
   private boolean isFinished;
 
-  S3Upload(S3Client client, String location) throws IOException {
+  /**
+   * A file of several parts stays a {@link PendingUpload} unless {@code target} is {@code
+   * location}.
+   */
+  S3Upload(S3Client client, String location, String target) throws IOException {
+    this.target = target;
     this.client = client;
     this.location = location;
     spoolPath = Path.of(System.getProperty("java.io.tmpdir"), "upload-" + UUID.randomUUID());
@@ -78,7 +82,7 @@ final class S3Upload implements OutputFile {
   private void startPart() {
     if (uploadId == null) {
       S3Request creation =
-          new S3Request(POST, location)
+          new S3Request(POST, target)
               .withParameter("uploads", "")
               .withHeader("x-amz-checksum-algorithm", "CRC32C");
       uploadId = uploads.submit(() -> client.requestDocument(creation).getText("UploadId"));
@@ -86,7 +90,7 @@ final class S3Upload implements OutputFile {
     Future<String> id = uploadId;
     String number = Integer.toString(parts.size() + 1);
     String checksum = encodeChecksum(partChecksum);
-    S3Request request = takePendingBytes().withParameter("partNumber", number);
+    S3Request request = takePendingBytes(target).withParameter("partNumber", number);
     parts.add(
         uploads.submit(
             () ->
@@ -97,11 +101,11 @@ final class S3Upload implements OutputFile {
                         checksum)));
   }
 
-  private S3Request takePendingBytes() {
+  private S3Request takePendingBytes(String key) {
     long start = partStart;
     long end = length;
     S3Request request =
-        new S3Request(PUT, location)
+        new S3Request(PUT, key)
             .withHeader(CHECKSUM_HEADER, encodeChecksum(partChecksum))
             .withBody(end - start, output -> copyRange(start, end, output));
     partStart = end;
@@ -143,7 +147,7 @@ final class S3Upload implements OutputFile {
   @Override
   public void finish(long rowCount) throws IOException {
     if (uploadId == null) {
-      sendBytes(takePendingBytes());
+      sendBytes(takePendingBytes(location));
     } else {
       startPart();
       completeUpload(awaitResult(uploadId));
@@ -151,17 +155,24 @@ final class S3Upload implements OutputFile {
     isFinished = true;
   }
 
+  @Override
+  public boolean isPending() {
+    return uploadId != null && !target.equals(location);
+  }
+
   private void completeUpload(String id) throws IOException {
-    StringBuilder body = new StringBuilder("<CompleteMultipartUpload>");
+    StringBuilder elements = new StringBuilder();
     for (Future<String> part : parts) {
-      body.append(awaitResult(part));
+      elements.append(awaitResult(part));
     }
-    body.append("</CompleteMultipartUpload>");
+    PendingUpload upload = new PendingUpload(target, id, elements.toString());
+    if (isPending()) {
+      client.sendRequest(
+          new S3Request(PUT, location + FileStore.PENDING_SUFFIX).withBody(upload.encode()));
+      return;
+    }
     try {
-      client.requestDocument(
-          new S3Request(POST, location)
-              .withParameter("uploadId", id)
-              .withBody(body.toString().getBytes(UTF_8)));
+      client.requestDocument(upload.createCompletion());
     } catch (S3Client.ConditionFailedException _) {
       // The upload is unknown. If only the reply to its completion was lost, the object exists.
       client.sendRequest(new S3Request(HEAD, location));
@@ -187,8 +198,7 @@ final class S3Upload implements OutputFile {
     uploads.shutdownNow();
     spool.close();
     if (!isFinished && uploadId != null && uploadId.state() == Future.State.SUCCESS) {
-      S3Request abortion =
-          new S3Request(DELETE, location).withParameter("uploadId", uploadId.resultNow());
+      S3Request abortion = new PendingUpload(target, uploadId.resultNow(), "").createAbortion();
       // The cause may be an outage, which the task need not wait for.
       Thread.startVirtualThread(new FutureTask<>(() -> client.sendRequest(abortion)));
     }

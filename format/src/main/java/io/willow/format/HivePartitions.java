@@ -1,27 +1,34 @@
 package io.willow.format;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.plan.ScanSplit;
+import io.willow.plan.TableTarget;
 import java.math.BigDecimal;
-import java.net.URLEncoder;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Partition values as text, and Hive's {@code name=value} directories. */
 public final class HivePartitions {
   private static final int MAX_VALUE_LENGTH = 1024;
+
+  private static final Pattern ESCAPED_CHARACTER =
+      Pattern.compile("[\\x00-\\x1F\\x7F\"#%'*/:=?\\\\{\\[\\]^]");
 
   private HivePartitions() {}
 
@@ -30,11 +37,33 @@ public final class HivePartitions {
     return columnName.toLowerCase(Locale.ROOT);
   }
 
-  /** Returns a directory name in which {@code value} cannot act as a path. */
-  public static String formatDirectory(String name, String value) {
-    return (URLEncoder.encode(name, UTF_8) + "=" + URLEncoder.encode(value, UTF_8))
-        .replace("+", "%20")
-        .replace("*", "%2A");
+  private static String escape(String text) {
+    return ESCAPED_CHARACTER
+        .matcher(text)
+        .replaceAll(match -> "%%%02X".formatted((int) match.group().charAt(0)));
+  }
+
+  /** Returns the directories of a partition, each with a slash after it. */
+  public static String formatPath(List<Field> columns, Map<String, String> values, ZoneId zone) {
+    StringBuilder path = new StringBuilder();
+    for (Field column : columns) {
+      String text = requireNonNull(values.get(toKey(column.name())));
+      if (column.type().equals(DataType.TIMESTAMP)
+          && parseValue(column, text) instanceof LocalDateTime time) {
+        text = formatValue(LocalDateTime.ofInstant(time.toInstant(ZoneOffset.UTC), zone));
+      }
+      path.append(escape(column.name())).append('=').append(escape(text)).append('/');
+    }
+    return path.toString();
+  }
+
+  /** Returns the final path, relative to the table, of the staged file {@code name}. */
+  public static String formatPublishedPath(
+      TableTarget.Publication target, Map<String, String> values, String name) {
+    return formatPath(target.partitionColumns(), values, ZoneId.of(target.timeZone()))
+        + "part-"
+        + name
+        + target.fileSuffix();
   }
 
   /** Like {@link #formatValue}, for an Iceberg table, which keeps the empty string. */

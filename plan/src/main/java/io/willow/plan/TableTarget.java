@@ -1,5 +1,6 @@
 package io.willow.plan;
 
+import io.willow.columnar.Field;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -27,9 +28,15 @@ public record TableTarget(
   public record Text(Map<String, String> options, int encoderHeapBytes) {}
 
   /**
-   * Files outside the cluster. Each is written in place under a name that no other attempt uses:
-   * {@code location/[name=value/...]filePrefix<task>-<stage>-<attempt>-<index>fileSuffix}.
+   * Files outside the cluster. Each is written in {@code location} under a name that no other
+   * attempt uses.
+   *
+   * @param publication null if the files keep these names, or if their final names depend on each
+   *     other
    */
-  public record Directory(
-      String location, String filePrefix, String fileSuffix, boolean hasPartitionDirectories) {}
+  public record Directory(String location, String fileSuffix, @Nullable Publication publication) {}
+
+  /** A commit may move a file to {@code location/[column=value/...]part-<its name>fileSuffix}. */
+  public record Publication(
+      String location, List<Field> partitionColumns, String timeZone, String fileSuffix) {}
 }

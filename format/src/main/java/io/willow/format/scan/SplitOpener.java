@@ -60,6 +60,8 @@ final class SplitOpener implements AutoCloseable {
     }
     Prefetcher requests = prefetcher == null ? new Prefetcher(context.task()) : prefetcher;
     prefetcher = requests;
+    // The current split then waits for a request anyway, during which the next footers arrive.
+    boolean awaitsFooters = plannedEnd <= index;
     int end = pendingFiles.isEmpty() ? index : pendingFiles.lastKey() + 1;
     for (;
         end == index
@@ -70,10 +72,10 @@ final class SplitOpener implements AutoCloseable {
       pendingFiles.put(end, openFile(requests, splits.get(end)));
     }
     requests.startRequests();
-    // Waiting for a footer that was requested just now would delay the current split.
+
     for (plannedEnd = Math.max(plannedEnd, index);
         plannedEnd < end
-            && (plannedEnd == index || requireNonNull(pendingFiles.get(plannedEnd)).hasMetadata());
+            && (awaitsFooters || requireNonNull(pendingFiles.get(plannedEnd)).hasMetadata());
         plannedEnd++) {
       planRanges(splits.get(plannedEnd), requireNonNull(pendingFiles.get(plannedEnd)));
       requests.startRequests();

@@ -1,5 +1,7 @@
 package io.willow.format.testing;
 
+import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
 import io.willow.filesystem.OutputFile;
 import io.willow.filesystem.OutputFileFactory;
 import io.willow.format.HivePartitions;
@@ -9,6 +11,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 
 /** Writes files to a plain directory, for tests and benchmarks. Name order is creation order. */
@@ -25,7 +29,11 @@ public final class DirectoryOutput implements OutputFileFactory {
     Path directory = root;
     for (Map.Entry<String, String> entry : partitionValues.entrySet()) {
       directory =
-          directory.resolve(HivePartitions.formatDirectory(entry.getKey(), entry.getValue()));
+          directory.resolve(
+              HivePartitions.formatPath(
+                  List.of(new Field(entry.getKey(), DataType.VARCHAR)),
+                  Map.of(HivePartitions.toKey(entry.getKey()), entry.getValue()),
+                  ZoneOffset.UTC));
     }
     Path path =
         Files.createDirectories(directory).resolve("part-%05d.parquet".formatted(fileCount++));

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileEntry;
+import io.willow.filesystem.FileStore;
+import io.willow.filesystem.OutputFile;
 import io.willow.plan.DataFile;
 import io.willow.tests.DuckDbOracle;
 import io.willow.tests.TestCluster;
@@ -97,6 +99,50 @@ CALL system.expire_snapshots('ice', TIMESTAMP '2999-01-01 00:00:00')"""
           .as("a multipart upload")
           .anyMatch(file -> file.length() > 8 << 20);
     }
+  }
+
+  @Test
+  void stagedUploadAppearsOnceAndOnlyWhenItIsMoved() throws IOException {
+    String source = stageLargeFile("/staged/a", "/published/a");
+    assertThat(storage.findEntry(ROOT + "/published")).isNull();
+    byte[] description = storage.findContent(source);
+    assertThat(storage.moveFile(source, ROOT + "/published/a")).isTrue();
+    assertThat(storage.findEntry(ROOT + "/published/a").length()).isEqualTo(6 << 20);
+    storage.deleteFile(ROOT + "/published/a");
+    String aborted = stageLargeFile("/staged/b", "/published/b");
+    byte[] abortedDescription = storage.findContent(aborted);
+    storage.deleteFile(aborted);
+    // A resumed driver may still have these in its memory.
+    for (byte[] content : List.of(description, abortedDescription)) {
+      storage.writeFile(source, new ByteArrayInputStream(content));
+      assertThat(storage.moveFile(source, ROOT + "/published/a")).isFalse();
+    }
+    assertThat(storage.listDirectory(ROOT + "/published")).isEmpty();
+  }
+
+  private static String stageLargeFile(String path, String target) throws IOException {
+    try (OutputFile file = storage.createStagedFile(ROOT + path, ROOT + target)) {
+      for (int index = 0; index < 6; index++) {
+        file.write(ByteBuffer.allocate(1 << 20), 1 << 20);
+      }
+      file.finish(0);
+      assertThat(file.isPending()).isTrue();
+    }
+    return ROOT + path + FileStore.PENDING_SUFFIX;
+  }
+
+  @Test
+  void overwritesPartitionsWithLargeAndSmallFiles() {
+    String rows =
+        "SELECT id, sha2(CAST(id AS STRING), 256) AS s, IF(id < 10, 'a/b', 'large') AS p FROM range(%d)";
+    assertThat(
+            cluster.queryRows(
+                "CREATE TABLE parts USING parquet PARTITIONED BY (p) LOCATION '%s/parts' AS %s; SET spark.sql.sources.partitionOverwriteMode = dynamic; INSERT OVERWRITE parts %s; SELECT p, count(s), sum(id) FROM parts GROUP BY p ORDER BY p"
+                    .formatted(
+                        ROOT,
+                        rows.formatted(20),
+                        rows.replace("SELECT", "SELECT /*+ COALESCE(1) */").formatted(300_000))))
+        .containsExactly(List.of("a/b", "10", "45"), List.of("large", "299990", "44999849955"));
   }
 
   @Test

@@ -273,10 +273,10 @@ final class TaskRunner implements AutoCloseable {
                 });
     if (table.target().directory() instanceof TableTarget.Directory directory) {
       DirectoryOutputFactory files =
-          new DirectoryOutputFactory(sources.environment().externalStorage(), directory, blockIds);
+          new DirectoryOutputFactory(
+              sources.environment().externalStorage(), directory, assignment.range(), blockIds);
       TableWriter.writeTable(context, countedRoot, table, files, files::setMetrics);
-      return new TaskResult(
-          writtenRowCount, 0, null, CompletableFuture.completedFuture(files.getFinishedFiles()));
+      return new TaskResult(writtenRowCount, 0, null, files.collectBlocks());
     }
     BlockOutputFactory files =
         new BlockOutputFactory(

@@ -7,6 +7,7 @@ import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileStore;
 import io.willow.format.FileOptions;
+import io.willow.format.HivePartitions;
 import io.willow.spi.TableChange;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -69,7 +70,7 @@ final class DefinitionChanges {
             "A partition needs a value for each of %s, but has %s"
                 .formatted(table.partitionColumns(), partition.getKey()));
       }
-      String path = PartitionNames.formatPath(table.getPartitionFields(), partition.getKey(), zone);
+      String path = HivePartitions.formatPath(table.getPartitionFields(), partition.getKey(), zone);
       String location = store.normalizeLocation(partition.getValue());
       var _ = ConcurrentIo.callUnchecked(() -> store.listDirectory(location));
       locations.put(path, location);

@@ -190,10 +190,14 @@ final class DirectoryLog {
         commit.markers().stream(),
         move -> store.moveFile(resolve(move.source()), resolve(move.target())));
     syncDirectories(directories);
-    // The presence of the first file implies that of all others.
+    // An export has no _SUCCESS, but the presence of its first file implies that of all others.
+    int lastCount =
+        commit.added().isEmpty() || commit.added().getFirst().target().contains(commit.id())
+            ? 0
+            : 1;
     ConcurrentIo.forEach(
-        commit.added().stream().skip(1), move -> publishFile(version, commit.id(), move));
-    if (!commit.added().isEmpty()) {
+        commit.added().stream().skip(lastCount), move -> publishFile(version, commit.id(), move));
+    if (lastCount > 0) {
       publishFile(version, commit.id(), commit.added().getFirst());
     }
     syncDirectories(directories);
@@ -206,8 +210,9 @@ final class DirectoryLog {
     ConcurrentIo.forEach(
         commit.markers().stream(), move -> store.deleteFile(resolve(move.target())));
     syncDirectories(directories);
-    store.writeIfAbsent(getEntryLocation(version, "applied-" + commit.id()), new byte[0]);
-    store.deleteDirectory(getStagingDirectory(commit.id()));
+    ConcurrentIo.runAll(
+        () -> store.writeIfAbsent(getEntryLocation(version, "applied-" + commit.id()), new byte[0]),
+        () -> store.deleteDirectory(getStagingDirectory(commit.id())));
     for (DataFile file : commit.removed()) {
       deleteEmptyParents(file.location(), directories);
     }

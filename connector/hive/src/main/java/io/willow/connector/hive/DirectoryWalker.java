@@ -60,6 +60,8 @@ final class DirectoryWalker {
   /** Complete listings from this job's sample of the table, which its scans need not repeat. */
   private final Map<String, List<Node>> listings = new ConcurrentHashMap<>();
 
+  private final Map<String, List<FileEntry>> entriesByDirectory = new ConcurrentHashMap<>();
+
   DirectoryWalker(FileStore store, FileOptions options) {
     this.store = store;
     nameFilter = options.get("pathglobfilter").map(PathGlobs::compilePattern).orElse(_ -> true);
@@ -128,8 +130,9 @@ final class DirectoryWalker {
           "%s is more than %d directories deep; a symbolic link may form a cycle"
               .formatted(directory, MAX_DEPTH));
     }
-    return store
-        .listDirectory(directory)
+    return (entriesByDirectory.get(directory) instanceof List<FileEntry> entries
+            ? entries.stream()
+            : store.listDirectory(directory))
         .filter(
             entry -> {
               ForeignLogs.rejectTableFormat(store, entry);
@@ -158,6 +161,11 @@ final class DirectoryWalker {
     List<Segment> segments = new ArrayList<>(parent.segments);
     segments.add(segment);
     return new Node(entry, segments, parent.basePath, parent.plainDepth, parent.isCommitted);
+  }
+
+  /** Uses {@code entries}, which are all of {@code directory}, instead of listing it. */
+  void setEntries(String directory, List<FileEntry> entries) {
+    entriesByDirectory.put(directory, entries);
   }
 
   void keepListing(Node directory, List<Node> children) {

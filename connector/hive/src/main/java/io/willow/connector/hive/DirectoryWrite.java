@@ -8,6 +8,7 @@ import io.willow.columnar.WillowException;
 import io.willow.filesystem.ConcurrentIo;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
+import io.willow.format.HivePartitions;
 import io.willow.format.parquet.write.ParquetWriter;
 import io.willow.format.text.TextWriter;
 import io.willow.plan.DataFile;
@@ -157,7 +158,7 @@ final class DirectoryWrite implements ExternalTransaction {
             case WriteMode.OverwriteWrittenPartitions _ ->
                 columns.isEmpty()
                     || writtenPrefixes.contains(
-                        PartitionNames.formatPath(columns.subList(0, values.size()), values, zone));
+                        HivePartitions.formatPath(columns.subList(0, values.size()), values, zone));
             default -> false;
           };
         };
@@ -198,8 +199,9 @@ final class DirectoryWrite implements ExternalTransaction {
               }
               return mayReplace ? files : Stream.of();
             });
-    write.log.applyLatestCommit();
-    if (!write.log.isAppliedAfter(0, job.id())) {
+    if (mayReplace
+        || write.log.applyLatestCommit() == 0
+        || !write.log.isAppliedAfter(0, job.id())) {
       // Fails before any task has run.
       var _ = write.replacedFiles.list(Set.of()).findAny();
     }
@@ -210,19 +212,30 @@ final class DirectoryWrite implements ExternalTransaction {
   public TableTarget getTarget() {
     // Without an extension, a reader's recursive pattern does not match a staged file.
     return new TableTarget(
-        new TableTarget.Directory(log.getStagingDirectory(job.id()), "", "", false),
+        new TableTarget.Directory(
+            log.getStagingDirectory(job.id()),
+            "",
+            kind == Kind.EXPORT ? null : createPublication()),
         true,
         List.of(),
         table.options().isParquet() ? null : TextWriter.createFormat(table.options()));
+  }
+
+  private TableTarget.Publication createPublication() {
+    return new TableTarget.Publication(
+        table.location(),
+        table.getPartitionFields(),
+        table.getPartitionZone(job).getId(),
+        "-" + job.id() + getSuffix());
   }
 
   @Override
   public void commit(List<WrittenFile> files, CommitLog commitLog) {
     try {
       // A table's creation is repeated if its driver is lost between the files and the entry.
-      log.applyLatestCommit();
-      if (kind != Kind.CREATE_TABLE || !log.isAppliedAfter(0, job.id())) {
-        commitFiles(nameFiles(files), commitLog);
+      long version = log.applyLatestCommit();
+      if (kind != Kind.CREATE_TABLE || version == 0 || !log.isAppliedAfter(0, job.id())) {
+        commitFiles(version, nameFiles(files), commitLog);
       }
       finishCommit(store, table.location(), job, kind != Kind.EXPORT);
     } catch (IOException e) {
@@ -248,10 +261,20 @@ final class DirectoryWrite implements ExternalTransaction {
     List<Field> columns = table.getPartitionFields();
     ZoneId zone = table.getPartitionZone(job);
     SequencedMap<String, String> paths = new LinkedHashMap<>();
+    // The name of a pending upload is fixed, so the others must sort like it.
+    boolean keepsNames =
+        files.stream().anyMatch(file -> file.location().endsWith(FileStore.PENDING_SUFFIX));
+    TableTarget.Publication publication = createPublication();
     for (WrittenFile file : files) {
+      String name =
+          file.location()
+              .substring(file.location().lastIndexOf('/') + 1)
+              .replace(FileStore.PENDING_SUFFIX, "");
       paths.put(
-          PartitionNames.formatPath(columns, file.partitionValues(), zone)
-              + pattern.formatted(paths.size()),
+          keepsNames
+              ? HivePartitions.formatPublishedPath(publication, file.partitionValues(), name)
+              : HivePartitions.formatPath(columns, file.partitionValues(), zone)
+                  + pattern.formatted(paths.size()),
           file.location());
     }
     if (paths.isEmpty() && kind != Kind.INSERT && (columns.isEmpty() || kind == Kind.EXPORT)) {
@@ -266,7 +289,8 @@ final class DirectoryWrite implements ExternalTransaction {
     return paths;
   }
 
-  private void commitFiles(SequencedMap<String, String> added, CommitLog commitLog)
+  private void commitFiles(
+      long firstVersion, SequencedMap<String, String> added, CommitLog commitLog)
       throws IOException {
     Set<String> partitions =
         added.keySet().stream()
@@ -274,29 +298,32 @@ final class DirectoryWrite implements ExternalTransaction {
             .collect(Collectors.toSet());
     Map<String, String> intent =
         new TreeMap<>(Map.of(LOCATION, table.location(), KIND, kind.name()));
-    if (replacedFiles.list(partitions).findAny().isPresent()) {
-      // Running jobs may have listed these files. The attempt keeps other writers from waiting here
-      // for this one.
-      commitLog.beginAttempt(HiveConnector.NAME, intent);
-      commitLog.awaitReaders();
-    }
-    long version;
-    List<DataFile> removed;
-    do {
-      version = log.applyLatestCommit();
-      removed = replacedFiles.list(partitions).map(FileEntry::toDataFile).toList();
+    for (long version = firstVersion; ; version = log.applyLatestCommit()) {
+      List<DataFile> removed = replacedFiles.list(partitions).map(FileEntry::toDataFile).toList();
       // A later driver takes the next version before it goes on, so this attempt cannot follow it.
       commitLog.beginAttempt(HiveConnector.NAME, intent);
-    } while (!log.tryCommit(version, job.id(), added, removed));
+      if (!removed.isEmpty()) {
+        // Running jobs may have listed these files. The attempt keeps other writers from waiting
+        // here for this one.
+        commitLog.awaitReaders();
+      }
+      if (log.tryCommit(version, job.id(), added, removed)) {
+        return;
+      }
+    }
   }
 
   /** Schedulers wait for Hadoop's {@code _SUCCESS}. */
   private static void finishCommit(
       FileStore store, String location, JobContext job, boolean marksSuccess) throws IOException {
-    store.deleteDirectory(new DirectoryLog(store, location).getStagingDirectory(job.id()));
-    if (marksSuccess) {
-      store.writeIfAbsent(location + "/_SUCCESS", new byte[0]);
-    }
+    ConcurrentIo.runAll(
+        () ->
+            store.deleteDirectory(new DirectoryLog(store, location).getStagingDirectory(job.id())),
+        () -> {
+          if (marksSuccess) {
+            store.writeIfAbsent(location + "/_SUCCESS", new byte[0]);
+          }
+        });
   }
 
   /** Implements {@link Connector#recoverCommit} by taking the version that an old attempt needs. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
-import io.willow.columnar.Field;
 import io.willow.format.HivePartitions;
 import io.willow.format.SparkValues;
 import io.willow.format.TypeMerger;
@@ -12,12 +11,10 @@ import io.willow.plan.ScanSplit;
 import io.willow.plan.TypeCoercion;
 import java.math.BigDecimal;
 import java.net.URLDecoder;
-import java.time.LocalDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,8 +23,6 @@ import org.jspecify.annotations.Nullable;
 /** The names of {@code column=value} directories, and the types that Spark infers from them. */
 final class PartitionNames {
   private static final Pattern ESCAPES = Pattern.compile("(?:%\\p{XDigit}{2})++");
-  private static final Pattern ESCAPED_CHARACTER =
-      Pattern.compile("[\\x00-\\x1F\\x7F\"#%'*/:=?\\\\{\\[\\]^]");
   private static final Pattern INTEGER = Pattern.compile("[-+]?\\d{1,38}");
   private static final Pattern SCIENTIFIC_NUMBER = Pattern.compile("[-+]?\\d+\\.?\\d*[eE]\\d\\d?");
   private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d");
@@ -60,28 +55,6 @@ final class PartitionNames {
     return ESCAPES
         .matcher(text)
         .replaceAll(match -> Matcher.quoteReplacement(URLDecoder.decode(match.group(), UTF_8)));
-  }
-
-  private static String escape(String text) {
-    return ESCAPED_CHARACTER
-        .matcher(text)
-        .replaceAll(match -> "%%%02X".formatted((int) match.group().charAt(0)));
-  }
-
-  /** Returns the directories of a partition, each with a slash after it. */
-  static String formatPath(List<Field> columns, Map<String, String> values, ZoneId zone) {
-    StringBuilder path = new StringBuilder();
-    for (Field column : columns) {
-      String text = requireNonNull(values.get(HivePartitions.toKey(column.name())));
-      if (column.type().equals(DataType.TIMESTAMP)
-          && HivePartitions.parseValue(column, text) instanceof LocalDateTime time) {
-        text =
-            HivePartitions.formatValue(
-                LocalDateTime.ofInstant(time.toInstant(ZoneOffset.UTC), zone));
-      }
-      path.append(escape(column.name())).append('=').append(escape(text)).append('/');
-    }
-    return path.toString();
   }
 
   /** Returns the form that a split has, or null if {@code text} is no value of {@code type}. */

@@ -93,7 +93,7 @@ final class PartitionSelector {
     return !partitionLocations.isEmpty()
         && countMatchingSegments(node.segments()) == columns.size()
         && partitionLocations.get(
-                PartitionNames.formatPath(columns, getKnownValues(node.segments()), zone))
+                HivePartitions.formatPath(columns, getKnownValues(node.segments()), zone))
             instanceof String location
         && !location.equals(node.entry().location());
   }

@@ -1,6 +1,8 @@
 package io.willow.connector.hive;
 
 import io.willow.connector.hive.DirectoryWalker.Node;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileEntry;
 import io.willow.filesystem.FileStore;
 import io.willow.format.FileOptions;
@@ -18,14 +20,72 @@ final class TableDirectory {
   private final long version;
   private final boolean hasStreamingLog;
 
+  /**
+   * What is at a location. On an object store it takes one round trip, with requests that may be
+   * needless.
+   */
+  private static final class Probe {
+    /** Fewer entries than these come in one reply. */
+    private static final int PAGE_ENTRY_COUNT = 999;
+
+    List<FileEntry> roots = List.of();
+    long version;
+    boolean hasStreamingLog;
+
+    /**
+     * All entries, or null. They were not listed after {@code version} was read, so they belong to
+     * it only if it is 0.
+     */
+    @Nullable List<FileEntry> children;
+
+    static Probe run(FileStore store, String location) throws IOException {
+      Probe probe = new Probe();
+      ConcurrentIo.Step findRoots = () -> probe.roots = PathGlobs.expandLocation(store, location);
+      ConcurrentIo.Step readLog =
+          () -> probe.version = new DirectoryLog(store, location).applyLatestCommit();
+      ConcurrentIo.Step findStreamingLog =
+          () ->
+              probe.hasStreamingLog =
+                  store
+                      .listDirectory(location + "/" + ForeignLogs.STREAMING_LOG)
+                      .findAny()
+                      .isPresent();
+      if (ExternalStorage.isS3Location(location) && !PathGlobs.isPattern(location)) {
+        ConcurrentIo.runAll(
+            findRoots,
+            readLog,
+            findStreamingLog,
+            () -> {
+              List<FileEntry> first =
+                  store.listDirectory(location).limit(PAGE_ENTRY_COUNT).toList();
+              probe.children = first.size() < PAGE_ENTRY_COUNT ? first : null;
+            });
+        return probe;
+      }
+      findRoots.run();
+      if (probe.roots.equals(List.of(FileEntry.ofDirectory(location)))) {
+        readLog.run();
+        findStreamingLog.run();
+      }
+      return probe;
+    }
+  }
+
   TableDirectory(FileStore store, String location, FileOptions options) throws IOException {
     walker = new DirectoryWalker(store, options);
-    List<FileEntry> entries = PathGlobs.expandLocation(store, location);
-    boolean isOneDirectory = entries.equals(List.of(FileEntry.ofDirectory(location)));
     String streamingLog = location + "/" + ForeignLogs.STREAMING_LOG;
-    log = isOneDirectory ? new DirectoryLog(store, location) : null;
-    version = log == null ? 0 : log.applyLatestCommit();
-    hasStreamingLog = isOneDirectory && store.listDirectory(streamingLog).findAny().isPresent();
+    Probe probe = Probe.run(store, location);
+    List<FileEntry> entries = probe.roots;
+    boolean isOneDirectory = entries.equals(List.of(FileEntry.ofDirectory(location)));
+    List<FileEntry> children = isOneDirectory && probe.version == 0 ? probe.children : null;
+    // One reply without a log or a subdirectory is the whole table at one time.
+    boolean isSnapshot = children != null && children.stream().noneMatch(FileEntry::isDirectory);
+    log = isOneDirectory && !isSnapshot ? new DirectoryLog(store, location) : null;
+    version = probe.version;
+    hasStreamingLog = isOneDirectory && probe.hasStreamingLog;
+    if (children != null) {
+      walker.setEntries(location, children);
+    }
     Predicate<String> isCommitted =
         hasStreamingLog ? ForeignLogs.readStreamingLog(store, streamingLog) : _ -> true;
     Optional<String> basePath = options.get("basepath").map(path -> store.normalizeLocation(path));

@@ -83,7 +83,7 @@ record SnapshotWriter(TableHandle handle, TableMetadata planned) {
       throw new UncheckedIOException(e);
     }
     return new TableTarget(
-        new TableTarget.Directory(location, "", ".parquet", false),
+        new TableTarget.Directory(location, ".parquet", null),
         false,
         IcebergTypes.createWriteMappings(planned.schema().columns(), false));
   }

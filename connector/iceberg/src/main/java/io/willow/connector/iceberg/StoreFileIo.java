@@ -1,8 +1,11 @@
 package io.willow.connector.iceberg;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.WillowException;
-import io.willow.filesystem.FileEntry;
+import io.willow.filesystem.ConcurrentIo;
+import io.willow.filesystem.ExternalStorage;
 import io.willow.filesystem.FileStore;
 import io.willow.plan.DataFile;
 import java.io.ByteArrayInputStream;
@@ -10,13 +13,17 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
 import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;
 import org.apache.iceberg.io.PositionOutputStream;
 import org.apache.iceberg.io.SeekableInputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Gives Iceberg's library the cluster's file access, and so its allowed paths and credentials. */
 final class StoreFileIo implements FileIO {
@@ -24,9 +31,23 @@ final class StoreFileIo implements FileIO {
   private static final int UNKNOWN_LENGTH = -1;
 
   /** Most manifests take one request. */
-  private static final int READ_BYTES = 2 << 20;
+  private static final int READ_BYTES = 10 << 20;
+
+  private static final int LOCAL_READ_BYTES = 256 << 10;
+
+  /** The library puts a random UUID in the name of a file that is never written again. */
+  private static final Pattern UNIQUE_NAME =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}[^/]*$");
 
   private final transient FileStore store;
+
+  /** Metadata files of an object store. Each job would wait for a chain of them. */
+  private final transient Cache<String, byte[]> contents =
+      Caffeine.newBuilder()
+          .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
+          .weigher((String _, byte[] content) -> content.length)
+          .expireAfterAccess(Duration.ofMinutes(10))
+          .build();
 
   StoreFileIo(FileStore store) {
     this.store = store;
@@ -59,6 +80,12 @@ final class StoreFileIo implements FileIO {
         "");
   }
 
+  private void cacheContent(String location, byte[] content) {
+    if (ExternalStorage.isS3Location(location) && UNIQUE_NAME.matcher(location).find()) {
+      contents.put(location, content);
+    }
+  }
+
   FileStore getStore() {
     return store;
   }
@@ -80,6 +107,7 @@ final class StoreFileIo implements FileIO {
 
   @Override
   public void deleteFile(String path) {
+    contents.invalidate(toLocation(path));
     try {
       store.deleteFile(toLocation(path));
     } catch (IOException e) {
@@ -94,7 +122,8 @@ final class StoreFileIo implements FileIO {
 
   private final class Input implements InputFile {
     private final String path;
-    private long length;
+    private final long length;
+    private byte @Nullable [] content;
 
     Input(String path, long length) {
       this.path = path;
@@ -103,27 +132,53 @@ final class StoreFileIo implements FileIO {
 
     @Override
     public long getLength() {
-      if (length == UNKNOWN_LENGTH && !exists()) {
-        throw new WillowException(
-            ErrorCode.FILE_NOT_FOUND, "Iceberg metadata file " + path + " does not exist");
-      }
-      return length;
+      return length == UNKNOWN_LENGTH ? getContent().length : length;
     }
 
     @Override
     public boolean exists() {
-      try {
-        FileEntry entry = store.findEntry(toLocation(path));
-        length = entry == null ? length : entry.length();
-        return entry != null;
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+      return findContent() != null;
+    }
+
+    private byte[] getContent() {
+      if (!(findContent() instanceof byte[] found)) {
+        throw new WillowException(
+            ErrorCode.FILE_NOT_FOUND, "Iceberg metadata file " + path + " does not exist");
       }
+      return found;
+    }
+
+    private byte @Nullable [] findContent() {
+      String location = toLocation(path);
+      content = content == null ? contents.getIfPresent(location) : content;
+      if (content == null
+          && ConcurrentIo.callUnchecked(() -> Optional.ofNullable(store.findContent(location)))
+                  .orElse(null)
+              instanceof byte[] read) {
+        content = read;
+        cacheContent(location, read);
+      }
+      return content;
     }
 
     @Override
     public SeekableInputStream newStream() {
-      return new Reader(new DataFile(toLocation(path), getLength(), ""));
+      DataFile file = new DataFile(toLocation(path), getLength(), "");
+      boolean isWhole =
+          length == UNKNOWN_LENGTH
+              || (length <= READ_BYTES && ExternalStorage.isS3Location(file.location()));
+      return new Reader(
+          file,
+          isWhole
+              ? ByteBuffer.wrap(getContent())
+              : ByteBuffer.allocate(
+                      (int)
+                          Math.min(
+                              ExternalStorage.isS3Location(file.location())
+                                  ? READ_BYTES
+                                  : LOCAL_READ_BYTES,
+                              length))
+                  .limit(0));
     }
 
     @Override
@@ -138,9 +193,10 @@ final class StoreFileIo implements FileIO {
     private long bufferOffset;
     private long position;
 
-    Reader(DataFile file) {
+    /** {@code buffer} has the start of the file. */
+    Reader(DataFile file, ByteBuffer buffer) {
       this.file = file;
-      buffer = ByteBuffer.allocate((int) Math.min(READ_BYTES, file.length())).limit(0);
+      this.buffer = buffer;
     }
 
     @Override
@@ -213,7 +269,9 @@ final class StoreFileIo implements FileIO {
         public void close() throws IOException {
           if (!isClosed) {
             isClosed = true;
-            store.writeFile(toLocation(path), new ByteArrayInputStream(content.toByteArray()));
+            byte[] bytes = content.toByteArray();
+            store.writeFile(toLocation(path), new ByteArrayInputStream(bytes));
+            cacheContent(toLocation(path), bytes);
           }
         }
       };

@@ -1,5 +1,6 @@
 package io.willow.scheduler;
 
+import java.util.function.BooleanSupplier;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
@@ -26,9 +27,15 @@ public final class ShuffleAdmission<T extends ShuffleAdmission.Job> {
   /** In the order of their first tasks, with the bytes that are reserved for the other jobs. */
   private final SequencedMap<T, Long> reservedBytesByJob = new LinkedHashMap<>();
 
-  private ShuffleBudget budget = ShuffleBudget.UNLIMITED;
+  private final BooleanSupplier isBacklogged;
+ private ShuffleBudget budget = ShuffleBudget.UNLIMITED;
   private long totalPeakBytes;
   private long idleCoreNanos;
+
+  /** {@code isBacklogged} tells whether the cores would stay busy without a further task. */
+  public ShuffleAdmission(BooleanSupplier isBacklogged) {
+    this.isBacklogged = isBacklogged;
+  }
 
   /** Reads the claims of all started jobs again. */
   public void updateClaims(ShuffleBudget newBudget) {
@@ -52,7 +59,8 @@ public final class ShuffleAdmission<T extends ShuffleAdmission.Job> {
 
   /** Returns whether {@code job} may start its next task now. */
   public boolean admitsTask(T job) {
-    if (!budget.isLimited()) {
+    // Spilling to a fast disk costs CPU time too, but less than a core that runs out of tasks.
+    if (!budget.isLimited() || (!budget.hasSlowDisks() && !isBacklogged.getAsBoolean())) {
       return true;
     }
     Long reservedBytes = reservedBytesByJob.get(job);
@@ -67,7 +75,7 @@ public final class ShuffleAdmission<T extends ShuffleAdmission.Job> {
             - budget.getBudgetBytes();
     return claim.peakBytes() <= budget.getSmallJobBytes()
         || budget.getSmallJobBytes() + excessBytes
-            <= budget.computeSpillableBytes(job.getRemainingCpuNanos() / 4 + idleCoreNanos);
+            <= (budget.hasSlowDisks() ? budget.computeSpillableBytes(job.getRemainingCpuNanos() / 4 + idleCoreNanos) : 0);
   }
 
   /** Returns whether {@code job} may overtake a job that waits: it delays that one by little. */

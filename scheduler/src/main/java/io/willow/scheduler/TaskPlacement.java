@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskPlacement {
   private static final int SAMPLE_SIZE = 4;
+ private static final int BACKLOG_TASKS_PER_CORE = 2;
 
   /** Bounds the search for a sample where few workers are eligible. */
   private static final int MAX_DRAW_COUNT = 64;
@@ -24,6 +25,7 @@ public final class TaskPlacement {
 
   private final RandomGenerator random;
   private final List<WorkerSlots> freeWorkers = new ArrayList<>();
+ private long backlogCount;
 
   public TaskPlacement(RandomGenerator random) {
     this.random = random;
@@ -31,6 +33,11 @@ public final class TaskPlacement {
 
   public boolean hasFreeSlot() {
     return !freeWorkers.isEmpty();
+  }
+
+  /** Returns whether the workers have enough tasks to stay busy while some wait for I/O. */
+  public boolean isBacklogged() {
+    return backlogCount >= 0;
   }
 
   public int countIdleCores() {
@@ -129,9 +136,13 @@ public final class TaskPlacement {
   public void applyReport(WorkerSlots worker, WorkerReport report) {
     worker.foreignTaskCount = Math.max(0, report.taskCount() - worker.taskCount);
     worker.load.applyReport(report);
+ updateFreeWorkers(worker);
   }
 
   private void updateFreeWorkers(WorkerSlots worker) {
+    backlogCount -= worker.backlogCount;
+    worker.backlogCount = worker.isAccepting ? worker.taskCount + worker.foreignTaskCount - Math.min(worker.slotCount, BACKLOG_TASKS_PER_CORE * worker.coreCount) : 0;
+    backlogCount += worker.backlogCount;
     boolean isFree = worker.isAccepting && worker.taskCount < worker.slotCount;
     if (isFree && worker.freeIndex < 0) {
       worker.freeIndex = freeWorkers.size();

@@ -37,7 +37,8 @@ class ShuffleAdmissionTest {
     }
   }
 
-  private final ShuffleAdmission<FakeJob> admission = new ShuffleAdmission<>();
+  private boolean isBacklogged;
+ private final ShuffleAdmission<FakeJob> admission = new ShuffleAdmission<>(() -> isBacklogged);
 
   private FakeJob startJob(long heldMegabytes, long peakMegabytes) {
     FakeJob job = new FakeJob().setClaim(heldMegabytes, peakMegabytes);
@@ -88,6 +89,17 @@ class ShuffleAdmissionTest {
     assertThat(admission.admitsTask(second)).isFalse();
     admission.removeJob(first);
     admission.updateClaims(createBudget(100));
+    assertThat(admission.admitsTask(second)).isTrue();
+  }
+
+  @Test
+  void fastDisksDelayAJobOnlyWhileTheCoresHaveOtherTasks() {
+    startJob(700, 700);
+    FakeJob second = new FakeJob().setClaim(0, 700);
+    admission.updateClaims(createBudget(4000));
+    isBacklogged = true;
+    assertThat(admission.admitsTask(second)).isFalse();
+    isBacklogged = false;
     assertThat(admission.admitsTask(second)).isTrue();
   }
 

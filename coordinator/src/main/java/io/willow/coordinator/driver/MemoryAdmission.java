@@ -27,7 +27,7 @@ final class MemoryAdmission {
   private final WorkerRegistry workers;
   private final boolean plansShuffles;
   private final Collection<JobDriver> drivers;
-  private final ShuffleAdmission<JobDriver> shuffles = new ShuffleAdmission<>();
+  private final ShuffleAdmission<JobDriver> shuffles;
   private long maxOutputCount;
   private long heldOutputCount;
   private long updatedAtMillis = Long.MIN_VALUE / 2;
@@ -44,6 +44,7 @@ final class MemoryAdmission {
     this.workers = workers;
     this.plansShuffles = sizingOptions.packing().contains(Packing.ADMIT);
     this.drivers = drivers;
+ shuffles = new ShuffleAdmission<>(workers.getPlacement()::isBacklogged);
   }
 
   boolean admitsTask(JobDriver driver) {

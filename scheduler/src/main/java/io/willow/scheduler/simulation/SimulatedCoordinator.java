@@ -35,7 +35,7 @@ final class SimulatedCoordinator {
   private final LongSupplier clock;
   private final DemandPredictor predictor;
   private final TaskPlacement placement;
-  private final ShuffleAdmission<SimulatedJob> shuffles = new ShuffleAdmission<>();
+  private final ShuffleAdmission<SimulatedJob> shuffles;
   private final AdmissionQueue admission = new AdmissionQueue();
   private final JobQueue<SimulatedJob> runningJobs = new JobQueue<>();
   private final Map<WorkerSlots, SimulatedWorker> workers = new HashMap<>();
@@ -60,6 +60,7 @@ final class SimulatedCoordinator {
     capacity = cluster.getCapacity();
     predictor = cluster.createPredictor();
     placement = new TaskPlacement(random.split());
+ shuffles = new ShuffleAdmission<>(placement::isBacklogged);
     for (SimulatedWorker worker : workers) {
       this.workers.put(worker.slots, worker);
       placement.setAccepting(worker.slots, true);

@@ -1,9 +1,9 @@
 package io.willow.scheduler;
 
-import java.util.function.BooleanSupplier;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 
 /**
  * Keeps the shuffle output of concurrent jobs within a {@link ShuffleBudget}, like the banker's
@@ -28,7 +28,7 @@ public final class ShuffleAdmission<T extends ShuffleAdmission.Job> {
   private final SequencedMap<T, Long> reservedBytesByJob = new LinkedHashMap<>();
 
   private final BooleanSupplier isBacklogged;
- private ShuffleBudget budget = ShuffleBudget.UNLIMITED;
+  private ShuffleBudget budget = ShuffleBudget.UNLIMITED;
   private long totalPeakBytes;
   private long idleCoreNanos;
 
@@ -75,7 +75,9 @@ public final class ShuffleAdmission<T extends ShuffleAdmission.Job> {
             - budget.getBudgetBytes();
     return claim.peakBytes() <= budget.getSmallJobBytes()
         || budget.getSmallJobBytes() + excessBytes
-            <= (budget.hasSlowDisks() ? budget.computeSpillableBytes(job.getRemainingCpuNanos() / 4 + idleCoreNanos) : 0);
+            <= (budget.hasSlowDisks()
+                ? budget.computeSpillableBytes(job.getRemainingCpuNanos() / 4 + idleCoreNanos)
+                : 0);
   }
 
   /** Returns whether {@code job} may overtake a job that waits: it delays that one by little. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TaskPlacement {
   private static final int SAMPLE_SIZE = 4;
- private static final int BACKLOG_TASKS_PER_CORE = 2;
+  private static final int BACKLOG_TASKS_PER_CORE = 2;
 
   /** Bounds the search for a sample where few workers are eligible. */
   private static final int MAX_DRAW_COUNT = 64;
@@ -25,7 +25,7 @@ public final class TaskPlacement {
 
   private final RandomGenerator random;
   private final List<WorkerSlots> freeWorkers = new ArrayList<>();
- private long backlogCount;
+  private long backlogCount;
 
   public TaskPlacement(RandomGenerator random) {
     this.random = random;
@@ -136,12 +136,17 @@ public final class TaskPlacement {
   public void applyReport(WorkerSlots worker, WorkerReport report) {
     worker.foreignTaskCount = Math.max(0, report.taskCount() - worker.taskCount);
     worker.load.applyReport(report);
- updateFreeWorkers(worker);
+    updateFreeWorkers(worker);
   }
 
   private void updateFreeWorkers(WorkerSlots worker) {
     backlogCount -= worker.backlogCount;
-    worker.backlogCount = worker.isAccepting ? worker.taskCount + worker.foreignTaskCount - Math.min(worker.slotCount, BACKLOG_TASKS_PER_CORE * worker.coreCount) : 0;
+    worker.backlogCount =
+        worker.isAccepting
+            ? worker.taskCount
+                + worker.foreignTaskCount
+                - Math.min(worker.slotCount, BACKLOG_TASKS_PER_CORE * worker.coreCount)
+            : 0;
     backlogCount += worker.backlogCount;
     boolean isFree = worker.isAccepting && worker.taskCount < worker.slotCount;
     if (isFree && worker.freeIndex < 0) {

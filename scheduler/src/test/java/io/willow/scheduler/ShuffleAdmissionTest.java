@@ -38,7 +38,7 @@ class ShuffleAdmissionTest {
   }
 
   private boolean isBacklogged;
- private final ShuffleAdmission<FakeJob> admission = new ShuffleAdmission<>(() -> isBacklogged);
+  private final ShuffleAdmission<FakeJob> admission = new ShuffleAdmission<>(() -> isBacklogged);
 
   private FakeJob startJob(long heldMegabytes, long peakMegabytes) {
     FakeJob job = new FakeJob().setClaim(heldMegabytes, peakMegabytes);

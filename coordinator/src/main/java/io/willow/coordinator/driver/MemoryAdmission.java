@@ -44,7 +44,7 @@ final class MemoryAdmission {
     this.workers = workers;
     this.plansShuffles = sizingOptions.packing().contains(Packing.ADMIT);
     this.drivers = drivers;
- shuffles = new ShuffleAdmission<>(workers.getPlacement()::isBacklogged);
+    shuffles = new ShuffleAdmission<>(workers.getPlacement()::isBacklogged);
   }
 
   boolean admitsTask(JobDriver driver) {

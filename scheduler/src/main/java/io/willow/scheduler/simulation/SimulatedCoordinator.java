@@ -60,7 +60,7 @@ final class SimulatedCoordinator {
     capacity = cluster.getCapacity();
     predictor = cluster.createPredictor();
     placement = new TaskPlacement(random.split());
- shuffles = new ShuffleAdmission<>(placement::isBacklogged);
+    shuffles = new ShuffleAdmission<>(placement::isBacklogged);
     for (SimulatedWorker worker : workers) {
       this.workers.put(worker.slots, worker);
       placement.setAccepting(worker.slots, true);

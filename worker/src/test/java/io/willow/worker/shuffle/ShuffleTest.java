@@ -156,6 +156,23 @@ class ShuffleTest extends ShuffleTestBase {
   }
 
   @Test
+  void halvesHexadecimalStringsOfAnyLengthWithRareOtherBytes() throws IOException {
+    startNodes(false);
+    types = List.of(DataType.VARCHAR);
+    Random random = new Random(1);
+    List<List<Object>> rows =
+        IntStream.range(0, 30_000)
+            .mapToObj(
+                row -> new BigInteger(128, random).toString(16) + (row % 999 == 0 ? "ÿ!" : ""))
+            .map(List::<Object>of)
+            .toList();
+    writeRows(0, 5, rows, random);
+    assertThat(countRows(readPartitions(0, 5))).isEqualTo(countRows(rows));
+    assertThat(nodes.getFirst().shuffle.getOutput(getMapId(0)).getEncodedBytes())
+        .isLessThan(30_000 * 20);
+  }
+
+  @Test
   void mergesOutputsOfManyMapsWithoutMixingSubsets() throws IOException {
     startNodes(false);
     DataNode source = nodes.get(1);

@@ -64,7 +64,7 @@ public final class StageSymbolTables {
       return null;
     }
     buildCount++;
-    SymbolTable table = sample.buildTable();
+    SymbolTable table = sample.buildTable(scratch);
     double ratio = sample.measureRatio(table, scratch);
     if (ratio > MAX_USEFUL_RATIO) {
       failureCounts.merge(column, 1, Integer::sum);

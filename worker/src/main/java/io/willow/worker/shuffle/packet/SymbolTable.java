@@ -46,6 +46,7 @@ public final class SymbolTable {
   private final byte[] byteCodes = new byte[256];
   private final byte[] lengths = new byte[256];
   private int symbolCount;
+  private boolean hasLongSymbols;
 
   /** Takes {@code candidates} in order, and skips those whose hash slot is taken. */
   SymbolTable(Iterable<Symbol> candidates) {
@@ -61,6 +62,7 @@ public final class SymbolTable {
         words[4 * symbolCount + 2] = getMask(symbol.length);
         words[4 * symbolCount + 3] = getMask(symbol.length - 8);
         lengths[symbolCount++] = (byte) symbol.length;
+        hasLongSymbols |= symbol.length > 2;
       }
     }
   }
@@ -107,17 +109,43 @@ public final class SymbolTable {
 
   /** Returns the end of the output, which has room for {@code 2 * length} bytes. */
   public long encode(long source, int length, long target) {
+    return hasLongSymbols
+        ? encodeSymbols(source, length, target)
+        : encodePairs(source, length, target);
+  }
+
+  private long encodeSymbols(long source, int length, long target) {
     for (long end = source + length; Loops.continuesShortLoop(source, end); ) {
       int match = findSymbol(source, (int) (end - source));
-      NativeMemory.putByte(target, (byte) match);
-      target += 1;
-      if ((match & 0xFF) == ESCAPE) {
-        NativeMemory.putByte(target, NativeMemory.getByte(source));
-        target += 1;
-      }
+      target = writeCode(match & 0xFF, NativeMemory.getByte(source), target);
       source += match >>> 8;
     }
     return target;
+  }
+
+  /** No step depends on the length of the last symbol, which makes this four times as fast. */
+  private long encodePairs(long source, int length, long target) {
+    for (long end = source + (length & -2); Loops.continuesShortLoop(source, end); source += 2) {
+      int bytes = NativeMemory.getShort(source) & 0xFFFF;
+      int pair = pairSymbols[hash(bytes)];
+      if (pair >>> 8 == bytes) {
+        NativeMemory.putByte(target++, (byte) pair);
+      } else {
+        target = encodeByte(source + 1, encodeByte(source, target));
+      }
+    }
+    return length % 2 == 0 ? target : encodeByte(source, target);
+  }
+
+  private long encodeByte(long source, long target) {
+    byte value = NativeMemory.getByte(source);
+    return writeCode(byteCodes[value & 0xFF] & 0xFF, value, target);
+  }
+
+  /** Always writes {@code value} too, but keeps it only after the escape code. */
+  private static long writeCode(int code, byte value, long target) {
+    NativeMemory.putShort(target, (short) (code | value << 8));
+    return target + 1 + ((code + 1) >>> 8);
   }
 
   void writeStoredForm(long target) {

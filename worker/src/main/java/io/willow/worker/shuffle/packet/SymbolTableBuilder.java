@@ -19,6 +19,7 @@ public final class SymbolTableBuilder {
   private static final int GENERATION_COUNT = 7;
 
   private static final int MIN_OCCURRENCE_COUNT = 3;
+  private static final double MAX_PAIR_TABLE_LOSS = 1.15;
 
   /** A byte without a symbol takes two, and the sample understates how many bytes are left over. */
   private static final int SINGLE_BYTE_WEIGHT = 4;
@@ -37,13 +38,22 @@ public final class SymbolTableBuilder {
     }
   }
 
-  SymbolTable buildTable() {
+  /** Random identifiers, such as hexadecimal ones, gain nothing from symbols above two bytes. */
+  SymbolTable buildTable(Scratch scratch) {
+    SymbolTable pairTable = runGenerations(1, /* dropsUnusedSymbols= */ false);
+    SymbolTable table = runGenerations(GENERATION_COUNT, /* dropsUnusedSymbols= */ true);
+    return measureRatio(pairTable, scratch) <= MAX_PAIR_TABLE_LOSS * measureRatio(table, scratch)
+        ? pairTable
+        : table;
+  }
+
+  private SymbolTable runGenerations(int generationCount, boolean dropsUnusedSymbols) {
     SymbolTable table = new SymbolTable(List.of());
-    for (int generation = 1; generation <= GENERATION_COUNT; generation++) {
+    for (int generation = 1; generation <= generationCount; generation++) {
       Map<Symbol, Integer> counts = new HashMap<>();
+      boolean concatenates = generation < generationCount || !dropsUnusedSymbols;
       for (int index = 0; index < sampleCount; index++) {
-        countSymbols(
-            table, addresses[index], lengths[index], generation < GENERATION_COUNT, counts);
+        countSymbols(table, addresses[index], lengths[index], concatenates, counts);
       }
       table =
           new SymbolTable(

@@ -57,6 +57,7 @@ public final class ControlPlane {
       EventLoop loop,
       RandomGenerator random,
       ReplicatedLog log,
+      long lazyProposalMillis,
       JobPreparer preparer,
       Observer observer) {}
 
@@ -119,7 +120,8 @@ public final class ControlPlane {
     EventRouter router = new EventRouter();
     state = new ClusterState(router);
     background = new BackgroundQueue(loop);
-    proposer = new Proposer(self.sessionId(), loop, environment.log());
+    proposer =
+        new Proposer(self.sessionId(), loop, environment.log(), environment.lazyProposalMillis());
     workers = new WorkerRegistry(loop, environment.random(), state.getMembers(), router);
     locator = new BlockLocator(state, workers);
     this.predictor = predictor;

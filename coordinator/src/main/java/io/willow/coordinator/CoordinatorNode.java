@@ -77,6 +77,11 @@ public final class CoordinatorNode implements AutoCloseable {
   private static final long DEFAULT_HISTORY_DAYS = 30;
   private static final long DEFAULT_HISTORY_BYTES = 2L << 30;
 
+  /**
+   * A short job logs its layouts with its commit. A failover repeats at most this much of a stage.
+   */
+  private static final long LAZY_PROPOSAL_MILLIS = 500;
+
   /** A worker's reader blocks beyond this backlog, which pushes back through TCP. */
   private static final int MAX_QUEUED_EVENTS_PER_WORKER = 256;
 
@@ -155,12 +160,19 @@ public final class CoordinatorNode implements AutoCloseable {
             sessionId,
             ProcessHandle.current().pid(),
             config.dataDirectory().toString());
+    int unshardedJobCount =
+        Math.toIntExact(config.getLong("coordinator.unsharded-jobs", DEFAULT_UNSHARDED_JOBS));
     controlPlane =
         new ControlPlane(
             self,
             new ControlPlane.Environment(
-                loop, new SplittableRandom(), bridge, preparer, new ServiceObserver()),
-            Math.toIntExact(config.getLong("coordinator.unsharded-jobs", DEFAULT_UNSHARDED_JOBS)),
+                loop,
+                new SplittableRandom(),
+                bridge,
+                LAZY_PROPOSAL_MILLIS,
+                preparer,
+                new ServiceObserver()),
+            unshardedJobCount,
             new SizingOptions(
                 config.getLong("coordinator.max-task-bytes", Long.MAX_VALUE),
                 config.getLong("scheduler.partition-size-percent", 100),
@@ -192,7 +204,8 @@ public final class CoordinatorNode implements AutoCloseable {
             sessionId,
             controlPlane.getState(),
             controlPlane.getProposer(),
-            new DefinitionLoader(access, controlPlane.getState(), storage));
+            new DefinitionLoader(access, controlPlane.getState(), storage),
+            unshardedJobCount);
     inspector = new TaskInspector(access, loop, controlPlane.getWorkers());
     recorder =
         new HistoryRecorder(
@@ -358,7 +371,7 @@ public final class CoordinatorNode implements AutoCloseable {
     @Override
     public void append(LogEntry entry) {
       // Compression would block the loop for up to 30 ms. The state ignores a late duplicate.
-      Thread.startVirtualThread(() -> raft.append(StateCodec.ENTRY.encode(entry)));
+      raft.append(() -> StateCodec.ENTRY.encode(entry));
     }
 
     @Override

@@ -136,7 +136,7 @@ final class StageSequencer {
     }
     // Tasks start without waiting for the log. If the layout is never committed, the next
     // driver discards their output.
-    proposer.propose(
+    proposer.proposeLazily(
         new Command.FixLayout(job.id(), planFingerprint, stage.plan.id(), stage.getLayout()));
   }
 }

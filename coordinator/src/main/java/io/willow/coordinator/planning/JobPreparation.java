@@ -68,6 +68,7 @@ final class JobPreparation {
   }
 
   private PreparedJob prepareSql(String sql) {
+    context.prefetchTables();
     return switch (SqlPlanner.planStatement(sql, context)) {
       case PlannedStatement.Query query ->
           statements.prepareQuery(query.plan(), new PreparedJob.Rows(query.plan().schema()));

@@ -8,6 +8,7 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.SplitList;
+import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
@@ -30,11 +31,14 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,12 +49,15 @@ final class SnapshotContext implements PlanningContext {
   /** Splits grow with the table so that their number stays near this. */
   private static final int MAX_SPLIT_COUNT = 16_384;
 
+  private static final int MAX_CONCURRENT_TABLES = 16;
+
   private final JobPreparer.Request request;
   private final Connectors connectors;
   private final JobContext job;
   private final PlannerSettings settings;
-  private final Map<String, TableSnapshot> tables = new HashMap<>();
-  private final Map<ScanKey, SplitList> splitsByScan = new HashMap<>();
+  private final Map<String, TableSnapshot> tables = new ConcurrentHashMap<>();
+  private final Map<ScanKey, SplitList> splitsByScan = new ConcurrentHashMap<>();
+  private final Map<String, CompletableFuture<TableSnapshot>> prefetchedTables = new HashMap<>();
 
   private final Map<String, Set<String>> selectedFiles = new HashMap<>();
 
@@ -64,6 +71,43 @@ final class SnapshotContext implements PlanningContext {
     this.settings = settings;
     JobContext identity = Connectors.createContext(request.job());
     job = new JobContext(identity.id(), identity.startTime(), this::findTimeZone);
+  }
+
+  /** Lists the job's outside tables while its statement is parsed. */
+  void prefetchTables() {
+    request.job().spec().inputs().stream()
+        .filter(
+            name ->
+                request.tables().get(name) instanceof TableVersion table
+                    && table.definition().findRecord() != null)
+        .limit(MAX_CONCURRENT_TABLES)
+        .forEach(
+            name ->
+                prefetchedTables.put(
+                    name,
+                    CompletableFuture.supplyAsync(
+                        () -> requireNonNull(connectors.loadTable(name, request.tables(), job)),
+                        Thread::startVirtualThread)));
+  }
+
+  /** Plans the splits of different tables concurrently, ahead of {@link #planSplits}. */
+  void prefetchSplits(List<PlanNode.Scan> scans) {
+    Map<TableSnapshot, List<PlanNode.Scan>> scansByTable = new IdentityHashMap<>();
+    for (PlanNode.Scan scan : scans) {
+      if (tables.get(scan.table()) instanceof TableSnapshot table
+          && scansByTable.size() < MAX_CONCURRENT_TABLES) {
+        scansByTable.computeIfAbsent(table, _ -> new ArrayList<>()).add(scan);
+      }
+    }
+    if (scansByTable.size() > 1) {
+      scansByTable.values().stream()
+          .map(
+              tableScans ->
+                  CompletableFuture.runAsync(
+                      () -> tableScans.forEach(this::planSplits), Thread::startVirtualThread))
+          .toList()
+          .forEach(ThreadEventLoop::joinUnwrapped);
+    }
   }
 
   private ZoneId findTimeZone() {
@@ -102,7 +146,12 @@ final class SnapshotContext implements PlanningContext {
 
   /** Returns null for a view and for a name that does not exist. */
   @Nullable TableSnapshot findTable(String name) {
-    return tables.computeIfAbsent(name, _ -> connectors.loadTable(name, request.tables(), job));
+    return tables.computeIfAbsent(
+        name,
+        _ ->
+            prefetchedTables.get(name) instanceof CompletableFuture<TableSnapshot> table
+                ? ThreadEventLoop.joinUnwrapped(table)
+                : connectors.loadTable(name, request.tables(), job));
   }
 
   TableSnapshot getTable(String name) {
@@ -236,13 +285,16 @@ final class SnapshotContext implements PlanningContext {
 
   /** The splits do not depend on the cluster's size, so every driver of the job gets the same. */
   SplitList planSplits(PlanNode.Scan scan) {
-    return splitsByScan.computeIfAbsent(
-        new ScanKey(scan.table(), scan.columns(), scan.filters()),
-        _ -> {
-          try (Stream<ScanSplit> splits = openSplits(scan)) {
-            return SplitList.collect(splits.iterator());
-          }
-        });
+    ScanKey key = new ScanKey(scan.table(), scan.columns(), scan.filters());
+    // Unlike computeIfAbsent, this holds no lock during I/O.
+    if (splitsByScan.get(key) instanceof SplitList planned) {
+      return planned;
+    }
+    try (Stream<ScanSplit> splits = openSplits(scan)) {
+      SplitList planned = SplitList.collect(splits.iterator());
+      splitsByScan.put(key, planned);
+      return planned;
+    }
   }
 
   private Stream<ScanSplit> openSplits(PlanNode.Scan scan) {

@@ -11,6 +11,7 @@ import io.willow.coordinator.state.CatalogChange;
 import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.plan.JobPlan;
+import io.willow.plan.PlanNode;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSpec;
@@ -152,11 +153,19 @@ final class TableStatements {
   }
 
   PreparedJob prepareWrite(JobPlan plan, Transaction transaction) {
-    return StagePreparation.prepareJob(plan, context, transaction, new PreparedJob.NoResult());
+    return prepareStages(plan, transaction, new PreparedJob.NoResult());
   }
 
   PreparedJob prepareQuery(JobPlan plan, PreparedJob.Result result) {
-    return StagePreparation.prepareJob(
-        plan, context, new ManagedTransaction(new CatalogChange.None()), result);
+    return prepareStages(plan, new ManagedTransaction(new CatalogChange.None()), result);
+  }
+
+  private PreparedJob prepareStages(
+      JobPlan plan, Transaction transaction, PreparedJob.Result result) {
+    context.prefetchSplits(
+        plan.stages().stream()
+            .flatMap(stage -> stage.findNodes(PlanNode.Scan.class).stream())
+            .toList());
+    return StagePreparation.prepareJob(plan, context, transaction, result);
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -265,10 +266,10 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /**
-   * Tries once, without blocking, to append {@code entry} through the current leader. The caller
-   * learns of success from {@link LogConsumer#applyEntry} and retries otherwise.
+   * Tries once, without blocking, to encode an entry and append it through the current leader. The
+   * caller learns of success from {@link LogConsumer#applyEntry} and retries otherwise.
    */
-  public void append(byte[] entry) {
+  public void append(Supplier<byte[]> encoder) {
     String leaderId = getLeaderId();
     if (leaderId == null) {
       return;
@@ -276,6 +277,7 @@ public final class RaftNode implements AutoCloseable {
     executor.execute(
         () -> {
           try {
+            byte[] entry = encoder.get();
             if (leaderId.equals(options.nodeId())) {
               submitEntry(entry);
             } else {

@@ -33,14 +33,17 @@ public final class Proposer {
   private final long sessionId;
   private final EventLoop loop;
   private final ReplicatedLog log;
+  private final long lazyDelayMillis;
   private final Deque<Proposal> queued = new ArrayDeque<>();
   private List<Proposal> batch = List.of();
   private @Nullable LogEntry entryInFlight;
+  private boolean isEntryDue;
   private long lastSequence;
   private long resendAtMillis;
   private long retryDelayMillis;
 
-  public Proposer(long sessionId, EventLoop loop, ReplicatedLog log) {
+  public Proposer(long sessionId, EventLoop loop, ReplicatedLog log, long lazyDelayMillis) {
+    this.lazyDelayMillis = lazyDelayMillis;
     this.sessionId = sessionId;
     this.loop = loop;
     this.log = log;
@@ -56,12 +59,41 @@ public final class Proposer {
    * @throws WillowException if the command is too large for one log entry
    */
   public void propose(Command command, Runnable onApplied) {
+    queueCommand(command, onApplied);
+    requestEntry();
+  }
+
+  private void requestEntry() {
+    if (!isEntryDue && !queued.isEmpty()) {
+      isEntryDue = true;
+      loop.execute(this::sendNextEntry);
+    }
+  }
+
+  /**
+   * Queues a command for which nothing waits. It joins the next entry, or causes one after {@code
+   * lazyDelayMillis}.
+   */
+  public void proposeLazily(Command command) {
+    queueCommand(command, () -> {});
+    if (lazyDelayMillis == 0) {
+      requestEntry();
+    } else if (queued.size() == 1) {
+      long sequence = lastSequence;
+      loop.schedule(
+          lazyDelayMillis,
+          () -> {
+            if (sequence == lastSequence) {
+              requestEntry();
+            }
+          });
+    }
+  }
+
+  private void queueCommand(Command command, Runnable onApplied) {
     int encodedBytes = CODEC.encode(command).length;
     if (encodedBytes > TARGET_ENTRY_BYTES) {
       checkFitsEntry(command);
-    }
-    if (queued.isEmpty()) {
-      loop.execute(this::sendNextEntry);
     }
     queued.add(new Proposal(command, encodedBytes, onApplied));
   }
@@ -80,7 +112,7 @@ public final class Proposer {
   }
 
   private void sendNextEntry() {
-    if (entryInFlight != null || queued.isEmpty()) {
+    if (entryInFlight != null || !isEntryDue) {
       return;
     }
     batch = new ArrayList<>();
@@ -91,6 +123,7 @@ public final class Proposer {
       entryBytes += batch.getLast().encodedBytes();
     } while (!queued.isEmpty()
         && entryBytes + queued.element().encodedBytes() <= TARGET_ENTRY_BYTES);
+    isEntryDue = !queued.isEmpty();
     entryInFlight =
         new LogEntry(
             sessionId,

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -78,20 +78,28 @@ public final class ControlAccess {
 
   /** Returns once {@code command} is durable on a majority and applied locally. */
   void commit(Command command) {
-    AtomicBoolean isApplied =
+    commit(() -> List.of(command));
+  }
+
+  /** As above, for commands that are created on the loop and normally share one entry. */
+  void commit(Supplier<List<Command>> commands) {
+    AtomicInteger pendingCount =
         callOnLoop(
             () -> {
               checkAvailable();
-              AtomicBoolean flag = new AtomicBoolean();
+              AtomicInteger count = new AtomicInteger();
               try {
-                proposer.propose(command, () -> flag.set(true));
+                for (Command command : commands.get()) {
+                  count.incrementAndGet();
+                  proposer.propose(command, count::decrementAndGet);
+                }
               } catch (WillowException e) {
                 throw new ApiException(
                     ApiException.Kind.TOO_LARGE, String.valueOf(e.getMessage()), e);
               }
-              return flag;
+              return count;
             });
-    if (!waitUntil(isApplied::get, COMMIT_TIMEOUT_MILLIS)) {
+    if (!waitUntil(() -> pendingCount.get() == 0, COMMIT_TIMEOUT_MILLIS)) {
       throw new ApiException(
           ApiException.Kind.UNAVAILABLE,
           "A majority of coordinators did not confirm the request within "

@@ -3,7 +3,6 @@ package io.willow.coordinator.service;
 import io.willow.connector.hive.HiveConnector;
 import io.willow.coordinator.planning.NameDefinitions;
 import io.willow.coordinator.state.ClusterState;
-import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.filesystem.ExternalStorage;
@@ -55,11 +54,12 @@ public final class DefinitionLoader {
     return loadDefinitions(names).addLocks(job, files);
   }
 
-  /** Returns what {@code names}, and the names that they reach through views, may stand for. */
+  /**
+   * Returns what {@code names}, and the names that they reach through views, may stand for in the
+   * local state.
+   */
   NameDefinitions loadDefinitions(Collection<String> names) {
-    if (!names.isEmpty()) {
-      access.commit(new Command.Barrier());
-    }
+
     Map<String, List<String>> viewInputs = new HashMap<>();
     Map<String, List<String>> locations = new HashMap<>();
     List<String> pending = new ArrayList<>(names);

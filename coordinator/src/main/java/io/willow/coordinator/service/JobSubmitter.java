@@ -17,6 +17,7 @@ import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.JobTable;
+import io.willow.coordinator.state.Members;
 import io.willow.coordinator.state.RetrySelection;
 import io.willow.coordinator.state.Run;
 import io.willow.coordinator.state.RunRetention;
@@ -24,6 +25,7 @@ import io.willow.coordinator.state.RunSpec;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.sql.TargetFiles;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,18 +42,25 @@ public final class JobSubmitter {
 
   private static final int MAX_ID_LENGTH = 200;
 
+  /** Below every admission limit, so the leader would admit each ready job. */
+  private static final int MAX_IDLE_JOB_COUNT = 64;
+
   private final ControlAccess access;
   private final long ownSessionId;
   private final ClusterState state;
   private final Proposer proposer;
+  private final int maxIdleJobCount;
   private final DefinitionLoader definitions;
 
+  /** See {@link JobDispatcher} for {@code unshardedJobCount}. */
   public JobSubmitter(
       ControlAccess access,
       long ownSessionId,
       ClusterState state,
       Proposer proposer,
-      DefinitionLoader definitions) {
+      DefinitionLoader definitions,
+      int unshardedJobCount) {
+    maxIdleJobCount = Math.min(unshardedJobCount, MAX_IDLE_JOB_COUNT);
     this.ownSessionId = ownSessionId;
     this.state = state;
     this.proposer = proposer;
@@ -250,13 +259,40 @@ public final class JobSubmitter {
         .callOnLoop(lookup)
         // A coordinator that is catching up may still hold a run that has expired.
         .flatMap(_ -> access.readLatest(lookup))
-        .or(
-            () -> {
-              access.commit(new Command.SubmitRun(spec, jobs.get()));
-              return access.callOnLoop(lookup);
-            })
+        .or(() -> commitSubmission(spec, jobs, lookup))
         .orElseThrow(() -> createQueueFullError(jobCount))
         .firstJobId();
+  }
+
+  /** Usually takes one log entry, which also admits a single job to a cluster with few others. */
+  private Optional<Run> commitSubmission(
+      RunSpec spec, Supplier<List<JobSpec>> jobs, Supplier<Optional<Run>> lookup) {
+    if (spec.hasOwner()) {
+      access.commit(new Command.SubmitRun(spec, jobs.get()));
+      return access.callOnLoop(lookup);
+    }
+    long nextJobId = access.callOnLoop(state.getJobs()::getNextJobId);
+    List<JobSpec> ordered = jobs.get();
+    access.commit(
+        () -> {
+          List<Command> commands =
+              new ArrayList<>(List.of(new Command.TrySubmitRun(spec, ordered, nextJobId)));
+          if (ordered.size() == 1
+              && access.findLeaderId() instanceof String leaderId
+              && state.getMembers().findCoordinator(leaderId)
+                  instanceof Members.Coordinator leader) {
+            commands.add(new Command.AdmitIfIdle(spec.id(), leader.sessionId(), maxIdleJobCount));
+          }
+          return commands;
+        });
+    return access
+        .callOnLoop(lookup)
+        .or(
+            () -> {
+              // The local state now has every job that was submitted before this request.
+              access.commit(new Command.SubmitRun(spec, jobs.get()));
+              return access.callOnLoop(lookup);
+            });
   }
 
   private static void checkNotExpired(JobTable jobs, String runId) {

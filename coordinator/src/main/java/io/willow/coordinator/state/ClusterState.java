@@ -104,6 +104,18 @@ public final class ClusterState {
         listener.onWorkerChanged(drain.workerId());
       }
       case Command.SubmitRun submit -> jobs.submitRun(submit.run(), submit.jobs(), timeMillis);
+      case Command.TrySubmitRun submit -> {
+        if (!jobs.hasWriterSince(submit.observedNextJobId(), submit.jobs())) {
+          jobs.submitRun(submit.run(), submit.jobs(), timeMillis);
+        }
+      }
+      case Command.AdmitIfIdle admit -> {
+        if (jobs.getUnfinishedJobCount() <= admit.maxJobCount()
+            && jobs.findRun(admit.runId()) instanceof Run run) {
+          jobs.assignDriver(
+              new Command.AssignDriver(run.firstJobId(), 1, admit.sessionId()), timeMillis);
+        }
+      }
       case Command.ConfirmInventory confirm ->
           members.confirmInventory(confirm.workerId(), confirm.incarnation());
       case Command.RetryRun retry -> jobs.retryRun(retry, timeMillis);

@@ -25,6 +25,15 @@ public sealed interface Command {
   record SubmitRun(RunSpec run, List<JobSpec> jobs) implements Command {}
 
   /**
+   * Like {@link SubmitRun}, for jobs that were ordered against a replica that may have lagged. It
+   * is ignored if a job since {@code observedNextJobId} writes a name that they use.
+   */
+  record TrySubmitRun(RunSpec run, List<JobSpec> jobs, long observedNextJobId) implements Command {}
+
+  /** Admits the first job of a run if at most {@code maxJobCount} jobs are unfinished. */
+  record AdmitIfIdle(String runId, long sessionId, int maxJobCount) implements Command {}
+
+  /**
    * Starts the next attempt of a finished run. Its committed jobs stay, and {@code jobs} replace
    * the others.
    */

@@ -3,6 +3,7 @@ package io.willow.coordinator.state;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.api.JobState;
+import io.willow.spi.RowScope;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -140,6 +142,19 @@ public final class JobTable {
         && canQueueJobs(jobSpecs.size())) {
       startAttempt(spec, 1, List.of(), jobSpecs, timeMillis);
     }
+  }
+
+  /** Returns whether a job from {@code firstJobId} on may write a name that {@code specs} use. */
+  boolean hasWriterSince(long firstJobId, List<JobSpec> specs) {
+    Collection<Job> later = jobs.tailMap(firstJobId, true).values();
+    Set<String> targets =
+        later.stream()
+            .flatMap(job -> job.spec().listTargets().stream())
+            .collect(Collectors.toSet());
+    return later.size() < nextJobId - firstJobId
+        || specs.stream()
+            .flatMap(spec -> Stream.concat(spec.inputs().stream(), spec.listTargets().stream()))
+            .anyMatch(targets::contains);
   }
 
   public boolean canQueueJobs(int jobCount) {
@@ -355,7 +370,8 @@ public final class JobTable {
                 : text),
         spec.target(),
         spec.inputs(),
-        0);
+        0,
+        new JobSpec.Locks(Map.of(), RowScope.ALL, spec.locks().secondTarget(), List.of()));
   }
 
   private void finishRun(Run run) {

@@ -401,7 +401,7 @@ class RaftNodeTest {
             .iterator()
             .next()
             .node()
-            .append((value + " ".repeat(paddingLength)).getBytes(StandardCharsets.UTF_8));
+            .append(() -> (value + " ".repeat(paddingLength)).getBytes(StandardCharsets.UTF_8));
       }
       Thread.sleep(5);
     }

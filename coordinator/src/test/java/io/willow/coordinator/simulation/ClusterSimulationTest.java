@@ -155,6 +155,20 @@ class ClusterSimulationTest {
   }
 
   @Test
+  void layoutsThatAreLoggedLateKeepEveryInvariant() {
+    for (long seed = 0; seed < 40; seed++) {
+      new RandomFaultScenario(
+              new SimulatedCluster(
+                  seed,
+                  ProtocolBug.NONE,
+                  new PushMergePolicy(PushMergePolicy.DEFAULT_MIN_SOURCE_COUNT, 1),
+                  1,
+                  500))
+          .run();
+    }
+  }
+
+  @Test
   void newDriverRerunsNoTask() {
     SimulatedCluster cluster = startReplacement();
     waitForWriteStage(cluster);

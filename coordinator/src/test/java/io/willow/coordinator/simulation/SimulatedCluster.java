@@ -26,6 +26,7 @@ final class SimulatedCluster {
   final VirtualTime time = new VirtualTime();
   final SplittableRandom random;
   final ProtocolBug bug;
+  final long lazyProposalMillis;
   final int workerCoreCount;
   final PushMergePolicy pushMergePolicy;
   final List<SimulatedCoordinator> coordinators;
@@ -57,6 +58,16 @@ final class SimulatedCluster {
 
   SimulatedCluster(
       long seed, ProtocolBug bug, PushMergePolicy pushMergePolicy, int workerCoreCount) {
+    this(seed, bug, pushMergePolicy, workerCoreCount, 0);
+  }
+
+  SimulatedCluster(
+      long seed,
+      ProtocolBug bug,
+      PushMergePolicy pushMergePolicy,
+      int workerCoreCount,
+      long lazyProposalMillis) {
+    this.lazyProposalMillis = lazyProposalMillis;
     this.workerCoreCount = workerCoreCount;
     this.pushMergePolicy = pushMergePolicy;
     this.bug = bug;

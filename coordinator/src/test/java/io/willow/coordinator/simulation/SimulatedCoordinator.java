@@ -34,7 +34,12 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog,
     appliedCount = 0;
     var environment =
         new ControlPlane.Environment(
-            process, cluster.random.split(), this, this, new ControlPlane.Observer() {});
+            process,
+            cluster.random.split(),
+            this,
+            cluster.lazyProposalMillis,
+            this,
+            new ControlPlane.Observer() {});
     controlPlane =
         new ControlPlane(
             new Members.Coordinator(id, cluster.random.nextLong(1, Long.MAX_VALUE), 0, ""),

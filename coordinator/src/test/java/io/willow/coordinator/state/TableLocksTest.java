@@ -118,6 +118,33 @@ class TableLocksTest {
     assertThat(state.getJobs().getUnfinishedJobCount()).isZero();
   }
 
+  @Test
+  void submissionThatMissedAWriterOfItsNamesIsIgnored() {
+    submitRun(createWriter(1));
+    List<JobSpec> reader = List.of(createReader(RowScope.ALL));
+    apply(new Command.TrySubmitRun(RunSpec.createDefault("stale"), reader, 1));
+    apply(
+        new Command.TrySubmitRun(
+            RunSpec.createDefault("unrelated"), List.of(createFileJob("u", "/u", true)), 1));
+    apply(new Command.TrySubmitRun(RunSpec.createDefault("current"), reader, 2));
+
+    assertThat(state.getJobs().getRuns())
+        .extracting(run -> run.spec().id())
+        .containsExactly("run-0", "unrelated", "current");
+  }
+
+  @Test
+  void onlyAReadyJobOfAnIdleClusterIsAdmittedAtOnce() {
+    submitRun(createWriter(1));
+    submitRun(createWriter(1));
+    apply(new Command.AdmitIfIdle("run-0", 1, 1));
+    apply(new Command.AdmitIfIdle("run-1", 1, 2));
+    assertThat(state.getJobs().getRunningJobCount()).isZero();
+
+    apply(new Command.AdmitIfIdle("run-0", 1, 2));
+    assertThat(state.getJobs().getJob(1).getState()).isEqualTo(JobState.RUNNING);
+  }
+
   private static JobSpec createFileJob(String name, String location, boolean isWrite) {
     return new JobSpec(
             name,

@@ -66,7 +66,7 @@ final class LeaderHarness implements EventLoop, ReplicatedLog, JobPreparer {
         new ControlPlane(
             new Members.Coordinator(ID, 1, 0, ""),
             new ControlPlane.Environment(
-                this, new SplittableRandom(), this, this, new ControlPlane.Observer() {}),
+                this, new SplittableRandom(), this, 0, this, new ControlPlane.Observer() {}),
             1,
             SizingOptions.DEFAULT,
             new PushMergePolicy(

@@ -126,3 +126,51 @@ on one cluster of three, which keeps 20,000 tables:
 | 40,000 | 54 | 6 | 2.6 |
 | 60,000 | 56 | 6 | 2.2 |
 | 80,000 | 58 | 10 | 2.5 |
+
+## The thresholds that came out of this
+
+Moved here from the manual.
+
+### Admission
+
+As many jobs run at once as the cluster has cores, at least 128 and at most 4,096, and as many again with a positive priority. A queue may
+always fill its weighted part of that limit. A coordinator plans further jobs only while fewer than 128, or two per worker group, wait for slots.
+
+Of several queues, the one that came first fills the task slots. Each other runs its share of the cores as tasks that exceed the slots and
+preempt others. If the first leaves cores idle, the next takes its role.
+
+### Worker groups
+
+Workers form groups of at least 16 cores, on as few hosts as possible. While two or more jobs per group are
+running, a job of normal priority that scans at most 256 MB per core of a group keeps its tasks in one group,
+unless that is full or another worker has an idle core. The replicas of a worker's files go to about 16 fixed
+partners. So a worker has few peers at any cluster size, and reuses its connections to them.
+
+Above about 200 workers, start coordinators with `--coordinator-heap 4g`, which also selects a concurrent collector and the
+optimizing compiler. Where a coordinator shares its host with at least 32 workers and two per processor, those start at nice 15.
+
+### Failure detection
+
+| Worker | Heartbeat interval |
+|---|---|
+| Busy | 100 ms per 100 workers in the cluster, at most 1 s |
+| Idle | 1 s |
+| Idle for 30 s | 4 s; the 3 s are announced and added to its timeout |
+
+| Evidence | A silent worker's work moves after |
+|---|---|
+| Its connection closes | At once |
+| None | 2.5 s |
+| Its recent heartbeats were late | 2.5 times the longest recent gap, at most 15 s |
+| In the last 30 s, a worker on its host saw over 8 runnable threads per processor, except in a past burst of under 3 s | 15 s |
+| A tenth of all workers, and at least 8, were recently late; or most are late now | 15 s |
+
+A wrongly suspected worker keeps its outputs, and drivers adopt them when it answers again. Overloaded hosts
+get no speculative attempts.
+
+### Connections between workers
+
+A worker keeps at most 128 idle connections to other workers, and a running task has at most five.
+It accepts as many as fit half of its heap: 24 KB each, or 96 KB with TLS.
+At three quarters of that it closes the longest idle ones. An idle TLS connection holds no record buffer.
+Socket buffers are fixed at 128 KB on workers under 2 GB, and otherwise at 256 KB between hosts.

@@ -4,7 +4,7 @@ import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.plan.ScanSplit;
 import io.willow.plan.WideRowMinimum;
 import io.willow.rpc.BlockId;
-import io.willow.rpc.codec.RecordCodec;
+import io.willow.rpc.control.SplitPages;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,10 +24,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.zip.DataFormatException;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
-import java.util.zip.Inflater;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,11 +47,8 @@ public final class SplitList {
   /** A smaller stored file is not worth a task boundary. */
   private static final long MIN_LARGE_BLOCK_BYTES = 16 << 20;
 
-  private record SplitPage(List<ScanSplit> splits) {}
-
-  private static final RecordCodec<SplitPage> PAGE_CODEC = RecordCodec.of(SplitPage.class);
-
   private final MemorySegment content;
+  private final boolean hasStoredFiles;
   private final long[] pageEndOffsets;
   private final int[] pageEncodedBytes;
   private final int splitCount;
@@ -67,6 +62,7 @@ public final class SplitList {
 
   private SplitList(Builder builder, MemorySegment content) {
     this.content = content;
+    hasStoredFiles = builder.hasStoredFiles;
     pageEndOffsets = builder.pageEndOffsets.build().toArray();
     pageEncodedBytes = builder.pageEncodedBytes.build().toArray();
     splitCount = builder.splitCount;
@@ -101,30 +97,30 @@ public final class SplitList {
   }
 
   public ScanSplit readSplit(int index) {
-    return readPage(index / PAGE_SPLIT_COUNT).get(index % PAGE_SPLIT_COUNT);
+    return getPages(index, index + 1).decodeSplits().getFirst();
   }
 
-  private Stream<ScanSplit> streamSplits(int first, int end) {
-    return IntStream.range(first / PAGE_SPLIT_COUNT, Math.ceilDiv(end, PAGE_SPLIT_COUNT))
-        .mapToObj(this::readPage)
-        .flatMap(List::stream)
-        .skip(first % PAGE_SPLIT_COUNT)
-        .limit(end - first);
+  private SplitPages getPages(int first, int end) {
+    return new SplitPages(
+        first == end
+            ? List.of()
+            : IntStream.range(first / PAGE_SPLIT_COUNT, Math.ceilDiv(end, PAGE_SPLIT_COUNT))
+                .mapToObj(this::readPage)
+                .toList(),
+        first % PAGE_SPLIT_COUNT,
+        end - first);
   }
 
-  private List<ScanSplit> readPage(int pageIndex) {
+  private byte[] readPage(int pageIndex) {
     long offset = pageIndex == 0 ? 0 : pageEndOffsets[pageIndex - 1];
-    byte[] encoded = new byte[pageEncodedBytes[pageIndex]];
-    try (Inflater inflater = new Inflater()) {
-      inflater.setInput(
-          content
-              .asSlice(offset, pageEndOffsets[pageIndex] - offset)
-              .toArray(ValueLayout.JAVA_BYTE));
-      inflater.inflate(encoded);
-    } catch (DataFormatException e) {
-      throw new IllegalStateException("Page " + pageIndex + " of a split list is corrupt", e);
-    }
-    return PAGE_CODEC.decode(encoded).splits();
+    return content
+        .asSlice(offset, pageEndOffsets[pageIndex] - offset)
+        .toArray(ValueLayout.JAVA_BYTE);
+  }
+
+  /** Returns whether any split is in the workers' store, whose replicas a task must be told. */
+  boolean hasStoredFiles() {
+    return hasStoredFiles;
   }
 
   /** Returns a hash that is equal for equal lists in every process. */
@@ -173,10 +169,10 @@ public final class SplitList {
   }
 
   /** Returns the splits of those groups in {@code [firstGroup, endGroup)} that exist. */
-  List<ScanSplit> readGroups(int firstGroup, int endGroup) {
+  SplitPages readGroups(int firstGroup, int endGroup) {
     int first = Math.clamp((long) firstGroup * groupSize, 0, splitCount);
     int end = Math.clamp((long) endGroup * groupSize, 0, splitCount);
-    return first == end ? List.of() : streamSplits(first, end).toList();
+    return getPages(first, end);
   }
 
   private static final class Builder implements AutoCloseable {
@@ -188,6 +184,7 @@ public final class SplitList {
     private long fileBytes;
     private long[] groupCostBytes = new long[PAGE_SPLIT_COUNT];
     private final BitSet largeBlockStarts = new BitSet();
+    private boolean hasStoredFiles;
     private int groupSize = 1;
     private int splitCount;
     private long decodedBytes;
@@ -199,7 +196,7 @@ public final class SplitList {
 
     void addPage(List<ScanSplit> splits) throws IOException {
       splits.forEach(this::addCost);
-      byte[] encoded = PAGE_CODEC.encode(new SplitPage(splits));
+      byte[] encoded = SplitPages.encodePage(splits);
       fingerprint =
           Long.rotateLeft(fingerprint, 1) * 31
               + Fingerprints.computeFingerprint(Stream.of(encoded));
@@ -219,9 +216,11 @@ public final class SplitList {
         makeRoomForGroups();
       }
       String location = split.file().location();
-      if (!location.equals(lastLocation)
-          && split.file().length() >= MIN_LARGE_BLOCK_BYTES
-          && BlockId.parseLocation(location) != null) {
+      boolean isStored = BlockId.parseLocation(location) != null;
+      hasStoredFiles |= isStored;
+      if (isStored
+          && !location.equals(lastLocation)
+          && split.file().length() >= MIN_LARGE_BLOCK_BYTES) {
         largeBlockStarts.set(splitCount);
       }
       long openBytes = location.contains("://") ? REMOTE_OPEN_BYTES : LOCAL_OPEN_BYTES;

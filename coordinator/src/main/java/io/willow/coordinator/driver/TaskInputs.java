@@ -10,6 +10,7 @@ import io.willow.plan.ScanSplit;
 import io.willow.rpc.BlockId;
 import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.MergeTarget;
+import io.willow.rpc.control.SplitPages;
 import io.willow.rpc.control.TaskInput;
 import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkerSlots;
@@ -37,14 +38,15 @@ final class TaskInputs {
     int offset = 0;
     for (PreparedStage.Scan scan : stage.plan.scans()) {
 
-      List<ScanSplit> splits =
+      SplitPages pages =
           slice instanceof TaskSlice.Splits range
               ? scan.splits().readGroups(range.first() - offset, range.end() - offset)
-              : List.of();
+              : scan.splits().readGroups(0, 0);
       inputs.put(
           scan.nodeId(),
-          new TaskInput.Scan(
-              FileCatalog.mergeAdjacentSplits(splits, Long.MAX_VALUE), locateBlocks(splits)));
+          scan.splits().hasStoredFiles()
+              ? createStoredScan(pages.decodeSplits())
+              : new TaskInput.PagedScan(pages));
       offset += scan.splits().getGroupCount();
     }
     for (int index = 0; index < stage.producers.size(); index++) {
@@ -54,6 +56,11 @@ final class TaskInputs {
           createShuffleInput(index, exchange, stage.producers.get(index), slice));
     }
     return inputs;
+  }
+
+  private TaskInput createStoredScan(List<ScanSplit> splits) {
+    return new TaskInput.Scan(
+        FileCatalog.mergeAdjacentSplits(splits, Long.MAX_VALUE), locateBlocks(splits));
   }
 
   private static TaskInput createShuffleInput(

@@ -40,7 +40,7 @@ class SplitListTest {
     for (TaskSlice slice :
         stage.limitAssignments(List.of(new TaskSlice.Splits(0, splits.getGroupCount(), 0)))) {
       TaskSlice.Splits range = (TaskSlice.Splits) slice;
-      List<ScanSplit> assigned = splits.readGroups(range.first(), range.end());
+      List<ScanSplit> assigned = splits.readGroups(range.first(), range.end()).decodeSplits();
       assertThat(assigned.size()).isLessThan(2_000);
       assertThat(range.inputBytes()).isEqualTo(assigned.size() * (500L + (128 << 10)));
       assertThat(assigned)

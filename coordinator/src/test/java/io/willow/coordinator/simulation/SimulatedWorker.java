@@ -275,7 +275,8 @@ final class SimulatedWorker extends SimulatedNode {
         () -> {
           if (job.running.remove(attempt) != null) {
             try {
-              Output output = runTask(task, partitionCount, locations);
+              Output output =
+                  runTask(task.decodeScans(splits -> splits), partitionCount, locations);
               job.outputs.put(attempt, output);
               output
                   .freedPartitions()

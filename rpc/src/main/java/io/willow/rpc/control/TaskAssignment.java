@@ -2,11 +2,14 @@ package io.willow.rpc.control;
 
 import io.willow.columnar.Hashing;
 import io.willow.plan.InputRange;
+import io.willow.plan.ScanSplit;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.WorkerAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,5 +46,24 @@ public record TaskAssignment(
                         output.attempts(), new long[] {~output.rowCount()}, output.partitionBytes())
                     .flatMapToLong(Arrays::stream))
         .reduce(0, (hash, value) -> Hashing.hashLong(hash + Hashing.hashLong(value) + 1));
+  }
+
+  /** Returns this assignment with the decoded form of each paged scan. */
+  public TaskAssignment decodeScans(UnaryOperator<List<ScanSplit>> splitMerger) {
+    Map<Integer, TaskInput> decoded = new TreeMap<>(inputs);
+    decoded.replaceAll(
+        (_, input) ->
+            input instanceof TaskInput.PagedScan(SplitPages pages)
+                ? new TaskInput.Scan(splitMerger.apply(pages.decodeSplits()), Map.of())
+                : input);
+    return new TaskAssignment(
+        attemptId,
+        decoded,
+        range,
+        phaseOutputs,
+        mayEndEarly,
+        exchangeRowCounts,
+        resources,
+        replicaCandidates);
   }
 }

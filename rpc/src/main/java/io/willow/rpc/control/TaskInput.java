@@ -17,6 +17,9 @@ public sealed interface TaskInput {
   record Scan(List<ScanSplit> splits, Map<BlockId, List<WorkerAddress>> replicas)
       implements TaskInput {}
 
+  /** Parts of files outside the cluster. The worker turns it into a {@link Scan}. */
+  record PagedScan(SplitPages splits) implements TaskInput {}
+
   /**
    * The partitions {@code [firstPartition, endPartition)} of the map tasks {@code [firstMap,
    * endMap)} of stage {@code stageId}. Merged partitions are a wide partition range, and a skew

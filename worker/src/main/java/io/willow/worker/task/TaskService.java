@@ -1,6 +1,7 @@
 package io.willow.worker.task;
 
 import com.google.errorprone.annotations.concurrent.GuardedBy;
+import io.willow.format.table.FileCatalog;
 import io.willow.memory.TaskStatistics;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.MapLocations;
@@ -158,7 +159,15 @@ public final class TaskService {
             .whenComplete((event, failure) -> finishAttempt(job, stage, attempt, event, failure));
     Map<Integer, MapLocations> locations = Map.copyOf(job.mapLocations);
     blockingSteps.add(
-        () -> attempt.start(new TaskRunner(stage, assignment, locations, records, environment)));
+        () ->
+            attempt.start(
+                new TaskRunner(
+                    stage,
+                    assignment.decodeScans(
+                        splits -> FileCatalog.mergeAdjacentSplits(splits, Long.MAX_VALUE)),
+                    locations,
+                    records,
+                    environment)));
   }
 
   private synchronized void finishAttempt(

@@ -92,7 +92,7 @@ final class SnapshotContext implements PlanningContext {
 
   /** Plans the splits of different tables concurrently, ahead of {@link #planSplits}. */
   void prefetchSplits(List<PlanNode.Scan> scans) {
-    Map<TableSnapshot, List<PlanNode.Scan>> scansByTable = new IdentityHashMap<>();
+    IdentityHashMap<TableSnapshot, List<PlanNode.Scan>> scansByTable = new IdentityHashMap<>();
     for (PlanNode.Scan scan : scans) {
       if (tables.get(scan.table()) instanceof TableSnapshot table
           && scansByTable.size() < MAX_CONCURRENT_TABLES) {

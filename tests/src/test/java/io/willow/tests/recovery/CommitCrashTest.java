@@ -23,6 +23,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -35,7 +36,7 @@ class CommitCrashTest {
           "coordinator.state.JobTable#assignDriver",
           "coordinator.state.JobTable#fixLayout",
           "worker.store.BlockFileWriter#sync",
-          "worker.store.BlockDirectory#syncDirectory",
+          "worker.disk.DataDisk#syncDirectory",
           "worker.store.BlockStore#serveWrite",
           "worker.store.BlockOutputFile#awaitCopies",
           "coordinator.driver.TaskOutputs#onTaskSucceeded",
@@ -122,6 +123,15 @@ class CommitCrashTest {
                   || !point.methodName().matches("sync|applyChange|commit"));
     }
     return points;
+  }
+
+  /** The default run omits most steps, and would not notice that one was renamed. */
+  @ParameterizedTest
+  @FieldSource({"STEPS", "OUTSIDE_STEPS", "RECORD_STEPS"})
+  void stepNamesAMethod(String step) throws ClassNotFoundException {
+    List<String> names = List.of(("io.willow." + step).split("#", 2));
+    assertThat(Class.forName(names.getFirst(), false, getClass().getClassLoader()))
+        .hasDeclaredMethods(names.getLast());
   }
 
   @ParameterizedTest

@@ -19,6 +19,8 @@ public record ShuffleBudget(ClusterCapacity capacity, long diskBytesPerSecond) {
   /** Jobs below this fraction of the budget never wait. They fill the cores that others leave. */
   private static final int SMALL_JOB_DIVISOR = 16;
 
+  private static final int COMPRESSED_OUTPUT_DIVISOR = 4;
+
   public long getBudgetBytes() {
     return (long) (capacity.poolBytes() * OUTPUT_POOL_FRACTION);
   }
@@ -33,6 +35,11 @@ public record ShuffleBudget(ClusterCapacity capacity, long diskBytesPerSecond) {
 
   public boolean hasSlowDisks() {
     return MemoryStatistics.Spill.isSlow(diskBytesPerSecond, capacity.coreCount());
+  }
+
+  /** Returns whether halving {@code outputBytes} is worth the CPU time of symbol tables. */
+  public boolean shouldCompress(long outputBytes) {
+    return hasSlowDisks() && outputBytes > getBudgetBytes() / COMPRESSED_OUTPUT_DIVISOR;
   }
 
   /** Returns the budget of {@code share}, a part of the cluster. */

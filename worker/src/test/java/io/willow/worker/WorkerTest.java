@@ -100,6 +100,7 @@ class WorkerTest {
               RecordCodec.of(Stage.class).encode(stage),
               1,
               false,
+              false,
               new byte[] {42}));
       channel.send(
           new WorkerCommand.StartTasks(

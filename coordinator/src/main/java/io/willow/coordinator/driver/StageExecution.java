@@ -94,6 +94,9 @@ final class StageExecution implements ShuffleClaim.Stage {
   /** Whether {@link PushMerges} may merge the output. Set before the first task starts. */
   boolean mayBePushed;
 
+  /** Whether workers compress the output from its first row on. Set with the layout. */
+  boolean isOutputLarge;
+
   /** Where {@link Forwarding} sends the output. Set before the first task starts. */
   List<ForwardTarget> forwardTargets = List.of();
 

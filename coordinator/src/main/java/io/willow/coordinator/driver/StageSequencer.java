@@ -127,6 +127,8 @@ final class StageSequencer {
             graph.chooseShape(
                 stage,
                 stage.createSizing(sizingOptions, workers.getShuffleBudget().getShare(capacity)))));
+    stage.isOutputLarge =
+        workers.getShuffleBudget().getShare(capacity).shouldCompress(stage.predictOutputBytes());
     stage.mayBePushed =
         pushMergePolicy.mayPush(
             stage.getLayout().shape(), execution.getAffinity().getWorkerCount(), capacity);

@@ -114,6 +114,7 @@ final class WorkerLinks {
               stage.plan.encodedStage(),
               stage.getPartitionCount(),
               stage.mayBePushed,
+              stage.isOutputLarge,
               encodeLayoutId(stage)));
       if (!stage.getDroppedPartitions().isEmpty()) {
         worker.send(

@@ -23,6 +23,7 @@ public sealed interface WorkerCommand {
    * @param encodedStage the plan's stage, which the driver encodes once with {@code RecordCodec}
    * @param partitionCount the number of output partitions; 1 unless the output is hash or range
    * @param mayBePushed whether blocks must be readable without the dictionary of their worker
+   * @param isOutputLarge whether the output would crowd the pools unless it is compressed
    * @param driverState opaque to the worker, which returns it to a driver that adopts the job
    */
   record DefineStage(
@@ -32,6 +33,7 @@ public sealed interface WorkerCommand {
       byte[] encodedStage,
       int partitionCount,
       boolean mayBePushed,
+      boolean isOutputLarge,
       byte[] driverState)
       implements JobCommand {}
 

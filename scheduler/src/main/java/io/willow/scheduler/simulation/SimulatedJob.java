@@ -103,6 +103,8 @@ final class SimulatedJob implements ShuffleAdmission.Job {
             stage.history.inputBytes(),
             stage.history.cpuNanos(),
             stage.history.outputBytes());
+    stage.isOutputLarge =
+        cluster.createShuffleBudget().getShare(share).shouldCompress(stage.history.outputBytes());
     if (cluster.usesPacking(Packing.PASSES)
         && stage.model.scanBytes() > 0
         && stages.stream().anyMatch(consumer -> consumer.allowsPassesOf(stage))) {

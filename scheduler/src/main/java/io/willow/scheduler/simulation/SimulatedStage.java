@@ -45,6 +45,7 @@ final class SimulatedStage implements ShuffleClaim.Stage {
   StageProfile profile = StageProfile.EMPTY;
   long meanInputBytes;
   boolean usesFallbackPlan;
+  boolean isOutputLarge;
 
   /**
    * How often the tasks run. The model charges all passes to one, which keeps its share of the

@@ -49,13 +49,14 @@ final class SimulatedTask implements TaskDriver {
     this.demand = work.demand();
     StageModel.MeasuredTask measured = work.stage().model.meanTask();
     double fraction =
-        worker.isSpillLikely() ? measured.getCompressedFraction(worker.hasSlowDisk) : 1;
+        measured.getCompressedFraction(
+            worker.isSpillLikely(), work.stage().isOutputLarge || worker.shouldCompress());
     this.outputBytes = (long) (demand.outputBytes() * fraction);
     this.compressionNanos =
         fraction == 1
             ? 0
             : demand.outputBytes()
-                * (measured.getCompressedFraction(false) < 1
+                * (measured.hasTextOutput()
                     ? worker.costs.textNanosPerByte()
                     : worker.costs.symbolNanosPerByte());
     this.tables = worker.openTables(work.stage());

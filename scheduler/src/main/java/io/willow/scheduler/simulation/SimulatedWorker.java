@@ -31,7 +31,7 @@ final class SimulatedWorker {
   final TaskScheduler scheduler;
   final EventQueue events = new EventQueue();
   final CostModel costs;
-  final boolean hasSlowDisk;
+  private final boolean hasSlowDisk;
   final SimulatedDevice disk;
   final SimulatedDevice input;
   final SimulatedDevice network;
@@ -102,6 +102,10 @@ final class SimulatedWorker {
         forecast,
         residentOutputBytes,
         spilledBytes == 0 ? 0 : diskBytesPerSecond);
+  }
+
+  boolean shouldCompress() {
+    return hasSlowDisk && residentOutputBytes > grantableBytes / 2;
   }
 
   boolean isSpillLikely() {

@@ -52,10 +52,14 @@ public record StageModel(
       TaskDemand demand,
       long tableBytes,
       double encodedRowBytes) {
+    boolean hasTextOutput() {
+      return encodedRowBytes > MIN_TEXT_ROW_BYTES;
+    }
+
     /** Returns the part of the output that compression keeps. The row size stands for its kind. */
-    double getCompressedFraction(boolean usesSymbolTables) {
-      if (encodedRowBytes > MIN_TEXT_ROW_BYTES) {
-        return TEXT_COMPRESSED_FRACTION;
+    double getCompressedFraction(boolean compressesText, boolean usesSymbolTables) {
+      if (hasTextOutput()) {
+        return compressesText ? TEXT_COMPRESSED_FRACTION : 1;
       }
       return usesSymbolTables && encodedRowBytes > NUMERIC_ROW_BYTES
           ? 1 - (1 - SYMBOL_COMPRESSED_FRACTION) * (1 - NUMERIC_ROW_BYTES / encodedRowBytes)

@@ -8,6 +8,7 @@ import io.willow.memory.Reservation;
 import io.willow.memory.SpillDiskFullException;
 import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.PartitionSizes;
+import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.data.ChunkStream;
 import io.willow.rpc.data.DataRequest;
 import io.willow.rpc.data.RemoteFailure;
@@ -21,6 +22,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -35,7 +37,7 @@ public final class ShuffleStore implements AutoCloseable {
   /** Below this size a segment's disk request costs more than writing and reading it again. */
   private static final int MIN_SPILLED_SEGMENT_BYTES = 3 << 10;
 
-  private static final long SPILL_MEMORY_NANOS = TimeUnit.SECONDS.toNanos(30);
+  private static final long SPILL_MEMORY_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   private final String workerId;
   private final MemoryManager memory;
@@ -50,6 +52,7 @@ public final class ShuffleStore implements AutoCloseable {
   private final MergedSpools mergedSpools;
   private final ReceiveBuffers receiveBuffers;
   private final PushMerger pushMerger;
+  private final Set<StageKey> largeStages = ConcurrentHashMap.newKeySet();
   private final ForwardedCopies forwardedCopies;
   private final Map<TaskAttemptId, TaskOutput> outputs = new ConcurrentHashMap<>();
 
@@ -83,6 +86,20 @@ public final class ShuffleStore implements AutoCloseable {
 
   public PushMerger pushMerger() {
     return pushMerger;
+  }
+
+  /** Applies {@code definition} to its stage's writers, until the returned action is run. */
+  public Runnable defineStage(WorkerCommand.DefineStage definition) {
+    StageKey key = new StageKey(definition.jobId(), definition.stageId());
+    Runnable dictionaryRelease =
+        definition.mayBePushed() ? embedDictionary(key.jobId(), key.stageId()) : () -> {};
+    if (definition.isOutputLarge()) {
+      largeStages.add(key);
+    }
+    return () -> {
+      largeStages.remove(key);
+      dictionaryRelease.run();
+    };
   }
 
   /** Makes the stage's packets self-contained, until the returned action is run. */
@@ -141,8 +158,12 @@ public final class ShuffleStore implements AutoCloseable {
    * byte than they do, however fast it is, and so does a slow disk. See
    * journal/shuffle-compression.md.
    */
-  public boolean shouldCompress() {
-    return spansHosts || (isSpillLikely() && !memory.hasFastDisks());
+  public boolean shouldCompress(StageKey stage) {
+    MemoryStatistics statistics = memory.getStatistics();
+    long retainedBytes = statistics.pages().unpinnedBytes() + statistics.spill().usedBytes();
+    return spansHosts
+        || largeStages.contains(stage)
+        || (retainedBytes > poolBytes / 5 * 2 && !memory.hasFastDisks());
   }
 
   /** Returns whether pages leave enough of the pool for the state of tasks. */

@@ -67,9 +67,6 @@ final class HeldStage {
             definition.driverState());
     this.plan = records.createEntry(STAGE_CODEC);
     this.resources = new StageResources(environment.memory());
-    this.dictionaryRelease =
-        definition.mayBePushed()
-            ? environment.shuffle().embedDictionary(definition.jobId(), definition.stageId())
-            : () -> {};
+    this.dictionaryRelease = environment.shuffle().defineStage(definition);
   }
 }

@@ -73,7 +73,8 @@ public final class ShuffleWriter implements OutputWriter {
     this.task = context.task();
     this.partitioner = partitionCount == 1 ? Partitioner.SINGLE : partitioner;
     this.partitionCount = partitionCount;
-    boolean compresses = store.shouldCompress();
+    StageKey stage = new StageKey(writerId.jobId(), writerId.stageId());
+    boolean compresses = store.shouldCompress(stage);
     long partitionBytes =
         compresses ? COMPRESSING_BUFFER_BYTES_PER_PARTITION : BUFFER_BYTES_PER_PARTITION;
     this.maxBufferBytes =
@@ -89,8 +90,7 @@ public final class ShuffleWriter implements OutputWriter {
             "shuffle writer",
             ShuffleMinimums.getRowBufferBytes(
                 types.size(), task.pageBytes(), context.maxRowBytes()));
-    this.dictionary =
-        store.getDictionaries().retainOrCreate(new StageKey(writerId.jobId(), writerId.stageId()));
+    this.dictionary = store.getDictionaries().retainOrCreate(stage);
     this.buffer = new RowBuffer(partitionCount, targetBufferBytes, reservation, task.pageBytes());
     this.strings =
         new StringShortener(layout, dictionary, partitionCount, compresses, task.scratch());

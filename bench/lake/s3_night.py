@@ -30,8 +30,9 @@ def write_iceberg_jobs(workload: Path, directory: Path) -> None:
 def run_night(arguments: argparse.Namespace, endpoint: str, is_remote: bool) -> tuple[dict[str, Any], dict[str, Any]]:
     """Return the summary, and with `--check` a digest of each table."""
     root = arguments.directory
-    for name in ("cluster", "warehouse"):
+    for name in ("cluster", "warehouse", ".uploads"):
         shutil.rmtree(root / name, ignore_errors=True)
+    (root / ".uploads").mkdir()
     properties = [f"s3.endpoint={endpoint}", "s3.access-key=a", "s3.secret-key=s", *arguments.set]
     options = ["--allow-path=s3://input", "--allow-path=s3://warehouse", *(f"--set={item}" for item in properties)]
     settings = ClusterSettings(
@@ -67,7 +68,6 @@ def main() -> int:
     parser.add_argument("--only", choices=["local", "s3"])
     parser.add_argument("--check", action="store_true")
     parser.add_argument("--latency-ms", type=float, default=50)
-    parser.add_argument("--endpoint", help="a running server whose bucket `input` has the workload's tables")
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--worker-cores", type=int, default=4)
     parser.add_argument("--worker-memory-mib", type=int, default=8192)
@@ -84,7 +84,7 @@ def main() -> int:
     results = []
     with run_server(ServerSettings(root, arguments.latency_ms / 1000)) as endpoint:
         for storage in ([arguments.only] if arguments.only else ["local", "s3"]) * arguments.repetitions:
-            results.append(run_night(arguments, arguments.endpoint or endpoint, storage == "s3"))
+            results.append(run_night(arguments, endpoint, storage == "s3"))
             print(json.dumps(results[-1][0]), flush=True)
     if any(summary["errors"] or digests != results[0][1] for summary, digests in results):
         sys.exit("A job failed, or a table differs between the runs")

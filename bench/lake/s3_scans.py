@@ -79,7 +79,7 @@ def disturb_job(client: RestClient, root: Path, duration_seconds: float) -> dict
     sql = "CREATE TABLE disturbed USING parquet LOCATION 's3://bucket/output/disturbed' AS SELECT * FROM s3_narrow"
     run_id = str(uuid.uuid4())
     client.send_request("runs", {"id": run_id, "jobs": [{"name": "disturbed", "sql": sql}]})
-    wait_until(lambda: any(path.is_dir() for path in (root / ".uploads").iterdir()), "the first multipart upload", 120)
+    wait_until(lambda: any((root / ".uploads").glob("[0-9a-f]*/*")), "the first multipart upload", 120)
     (root / ".slow-down").touch()
     time.sleep(duration_seconds)
     (root / ".slow-down").unlink()

@@ -116,16 +116,18 @@ class RequestHandler(BaseHTTPRequestHandler):
             self.send_text("", tag=get_tag(body.rename(upload / self.parameters["partNumber"].zfill(5)).stat()))
         elif "uploadId" in self.parameters:
             if self.command == "POST":
-                with body.open("wb") as content:
-                    for part in sorted(upload.iterdir()):
-                        with part.open("rb") as source:
-                            shutil.copyfileobj(source, content, CHUNK_BYTES)
+                os.truncate(body, sum(part.stat().st_size for part in upload.iterdir()))
+                upload.rename(self.get_parts_directory(body.stat()))
                 self.store_object(body, path)
-            shutil.rmtree(upload)
+            else:
+                shutil.rmtree(upload)
             self.send_text("<Result/>")
         elif self.command == "DELETE":
-            self.check_version(path.stat())
+            status = path.stat()
+            self.check_version(status)
             path.unlink()
+            if status.st_nlink == 1:
+                shutil.rmtree(self.get_parts_directory(status), ignore_errors=True)
             with suppress(OSError):
                 for parent in path.parents[: -len(self.settings.directory.parts) - 1]:
                     parent.rmdir()
@@ -140,6 +142,10 @@ class RequestHandler(BaseHTTPRequestHandler):
         else:
             self.store_object(body, path)
             self.send_text("", tag=get_tag(path.stat()))
+
+    def get_parts_directory(self, status: os.stat_result) -> Path:
+        """As on S3, completing an upload copies nothing: its object is a sparse file, and its bytes stay here."""
+        return self.uploads / f"parts-{status.st_ino}-{status.st_mtime_ns}"
 
     def store_object(self, content: Path, path: Path) -> None:
         # A concurrent deletion may remove the empty parent.
@@ -202,8 +208,16 @@ class RequestHandler(BaseHTTPRequestHandler):
                 self.send_range(content, start, end)
 
     def send_range(self, content: IO[bytes], start: int, end: int) -> None:
-        for offset, size in self.pace_chunks(end - start):
-            self.connection.sendfile(content, start + offset, size)
+        parts_directory = self.get_parts_directory(os.fstat(content.fileno()))
+        parts = sorted(parts_directory.iterdir()) if parts_directory.exists() else [Path(content.name)]
+        part_start = 0
+        for part in parts:
+            part_end = part_start + part.stat().st_size
+            first = max(start, part_start)
+            for offset, size in self.pace_chunks(min(end, part_end) - first):
+                with part.open("rb") as source:
+                    self.connection.sendfile(source, first - part_start + offset, size)
+            part_start = part_end
 
     def send_listing(self, bucket: Path) -> None:
         max_count = int(self.parameters.get("max-keys", 1000))

@@ -1,15 +1,10 @@
 package io.willow.connector.iceberg;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.willow.plan.ColumnMetrics;
 import io.willow.plan.TableTarget;
 import io.willow.plan.WrittenFile;
 import io.willow.spi.WriteMode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,14 +15,12 @@ import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.ManifestFile;
-import org.apache.iceberg.Metrics;
 import org.apache.iceberg.OverwriteFiles;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.ReplacePartitions;
 import org.apache.iceberg.RewriteFiles;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotUpdate;
-import org.apache.iceberg.StructLike;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableProperties;
@@ -35,19 +28,14 @@ import org.apache.iceberg.Transaction;
 import org.apache.iceberg.UpdateProperties;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.types.Conversions;
-import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.LocationUtil;
-import org.apache.iceberg.util.UnicodeUtil;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Adds a job's files to a table as one snapshot. {@code planned} is the table that they were
  * written for.
  */
 record SnapshotWriter(TableHandle handle, TableMetadata planned) {
-  private static final int MAX_BOUND_LENGTH = 16;
 
   /** Small manifests are merged once there are this many. */
   private static final int MAX_SMALL_MANIFESTS = 100;
@@ -251,56 +239,19 @@ record SnapshotWriter(TableHandle handle, TableMetadata planned) {
     String directory = getDirectory();
     PartitionSpec spec = planned.spec();
     Map<String, String> values = null;
-    StructLike partition = null;
+    // Each new builder converts the partition type to an Avro schema.
+    DataFiles.Builder builder =
+        DataFiles.builder(spec).withFormat(org.apache.iceberg.FileFormat.PARQUET);
     for (WrittenFile file : written) {
-      if (!file.partitionValues().equals(values)) {
+      if (spec.isPartitioned() && !file.partitionValues().equals(values)) {
         values = file.partitionValues();
-        partition = IcebergPartitions.parseValues(spec, values);
+        builder.withPartition(IcebergPartitions.parseValues(spec, values));
       }
-      DataFiles.Builder builder =
-          DataFiles.builder(spec)
-              .withPath(directory + file.location().substring(file.location().lastIndexOf('/')))
-              .withFormat(org.apache.iceberg.FileFormat.PARQUET)
-              .withFileSizeInBytes(file.sizeBytes())
-              .withMetrics(createMetrics(file));
-      target.accept((spec.isPartitioned() ? builder.withPartition(partition) : builder).build());
+      builder
+          .withPath(directory + file.location().substring(file.location().lastIndexOf('/')))
+          .withFileSizeInBytes(file.sizeBytes())
+          .withMetrics(FileMetrics.createMetrics(file, planned.schema()));
+      target.accept(builder.build());
     }
-  }
-
-  private Metrics createMetrics(WrittenFile file) {
-    Map<Integer, Long> sizes = new HashMap<>();
-    Map<Integer, Long> valueCounts = new HashMap<>();
-    Map<Integer, Long> nullCounts = new HashMap<>();
-    Map<Integer, ByteBuffer> lowerBounds = new HashMap<>();
-    Map<Integer, ByteBuffer> upperBounds = new HashMap<>();
-    for (ColumnMetrics column : file.metrics()) {
-      int id = column.fieldId();
-      sizes.put(id, column.sizeBytes());
-      valueCounts.put(id, file.rowCount());
-      nullCounts.put(id, column.nullCount());
-      Type type = planned.schema().findType(id);
-      lowerBounds.compute(id, (_, _) -> encodeBound(type, column.min(), false));
-      upperBounds.compute(id, (_, _) -> encodeBound(type, column.max(), true));
-    }
-    return new Metrics(
-        file.rowCount(), sizes, valueCounts, nullCounts, null, lowerBounds, upperBounds);
-  }
-
-  private static @Nullable ByteBuffer encodeBound(
-      Type type, @Nullable Object bound, boolean isUpper) {
-    if (bound == null) {
-      return null;
-    }
-    Object value = IcebergTypes.toInternalValue(type, bound);
-    if (value instanceof String text) {
-      if (!Arrays.equals(text.getBytes(UTF_8), (byte[]) bound)) {
-        return null;
-      }
-      value =
-          isUpper
-              ? UnicodeUtil.truncateStringMax(text, MAX_BOUND_LENGTH)
-              : UnicodeUtil.truncateStringMin(text, MAX_BOUND_LENGTH);
-    }
-    return Conversions.toByteBuffer(type, value);
   }
 }

@@ -40,7 +40,7 @@ class CommitCrashTest {
           "worker.store.BlockStore#serveWrite",
           "worker.store.BlockOutputFile#awaitCopies",
           "coordinator.driver.TaskOutputs#onTaskSucceeded",
-          "coordinator.driver.JobDriver#proposeEnd",
+          "coordinator.driver.JobCommit#proposeEnd",
           "coordinator.state.Catalog#applyChange",
           "coordinator.state.JobTable#endJob",
           "worker.store.BlockDirectory#deleteBlock");
@@ -54,7 +54,7 @@ class CommitCrashTest {
           "connector.iceberg.FencedOperations#addMark",
           "connector.iceberg.FencedOperations#commit",
           "connector.iceberg.IcebergTransaction#deleteFilesExcept",
-          "coordinator.driver.JobDriver#proposeEnd");
+          "coordinator.driver.JobCommit#proposeEnd");
 
   /** The steps of a commit to an Iceberg table in Willow's catalog. */
   private static final List<String> RECORD_STEPS =

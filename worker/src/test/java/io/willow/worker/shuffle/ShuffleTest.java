@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -109,6 +110,40 @@ class ShuffleTest extends ShuffleTestBase {
     assertThat(readPartitions(0, 1)).isEqualTo(expected);
     assertThat(nodes.get(nodeIndex).shuffle.getOutput(getMapId(0)).getEncodedBytes())
         .isLessThan(2L * Batch.MAX_ROWS);
+  }
+
+  @Test
+  void repeatedStringsWithoutADictionaryGetCodesUntilTheyStopRepeating() throws IOException {
+    startNodes(false);
+    types = List.of(DataType.VARCHAR);
+    Random random = new Random(1);
+    List<List<Object>> expected = new ArrayList<>();
+    for (int distinctCount : new int[] {50, Integer.MAX_VALUE}) {
+      writeMap(
+          1,
+          1,
+          (task, sink) -> {
+            for (int batch = 0; batch < 40; batch++) {
+              int bound = batch == 0 ? 50 : distinctCount;
+              List<List<Object>> rows =
+                  random
+                      .ints(1000, 0, bound)
+                      .mapToObj(
+                          value ->
+                              Collections.<Object>singletonList(
+                                  value == 0
+                                      ? null
+                                      : new UUID(value, value).toString().substring(12)))
+                      .toList();
+              expected.addAll(rows);
+              sink.push(TestBatches.fromRows(types, rows, task.scratch()));
+              task.scratch().release(0);
+            }
+          });
+    }
+    assertThat(readPartitions(0, 1)).isEqualTo(expected);
+    assertThat(nodes.get(1).shuffle.getOutput(getMapId(0)).getEncodedBytes())
+        .isLessThan(2 * 40_000);
   }
 
   @ParameterizedTest

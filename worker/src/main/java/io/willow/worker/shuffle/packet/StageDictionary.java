@@ -48,6 +48,10 @@ public final class StageDictionary {
   private volatile @Nullable Page page;
   private volatile int usedBytes = ALIGNMENT;
   private final StageSymbolTables symbolTables = new StageSymbolTables(this);
+
+  /** Whether no further string will be added, so that a miss needs no lock either. */
+  private volatile boolean isFull;
+
   private int entryCount;
   private int stringBytes;
   private volatile boolean isEmbedded;
@@ -125,7 +129,7 @@ public final class StageDictionary {
     // Entries never change, and those below usedBytes are complete, so a hit needs no lock.
     int publishedBytes = usedBytes;
     int code = publishedBytes == ALIGNMENT ? NO_CODE : findPublishedCode(view, publishedBytes);
-    return code == NO_CODE ? findOrAddUnderLock(view) : code;
+    return code == NO_CODE && !isFull ? findOrAddUnderLock(view) : code;
   }
 
   private int findPublishedCode(long view, int publishedBytes) {
@@ -146,10 +150,8 @@ public final class StageDictionary {
     long slot = findSlot(entries, view, usedBytes);
     int code = readCode(slot);
     int end = usedBytes + getEntryBytes(length);
-    if (code == NO_CODE
-        && end <= MAX_STRING_ENTRY_BYTES
-        && stringBytes <= budgetBytes.get()
-        && entryCount < SLOT_COUNT * 3 / 4) {
+    isFull |= code == NO_CODE && (end > MAX_STRING_ENTRY_BYTES || entryCount >= SLOT_COUNT * 3 / 4);
+    if (code == NO_CODE && !isFull && stringBytes <= budgetBytes.get()) {
       code = usedBytes / ALIGNMENT;
       NativeMemory.putByte(entries + usedBytes, (byte) length);
       NativeMemory.copy(StringView.dataAddress(view), getStringAddress(entries, code), length);

@@ -17,7 +17,7 @@ final class DictionaryCodes {
   private static final int MAX_CACHED_ENTRIES = 16 << 10;
 
   /** Shorter strings do not repay their lookups, unless they repeat often. */
-  private static final int MIN_MEAN_LENGTH = 16;
+  static final int MIN_MEAN_LENGTH = 16;
 
   /** Shorter strings get codes only if their column has this few. */
   private static final int MAX_SHORT_ENTRIES = 256;
@@ -64,16 +64,14 @@ final class DictionaryCodes {
       replaceCache(column, vector);
     }
     Cache cache = caches[column];
-    if (cache == null) {
-      return null;
-    }
-    dictionary.addBudget(
-        (long) rowCount
-            * cache.meanLength
-            * LITERAL_COST_FACTOR
-            / Math.min(partitionCount, MAX_FETCH_COUNT));
-    // Before that, lookups would fail, and their results would stay cached.
-    return dictionary.isWorthFetching() ? cache.codes : null;
+    // Before the dictionary is worth fetching, lookups would fail, and their results stay cached.
+    return cache != null && offerStrings((long) rowCount * cache.meanLength) ? cache.codes : null;
+  }
+
+  /** Lets the dictionary grow for {@code bytes} of strings, and returns whether it is in use. */
+  boolean offerStrings(long bytes) {
+    dictionary.addBudget(bytes * LITERAL_COST_FACTOR / Math.min(partitionCount, MAX_FETCH_COUNT));
+    return dictionary.isWorthFetching();
   }
 
   private void replaceCache(int column, Vector vector) {

@@ -8,6 +8,7 @@ import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
+import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import io.willow.worker.shuffle.packet.StageDictionary;
@@ -41,7 +42,12 @@ final class StringShortener {
   /** Each change of a table flushes the buffer early. */
   private static final int MAX_TABLE_CHANGES = 2;
 
+  /** Where bytes are expensive, a code also pays for a string of this length. */
+  private static final int MIN_COMPRESSED_MEAN_LENGTH = 4;
+
   private static final class ColumnState {
+    final RepeatedStrings repeatedStrings;
+
     StageSymbolTables.@Nullable Entry symbols;
 
     /** Whether the column has, or may get, a table. */
@@ -53,6 +59,10 @@ final class StringShortener {
     // The strings without a code since the last judgement.
     long literalBytes;
     long encodedBytes;
+
+    ColumnState(RepeatedStrings repeatedStrings) {
+      this.repeatedStrings = repeatedStrings;
+    }
 
     boolean needsTable() {
       return isCompressible && symbols == null && literalBytes >= MIN_JUDGED_BYTES;
@@ -81,7 +91,11 @@ final class StringShortener {
     this.strideBytes = (long) ENTRY_BYTES * columns.length;
     this.states = new ColumnState[layout.getColumnCount()];
     for (int column : columns) {
-      ColumnState state = new ColumnState();
+      ColumnState state =
+          new ColumnState(
+              new RepeatedStrings(
+                  dictionary,
+                  usesSymbolTables ? MIN_COMPRESSED_MEAN_LENGTH : DictionaryCodes.MIN_MEAN_LENGTH));
       state.isCompressible = usesSymbolTables && !dictionary.isEmbedded();
       state.symbols = state.isCompressible ? tables.findLatest(column) : null;
       states[column] = state;
@@ -112,6 +126,7 @@ final class StringShortener {
     int count = batch.rowCount();
     for (int column : columns) {
       Vector vector = batch.column(column);
+      ColumnState state = getState(column);
       long mark = scratch.mark();
       long indexes = Vectors.valueIndexes(vector, batch, scratch);
       listStrings(vector.values(), vector.validity(), indexes, count, entries, sizes);
@@ -119,9 +134,10 @@ final class StringShortener {
       if (codes != null) {
         lookUpCodes(vector.values(), vector.validity(), indexes, count, codes);
         applyCodes(indexes, count, codes, entries);
+      } else if (state.repeatedStrings.isDue(count)) {
+        shortenRepeatedStrings(state.repeatedStrings, vector, indexes, count, entries);
       }
       scratch.release(mark);
-      ColumnState state = getState(column);
       if (state.symbols == null) {
         state.literalBytes += addLengths(entries, count, lengths);
       } else if (!tryEncode(state, state.symbols, entries, count, sizes, lengths, scratchLimit)) {
@@ -161,11 +177,38 @@ final class StringShortener {
 
   private void applyCodes(long indexes, int count, char[] codes, long entry) {
     for (int i = 0; i < count; i++, entry += strideBytes) {
-      int code = codes[Selection.get(indexes, i)];
-      long literalMask = (code - 1L) >> 63;
-      long literal = NativeMemory.getLong(entry + DESCRIPTOR_OFFSET);
-      NativeMemory.putLong(
-          entry + DESCRIPTOR_OFFSET, (literal & literalMask) | Integer.toUnsignedLong(-code));
+      setCode(entry, codes[Selection.get(indexes, i)]);
+    }
+  }
+
+  /** Leaves the entry as it is if {@code code} is {@code NO_CODE}. */
+  private static void setCode(long entry, int code) {
+    long literalMask = (code - 1L) >> 63;
+    long literal = NativeMemory.getLong(entry + DESCRIPTOR_OFFSET);
+    NativeMemory.putLong(
+        entry + DESCRIPTOR_OFFSET, (literal & literalMask) | Integer.toUnsignedLong(-code));
+  }
+
+  private void shortenRepeatedStrings(
+      RepeatedStrings strings, Vector vector, long indexes, int count, long entry) {
+    long views = LongArrays.allocate(count, scratch);
+    listViews(vector.values(), vector.validity(), indexes, count, views);
+    long bytes = strings.measureRepeatedBytes(views, count, scratch);
+    if (bytes > 0 && dictionaryCodes.offerStrings(bytes)) {
+      strings.lookUpCodes(views, count);
+      applyRowCodes(views, count, entry);
+    }
+  }
+
+  private static void listViews(long views, long validity, long indexes, int count, long target) {
+    for (int i = 0; i < count; i++) {
+      LongArrays.set(target, i, getView(views, validity, Selection.get(indexes, i)));
+    }
+  }
+
+  private void applyRowCodes(long codes, int count, long entry) {
+    for (int i = 0; i < count; i++, entry += strideBytes) {
+      setCode(entry, (int) LongArrays.get(codes, i));
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +38,12 @@ public final class SplitPlanner {
   private static final long MIN_RANGE_BYTES = 8 << 20;
 
   private static final int SAMPLE_FILE_COUNT = 8;
+
+  /** A large scan with a filter may read the footers of this many pages of files, to skip some. */
+  private static final int MAX_PRUNED_PAGE_COUNT = 32;
+
+  private static final int PROBED_FILES_PER_PAGE = 4;
+
   private static final long MAX_UNDIVIDED_BYTES = 256 << 20;
 
   /** Reading the footer of a smaller file from object storage takes as long as scanning it. */
@@ -88,6 +95,7 @@ public final class SplitPlanner {
     private final List<Expression> filters;
     private final long targetBytes;
     private boolean isLarge;
+    private int pageCount;
     private @Nullable Sample sample;
 
     private record Sample(
@@ -101,19 +109,13 @@ public final class SplitPlanner {
 
     List<ScanSplit> planPage(List<TableFile> page) {
       isLarge |= page.size() == MAX_DIVIDED_FILE_COUNT;
+      boolean isPruned = ++pageCount <= MAX_PRUNED_PAGE_COUNT && isLarge && canSkipFiles(page);
       Predicate<TableFile> isDivided =
           file ->
-              (page.size() <= SAMPLE_FILE_COUNT && !isLarge)
+              isPruned
+                  || (page.size() <= SAMPLE_FILE_COUNT && !isLarge)
                   || file.file().length() > getMaxUndividedBytes(file);
-      Map<DataFile, List<ScanSplit>> divided =
-          footers
-              .planSplits(
-                  page.stream().filter(isDivided).toList(),
-                  columns,
-                  statistics -> StatisticsPruner.mayMatch(filters, statistics),
-                  targetBytes)
-              .stream()
-              .collect(Collectors.groupingBy(ScanSplit::file));
+      Map<DataFile, List<ScanSplit>> divided = readSplits(page.stream().filter(isDivided).toList());
       List<ScanSplit> splits = new ArrayList<>();
       for (TableFile file : page) {
         if (isDivided.test(file)) {
@@ -123,6 +125,36 @@ public final class SplitPlanner {
         }
       }
       return splits;
+    }
+
+    private Map<DataFile, List<ScanSplit>> readSplits(List<TableFile> files) {
+      return footers
+          .planSplits(
+              files,
+              columns,
+              statistics -> StatisticsPruner.mayMatch(filters, statistics),
+              targetBytes)
+          .stream()
+          .collect(Collectors.groupingBy(ScanSplit::file));
+    }
+
+    /**
+     * Returns whether the filters exclude one of a few evenly spaced files. A task for each such
+     * file would cost far more than its footer, and its job would be sized for rows that it never
+     * reads. On object storage, each page would add round trips to every filtered scan.
+     */
+    private boolean canSkipFiles(List<TableFile> page) {
+      if (filters.isEmpty() || ExternalStorage.isS3Location(page.getFirst().file().location())) {
+        return false;
+      }
+      List<TableFile> probed =
+          IntStream.range(0, PROBED_FILES_PER_PAGE)
+              .map(index -> index * (page.size() - 1) / (PROBED_FILES_PER_PAGE - 1))
+              .distinct()
+              .mapToObj(page::get)
+              .filter(file -> file.rowCount() > 0)
+              .toList();
+      return readSplits(probed).size() < probed.size();
     }
 
     private long getMaxUndividedBytes(TableFile file) {

@@ -5,16 +5,20 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.willow.columnar.DataType;
 import io.willow.filesystem.ExternalStorage;
 import io.willow.format.DuckDb;
 import io.willow.format.TestTables;
 import io.willow.format.TestTables.Memory;
 import io.willow.format.TestTables.Table;
 import io.willow.format.testing.TableListing;
+import io.willow.plan.Expression;
+import io.willow.plan.ScalarFunction;
 import io.willow.plan.ScanSplit;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -126,6 +130,32 @@ class FileCatalogTest {
     assertThat(offset).isEqualTo(file.file().length());
     assertThat(firstFileSplits.stream().mapToLong(ScanSplit::estimatedRowCount).sum())
         .isEqualTo(rowCount);
+  }
+
+  @Test
+  void largeScanSkipsTheFilesThatItsFilterExcludes() throws Exception {
+    writeFile("days/a.parquet", "SELECT 1::BIGINT AS day");
+    writeFile("days/b.parquet", "SELECT 2::BIGINT AS day");
+    TestTables.Table table = openTable(directory.resolve("days"));
+    List<TableFile> files =
+        table.listing().files().stream()
+            .map(file -> new TableFile(file.file(), file.format(), Map.of(), 1))
+            .toList();
+    List<TableFile> page = new ArrayList<>(Collections.nCopies(512, files.getFirst()));
+    page.set(100, files.getLast());
+    Expression filter =
+        new Expression.Call(
+            ScalarFunction.EQUAL,
+            List.of(
+                new Expression.ColumnReference(0, DataType.BIGINT),
+                new Expression.Literal(2L, DataType.BIGINT)),
+            DataType.BOOLEAN);
+
+    assertThat(
+            new SplitPlanner(new FileCatalog(table.store()))
+                .planSplits(page.stream(), table.schema(), List.of(filter), 1 << 20))
+        .extracting(ScanSplit::file)
+        .containsExactly(files.getLast().file());
   }
 
   private Path writeFile(String name, String query) throws Exception {

@@ -28,6 +28,11 @@ public final class StageSizing {
   private static final int MAX_SCAN_TASKS_PER_CORE = 8;
   private static final long MIN_TASK_BYTES = 4L << 20;
   private static final long MAX_SCAN_TASK_BYTES = 128L << 20;
+
+  /** A file is about a quarter of its decoded size, and a scan has a task for each large file. */
+  private static final long MAX_WRITING_TASK_BYTES = 512L << 20;
+
+  private static final int MIN_WRITING_TASKS_PER_CORE = 6;
   private static final long MAX_SHUFFLE_TASK_BYTES = 64L << 20;
 
   /** A join table addresses its rows, with their headers, by 32-bit offsets. */
@@ -46,6 +51,7 @@ public final class StageSizing {
   private final long taskBytesLimit;
   private final long maxShuffleTaskBytes;
   private final long maxScanTaskBytes;
+  private final boolean writesTable;
 
   public StageSizing(ClusterCapacity capacity) {
     this(capacity, Long.MAX_VALUE);
@@ -53,7 +59,7 @@ public final class StageSizing {
 
   /** {@code taskBytesLimit} caps each task's input, even below the size that is efficient. */
   public StageSizing(ClusterCapacity capacity, long taskBytesLimit) {
-    this(capacity, taskBytesLimit, 0, 1, MAX_SCAN_TASK_BYTES);
+    this(capacity, taskBytesLimit, 0, 1, Long.MAX_VALUE, false);
   }
 
   private StageSizing(
@@ -61,8 +67,10 @@ public final class StageSizing {
       long taskBytesLimit,
       long minTaskBytes,
       double heldFraction,
-      long maxScanTaskBytes) {
+      long maxScanTaskBytes,
+      boolean writesTable) {
     this.maxScanTaskBytes = maxScanTaskBytes;
+    this.writesTable = writesTable;
     this.capacity = capacity;
     this.minTaskBytes = minTaskBytes;
     this.taskBytesLimit = Math.max(1, taskBytesLimit);
@@ -81,7 +89,8 @@ public final class StageSizing {
     long workerPoolBytes = capacity.poolBytes() / Math.max(1, capacity.workerCount());
     return broadcastBytes <= Math.min(workerPoolBytes / 3, MAX_SHARED_TABLE_BYTES)
         ? this
-        : new StageSizing(capacity, taskBytesLimit, broadcastBytes, 1, maxScanTaskBytes);
+        : new StageSizing(
+            capacity, taskBytesLimit, broadcastBytes, 1, maxScanTaskBytes, writesTable);
   }
 
   /**
@@ -93,17 +102,19 @@ public final class StageSizing {
         taskBytesLimit,
         minTaskBytes,
         Math.max(heldFraction, MIN_HELD_FRACTION),
-        maxScanTaskBytes);
+        maxScanTaskBytes,
+        writesTable);
   }
 
   /** Returns the sizing of a stage whose scans are predicted to be costly or to write much. */
   public StageSizing withMaxScanTaskBytes(long bytes) {
     return new StageSizing(
-        capacity,
-        taskBytesLimit,
-        minTaskBytes,
-        1,
-        Math.clamp(bytes, MIN_TASK_BYTES, MAX_SCAN_TASK_BYTES));
+        capacity, taskBytesLimit, minTaskBytes, 1, Math.max(bytes, MIN_TASK_BYTES), writesTable);
+  }
+
+  /** Returns the sizing of a stage that writes a table, whose files should be large. */
+  public StageSizing withTableOutput() {
+    return new StageSizing(capacity, taskBytesLimit, minTaskBytes, 1, maxScanTaskBytes, true);
   }
 
   /**
@@ -122,9 +133,17 @@ public final class StageSizing {
   /** Groups adjacent splits into tasks of similar size. */
   public List<TaskSlice> groupSplits(long[] splitBytes) {
     long totalBytes = Arrays.stream(splitBytes).sum();
+    long usualBytes =
+        writesTable
+            ? Math.clamp(
+                totalBytes / coreCount / MIN_WRITING_TASKS_PER_CORE,
+                MAX_SCAN_TASK_BYTES,
+                MAX_WRITING_TASK_BYTES)
+            : MAX_SCAN_TASK_BYTES;
     long taskBytes =
         Math.max(
-            chooseTaskBytes(totalBytes, growIfWide(totalBytes, maxScanTaskBytes)),
+            chooseTaskBytes(
+                totalBytes, growIfWide(totalBytes, Math.min(usualBytes, maxScanTaskBytes))),
             totalBytes / Math.max(MAX_SCAN_TASK_COUNT, MAX_SCAN_TASKS_PER_CORE * coreCount));
     return groupAdjacent(splitBytes, taskBytes, TaskSlice.Splits::new);
   }

@@ -25,6 +25,16 @@ class StageSizingTest {
   }
 
   @Test
+  void largeTableIsWrittenByFewerTasks() {
+    long[] splitBytes = LongStream.generate(() -> 64L << 20).limit(1600).toArray();
+
+    assertThat(sizing.groupSplits(splitBytes)).hasSize(800);
+    assertThat(sizing.withTableOutput().groupSplits(splitBytes)).hasSize(200);
+    assertThat(sizing.withMaxScanTaskBytes(64L << 20).withTableOutput().groupSplits(splitBytes))
+        .hasSize(1600);
+  }
+
+  @Test
   void tasksAreAsLargeAsABroadcastThatCannotBeShared() {
     long[] splitBytes = LongStream.generate(() -> 64L << 20).limit(160).toArray();
 

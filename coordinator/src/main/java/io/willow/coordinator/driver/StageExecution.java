@@ -212,8 +212,14 @@ final class StageExecution implements ShuffleClaim.Stage {
   }
 
   StageSizing createSizing(SizingOptions options, ShuffleBudget budget) {
-    return options.createSizing(
-        budget, getShuffleFootprint(), estimatedInputBytes, work.cpuNanos(), predictOutputBytes());
+    StageSizing sizing =
+        options.createSizing(
+            budget,
+            getShuffleFootprint(),
+            estimatedInputBytes,
+            work.cpuNanos(),
+            predictOutputBytes());
+    return plan.output() == PreparedStage.Output.TABLE ? sizing.withTableOutput() : sizing;
   }
 
   @Override

@@ -19,7 +19,15 @@ from faults.history import Event, History
 from faults.rest_client import RefusedError, RestClient
 
 JOB_HISTORY_LENGTH = 25_000  # No report may expire before this many jobs have finished.
-TABLE_NAMES = {"managed": "ledger", "iceberg": "lake.db.ledger", "directory": "ledger_files"}
+S3_BUCKET = "ledger"
+# The name and the storage clause of each kind of table.
+TABLE_KINDS = {
+    "managed": ("ledger", ""),
+    "iceberg": ("lake.db.ledger", ""),
+    "directory": ("ledger_files", "USING parquet LOCATION '{directory}'"),
+    "s3-directory": ("ledger_files", f"USING parquet LOCATION 's3://{S3_BUCKET}/table'"),
+    "s3-iceberg": ("ledger_files", f"USING iceberg LOCATION 's3://{S3_BUCKET}/table'"),
+}
 WRITER_COUNT = 3
 REPLACE_INTERVAL = 4
 BATCH_SOURCE = "FROM events WHERE event_id % 500 = 0"
@@ -39,7 +47,7 @@ def build_statement(table: str, writer: int, version: int) -> str:
 
 class Ledger:
     def __init__(self, client: RestClient, history: History, stop_event: threading.Event, kind: str) -> None:
-        self.table = TABLE_NAMES[kind]
+        self.table, self.storage_clause = TABLE_KINDS[kind]
         self.client = client
         self.history = history
         self.stop_event = stop_event
@@ -48,7 +56,7 @@ class Ledger:
         [totals] = self.client.execute_sql(f"SELECT count(*), sum(event_id) {BATCH_SOURCE}")
         self.history.record_event("batch", totals=totals)
         batches = " UNION ALL ".join(build_batch_query(writer, 0) for writer in range(WRITER_COUNT))
-        storage = f"USING parquet LOCATION '{directory}'" if self.table == TABLE_NAMES["directory"] else ""
+        storage = self.storage_clause.format(directory=directory)
         self.client.execute_sql(f"CREATE TABLE {self.table} {storage} AS {batches}")
 
     def submit_version(self, writer: int, version: int) -> None:

@@ -20,7 +20,7 @@ from faults.deployment import LAUNCHER, Deployment
 from faults.downloads import Downloader, check_downloads
 from faults.history import History, wait_until
 from faults.injector import TARGETS, FaultInjector
-from faults.ledger import TABLE_NAMES, WRITER_COUNT, Ledger, check_ledger
+from faults.ledger import S3_BUCKET, TABLE_KINDS, WRITER_COUNT, Ledger, check_ledger
 from faults.network import Network
 from faults.nightly_client import NightlyClient, check_rounds
 from faults.ports import PortChecker
@@ -29,6 +29,7 @@ from faults.resources import check_resources, count_checksum_failures, sample_re
 from faults.rest_client import RestClient
 from faults.scripts import check_scripts, run_scripts
 from faults.small_queries import run_small_queries
+from lake.s3_server import ServerSettings, run_server
 from lake.services import start_catalog
 
 READER_COUNT = 2
@@ -57,7 +58,7 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("--targets", nargs="+", choices=sorted(set(TARGETS)), default=TARGETS)
     parser.add_argument(
-        "--ledger", choices=TABLE_NAMES, default="managed", help="the kind of table that concurrent writers share"
+        "--ledger", choices=TABLE_KINDS, default="managed", help="the kind of table that concurrent writers share"
     )
     parser.add_argument("--coordinators", type=int, choices=(3, 5), default=3)
     parser.add_argument("--workers", type=int, default=4)
@@ -75,8 +76,8 @@ def parse_arguments() -> argparse.Namespace:
         help="use this running, empty cluster; the caller injects faults and then creates the file OUT/stop",
     )
     arguments = parser.parse_args()
-    if arguments.namespaces and arguments.ledger == "iceberg":
-        parser.error("--ledger iceberg serves its catalog on loopback, which hosts of --namespaces cannot reach")
+    if arguments.namespaces and arguments.ledger not in ("managed", "directory"):
+        parser.error(f"--ledger {arguments.ledger} has a server on loopback, which hosts of --namespaces cannot reach")
     return arguments
 
 
@@ -114,13 +115,24 @@ def run_clients(
     nightly.record_outputs(undisturbed_round)
 
 
+def start_ledger_server(arguments: argparse.Namespace, services: ExitStack) -> list[str]:
+    """Start the outside service that the ledger needs, if any, and return the options of `cluster up` for it."""
+    if arguments.ledger == "iceberg":
+        uri = services.enter_context(start_catalog(arguments.out / "exports" / "warehouse"))
+        return [f"--set=catalog.lake.uri={uri}"]
+    if arguments.ledger.startswith("s3-"):
+        (arguments.out / "s3" / S3_BUCKET).mkdir(parents=True)
+        endpoint = services.enter_context(run_server(ServerSettings(arguments.out / "s3")))
+        properties = (f"s3.endpoint={endpoint}", "s3.access-key=test", "s3.secret-key=test")
+        return [f"--allow-path=s3://{S3_BUCKET}", *(f"--set={assignment}" for assignment in properties)]
+    return []
+
+
 def run_on_local_cluster(arguments: argparse.Namespace, settings: ClusterSettings, history: History) -> None:
     network = Network() if arguments.namespaces else None
     allowed_paths = [arguments.workload, arguments.out / "exports"]
     with ExitStack() as services:
-        if arguments.ledger == "iceberg":
-            uri = services.enter_context(start_catalog(arguments.out / "exports" / "warehouse"))
-            settings = replace(settings, extra_options=(*settings.extra_options, f"--set=catalog.lake.uri={uri}"))
+        settings = replace(settings, extra_options=(*settings.extra_options, *start_ledger_server(arguments, services)))
         deployment = services.enter_context(Deployment(arguments.out, settings, allowed_paths, network))
         if arguments.soak_minutes:
             deployment.exempt_half_from_restarts()

@@ -3,6 +3,7 @@ package io.willow.coordinator.raft;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
@@ -50,6 +51,9 @@ public final class RaftNode implements AutoCloseable {
   private static final int RECOVERY_RETRY_MILLIS = 50;
   private static final int SNAPSHOT_TIMEOUT_MILLIS = 60_000;
 
+  /** Clients try the first member first. If it leads, their requests need no forwarding. */
+  private static final Duration FIRST_MEMBER_HEAD_START = Duration.ofMillis(600);
+
   /**
    * The settings of one member.
    *
@@ -88,6 +92,7 @@ public final class RaftNode implements AutoCloseable {
   private final AtomicLong nextCallId = new AtomicLong();
   private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
   private volatile RaftServer.@Nullable Division division;
+  private volatile long rejoinedAtNanos = System.nanoTime();
   private volatile @Nullable String rejoinWaitReason = "Loading its log";
 
   public RaftNode(Options options, PeerTransport transport, LogConsumer consumer)
@@ -163,6 +168,7 @@ public final class RaftNode implements AutoCloseable {
         reports.put(peerIds.get(index), calls.get(index).resultNow());
       }
     }
+    rejoinedAtNanos = System.nanoTime();
     if (guard.tryRecover(List.copyOf(reports.values()), directory.isLost())) {
       LOG.info("Joined the Raft group after comparing with {}", reports);
       rejoinWaitReason = null;
@@ -187,6 +193,10 @@ public final class RaftNode implements AutoCloseable {
   /** A candidate's vote for itself must be durable before it counts the votes of others. */
   private byte[] callPeer(String peerId, RaftRequest request) throws IOException {
     if (request.kind() == RaftRequest.Kind.REQUEST_VOTE) {
+      if (!options.nodeId().equals(options.memberIds().getFirst())
+          && System.nanoTime() - rejoinedAtNanos < FIRST_MEMBER_HEAD_START.toNanos()) {
+        throw new IOException(options.nodeId() + " leaves the first election to the first member");
+      }
       sync.syncLogDirectory();
     }
     return transport.call(peerId, request);

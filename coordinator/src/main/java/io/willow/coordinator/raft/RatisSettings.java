@@ -23,12 +23,8 @@ final class RatisSettings {
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
     RaftServerConfigKeys.Rpc.setTimeoutMin(properties, toDuration(MIN_ELECTION_TIMEOUT_MILLIS));
     RaftServerConfigKeys.Rpc.setTimeoutMax(properties, toDuration(MAX_ELECTION_TIMEOUT_MILLIS));
-    // Clients try the first member first. If it leads, their requests need no forwarding.
-    boolean isFirstMember = options.nodeId().equals(options.memberIds().getFirst());
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(
-        properties, toDuration(isFirstMember ? 50 : 400));
-    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(
-        properties, toDuration(isFirstMember ? 100 : 600));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, toDuration(150));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, toDuration(400));
     RaftServerConfigKeys.Rpc.setSleepTime(properties, toDuration(100));
     RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, toDuration(1_000));
     // The application removes duplicate entries, so the retry cache is unused.

@@ -16,6 +16,7 @@ import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.BackgroundQueue;
 import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.runtime.Offloader;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.runtime.ReplicatedLog;
 import io.willow.coordinator.state.ClusterState;
@@ -55,6 +56,7 @@ public final class ControlPlane {
   /** What the control plane gets from its surroundings. */
   public record Environment(
       EventLoop loop,
+      Offloader offloader,
       RandomGenerator random,
       ReplicatedLog log,
       long lazyProposalMillis,
@@ -137,6 +139,7 @@ public final class ControlPlane {
             new DriverFactory(
                 self.sessionId(),
                 loop,
+                environment.offloader(),
                 background,
                 state,
                 proposer,

@@ -15,6 +15,7 @@ import io.willow.coordinator.planning.PlannerSettings;
 import io.willow.coordinator.planning.SqlJobPreparer;
 import io.willow.coordinator.raft.LogConsumer;
 import io.willow.coordinator.raft.RaftNode;
+import io.willow.coordinator.runtime.Offloader;
 import io.willow.coordinator.runtime.ReplicatedLog;
 import io.willow.coordinator.runtime.S3CredentialSource;
 import io.willow.coordinator.runtime.ThreadEventLoop;
@@ -81,6 +82,9 @@ public final class CoordinatorNode implements AutoCloseable {
    * A short job logs its layouts with its commit. A failover repeats at most this much of a stage.
    */
   private static final long LAZY_PROPOSAL_MILLIS = 500;
+
+  /** A layout of this many splits or partitions takes a few milliseconds. */
+  private static final long MAX_INLINE_SIZE = 2_048;
 
   /** A worker's reader blocks beyond this backlog, which pushes back through TCP. */
   private static final int MAX_QUEUED_EVENTS_PER_WORKER = 256;
@@ -167,6 +171,7 @@ public final class CoordinatorNode implements AutoCloseable {
             self,
             new ControlPlane.Environment(
                 loop,
+                new Offloader(loop, Thread::startVirtualThread, MAX_INLINE_SIZE),
                 new SplittableRandom(),
                 bridge,
                 LAZY_PROPOSAL_MILLIS,

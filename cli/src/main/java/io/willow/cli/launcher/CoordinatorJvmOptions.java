@@ -21,7 +21,12 @@ final class CoordinatorJvmOptions {
           "-XX:MaxHeapFreeRatio=55",
           "-Xms96m",
           "-Xmn48m",
-          "-XX:TieredStopAtLevel=1");
+          "-XX:TieredStopAtLevel=1",
+          // Most code runs once per job, and by default stays interpreted for 200 jobs; see
+          // journal/job-latency.md.
+          "-XX:Tier3InvocationThreshold=10",
+          "-XX:Tier3MinInvocationThreshold=5",
+          "-XX:Tier0InvokeNotifyFreqLog=2");
 
   /**
    * For a large cluster, where each collection pause leaves many task slots empty. So does the

@@ -6,6 +6,7 @@ import io.willow.coordinator.membership.BlockLocator;
 import io.willow.coordinator.membership.WorkerRegistry;
 import io.willow.coordinator.runtime.BackgroundQueue;
 import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.runtime.Offloader;
 import io.willow.coordinator.runtime.Proposer;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
@@ -23,6 +24,7 @@ public final class DriverFactory {
 
   private final long sessionId;
   private final EventLoop loop;
+  private final Offloader offloader;
   private final BackgroundQueue background;
   private final ClusterState state;
   private final Proposer proposer;
@@ -36,6 +38,7 @@ public final class DriverFactory {
   public DriverFactory(
       long sessionId,
       EventLoop loop,
+      Offloader offloader,
       BackgroundQueue background,
       ClusterState state,
       Proposer proposer,
@@ -47,6 +50,7 @@ public final class DriverFactory {
       DemandPredictor predictor) {
     this.sessionId = sessionId;
     this.loop = loop;
+    this.offloader = offloader;
     this.background = background;
     this.state = state;
     this.proposer = proposer;
@@ -97,6 +101,7 @@ public final class DriverFactory {
         rank,
         execution,
         new StageSequencer(
+            offloader,
             state,
             proposer,
             workers,
@@ -106,7 +111,8 @@ public final class DriverFactory {
             job,
             share,
             plan.fingerprint(),
-            execution),
+            execution,
+            changeListener),
         adoption,
         new RetryPolicy(workers, execution));
   }

@@ -4,7 +4,6 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +29,13 @@ final class LocalTasks {
 
   /** Removes and returns the first pending task that is local to the worker, or null. */
   @Nullable Task pollTask(String workerId) {
-    NavigableSet<Task> pendingTasks = stage.getPendingTasks();
+    PendingTasks pendingTasks = stage.getPendingTasks();
     ArrayDeque<Task> queue = getQueue(workerId);
     // If the first tasks have no holder, the stage reads outside files or pulls.
     boolean isIndexing = lastIndexed == null || hasHolders;
     for (int count = 0; isIndexing && count < MAX_INDEXED_PER_CALL; count++) {
-      Task task = lastIndexed == null ? pendingTasks.first() : pendingTasks.higher(lastIndexed);
+      Task task =
+          lastIndexed == null ? pendingTasks.getFirst() : pendingTasks.findNext(lastIndexed);
       if (task == null) {
         break;
       }
@@ -46,8 +46,8 @@ final class LocalTasks {
       }
     }
     for (Task task; (task = queue.poll()) != null; ) {
-      // Comparing identities skips a task that was divided into parts.
-      if (task.startCount == 0 && task.equals(pendingTasks.ceiling(task))) {
+
+      if (task.startCount == 0 && pendingTasks.contains(task)) {
         return task;
       }
     }

@@ -18,19 +18,17 @@ import io.willow.scheduler.ShuffleClaim;
 import io.willow.scheduler.SizingOptions;
 import io.willow.scheduler.StageProfile;
 import io.willow.scheduler.StageSizing;
-import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
+import java.util.SequencedSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +41,7 @@ final class StageExecution implements ShuffleClaim.Stage {
   private static final Pattern LITERAL = Pattern.compile("'[^']*'|(?<![#\\d])\\d+");
 
   private static final int SMALL_PAGE_BYTES = 64 << 10;
+  private static final int MAX_SAMPLED_TASKS = 2_048;
 
   final PreparedStage plan;
 
@@ -55,12 +54,10 @@ final class StageExecution implements ShuffleClaim.Stage {
   final List<StageExecution> consumers = new ArrayList<>();
   final StageStatistics statistics = new StageStatistics();
   final ConsumedPartitions consumedPartitions = new ConsumedPartitions(this);
-  private final NavigableSet<Task> pendingTasks =
-      new TreeSet<>(
-          Comparator.comparingLong(this::getStartPriority)
-              .reversed()
-              .thenComparingInt(task -> task.index)
-              .thenComparingLong(task -> task.range.start()));
+  private PendingTasks pendingTasks = new PendingTasks(List.of());
+
+  /** The parts that have an attempt. */
+  private final SequencedSet<Task> runningTasks = new LinkedHashSet<>();
 
   /** Ordered by index and then by range, which is the order of their output. */
   private final List<Task> tasks = new ArrayList<>();
@@ -133,26 +130,18 @@ final class StageExecution implements ShuffleClaim.Stage {
   }
 
   void setLayout(StageLayout newLayout) {
-    layout = newLayout;
-    List<TaskSlice> slices = newLayout.shape().tasks();
-    for (TaskSlice slice : slices) {
-      tasks.add(new Task(tasks.size(), slice, InputRange.ALL, 1));
-    }
-    attemptCounts = new int[slices.size()];
-    meanInputBytes = TaskSlice.getMeanInputBytes(slices);
-    tasks.forEach(this::updatePending);
+    setLayout(newLayout, new PendingTasks(newLayout.shape().tasks()));
   }
 
-  /**
-   * Large tasks start first, so that a skewed one does not become the stage's tail. Readers of
-   * ordinary size go in partition order, so that whole pages of their input can be freed.
-   */
-  private long getStartPriority(Task task) {
-    long bytes = task.slice.inputBytes();
-    return task.slice instanceof TaskSlice.Partitions
-            && Math.abs(bytes - meanInputBytes) < meanInputBytes / 2
-        ? meanInputBytes
-        : bytes;
+  void setLayout(StageLayout newLayout, PendingTasks newTasks) {
+    layout = newLayout;
+    pendingTasks = newTasks;
+    tasks.addAll(newTasks.getWholeTasks());
+    attemptCounts = new int[tasks.size()];
+    meanInputBytes = newTasks.getMeanInputBytes();
+    if (producers.stream().anyMatch(producer -> !producer.droppedPartitions.isEmpty())) {
+      tasks.forEach(this::updatePending);
+    }
   }
 
   /**
@@ -308,7 +297,8 @@ final class StageExecution implements ShuffleClaim.Stage {
 
   private void retirePart(Task part) {
     part.isReplaced = true;
-    pendingTasks.remove(part);
+    pendingTasks.setPending(part, false);
+    runningTasks.remove(part);
   }
 
   private void updateCurrentPhase(int taskIndex) {
@@ -387,8 +377,25 @@ final class StageExecution implements ShuffleClaim.Stage {
     return layout == null || !pendingTasks.isEmpty();
   }
 
-  NavigableSet<Task> getPendingTasks() {
-    return Collections.unmodifiableNavigableSet(pendingTasks);
+  PendingTasks getPendingTasks() {
+    return pendingTasks;
+  }
+
+  /** Returns a view of the parts that have an attempt. */
+  Collection<Task> getRunningTasks() {
+    return runningTasks;
+  }
+
+  /**
+   * Returns the running parts, or a window of them if they are many. It advances by half of its
+   * size, so each of two alternating callers sees every part.
+   */
+  List<Task> sampleRunningTasks() {
+    List<Task> sample = runningTasks.stream().limit(MAX_SAMPLED_TASKS).toList();
+    if (sample.size() < runningTasks.size()) {
+      sample.subList(0, sample.size() / 2).forEach(runningTasks::addLast);
+    }
+    return sample;
   }
 
   long getEstimatedInputBytes() {
@@ -396,7 +403,7 @@ final class StageExecution implements ShuffleClaim.Stage {
   }
 
   Task getNextPendingTask() {
-    return pendingTasks.first();
+    return pendingTasks.getFirst();
   }
 
   void setOutput(Task task, Task.@Nullable Output output) {
@@ -415,15 +422,18 @@ final class StageExecution implements ShuffleClaim.Stage {
     if (task.isReplaced) {
       return;
     }
-    if (task.output == null
-        && task.attempts.isEmpty()
-        && !task.isBackingOff
-        && hasInput(task)
-        && isInCurrentPhase(task)) {
-      pendingTasks.add(task);
+    if (task.attempts.isEmpty()) {
+      runningTasks.remove(task);
     } else {
-      pendingTasks.remove(task);
+      runningTasks.add(task);
     }
+    pendingTasks.setPending(
+        task,
+        task.output == null
+            && task.attempts.isEmpty()
+            && !task.isBackingOff
+            && hasInput(task)
+            && isInCurrentPhase(task));
   }
 
   /** Returns where the output of this complete stage is. */
@@ -465,7 +475,7 @@ final class StageExecution implements ShuffleClaim.Stage {
         plan.description(),
         producers.stream().map(producer -> producer.plan.id()).toList(),
         tasks.size(),
-        (int) listAllParts().stream().filter(task -> !task.attempts.isEmpty()).count(),
+        runningTasks.size(),
         statistics.profile.taskCount(),
         statistics.outputRows,
         statistics.outputBytes,

@@ -12,7 +12,6 @@ import io.willow.scheduler.ShuffleClaim;
 import io.willow.scheduler.StageProfile;
 import io.willow.scheduler.StageShape;
 import io.willow.scheduler.StageSizing;
-import io.willow.scheduler.TaskSlice;
 import io.willow.scheduler.WorkEstimate;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +35,7 @@ final class StageGraph {
   private final SequencedMap<Integer, StageExecution> stages = new LinkedHashMap<>();
   private final List<StageExecution> replacedStages = new ArrayList<>();
   private final long scanBytes;
+  private int partitionCount;
   private List<PreparedJob.Fallback> fallbacks;
 
   StageGraph(PreparedJob job) {
@@ -193,25 +194,38 @@ final class StageGraph {
     return runnable;
   }
 
-  /** Decides the tasks of a stage whose inputs are complete. */
-  StageShape chooseShape(StageExecution stage, StageSizing jobSizing) {
-    List<TaskSlice> slices =
-        AdaptiveSlicing.sliceStage(
-            stage.plan.listGroupCosts(),
-            listPartitionedInputs(stage),
-            jobSizing.withBroadcastBytes(findLargestBroadcastBytes(stage)));
-    return new StageShape(
-        isPartitioned(stage) ? choosePartitionCount(jobSizing) : 1,
-        stage.plan.limitAssignments(slices));
+  /** Returns the number of splits and partitions that the stage's layout divides. */
+  static long countInputs(StageExecution stage) {
+    return stage.plan.scans().stream().mapToLong(scan -> scan.splits().getGroupCount()).sum()
+        + stage.producers.stream()
+            .mapToLong(producer -> producer.statistics.partitionBytes.length)
+            .sum();
+  }
+
+  /** Returns code, for any thread, that decides the tasks of a stage whose inputs are complete. */
+  Supplier<StageShape> prepareShape(StageExecution stage, StageSizing jobSizing) {
+    List<AdaptiveSlicing.Input> inputs = listPartitionedInputs(stage);
+    StageSizing sizing = jobSizing.withBroadcastBytes(findLargestBroadcastBytes(stage));
+    int count = isPartitioned(stage) ? choosePartitionCount(jobSizing) : 1;
+    PreparedStage plan = stage.plan;
+    return () ->
+        new StageShape(
+            count,
+            plan.limitAssignments(
+                AdaptiveSlicing.sliceStage(plan.listGroupCosts(), inputs, sizing)));
   }
 
   /** All exchanges of a job have one partition count, which keeps join inputs co-partitioned. */
   private int choosePartitionCount(StageSizing sizing) {
-    return streamAllStages()
-        .filter(stage -> isPartitioned(stage) && stage.hasLayout())
-        .mapToInt(StageExecution::getPartitionCount)
-        .findFirst()
-        .orElseGet(() -> sizing.choosePartitionCount(scanBytes));
+    if (partitionCount == 0) {
+      partitionCount =
+          streamAllStages()
+              .filter(stage -> isPartitioned(stage) && stage.hasLayout())
+              .mapToInt(StageExecution::getPartitionCount)
+              .findFirst()
+              .orElseGet(() -> sizing.choosePartitionCount(scanBytes));
+    }
+    return partitionCount;
   }
 
   private static long findLargestBroadcastBytes(StageExecution stage) {
@@ -235,7 +249,7 @@ final class StageGraph {
                     index,
                     stage.plan.exchanges().get(index).divisibility(),
                     stage.producers.get(index).getSliceCount(),
-                    stage.producers.get(index).statistics.partitionBytes))
+                    stage.producers.get(index).statistics.partitionBytes.clone()))
         .toList();
   }
 
@@ -274,7 +288,7 @@ final class StageGraph {
 
   List<String> listBusyWorkerIds() {
     return stages.values().stream()
-        .flatMap(stage -> stage.listAllParts().stream())
+        .flatMap(stage -> stage.getRunningTasks().stream())
         .flatMap(task -> task.attempts.stream())
         .map(attempt -> attempt.worker().getId())
         .distinct()

@@ -3,7 +3,9 @@ package io.willow.coordinator.driver;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.membership.WorkerRegistry;
+import io.willow.coordinator.runtime.Offloader;
 import io.willow.coordinator.runtime.Proposer;
+import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Command;
 import io.willow.coordinator.state.Job;
@@ -13,7 +15,12 @@ import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.PushMergePolicy;
 import io.willow.scheduler.QueueShares;
 import io.willow.scheduler.SizingOptions;
+import io.willow.scheduler.StageShape;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +28,13 @@ import org.slf4j.LoggerFactory;
 final class StageSequencer {
   private static final Logger LOG = LoggerFactory.getLogger(StageSequencer.class);
 
+  private record ComputedLayout(
+      StageLayout layout, PendingTasks tasks, Proposer.SizedCommand command) {}
+
+  private final Map<StageExecution, CompletableFuture<ComputedLayout>> pendingLayouts =
+      new HashMap<>();
+  private final Offloader offloader;
+  private final Runnable changeListener;
   private final ClusterState state;
   private final Proposer proposer;
   private final WorkerRegistry workers;
@@ -35,6 +49,7 @@ final class StageSequencer {
   private final long epoch;
 
   StageSequencer(
+      Offloader offloader,
       ClusterState state,
       Proposer proposer,
       WorkerRegistry workers,
@@ -44,7 +59,10 @@ final class StageSequencer {
       Job job,
       QueueShares.Share<?> share,
       long planFingerprint,
-      JobExecution execution) {
+      JobExecution execution,
+      Runnable changeListener) {
+    this.offloader = offloader;
+    this.changeListener = changeListener;
     this.state = state;
     this.proposer = proposer;
     this.workers = workers;
@@ -73,16 +91,26 @@ final class StageSequencer {
         capacity.workerCount() == 0 ? List.of() : graph.findRunnableStages();
     for (StageExecution stage : runnableStages) {
       if (!stage.hasLayout()) {
-        if (trySwitchPlan(stage)) {
-          return advanceStages();
+        if (!pendingLayouts.containsKey(stage)) {
+          if (trySwitchPlan(stage)) {
+            return advanceStages();
+          }
+          pendingLayouts.put(stage, computeLayout(stage, capacity));
         }
-        fixLayout(stage, capacity);
+        if (!requireNonNull(pendingLayouts.get(stage)).isDone()) {
+          continue;
+        }
+        fixLayout(
+            stage,
+            ThreadEventLoop.joinUnwrapped(requireNonNull(pendingLayouts.remove(stage))),
+            capacity);
         if (!stage.hasUnstartedTasks()) { // Every task waits for another pass.
           return advanceStages();
         }
       }
     }
     return runnableStages.stream()
+        .filter(StageExecution::hasLayout)
         .filter(execution.getIsolation()::mayStartTask)
         .filter(execution.getMerges()::prepareInputs)
         .filter(stage -> !execution.shouldHoldBack(stage))
@@ -120,15 +148,27 @@ final class StageSequencer {
     return true;
   }
 
-  private void fixLayout(StageExecution stage, ClusterCapacity capacity) {
-    stage.setLayout(
-        new StageLayout(
-            epoch,
-            graph.chooseShape(
-                stage,
-                stage.createSizing(sizingOptions, workers.getShuffleBudget().getShare(capacity)))));
-    stage.isOutputLarge =
-        workers.getShuffleBudget().getShare(capacity).shouldCompress(stage.predictOutputBytes());
+  private CompletableFuture<ComputedLayout> computeLayout(
+      StageExecution stage, ClusterCapacity capacity) {
+    Supplier<StageShape> shape =
+        graph.prepareShape(
+            stage,
+            stage.createSizing(sizingOptions, workers.getShuffleBudget().getShare(capacity)));
+    return offloader.compute(
+        StageGraph.countInputs(stage),
+        () -> {
+          StageLayout layout = new StageLayout(epoch, shape.get());
+          return new ComputedLayout(
+              layout,
+              new PendingTasks(layout.shape().tasks()),
+              proposer.measureCommand(
+                  new Command.FixLayout(job.id(), planFingerprint, stage.plan.id(), layout)));
+        },
+        changeListener);
+  }
+
+  private void fixLayout(StageExecution stage, ComputedLayout computed, ClusterCapacity capacity) {
+    stage.setLayout(computed.layout(), computed.tasks());
     stage.mayBePushed =
         pushMergePolicy.mayPush(
             stage.getLayout().shape(), execution.getAffinity().getWorkerCount(), capacity);
@@ -138,7 +178,6 @@ final class StageSequencer {
     }
     // Tasks start without waiting for the log. If the layout is never committed, the next
     // driver discards their output.
-    proposer.proposeLazily(
-        new Command.FixLayout(job.id(), planFingerprint, stage.plan.id(), stage.getLayout()));
+    proposer.proposeLazily(computed.command());
   }
 }

@@ -80,7 +80,7 @@ final class StageTiming {
 
   StageStatus getStatus(StageExecution stage, long nowMillis) {
     StageActivity.RunningTask slowest = null;
-    for (Task task : stage.getTasks()) {
+    for (Task task : stage.getRunningTasks()) {
       for (Task.Attempt attempt : task.attempts) {
         double seconds = (nowMillis - attempt.startedAtMillis()) / 1e3;
         if (slowest == null || seconds > slowest.seconds()) {

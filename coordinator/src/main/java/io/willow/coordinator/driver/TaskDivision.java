@@ -127,7 +127,7 @@ final class TaskDivision {
         continue;
       }
       long minMillis = getMinAttemptMillis(stage);
-      for (Task task : stage.listAllParts()) {
+      for (Task task : stage.sampleRunningTasks()) {
         if (requestCount < maxCount
             && !task.attempts.isEmpty()
             && nowMillis >= task.nextEndRequestMillis) {
@@ -169,7 +169,7 @@ final class TaskDivision {
   void evacuateDrainingWorkers() {
     graph.getStages().stream()
         .filter(stage -> stage.isDivisible && !stage.isComplete())
-        .flatMap(stage -> stage.listAllParts().stream())
+        .flatMap(stage -> stage.getRunningTasks().stream())
         .flatMap(task -> task.attempts.stream())
         .filter(attempt -> state.getMembers().isDraining(attempt.worker().getId()))
         .forEach(attempt -> links.endAttemptEarly(attempt, 0));

@@ -28,6 +28,9 @@ public final class Proposer {
 
   private static final RecordCodec<Command> CODEC = RecordCodec.of(Command.class);
 
+  /** A command that fits a log entry. */
+  public record SizedCommand(Command command, int encodedBytes) {}
+
   private record Proposal(Command command, int encodedBytes, Runnable onApplied) {}
 
   private final long sessionId;
@@ -59,7 +62,7 @@ public final class Proposer {
    * @throws WillowException if the command is too large for one log entry
    */
   public void propose(Command command, Runnable onApplied) {
-    queueCommand(command, onApplied);
+    queueCommand(measureCommand(command), onApplied);
     requestEntry();
   }
 
@@ -74,7 +77,7 @@ public final class Proposer {
    * Queues a command for which nothing waits. It joins the next entry, or causes one after {@code
    * lazyDelayMillis}.
    */
-  public void proposeLazily(Command command) {
+  public void proposeLazily(SizedCommand command) {
     queueCommand(command, () -> {});
     if (lazyDelayMillis == 0) {
       requestEntry();
@@ -90,12 +93,17 @@ public final class Proposer {
     }
   }
 
-  private void queueCommand(Command command, Runnable onApplied) {
+  private void queueCommand(SizedCommand sized, Runnable onApplied) {
+    queued.add(new Proposal(sized.command(), sized.encodedBytes(), onApplied));
+  }
+
+  /** Thread-safe, because it takes as long as encoding {@code command}. */
+  public SizedCommand measureCommand(Command command) {
     int encodedBytes = CODEC.encode(command).length;
     if (encodedBytes > TARGET_ENTRY_BYTES) {
       checkFitsEntry(command);
     }
-    queued.add(new Proposal(command, encodedBytes, onApplied));
+    return new SizedCommand(command, encodedBytes);
   }
 
   private void checkFitsEntry(Command command) {

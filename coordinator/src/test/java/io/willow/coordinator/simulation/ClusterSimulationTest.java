@@ -155,7 +155,7 @@ class ClusterSimulationTest {
   }
 
   @Test
-  void layoutsThatAreLoggedLateKeepEveryInvariant() {
+  void layoutsThatAreComputedAndLoggedLateKeepEveryInvariant() {
     for (long seed = 0; seed < 40; seed++) {
       new RandomFaultScenario(
               new SimulatedCluster(

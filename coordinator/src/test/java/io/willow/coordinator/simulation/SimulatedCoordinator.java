@@ -5,6 +5,7 @@ import io.willow.coordinator.driver.Committer;
 import io.willow.coordinator.driver.DriverLog;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
+import io.willow.coordinator.runtime.Offloader;
 import io.willow.coordinator.runtime.ReplicatedLog;
 import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.LogEntry;
@@ -35,6 +36,10 @@ final class SimulatedCoordinator extends SimulatedNode implements ReplicatedLog,
     var environment =
         new ControlPlane.Environment(
             process,
+            new Offloader(
+                process,
+                action -> process.schedule(20, action),
+                cluster.lazyProposalMillis > 0 ? 0 : Long.MAX_VALUE),
             cluster.random.split(),
             this,
             cluster.lazyProposalMillis,

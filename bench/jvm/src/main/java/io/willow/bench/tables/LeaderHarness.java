@@ -8,6 +8,7 @@ import io.willow.coordinator.driver.DriverLog;
 import io.willow.coordinator.driver.JobPreparer;
 import io.willow.coordinator.driver.PreparedJob;
 import io.willow.coordinator.runtime.EventLoop;
+import io.willow.coordinator.runtime.Offloader;
 import io.willow.coordinator.runtime.ReplicatedLog;
 import io.willow.coordinator.runtime.ThreadEventLoop;
 import io.willow.coordinator.state.CatalogChange;
@@ -66,7 +67,13 @@ final class LeaderHarness implements EventLoop, ReplicatedLog, JobPreparer {
         new ControlPlane(
             new Members.Coordinator(ID, 1, 0, ""),
             new ControlPlane.Environment(
-                this, new SplittableRandom(), this, 0, this, new ControlPlane.Observer() {}),
+                this,
+                new Offloader(this, this, Long.MAX_VALUE),
+                new SplittableRandom(),
+                this,
+                0,
+                this,
+                new ControlPlane.Observer() {}),
             1,
             SizingOptions.DEFAULT,
             new PushMergePolicy(

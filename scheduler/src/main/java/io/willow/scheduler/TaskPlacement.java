@@ -26,6 +26,7 @@ public final class TaskPlacement {
   private final RandomGenerator random;
   private final List<WorkerSlots> freeWorkers = new ArrayList<>();
   private long backlogCount;
+ private long overflowRoom;
 
   public TaskPlacement(RandomGenerator random) {
     this.random = random;
@@ -38,6 +39,11 @@ public final class TaskPlacement {
   /** Returns whether the workers have enough tasks to stay busy while some wait for I/O. */
   public boolean isBacklogged() {
     return backlogCount >= 0;
+  }
+
+  /** Returns whether {@link #chooseOverflowWorker} is likely to find one: half its room is left. */
+  public boolean hasOverflowSlot() {
+    return overflowRoom > 0;
   }
 
   public int countIdleCores() {
@@ -141,6 +147,9 @@ public final class TaskPlacement {
 
   private void updateFreeWorkers(WorkerSlots worker) {
     backlogCount -= worker.backlogCount;
+    overflowRoom -= worker.overflowRoom;
+    worker.overflowRoom = worker.isAccepting ? (worker.coreCount + 1) / 2 - Math.max(0, worker.taskCount - worker.slotCount) : 0;
+    overflowRoom += worker.overflowRoom;
     worker.backlogCount =
         worker.isAccepting
             ? worker.taskCount

@@ -17,8 +17,9 @@ public final class WorkerSlots {
   /** The tasks of other coordinators, as of the last heartbeat. */
   int foreignTaskCount;
 
-  /** This worker's part of {@link TaskPlacement#isBacklogged}'s sum. */
-  int backlogCount;
+  // This worker's parts of the sums in TaskPlacement.
+ int backlogCount;
+ int overflowRoom;
 
   /** The index in the list of workers with a free slot, or -1. */
   int freeIndex = -1;

@@ -1,5 +1,8 @@
 package io.willow.coordinator.driver;
 
+import io.willow.memory.TaskSpec;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.membership.WorkerRegistry;
@@ -67,7 +70,8 @@ public final class DriverManager implements WorkerRegistry.Listener {
   private final Map<Long, List<JobDriver>> replacedDrivers = new LinkedHashMap<>();
 
   private final SequencedSet<JobDriver> deferredDrivers = new LinkedHashSet<>();
-  private final Set<JobDriver> preparingDrivers = new HashSet<>();
+  private final NavigableSet<JobDriver> startedDrivers = new TreeSet<>(RANK_ORDER);
+ private final Set<JobDriver> preparingDrivers = new HashSet<>();
   private final CoalescedAction preparationRound;
   private final CoalescedAction placementRound;
   private final DiskPressurePolicy diskPressure;
@@ -152,6 +156,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
     deferredDrivers.remove(driver);
     diskPressure.removeDriver(driver);
     memoryAdmission.removeDriver(driver);
+ startedDrivers.remove(driver);
     driver.close(hasJobEnded);
     shares.removeJob(driver.getShare());
     updateShares();
@@ -212,7 +217,15 @@ public final class DriverManager implements WorkerRegistry.Listener {
       return chooseByShare() != null;
     }
     return !runnableDrivers.isEmpty()
-        && (workers.getPlacement().hasFreeSlot() || getNextDriver().mayExceedSlots());
+        && (workers.getPlacement().hasFreeSlot() || getNextDriver().mayExceedSlots() || mayOvertake(getNextDriver()));
+  }
+
+  /** A small stage does not wait for the slots of a job whose tasks its own would preempt. */
+  private boolean mayOvertake(JobDriver driver) {
+    return !startedDrivers.isEmpty()
+        && startedDrivers.last().getRank() - driver.getRank() > TaskSpec.PREEMPTION_RANK_GAP
+        && driver.isNextStageSmall()
+        && workers.getPlacement().hasOverflowSlot();
   }
 
   /** A small stage of raised priority, such as a query's, precedes the jobs of every queue. */
@@ -236,6 +249,9 @@ public final class DriverManager implements WorkerRegistry.Listener {
         count++) {
       JobDriver driver = chooseDriver();
       if (!memoryAdmission.admitsTask(driver)) {
+        if (!workers.getPlacement().hasFreeSlot()) {
+          return;
+        }
         driver =
             runnableDrivers.stream()
                 .limit(getBacklogLimit())
@@ -248,7 +264,8 @@ public final class DriverManager implements WorkerRegistry.Listener {
         return;
       }
       memoryAdmission.onStartingTask(driver);
-      driver.startNextTask();
+      startedDrivers.add(driver);
+ driver.startNextTask(mayOvertake(driver));
     }
   }
 

@@ -219,8 +219,11 @@ public final class JobDriver implements ShuffleAdmission.Job {
 
   /** A small stage of raised priority does not wait for the tasks of other jobs to free slots. */
   boolean mayExceedSlots() {
-    return hasRaisedPriority()
-        && runnableStages.getFirst().getTasks().size() <= workers.getCapacity().coreCount();
+    return hasRaisedPriority() && isNextStageSmall();
+  }
+
+  boolean isNextStageSmall() {
+    return runnableStages.getFirst().getTasks().size() <= workers.getCapacity().coreCount();
   }
 
   boolean hasRaisedPriority() {
@@ -231,13 +234,14 @@ public final class JobDriver implements ShuffleAdmission.Job {
     return requireNonNull(prepared).execution().getAffinity().acceptsWorker(worker);
   }
 
-  void startNextTask() {
+  /** If {@code overtakes}, the task joins a worker whose slots are all taken. */
+ void startNextTask(boolean overtakes) {
     applyIfPrepared(
         current ->
             current
                 .execution()
                 .startNextTask(
-                    runnableStages.getFirst(), mayExceedSlots() || share.isNextTaskGuaranteed()));
+                    runnableStages.getFirst(), overtakes || mayExceedSlots() || share.isNextTaskGuaranteed()));
   }
 
   void onWorkerEvent(WorkerSession worker, WorkerEvent event) {

@@ -97,6 +97,12 @@ final class SimulateCommand implements Callable<Integer> {
   double scale = 1;
 
   @Option(
+      names = "--cpu-factor",
+      paramLabel = "FACTOR",
+      description = "CPU time per byte, relative to the measured job.")
+  double cpuFactor = 1;
+
+  @Option(
       names = "--size-spread",
       paramLabel = "SIGMA",
       description = "Sigma of a log-normal factor on each copy's size.")
@@ -120,6 +126,9 @@ final class SimulateCommand implements Callable<Integer> {
       throw new IllegalArgumentException(
           "--copies and --scale must be positive and --size-spread must not be negative, got %d, %s and %s"
               .formatted(copyCount, scale, sizeSpread));
+    }
+    if (!(cpuFactor > 0) || Double.isInfinite(cpuFactor)) {
+      throw new IllegalArgumentException("--cpu-factor must be positive, got " + cpuFactor);
     }
     List<JobModel> jobs =
         copyJobs(
@@ -198,7 +207,7 @@ final class SimulateCommand implements Callable<Integer> {
             new JobModel(
                 job.name(),
                 job.predecessorIndexes().stream().map(index -> firstIndex + index).toList(),
-                job.stages(),
+                job.stages().stream().map(stage -> stage.scaleCpuTime(cpuFactor)).toList(),
                 new DataScale(scale * factor / meanFactor, maxKeyBytes)));
       }
     }

@@ -26,7 +26,7 @@ public final class TaskPlacement {
   private final RandomGenerator random;
   private final List<WorkerSlots> freeWorkers = new ArrayList<>();
   private long backlogCount;
- private long overflowRoom;
+  private long overflowRoom;
 
   public TaskPlacement(RandomGenerator random) {
     this.random = random;
@@ -148,7 +148,10 @@ public final class TaskPlacement {
   private void updateFreeWorkers(WorkerSlots worker) {
     backlogCount -= worker.backlogCount;
     overflowRoom -= worker.overflowRoom;
-    worker.overflowRoom = worker.isAccepting ? (worker.coreCount + 1) / 2 - Math.max(0, worker.taskCount - worker.slotCount) : 0;
+    worker.overflowRoom =
+        worker.isAccepting
+            ? (worker.coreCount + 1) / 2 - Math.max(0, worker.taskCount - worker.slotCount)
+            : 0;
     overflowRoom += worker.overflowRoom;
     worker.backlogCount =
         worker.isAccepting

@@ -18,8 +18,8 @@ public final class WorkerSlots {
   int foreignTaskCount;
 
   // This worker's parts of the sums in TaskPlacement.
- int backlogCount;
- int overflowRoom;
+  int backlogCount;
+  int overflowRoom;
 
   /** The index in the list of workers with a free slot, or -1. */
   int freeIndex = -1;

@@ -1,8 +1,5 @@
 package io.willow.coordinator.driver;
 
-import io.willow.memory.TaskSpec;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.coordinator.membership.WorkerRegistry;
@@ -12,6 +9,7 @@ import io.willow.coordinator.runtime.CoalescedAction;
 import io.willow.coordinator.runtime.EventLoop;
 import io.willow.coordinator.state.ClusterState;
 import io.willow.coordinator.state.Job;
+import io.willow.memory.TaskSpec;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerEvent;
 import io.willow.scheduler.JobQueue;
@@ -26,9 +24,11 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +71,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
 
   private final SequencedSet<JobDriver> deferredDrivers = new LinkedHashSet<>();
   private final NavigableSet<JobDriver> startedDrivers = new TreeSet<>(RANK_ORDER);
- private final Set<JobDriver> preparingDrivers = new HashSet<>();
+  private final Set<JobDriver> preparingDrivers = new HashSet<>();
   private final CoalescedAction preparationRound;
   private final CoalescedAction placementRound;
   private final DiskPressurePolicy diskPressure;
@@ -156,7 +156,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
     deferredDrivers.remove(driver);
     diskPressure.removeDriver(driver);
     memoryAdmission.removeDriver(driver);
- startedDrivers.remove(driver);
+    startedDrivers.remove(driver);
     driver.close(hasJobEnded);
     shares.removeJob(driver.getShare());
     updateShares();
@@ -217,7 +217,9 @@ public final class DriverManager implements WorkerRegistry.Listener {
       return chooseByShare() != null;
     }
     return !runnableDrivers.isEmpty()
-        && (workers.getPlacement().hasFreeSlot() || getNextDriver().mayExceedSlots() || mayOvertake(getNextDriver()));
+        && (workers.getPlacement().hasFreeSlot()
+            || getNextDriver().mayExceedSlots()
+            || mayOvertake(getNextDriver()));
   }
 
   /** A small stage does not wait for the slots of a job whose tasks its own would preempt. */
@@ -265,7 +267,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
       }
       memoryAdmission.onStartingTask(driver);
       startedDrivers.add(driver);
- driver.startNextTask(mayOvertake(driver));
+      driver.startNextTask(mayOvertake(driver));
     }
   }
 

@@ -235,13 +235,14 @@ public final class JobDriver implements ShuffleAdmission.Job {
   }
 
   /** If {@code overtakes}, the task joins a worker whose slots are all taken. */
- void startNextTask(boolean overtakes) {
+  void startNextTask(boolean overtakes) {
     applyIfPrepared(
         current ->
             current
                 .execution()
                 .startNextTask(
-                    runnableStages.getFirst(), overtakes || mayExceedSlots() || share.isNextTaskGuaranteed()));
+                    runnableStages.getFirst(),
+                    overtakes || mayExceedSlots() || share.isNextTaskGuaranteed()));
   }
 
   void onWorkerEvent(WorkerSession worker, WorkerEvent event) {

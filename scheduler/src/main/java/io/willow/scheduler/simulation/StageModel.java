@@ -67,6 +67,17 @@ public record StageModel(
     }
   }
 
+  public StageModel scaleCpuTime(double factor) {
+    MeasuredTask task =
+        new MeasuredTask(
+            meanTask.inputBytes,
+            meanTask.segmentCount,
+            meanTask.demand.scaleBy(factor, 1),
+            meanTask.tableBytes,
+            meanTask.encodedRowBytes);
+    return new StageModel(scanBytes, exchanges, task, memorySpread, minimumBytes, hasWindow);
+  }
+
   /** Returns the partitioned inputs. {@code mapCounts} maps a stage index to its task count. */
   List<AdaptiveSlicing.Input> createInputs(
       DataScale scale, int partitionCount, IntUnaryOperator mapCounts) {

@@ -55,6 +55,14 @@ class NightSimulationTest {
   }
 
   @Test
+  void cpuFactorScalesTheTimeOfATaskButNotItsOutput() {
+    TaskDemand measured = createScan().meanTask().demand();
+    TaskDemand scaled = createScan().scaleCpuTime(10).meanTask().demand();
+    assertThat(scaled.cpuNanos()).isEqualTo(10 * measured.cpuNanos());
+    assertThat(scaled.outputBytes()).isEqualTo(measured.outputBytes());
+  }
+
+  @Test
   void hotKeyGrowsWithTheDataAndDelaysDependents() {
     useLargeCluster();
     SimulationResult result = simulateJob(TENFOLD);

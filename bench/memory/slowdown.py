@@ -101,7 +101,10 @@ def submit_at_random(
         time.sleep(max(0, start_time + delay - time.monotonic()))
         sql = f"CREATE TABLE {ARRIVAL_PREFIX}{job.name} AS {job.query}"
         cluster.call_api("runs", {"id": run_id, "jobs": [{"name": job.name, "sql": sql}]})
-    return [cluster.call_api(f"runs/{run_id}?wait_millis=600000")["jobs"][0] for run_id in run_ids]
+    return [
+        cluster.call_api(f"runs/{run_id}?wait_millis=600000")["jobs"][0] | {"name": job.name}
+        for job, run_id in zip(jobs, run_ids, strict=True)
+    ]
 
 
 def print_slowdowns(scenario: str, jobs: list[dict[str, Any]], alone_seconds: dict[str, float]) -> None:

@@ -222,9 +222,13 @@ public final class DriverManager implements WorkerRegistry.Listener {
             || mayOvertake(getNextDriver()));
   }
 
-  /** A small stage does not wait for the slots of a job whose tasks its own would preempt. */
+  /**
+   * A small stage does not wait for the slots of a job whose tasks its own would preempt. A cluster
+   * of several groups frees a slot often enough, and its jobs must keep to their groups.
+   */
   private boolean mayOvertake(JobDriver driver) {
     return !startedDrivers.isEmpty()
+        && workers.getTopology().getGroupCount() <= 1
         && startedDrivers.last().getRank() - driver.getRank() > TaskSpec.PREEMPTION_RANK_GAP
         && driver.isNextStageSmall()
         && workers.getPlacement().hasOverflowSlot();

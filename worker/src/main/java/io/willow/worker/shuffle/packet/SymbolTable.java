@@ -89,24 +89,6 @@ public final class SymbolTable {
     return (bytes * 0x9E3779B1) >>> (Integer.SIZE - SLOT_BITS);
   }
 
-  /** Returns the length of the longest symbol at {@code source}, times 256, plus its code. */
-  int findSymbol(long source, int remainingBytes) {
-    long low = NativeMemory.getLong(source);
-    int match = longSymbols[hash((int) low & 0xFFFFFF)];
-    int index = 4 * (match & 0xFF);
-    long difference =
-        ((low & words[index + 2]) ^ words[index])
-            | ((NativeMemory.getLong(source + 8) & words[index + 3]) ^ words[index + 1]);
-    if (difference == 0 && match >>> 8 <= remainingBytes) {
-      return match;
-    }
-    int pair = pairSymbols[hash((int) low & 0xFFFF)];
-    if (pair >>> 8 == ((int) low & 0xFFFF) && remainingBytes >= 2) {
-      return (2 << 8) | (pair & 0xFF);
-    }
-    return (1 << 8) | (byteCodes[(int) low & 0xFF] & 0xFF);
-  }
-
   /** Returns the end of the output, which has room for {@code 2 * length} bytes. */
   public long encode(long source, int length, long target) {
     return hasLongSymbols
@@ -115,10 +97,38 @@ public final class SymbolTable {
   }
 
   private long encodeSymbols(long source, int length, long target) {
+    // Locals of known length let the compiler drop every range check. Each case advances by itself,
+    // which is a quarter faster than returning a match: the loop is bound by its instruction count.
+    long[] words = this.words;
+    char[] longSymbols = this.longSymbols;
+    int[] pairSymbols = this.pairSymbols;
+    byte[] byteCodes = this.byteCodes;
+    if (words.length != 4 * 256
+        || longSymbols.length != SLOT_COUNT
+        || pairSymbols.length != SLOT_COUNT
+        || byteCodes.length != 256) {
+      throw new AssertionError("A table has an unexpected length");
+    }
     for (long end = source + length; Loops.continuesShortLoop(source, end); ) {
-      int match = findSymbol(source, (int) (end - source));
-      target = writeCode(match & 0xFF, NativeMemory.getByte(source), target);
-      source += match >>> 8;
+      long low = NativeMemory.getLong(source);
+      int match = longSymbols[hash((int) low & 0xFFFFFF)];
+      int index = 4 * (match & 0xFF);
+      long symbolEnd = source + (match >>> 8);
+      if ((low & words[index + 2]) == words[index]
+          && (NativeMemory.getLong(source + 8) & words[index + 3]) == words[index + 1]
+          && symbolEnd <= end) {
+        NativeMemory.putByte(target++, (byte) match);
+        source = symbolEnd;
+        continue;
+      }
+      int pair = pairSymbols[hash((int) low & 0xFFFF)];
+      if (pair >>> 8 == ((int) low & 0xFFFF) && source + 2 <= end) {
+        NativeMemory.putByte(target++, (byte) pair);
+        source += 2;
+        continue;
+      }
+      target = writeCode(byteCodes[(int) low & 0xFF] & 0xFF, (byte) low, target);
+      source += 1;
     }
     return target;
   }
@@ -146,6 +156,15 @@ public final class SymbolTable {
   private static long writeCode(int code, byte value, long target) {
     NativeMemory.putShort(target, (short) (code | value << 8));
     return target + 1 + ((code + 1) >>> 8);
+  }
+
+  /** Returns the length of the symbol whose code is at {@code encoded}. */
+  int getSymbolLength(long encoded) {
+    return Math.max(1, lengths[NativeMemory.getByte(encoded) & 0xFF]);
+  }
+
+  static long skipCode(long encoded) {
+    return encoded + ((NativeMemory.getByte(encoded) & 0xFF) == ESCAPE ? 2 : 1);
   }
 
   void writeStoredForm(long target) {

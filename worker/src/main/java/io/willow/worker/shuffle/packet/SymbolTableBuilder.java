@@ -14,6 +14,7 @@ import java.util.Map;
 public final class SymbolTableBuilder {
   static final int MAX_SAMPLE_COUNT = 1024;
   public static final int MAX_SAMPLE_BYTES = 16 << 10;
+  private static final int MAX_STRING_BYTES = MAX_SAMPLE_BYTES / 32;
 
   /** Symbols reach their largest length in four generations; the others drop unused ones. */
   private static final int GENERATION_COUNT = 7;
@@ -33,27 +34,31 @@ public final class SymbolTableBuilder {
   public void addSample(long address, int length) {
     if (length > 0 && sampleCount < MAX_SAMPLE_COUNT && sampleBytes < MAX_SAMPLE_BYTES) {
       addresses[sampleCount] = address;
-      lengths[sampleCount] = Math.min(length, MAX_SAMPLE_BYTES / 32);
+      lengths[sampleCount] = Math.min(length, MAX_STRING_BYTES);
       sampleBytes += lengths[sampleCount++];
     }
   }
 
   /** Random identifiers, such as hexadecimal ones, gain nothing from symbols above two bytes. */
   SymbolTable buildTable(Scratch scratch) {
-    SymbolTable pairTable = runGenerations(1, /* dropsUnusedSymbols= */ false);
-    SymbolTable table = runGenerations(GENERATION_COUNT, /* dropsUnusedSymbols= */ true);
+    long mark = scratch.mark();
+    long buffer = scratch.allocate(2 * MAX_STRING_BYTES);
+    SymbolTable pairTable = runGenerations(1, /* dropsUnusedSymbols= */ false, buffer);
+    SymbolTable table = runGenerations(GENERATION_COUNT, /* dropsUnusedSymbols= */ true, buffer);
+    scratch.release(mark);
     return measureRatio(pairTable, scratch) <= MAX_PAIR_TABLE_LOSS * measureRatio(table, scratch)
         ? pairTable
         : table;
   }
 
-  private SymbolTable runGenerations(int generationCount, boolean dropsUnusedSymbols) {
+  private SymbolTable runGenerations(int generationCount, boolean dropsUnusedSymbols, long buffer) {
     SymbolTable table = new SymbolTable(List.of());
     for (int generation = 1; generation <= generationCount; generation++) {
       Map<Symbol, Integer> counts = new HashMap<>();
       boolean concatenates = generation < generationCount || !dropsUnusedSymbols;
       for (int index = 0; index < sampleCount; index++) {
-        countSymbols(table, addresses[index], lengths[index], concatenates, counts);
+        table.encode(addresses[index], lengths[index], buffer);
+        countSymbols(table, buffer, addresses[index], lengths[index], concatenates, counts);
       }
       table =
           new SymbolTable(
@@ -76,13 +81,15 @@ public final class SymbolTableBuilder {
 
   private static void countSymbols(
       SymbolTable table,
+      long encoded,
       long string,
       int length,
       boolean concatenates,
       Map<Symbol, Integer> counts) {
     int previousLength = 0;
     for (int offset = 0; offset < length; offset += previousLength) {
-      int symbolLength = table.findSymbol(string + offset, length - offset) >>> 8;
+      int symbolLength = table.getSymbolLength(encoded);
+      encoded = SymbolTable.skipCode(encoded);
       counts.merge(Symbol.read(string + offset, symbolLength), 1, Integer::sum);
       if (symbolLength > 1) {
         counts.merge(Symbol.read(string + offset, 1), 1, Integer::sum);
@@ -98,7 +105,7 @@ public final class SymbolTableBuilder {
   /** Returns the encoded size of the sample divided by its size. */
   double measureRatio(SymbolTable table, Scratch scratch) {
     long mark = scratch.mark();
-    long buffer = scratch.allocate(MAX_SAMPLE_BYTES / 16);
+    long buffer = scratch.allocate(2 * MAX_STRING_BYTES);
     long encodedBytes = 0;
     for (int index = 0; index < sampleCount; index++) {
       encodedBytes += table.encode(addresses[index], lengths[index], buffer) - buffer;

@@ -293,6 +293,8 @@ public final class ControlPlane {
           drivers.onJobEvent(ended.attemptId().jobId(), worker, event);
       case WorkerEvent.TaskCrashed crash ->
           drivers.onJobEvent(crash.attemptId().jobId(), worker, event);
+      case WorkerEvent.OutputCopied copied ->
+          drivers.onJobEvent(copied.attemptId().jobId(), worker, event);
       case WorkerEvent.MergeEvent merge -> drivers.onMergeEvent(worker, merge);
       case WorkerEvent.StageHeld held -> drivers.onJobEvent(held.jobId(), worker, event);
       case WorkerEvent.JobAdopted adopted -> drivers.onJobEvent(adopted.jobId(), worker, event);

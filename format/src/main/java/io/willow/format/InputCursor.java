@@ -41,6 +41,13 @@ public final class InputCursor {
   public record Policy(long checkpointNanos, boolean endsAtRandom) {
     public static final Policy NEVER = new Policy(Long.MAX_VALUE, false);
 
+    /** See {@link InputCoverage#intervalCount}. */
+    public double countIntervals(long workNanos) {
+      return endsAtRandom
+          ? ThreadLocalRandom.current().nextDouble(0.5)
+          : (double) workNanos / checkpointNanos;
+    }
+
     /** Returns the time beyond which a run should have ended even at a higher cost. */
     public long getOverdueNanos() {
       return (long) (OVERDUE_INTERVAL_COUNT * checkpointNanos);

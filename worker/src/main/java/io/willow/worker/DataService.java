@@ -13,12 +13,15 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the requests on a worker's data port, one after another on each connection. */
 final class DataService implements RpcServer.Handler {
   private final ShuffleStore shuffle;
   private final BlockStore blocks;
   private final ConnectionPool connections;
+  private final Function<TaskAttemptId, byte @Nullable []> outputDescriber;
   private final int maxConnections;
 
   // Guarded by this. A connection is idle between two requests; the longest idle comes first.
@@ -27,7 +30,12 @@ final class DataService implements RpcServer.Handler {
 
   /** Closes idle connections to keep a quarter of {@code maxConnections} free for new ones. */
   DataService(
-      ShuffleStore shuffle, BlockStore blocks, ConnectionPool connections, int maxConnections) {
+      ShuffleStore shuffle,
+      BlockStore blocks,
+      ConnectionPool connections,
+      Function<TaskAttemptId, byte @Nullable []> outputDescriber,
+      int maxConnections) {
+    this.outputDescriber = outputDescriber;
     this.shuffle = shuffle;
     this.blocks = blocks;
     this.connections = connections;
@@ -74,6 +82,8 @@ final class DataService implements RpcServer.Handler {
       case DataRequest.FetchDictionary fetch -> shuffle.serveDictionary(fetch, connection);
       case DataRequest.ReadResult(TaskAttemptId attemptId) ->
           shuffle.serveResult(attemptId, connection);
+      case DataRequest.CopyOutput(TaskAttemptId id) ->
+          shuffle.getOutputCopies().serveCopy(id, outputDescriber.apply(id), connection);
       case DataRequest.ReadBlock read -> blocks.serveRead(read, connection);
       case DataRequest.WriteBlock write -> blocks.serveWrite(write, connection);
     }

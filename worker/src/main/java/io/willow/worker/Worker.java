@@ -99,11 +99,7 @@ public final class Worker implements AutoCloseable {
                 blockId -> broadcastEvent(new WorkerEvent.BlockCorrupt(blockId))),
             connections,
             storage,
-            new InputCursor.Policy(
-                TimeUnit.SECONDS.toNanos(
-                    config.getLong(
-                        "worker.checkpoint.interval-seconds", DEFAULT_CHECKPOINT_SECONDS)),
-                config.getBoolean("worker.checkpoint.random")));
+            createCheckpointPolicy(config));
 
     CrashRecorder crashes =
         new CrashRecorder(
@@ -131,7 +127,11 @@ public final class Worker implements AutoCloseable {
             config.rpcPort(),
             maxConnections,
             new DataService(
-                environment.shuffle(), environment.blocks(), connections, maxConnections));
+                environment.shuffle(),
+                environment.blocks(),
+                connections,
+                tasks::findOutputDescription,
+                maxConnections));
     info =
         new WorkerInfo(
             new WorkerAddress(config.nodeId(), config.host(), dataServer.getPort()),
@@ -161,6 +161,15 @@ public final class Worker implements AutoCloseable {
     }
     disks.setChangeListener(() -> LockSupport.unpark(heartbeatThread));
     heartbeatThread.start();
+  }
+
+  /** An interval of 0 keeps every task whole, which measures what checkpoints cost. */
+  private static InputCursor.Policy createCheckpointPolicy(NodeConfig config) {
+    long seconds = config.getLong("worker.checkpoint.interval-seconds", DEFAULT_CHECKPOINT_SECONDS);
+    return seconds == 0
+        ? InputCursor.Policy.NEVER
+        : new InputCursor.Policy(
+            TimeUnit.SECONDS.toNanos(seconds), config.getBoolean("worker.checkpoint.random"));
   }
 
   private void handleCommand(WorkerCommand command, EventSink sender) {
@@ -229,6 +238,7 @@ public final class Worker implements AutoCloseable {
         disks.getFreeBytes(),
         disks.createReports(),
         environment.blocks().getStoredBytes(),
+        tasks.hasTaskState(),
         environment.memory().computeForecast(),
         !isIdle && hostLoad.isOverloaded(),
         idleDelayMillis);

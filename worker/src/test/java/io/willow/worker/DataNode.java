@@ -50,7 +50,8 @@ public final class DataNode implements AutoCloseable {
     shuffle = new ShuffleStore(id, memory, 2, stress ? 0 : 1 << 20, /* spansHosts= */ true);
     disks = new DataDisks(List.of(directory));
     blocks = new BlockStore(id, disks, memory, 2, connections, corruptBlocks::add);
-    DataService service = new DataService(shuffle, blocks, connections, MAX_CONNECTIONS);
+    DataService service =
+        new DataService(shuffle, blocks, connections, _ -> new byte[0], MAX_CONNECTIONS);
     server =
         transport.listen(
             HOST,

@@ -328,7 +328,7 @@ public final class DriverManager implements WorkerRegistry.Listener {
     updateShares();
     diskPressure.resolveBlockedWrites();
     diskPressure.resumeIfPossible();
-    if (workers.hasDrainingWorkerWithTasks()) {
+    if (workers.hasDrainingWorkerWithTaskState()) {
       drivers.values().forEach(JobDriver::evacuateDrainingWorkers);
     }
     int idleCoreCount = workers.getPlacement().countIdleCores();

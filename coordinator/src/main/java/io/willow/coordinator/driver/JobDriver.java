@@ -282,7 +282,7 @@ public final class JobDriver implements ShuffleAdmission.Job {
 
   void evacuateDrainingWorkers() {
     if (phase == Phase.RUNNING) {
-      requireNonNull(prepared).execution().getDivision().evacuateDrainingWorkers();
+      requireNonNull(prepared).execution().evacuateDrainingWorkers();
     }
   }
 
@@ -334,7 +334,12 @@ public final class JobDriver implements ShuffleAdmission.Job {
 
   /** Recomputes a part of the query's result that could not be read. */
   public void discardQueryPart(QueryOutput.Part part) {
-    applyIfPrepared(current -> current.execution().discardOutput(part.attemptId()));
+    applyIfPrepared(
+        current ->
+            current
+                .execution()
+                .getOutputs()
+                .onOutputUnreadable(part.attemptId(), part.worker().id()));
   }
 
   /** Ends a query whose result has been delivered. */

@@ -4,7 +4,6 @@ import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.BackgroundQueue;
 import io.willow.coordinator.state.JobOutcome;
 import io.willow.rpc.BlockId;
-import io.willow.rpc.TaskAttemptId;
 import io.willow.rpc.control.WorkerEvent;
 import org.jspecify.annotations.Nullable;
 
@@ -136,8 +135,9 @@ final class JobExecution {
     outputs.releaseStage(stage);
   }
 
-  void discardOutput(TaskAttemptId id) {
-    outputs.discardOutput(id);
+  void evacuateDrainingWorkers() {
+    division.evacuateDrainingWorkers();
+    outputs.evacuateDrainingWorkers();
   }
 
   void onBlockReplicated(WorkerSession source, WorkerEvent.BlockReplicated event) {
@@ -192,14 +192,14 @@ final class JobExecution {
     merges.onWorkerUnavailable(worker);
     links.removeWorker(worker);
     for (StageExecution stage : graph.getStages()) {
-      attempts.removeAttempts(stage, attempt -> attempt.worker().equals(worker));
+      attempts.onWorkerUnavailable(stage, worker);
     }
     outputs.onWorkerUnavailable(worker);
   }
 
   /** Returns all task slots. Workers keep the job's state for its next driver unless it ended. */
   void close(boolean hasJobEnded) {
-    graph.getStages().forEach(stage -> attempts.removeAttempts(stage, _ -> true));
+    graph.getStages().forEach(attempts::removeAttempts);
     if (hasJobEnded) {
       // One log entry may end many jobs, each with hundreds of workers.
       background.addAction(links::endJob);

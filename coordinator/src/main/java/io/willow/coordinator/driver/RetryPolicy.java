@@ -89,6 +89,6 @@ final class RetryPolicy {
         return;
       }
     }
-    lost.attempts().forEach(execution::discardOutput);
+    lost.attempts().forEach(id -> execution.getOutputs().onOutputUnreadable(id, lost.workerId()));
   }
 }

@@ -8,7 +8,6 @@ import io.willow.rpc.TaskAttemptId;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.QueueShares;
 import io.willow.scheduler.TaskPlacement;
-import java.util.function.Predicate;
 
 /** Records which attempts of one job run, and charges them to their workers and their queue. */
 final class RunningAttempts {
@@ -84,16 +83,29 @@ final class RunningAttempts {
 
   void removeFailedAttempt(StageExecution stage, Task task, Task.Attempt attempt) {
     links.markPlanLost(attempt.worker(), stage.plan.id());
+    removeLostAttempt(stage, task, attempt, "it failed");
+  }
+
+  void removeLostAttempt(StageExecution stage, Task task, Task.Attempt attempt, String cause) {
+    RepeatedWork.logLoss(attempt.id(), loop.getElapsedMillis() - attempt.startedAtMillis(), cause);
     removeAttempt(stage, task, attempt);
   }
 
-  /** Forgets attempts without a message to their workers. */
-  void removeAttempts(StageExecution stage, Predicate<Task.Attempt> filter) {
+  void onWorkerUnavailable(StageExecution stage, WorkerSession worker) {
     for (Task task : stage.listAllParts()) {
       for (int index = task.attempts.size() - 1; index >= 0; index--) {
-        if (filter.test(task.attempts.get(index))) {
-          removeAttempt(stage, task, task.attempts.get(index));
+        if (task.attempts.get(index).worker().equals(worker)) {
+          removeLostAttempt(stage, task, task.attempts.get(index), "it ran on " + worker.getId());
         }
+      }
+    }
+  }
+
+  /** Forgets attempts without a message to their workers. */
+  void removeAttempts(StageExecution stage) {
+    for (Task task : stage.listAllParts()) {
+      while (!task.attempts.isEmpty()) {
+        removeAttempt(stage, task, task.attempts.getLast());
       }
     }
   }

@@ -63,6 +63,9 @@ final class Task {
   PartitionSizes outputSizes = PartitionSizes.NONE;
   long outputRowCount;
 
+  /** The time that the attempt of {@code output} took, or 0 if it was adopted. */
+  long outputMillis;
+
   int startCount;
   int failureCount;
   int internalFailureCount;

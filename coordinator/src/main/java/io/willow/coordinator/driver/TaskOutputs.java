@@ -32,6 +32,7 @@ final class TaskOutputs {
   private final TaskDivision division;
   private final RunningAttempts attempts;
   private final UncommittedBlockRepairs repairs;
+  private final OutputReplicas replicas;
   private final Set<String> replicaWorkerIds = new HashSet<>();
   private final Set<TaskAttemptId> corruptAttempts = new HashSet<>();
 
@@ -57,6 +58,7 @@ final class TaskOutputs {
     this.division = division;
     this.attempts = attempts;
     repairs = new UncommittedBlockRepairs(workers);
+    replicas = new OutputReplicas(loop, state, workers, graph, links);
   }
 
   /** The first success for a range of a task becomes its output. Other attempts are cancelled. */
@@ -65,11 +67,14 @@ final class TaskOutputs {
     TaskAttemptId id = result.attemptId();
     Task owner = graph.findTask(id);
     Task.Attempt attempt = owner == null ? null : owner.findAttempt(id);
-    if (attempt == null
-        && (owner != null || graph.listParts(id).isEmpty() || !links.isAdoptable(worker, id))) {
+    if (attempt == null && (graph.listParts(id).isEmpty() || !links.isAdoptable(worker, id))) {
       return;
     }
     StageExecution stage = graph.getStage(id.stageId());
+    if (attempt == null && owner != null) {
+      replicas.adoptReplica(stage, owner, worker);
+      return;
+    }
     if (attempt != null) {
       attempts.removeAttempt(stage, requireNonNull(owner), attempt);
       isolation.onTaskSucceeded(stage, attempt);
@@ -92,13 +97,17 @@ final class TaskOutputs {
     stage.setOutput(
         task,
         new Task.Output(id, worker, result.blocks(), task.range.start(), coverage.fingerprint()));
+    task.outputMillis = attempt == null ? 0 : loop.getElapsedMillis() - attempt.startedAtMillis();
     if (task.range.isIntermediate()) {
       task.outputSizes = result.partitionSizes();
       task.outputRowCount = result.rowCount();
       stage.statistics.addIntermediatePart(result.statistics());
-      return;
     }
     freePhasesIfComplete(stage, task.index);
+    replicas.onOutputAccepted(stage, task, coverage.intervalCount());
+    if (task.range.isIntermediate()) {
+      return;
+    }
     result.blocks().forEach(block -> replicaWorkerIds.addAll(block.workerIds()));
     if (!task.isCounted) {
       task.isCounted = true;
@@ -118,6 +127,7 @@ final class TaskOutputs {
       if (part.output != null
           && part.range.getPhaseNumber() == coverage.range().getPhaseNumber()
           && part.output.fingerprint() != coverage.fingerprint()) {
+        RepeatedWork.logLostOutput(part, "an earlier phase was recomputed");
         discardOutput(part.output.id());
       }
     }
@@ -141,7 +151,7 @@ final class TaskOutputs {
 
   void onAttemptAbandoned(
       StageExecution stage, Task task, Task.Attempt attempt, TaskFailure.Abandoned.Reason reason) {
-    attempts.removeAttempt(stage, task, attempt);
+    attempts.removeLostAttempt(stage, task, attempt, reason.name());
     task.startCount = 0; // The next attempt is no retry.
     switch (reason) {
       case LONG_TASK -> {
@@ -181,7 +191,8 @@ final class TaskOutputs {
   }
 
   /**
-   * Running readers may still name a replaced output, so it then stays until its stage is released.
+   * Running readers may still name a replaced output, so it then stays until a drain or until its
+   * stage is released.
    */
   private void freeUnusedOutput(WorkerSession worker, TaskAttemptId id, InputRange range) {
     if (range.isIntermediate()
@@ -189,29 +200,58 @@ final class TaskOutputs {
             .flatMap(consumer -> consumer.listAllParts().stream())
             .allMatch(reader -> reader.attempts.isEmpty())) {
       links.cancelAttempt(worker, id);
+    } else {
+      replicas.retireOutput(worker, id);
     }
   }
 
   /** Frees the stage's attempts and outputs. They are recomputed if a consumer needs them again. */
   void releaseStage(StageExecution stage) {
-    attempts.removeAttempts(stage, _ -> true);
+    attempts.removeAttempts(stage);
     stage.listAllParts().stream()
         .filter(task -> task.output != null)
         .forEach(task -> stage.setOutput(task, null));
     stage.listAllParts().forEach(task -> task.failureCount = 0);
+    replicas.forgetStage(stage.plan.id());
     merges.releaseStage(stage.plan.id());
     links.releaseStage(stage.plan.id());
   }
 
-  /** Discards an output that a consumer could not read, unless it was replaced already. */
-  void discardOutput(TaskAttemptId id) {
+  /** Replaces an output that a reader could not get from {@code workerId}, unless it has moved. */
+  void onOutputUnreadable(TaskAttemptId id, String workerId) {
     merges.discardMerge(id);
+    Task task = graph.findTask(id);
+    if (task != null
+        && task.output instanceof Task.Output output
+        && output.id().equals(id)
+        && output.worker().getId().equals(workerId)) {
+      if (replicas.tryPromoteReplica(graph.getStage(id.stageId()), task)) {
+        replicas.retireOutput(output.worker(), id);
+        replicas.restoreReplicas();
+      } else {
+        RepeatedWork.logLostOutput(task, "its output is unreadable");
+        discardOutput(id);
+      }
+    }
+  }
+
+  /** Discards an output with its copy, unless it was replaced already. */
+  void discardOutput(TaskAttemptId id) {
     Task task = graph.findTask(id);
     if (task != null && task.output != null && task.output.id().equals(id)) {
       freeUnusedOutput(task.output.worker(), id, task.range);
+      replicas.removeReplica(id);
       task.failedWorkerId = task.output.worker().getId();
       graph.getStage(id.stageId()).setOutput(task, null);
     }
+  }
+
+  void onOutputCopied(WorkerSession worker, WorkerEvent.OutputCopied event) {
+    replicas.onOutputCopied(worker, event);
+  }
+
+  void evacuateDrainingWorkers() {
+    replicas.evacuateDrainingWorkers(this::discardOutput);
   }
 
   /** The other copy may be corrupt too, so the task writes the block again. */
@@ -238,13 +278,20 @@ final class TaskOutputs {
   void onWorkerUnavailable(WorkerSession worker) {
     replicaWorkerIds.remove(worker.getId());
     repairs.abandonCopies(worker.getId());
+    replicas.onWorkerUnavailable(worker);
     for (StageExecution stage : graph.getStages()) {
       for (Task task : stage.listAllParts()) {
-        if (task.output != null && task.output.dependsOn(worker.getId())) {
+        if (task.output != null
+            && task.output.dependsOn(worker.getId())
+            && !replicas.tryPromoteReplica(stage, task)) {
+          replicas.removeReplica(task.output.id());
           Task.Output repaired =
               stage.plan.output() == PreparedStage.Output.TABLE
                   ? repairs.repairOutput(task.output, worker.getId())
                   : null;
+          if (repaired == null) {
+            RepeatedWork.logLostOutput(task, "its output was on " + worker.getId());
+          }
           stage.setOutput(task, repaired);
           if (repaired != null) {
             repaired.blocks().forEach(block -> replicaWorkerIds.addAll(block.workerIds()));
@@ -252,5 +299,6 @@ final class TaskOutputs {
         }
       }
     }
+    replicas.restoreReplicas();
   }
 }

@@ -101,7 +101,7 @@ final class WorkerLinks {
     }
   }
 
-  void startTask(WorkerSession worker, StageExecution stage, TaskAssignment assignment) {
+  private Link defineStage(WorkerSession worker, StageExecution stage) {
     Link link = links.computeIfAbsent(worker, _ -> new Link());
     if (!link.definedStages.get(stage.plan.id()) || link.lostPlans.get(stage.plan.id())) {
       link.lostPlans.clear(stage.plan.id());
@@ -126,6 +126,18 @@ final class WorkerLinks {
             new WorkerCommand.ForwardOutputs(jobId, epoch, stage.plan.id(), stage.forwardTargets));
       }
     }
+    return link;
+  }
+
+  void copyOutput(WorkerSession target, StageExecution stage, Task.Output output) {
+    defineStage(target, stage);
+    target.send(
+        new WorkerCommand.CopyOutput(
+            jobId, epoch, output.id(), output.worker().getInfo().address()));
+  }
+
+  void startTask(WorkerSession worker, StageExecution stage, TaskAssignment assignment) {
+    Link link = defineStage(worker, stage);
     for (StageExecution producer : stage.producers) {
       if (!pullsFrom(assignment, producer)) {
         continue;

@@ -146,10 +146,13 @@ public final class WorkerRegistry {
         getTopology().findRingIndex(source) + 1 + offset, excludedDomains, count);
   }
 
-  public boolean hasDrainingWorkerWithTasks() {
+  public boolean hasDrainingWorkerWithTaskState() {
     return sessions.values().stream()
         .anyMatch(
-            worker -> worker.getSlots().getTaskCount() > 0 && members.isDraining(worker.getId()));
+            worker ->
+                (worker.getSlots().getTaskCount() > 0
+                        || (worker.heartbeat != null && worker.heartbeat.hasTaskState()))
+                    && members.isDraining(worker.getId()));
   }
 
   /** Extrapolates from the workers that have measured their spill disks; 0 if none has. */

@@ -134,9 +134,8 @@ public final class ClusterReporter {
     var memory = heartbeat.memory();
     var tasks = memory.tasks();
     boolean isDraining = state.getMembers().isDraining(info.id());
-    // Shuffle output is not waited for: it is recomputed if the worker stops before it was read.
-    boolean isDrained =
-        isDraining && tasks.admittedCount() + tasks.queuedCount() == 0 && areBlocksCopied;
+
+    boolean isDrained = isDraining && !heartbeat.hasTaskState() && areBlocksCopied;
     return new WorkerLoad(
         info.cores(),
         info.poolBytes(),

@@ -391,6 +391,29 @@ class ClusterSimulationTest {
     assertThat(worker.disk).isEmpty();
   }
 
+  @Test
+  void drainMovesOutputsSoThatAStopRepeatsNothing() {
+    for (long seed = 0; seed < 20; seed++) {
+      SimulatedCluster cluster = new SimulatedCluster(seed, ProtocolBug.NONE);
+      cluster.continuations.isEnabled = true;
+      cluster.submitRun(createIndependentJobs(3));
+      SimulatedWorker worker = cluster.workers.getFirst();
+      while (cluster.continuations.dividedCount < 3 || !worker.hasTaskState()) {
+        cluster.time.runNextEvent();
+      }
+      cluster.propose(new Command.SetDraining(worker.id, true), () -> {});
+      cluster.time.runFor(100);
+      while (worker.hasTaskState()) {
+        cluster.time.runNextEvent();
+      }
+      worker.crash(60_000);
+      cluster.waitForJobs();
+      assertThat(cluster.checker.state.getJobs().getJobs())
+          .as("seed %d", seed)
+          .allMatch(job -> job.outcome().counters().taskRetryCount() == 0);
+    }
+  }
+
   /** One job holds up to 48 rows at once, and the five disks together hold 80. */
   @Test
   void fullSpillDisksDelayJobsThatFitAlone() {
@@ -465,6 +488,7 @@ class ClusterSimulationTest {
     cluster.checkConvergence();
     assertThat(cluster.continuations.earlyEndCount).isPositive();
     assertThat(cluster.continuations.dividedCount).isPositive();
+    assertThat(cluster.continuations.copyCount).isPositive();
     assertThat(countAttemptsBeforeWriteStage(cluster)).isEqualTo(mapAttemptCount);
   }
 

@@ -23,6 +23,7 @@ final class ModelContinuations {
   boolean isEnabled;
   int earlyEndCount;
   int dividedCount;
+  int copyCount;
 
   ModelContinuations(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -73,6 +74,10 @@ final class ModelContinuations {
         0);
   }
 
+  double drawIntervalCount() {
+    return isEnabled ? cluster.random.nextDouble(0.7) : 0;
+  }
+
   private static long getBasePosition(InputRange range) {
     return InputRange.ofPhase(range.getPhaseNumber()).start();
   }
@@ -88,7 +93,8 @@ final class ModelContinuations {
     List<Long> selected =
         new ArrayList<>(
             rows.subList(
-                (int) (coverage.range().start() - base), (int) Math.min(end - base, rows.size())));
+                (int) Math.min(coverage.range().start() - base, rows.size()),
+                (int) Math.min(end - base, rows.size())));
     if (task.range().isIntermediate()) {
       Collections.shuffle(selected, cluster.random);
     }

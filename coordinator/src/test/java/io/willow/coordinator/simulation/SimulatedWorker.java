@@ -137,7 +137,14 @@ final class SimulatedWorker extends SimulatedNode {
             isHostOverloaded);
     long freeDiskBytes = Math.max(0, diskBytes - getSpillBytes());
     return new WorkerEvent.Heartbeat(
-        stub.memory(), freeDiskBytes, List.of(), 0, stub.forecast(), isHostOverloaded, 0);
+        stub.memory(),
+        freeDiskBytes,
+        List.of(),
+        0,
+        hasTaskState(),
+        stub.forecast(),
+        isHostOverloaded,
+        0);
   }
 
   void corruptBlock(BlockId blockId) {
@@ -209,6 +216,19 @@ final class SimulatedWorker extends SimulatedNode {
           process.schedule(cluster.drawTaskMillis(), () -> pushRows(job, push, target, channel));
         }
       }
+      case WorkerCommand.CopyOutput copy -> {
+        SimulatedChannel channel = job.channel;
+        WorkerCommand.DefineStage stage = job.stages.get(copy.attemptId().stageId());
+        process.schedule(
+            cluster.drawTaskMillis(),
+            () -> {
+              if (stage != null && stage.equals(job.stages.get(stage.stageId()))) {
+                channel.send(
+                    new WorkerEvent.OutputCopied(
+                        copy.attemptId(), tryCopyOutput(job, copy) ? null : "copy failed"));
+              }
+            });
+      }
       case WorkerCommand.EndTaskEarly _ -> {} // Tasks end early at random instead.
       case WorkerCommand.FreePartitions free -> {
         if (job.stages.containsKey(free.stageId())) {
@@ -247,6 +267,32 @@ final class SimulatedWorker extends SimulatedNode {
             new WorkerEvent.JobAdopted(adopt.jobId(), job.epoch, new LinkedHashMap<>(job.running)));
       }
     }
+  }
+
+  private boolean tryCopyOutput(HeldJob job, WorkerCommand.CopyOutput copy) {
+    SimulatedWorker source = cluster.getWorker(copy.source());
+    HeldJob sourceJob = source.jobs.get(copy.jobId());
+    if (sourceJob == null
+        || !canCall(source)
+        || !(sourceJob.outputs.get(copy.attemptId()) instanceof Output output)) {
+      return false;
+    }
+    BitSet freed = (BitSet) output.freedPartitions().clone();
+    freed.or(job.freedPartitions.getOrDefault(copy.attemptId().stageId(), new BitSet()));
+    job.outputs.putIfAbsent(
+        copy.attemptId(),
+        new Output(output.rows(), output.partitionCount(), output.event(), freed));
+    cluster.continuations.copyCount++;
+    return true;
+  }
+
+  boolean hasTaskState() {
+    return jobs.values().stream()
+        .anyMatch(
+            job ->
+                !job.running.isEmpty()
+                    || job.outputs.values().stream()
+                        .anyMatch(output -> output.event().blocks().isEmpty()));
   }
 
   private static void dropAttempts(HeldJob job, Predicate<TaskAttemptId> filter) {
@@ -319,7 +365,11 @@ final class SimulatedWorker extends SimulatedNode {
       inputRows.clear();
       inputRows.addAll(fetchPhaseRows(attempt, task.phaseOutputs().getLast()));
     }
-    InputCoverage coverage = cluster.continuations.chooseCoverage(task, inputRows);
+    InputCoverage coverage =
+        cluster
+            .continuations
+            .chooseCoverage(task, inputRows)
+            .withIntervalCount(cluster.continuations.drawIntervalCount());
     List<Long> selectedRows = cluster.continuations.selectRows(task, coverage, inputRows);
     boolean isIntermediate = task.range().isIntermediate();
     List<Long> rows =

@@ -96,6 +96,14 @@ public sealed interface WorkerCommand {
       implements JobCommand {}
 
   /**
+   * Follows a {@link DefineStage}. The worker fetches a finished attempt's shuffle output from
+   * {@code source}, holds it like one of its own, and answers with {@link
+   * WorkerEvent.OutputCopied}.
+   */
+  record CopyOutput(long jobId, long epoch, TaskAttemptId attemptId, WorkerAddress source)
+      implements JobCommand {}
+
+  /**
    * Frees parts of the stage's outputs, also of those that finish before the job is next adopted. A
    * later read of them finds the output missing.
    *

@@ -28,6 +28,7 @@ public sealed interface WorkerEvent {
    * @param freeDiskBytes the usable space in the data directories
    * @param disks the state of each data directory
    * @param storedBytes the total size of the worker's blocks
+   * @param hasTaskState whether stopping the worker would lose an attempt or a shuffle output
    * @param forecast the predicted demand of the tasks of all drivers
    * @param isHostOverloaded whether processes on the host may get no CPU time for seconds
    * @param idleDelayMillis how much later than usual the next heartbeat may come
@@ -37,6 +38,7 @@ public sealed interface WorkerEvent {
       long freeDiskBytes,
       List<DiskReport> disks,
       long storedBytes,
+      boolean hasTaskState,
       Forecast forecast,
       boolean isHostOverloaded,
       int idleDelayMillis)
@@ -77,6 +79,9 @@ public sealed interface WorkerEvent {
    */
   record TaskCrashed(TaskAttemptId attemptId, boolean wasIsolated, String cause)
       implements WorkerEvent {}
+
+  /** The worker holds the output of a {@link WorkerCommand.CopyOutput} if {@code error} is null. */
+  record OutputCopied(TaskAttemptId attemptId, @Nullable String error) implements WorkerEvent {}
 
   /** The progress of a {@link WorkerCommand.StartMerge}. */
   sealed interface MergeEvent extends WorkerEvent {

@@ -74,6 +74,12 @@ public sealed interface DataRequest {
   record FetchDictionary(long jobId, int stageId, int dictionaryId, long skipBytes)
       implements DataRequest {}
 
+  /**
+   * Reads a whole output. The response is an {@link OutputHeader}, and then for each spool an
+   * {@link OutputHeader.SpoolIndex} and a chunk stream of its data.
+   */
+  record CopyOutput(TaskAttemptId attemptId) implements DataRequest {}
+
   /** Reads a task's query result: one JSON array per row, each followed by a line feed. */
   record ReadResult(TaskAttemptId attemptId) implements DataRequest {}
 

@@ -54,6 +54,7 @@ public final class ShuffleStore implements AutoCloseable {
   private final PushMerger pushMerger;
   private final Set<StageKey> largeStages = ConcurrentHashMap.newKeySet();
   private final ForwardedCopies forwardedCopies;
+  private final OutputCopies outputCopies;
   private final Map<TaskAttemptId, TaskOutput> outputs = new ConcurrentHashMap<>();
 
   /**
@@ -82,6 +83,7 @@ public final class ShuffleStore implements AutoCloseable {
     this.receiveBuffers = new ReceiveBuffers(memory, poolBytes, indexBudget);
     this.pushMerger = new PushMerger(this, memory, receiveBuffers);
     this.forwardedCopies = new ForwardedCopies(this, receiveBuffers);
+    this.outputCopies = new OutputCopies(this, receiveBuffers, pinner);
   }
 
   public PushMerger pushMerger() {
@@ -107,6 +109,10 @@ public final class ShuffleStore implements AutoCloseable {
     StageDictionary dictionary = dictionaries.retainOrCreate(new StageKey(jobId, stageId));
     dictionary.embedInPackets();
     return dictionary::release;
+  }
+
+  public OutputCopies getOutputCopies() {
+    return outputCopies;
   }
 
   public ForwardedCopies getForwardedCopies() {
@@ -277,7 +283,11 @@ public final class ShuffleStore implements AutoCloseable {
 
   public void serveDictionary(DataRequest.FetchDictionary request, Connection connection)
       throws IOException {
-    dictionaries.serveFetch(request, connection);
+    if (outputCopies.findDictionary(request) instanceof DataRequest.FetchShuffle copy) {
+      serveFetch(copy, connection);
+    } else {
+      dictionaries.serveFetch(request, connection);
+    }
   }
 
   public void serveForward(DataRequest.ForwardOutput request, Connection connection)

@@ -63,6 +63,15 @@ public final class SliceCursor {
       DataRequest.FetchShuffle request,
       PagePinner pinner,
       Consumer<CompletableFuture<?>> waiter) {
+    this(store, request, store.getOutputs(request), pinner, waiter);
+  }
+
+  SliceCursor(
+      ShuffleStore store,
+      DataRequest.FetchShuffle request,
+      List<TaskOutput> outputs,
+      PagePinner pinner,
+      Consumer<CompletableFuture<?>> waiter) {
     this.store = store;
     this.maxLookaheadBytes =
         Math.clamp(
@@ -71,7 +80,7 @@ public final class SliceCursor {
     this.pinner = pinner;
     this.waiter = waiter;
     this.skipBytes = request.skipBytes();
-    this.outputs = store.getOutputs(request);
+    this.outputs = outputs;
     // A query result, which is one partition, has no packet checksums.
     this.prefetcher =
         new SlicePrefetcher(store, !outputs.isEmpty() && outputs.getFirst().partitionCount() > 1);

@@ -1,5 +1,6 @@
 package io.willow.worker.shuffle;
 
+import io.willow.rpc.data.OutputHeader;
 import io.willow.worker.shuffle.packet.StageDictionary;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -18,6 +19,10 @@ public final class TaskOutput {
   /** Replaced, never modified, and shared by the outputs of a stage. */
   private volatile BitSet freedPartitions = NO_PARTITIONS;
 
+  // Of a copy, the dictionary that its writer had when it was copied.
+  private int copiedDictionaryId;
+  private int copiedDictionaryBytes;
+
   private boolean hasReaders;
   private boolean isMergeable;
 
@@ -31,6 +36,31 @@ public final class TaskOutput {
     this.dictionary = dictionary;
     this.spools = spools;
     this.partitionCount = partitionCount;
+  }
+
+  static TaskOutput ofCopy(List<ShuffleSpool> spools, OutputHeader header) {
+    TaskOutput copy = new TaskOutput(spools, header.partitionCount(), header.decodedBytes(), null);
+    copy.freedPartitions = BitSet.valueOf(header.freedPartitions());
+    copy.copiedDictionaryId = header.dictionaryId();
+    copy.copiedDictionaryBytes = header.dictionaryBytes();
+    return copy;
+  }
+
+  BitSet getFreedPartitions() {
+    return freedPartitions;
+  }
+
+  long getDecodedBytes() {
+    return decodedBytes;
+  }
+
+  /** Returns 0 if the packets use no dictionary. */
+  int getDictionaryId() {
+    return dictionary != null && usesDictionary() ? dictionary.getId() : copiedDictionaryId;
+  }
+
+  int getDictionaryBytes() {
+    return dictionary == null ? copiedDictionaryBytes : dictionary.getUsedBytes();
   }
 
   public List<ShuffleSpool> spools() {

@@ -54,6 +54,9 @@ final class HeldStage {
   /** Freed in each output as it arrives. Replaced, never modified. */
   BitSet freedPartitions = new BitSet();
 
+  /** Whether the stage's own output is in the shuffle store, and not in table files. */
+  boolean hasShuffleOutput;
+
   /** Includes cancelled attempts that have not stopped yet, which still use the resources. */
   int runningCount;
 
@@ -68,5 +71,9 @@ final class HeldStage {
     this.plan = records.createEntry(STAGE_CODEC);
     this.resources = new StageResources(environment.memory());
     this.dictionaryRelease = environment.shuffle().defineStage(definition);
+  }
+
+  boolean holdsShuffleOutput() {
+    return !(hasShuffleOutput ? succeededAttempts.keySet() : intermediateAttempts).isEmpty();
   }
 }

@@ -152,7 +152,15 @@ final class TaskAttempt {
                         result.maxRowBytes(),
                         blocks,
                         statistics,
-                        result.coverage(),
+                        result
+                            .coverage()
+                            .withIntervalCount(
+                                environment
+                                    .checkpointPolicy()
+                                    .countIntervals(
+                                        statistics.cpuNanos()
+                                            + statistics.diskWaitNanos()
+                                            + statistics.inputWaitNanos())),
                         result.hotKey()))
             .whenComplete(
                 (event, failure) -> {

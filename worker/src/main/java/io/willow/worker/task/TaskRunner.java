@@ -115,9 +115,9 @@ final class TaskRunner implements AutoCloseable {
     InputRange range = assignment.range();
     InputCursor.Policy policy =
         assignment.mayEndEarly() ? environment.checkpointPolicy() : InputCursor.Policy.NEVER;
-    EndRequest request = assignment.mayEndEarly() ? endRequest : new EndRequest();
-    hasPositions =
-        assignment.mayEndEarly() && (assignment.phaseOutputs() != null || hasScan(stage));
+    boolean mayEndEarly = !policy.equals(InputCursor.Policy.NEVER);
+    EndRequest request = mayEndEarly ? endRequest : new EndRequest();
+    hasPositions = mayEndEarly && (assignment.phaseOutputs() != null || hasScan(stage));
     if (assignment.phaseOutputs() != null) {
       PhasePlan plan = PhasePlan.of(stage);
       PhaseInput input = new PhaseInput(plan, sources, range, policy, request);

@@ -9,8 +9,11 @@ import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskFailure;
 import io.willow.rpc.control.WorkerCommand;
 import io.willow.rpc.control.WorkerEvent;
+import io.willow.worker.shuffle.OutputCopies;
+import io.willow.worker.shuffle.packet.StageKey;
 import io.willow.worker.shuffle.send.OutputForwarder;
 import io.willow.worker.shuffle.send.PushSender;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -97,6 +100,11 @@ public final class TaskService {
           if (job.stages.get(end.attemptId().stageId()) instanceof HeldStage stage
               && stage.unfinishedAttempts.get(end.attemptId()) instanceof TaskAttempt attempt) {
             attempt.requestEnd(TimeUnit.MILLISECONDS.toNanos(end.minRemainingMillis()));
+          }
+        }
+        case WorkerCommand.CopyOutput copy -> {
+          if (job.stages.get(copy.attemptId().stageId()) instanceof HeldStage stage) {
+            Thread.startVirtualThread(() -> copyOutput(copy, job, stage, sender));
           }
         }
         case WorkerCommand.FreePartitions free -> {
@@ -187,28 +195,82 @@ public final class TaskService {
           new WorkerEvent.TaskFailed(
               attempt.getId(), TaskFailures.classifyFailure(attempt.getId(), failure)));
     } else {
-      stage.succeededAttempts.put(
+      addSuccess(
+          stage,
           attempt.getId(),
-          HeldStage.Success.CODEC.encode(
-              new HeldStage.Success(
-                  event.rowCount(),
-                  event.encodedBytes(),
-                  event.maxRowBytes(),
-                  event.partitionSizes().partitionCount() > 0,
-                  event.blocks(),
-                  event.statistics(),
-                  event.coverage().withoutContinuation())));
-      boolean isIntermediate = event.coverage().range().isIntermediate();
-      if (isIntermediate) {
-        stage.intermediateAttempts.add(attempt.getId());
-      } else if (!stage.freedPartitions.isEmpty()) {
-        environment.shuffle().freePartitions(List.of(attempt.getId()), stage.freedPartitions);
-      }
+          new HeldStage.Success(
+              event.rowCount(),
+              event.encodedBytes(),
+              event.maxRowBytes(),
+              event.partitionSizes().partitionCount() > 0,
+              event.blocks(),
+              event.statistics(),
+              event.coverage().withoutContinuation()));
       job.sendToDriver(event);
-      if (!isIntermediate) {
+      if (!event.coverage().range().isIntermediate()) {
         forwarder.forwardOutput(attempt.getId());
       }
     }
+  }
+
+  private void addSuccess(HeldStage stage, TaskAttemptId id, HeldStage.Success success) {
+    stage.succeededAttempts.put(id, HeldStage.Success.CODEC.encode(success));
+    if (success.coverage().range().isIntermediate()) {
+      stage.intermediateAttempts.add(id);
+    } else if (success.hasOutput()) {
+      stage.hasShuffleOutput = true;
+      if (!stage.freedPartitions.isEmpty()) {
+        environment.shuffle().freePartitions(List.of(id), stage.freedPartitions);
+      }
+    }
+  }
+
+  private void copyOutput(
+      WorkerCommand.CopyOutput command, HeldJob job, HeldStage stage, EventSink sender) {
+    TaskAttemptId id = command.attemptId();
+    OutputCopies.Copy copy = null;
+    String error = null;
+    try {
+      copy =
+          environment
+              .shuffle()
+              .getOutputCopies()
+              .fetchCopy(id, command.source(), environment.connections());
+    } catch (IOException | RuntimeException e) {
+      error = e.toString();
+    }
+    synchronized (this) {
+      boolean isHeld = stage.equals(job.stages.get(id.stageId()));
+      if (copy != null && isHeld && !stage.succeededAttempts.containsKey(id)) {
+        environment.shuffle().addOutput(id, copy.output());
+        addSuccess(stage, id, HeldStage.Success.CODEC.decode(copy.description()));
+      } else if (copy != null) {
+        copy.output().free();
+      }
+      if (isHeld) {
+        sender.send(new WorkerEvent.OutputCopied(id, error));
+      } else if (findStage(id) == null) {
+        environment.shuffle().getOutputCopies().releaseStage(StageKey.of(id));
+      }
+    }
+  }
+
+  @GuardedBy("this")
+  private @Nullable HeldStage findStage(TaskAttemptId id) {
+    return jobs.get(id.jobId()) instanceof HeldJob job ? job.stages.get(id.stageId()) : null;
+  }
+
+  /** Returns what a worker needs besides the output of {@code id} to hold it, or null. */
+  public synchronized byte @Nullable [] findOutputDescription(TaskAttemptId id) {
+    return findStage(id) instanceof HeldStage stage ? stage.succeededAttempts.get(id) : null;
+  }
+
+  /** See {@link WorkerEvent.Heartbeat#hasTaskState}. */
+  public synchronized boolean hasTaskState() {
+    return hasRunningAttempts()
+        || jobs.values().stream()
+            .flatMap(job -> job.stages.values().stream())
+            .anyMatch(HeldStage::holdsShuffleOutput);
   }
 
   private void cancelAttempt(
@@ -234,6 +296,10 @@ public final class TaskService {
       List.copyOf(stage.succeededAttempts.keySet())
           .forEach(id -> cancelAttempt(stage, id, blockingSteps));
       stage.dictionaryRelease.run();
+      environment
+          .shuffle()
+          .getOutputCopies()
+          .releaseStage(new StageKey(stage.definition.jobId(), stageId));
       blockingSteps.add(() -> forwarder.releaseStage(stage.definition.jobId(), stageId));
       blockingSteps.add(stage.plan::close);
       environment

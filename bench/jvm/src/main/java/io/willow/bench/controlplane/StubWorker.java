@@ -80,7 +80,8 @@ final class StubWorker {
             new MemoryStatistics.Pages(0, 0, 0, 0),
             new MemoryStatistics.Spill(0, 0, 0, 0, DISK_BYTES, 0),
             new MemoryStatistics.Latencies(latency, latency, latency));
-    return new WorkerEvent.Heartbeat(memory, DISK_BYTES, List.of(), 0, Forecast.IDLE, false, 0);
+    return new WorkerEvent.Heartbeat(
+        memory, DISK_BYTES, List.of(), 0, false, Forecast.IDLE, false, 0);
   }
 
   private final class Session {

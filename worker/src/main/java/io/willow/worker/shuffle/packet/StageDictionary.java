@@ -68,7 +68,7 @@ public final class StageDictionary {
     return key;
   }
 
-  int getId() {
+  public int getId() {
     return id;
   }
 
@@ -82,7 +82,7 @@ public final class StageDictionary {
     return current == null ? 0 : current.address();
   }
 
-  int getUsedBytes() {
+  public int getUsedBytes() {
     return usedBytes;
   }
 

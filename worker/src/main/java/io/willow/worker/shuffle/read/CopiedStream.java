@@ -32,7 +32,7 @@ final class CopiedStream implements SourceStream {
     this.copies = copies;
     this.dictionary = dictionary;
     this.store = store;
-    this.streamFactory = () -> new LocalStream(copies, store, task, reservation);
+    this.streamFactory = () -> new LocalStream(copies, dictionary, store, task, reservation);
   }
 
   @Override

@@ -16,9 +16,17 @@ final class LocalStream implements SourceStream {
   private final ShuffleSource source;
   private final ShuffleStore store;
   private final SliceCursor cursor;
+  private final RemoteDictionary copiedDictionary;
   private @Nullable StageDictionary dictionary;
 
-  LocalStream(ShuffleSource source, ShuffleStore store, TaskContext task, Reservation reservation) {
+  /** {@code copiedDictionary} serves the outputs that other workers wrote. */
+  LocalStream(
+      ShuffleSource source,
+      RemoteDictionary copiedDictionary,
+      ShuffleStore store,
+      TaskContext task,
+      Reservation reservation) {
+    this.copiedDictionary = copiedDictionary;
     this.source = source;
     this.store = store;
     this.cursor =
@@ -53,14 +61,14 @@ final class LocalStream implements SourceStream {
       dictionary =
           store.getDictionaries().tryRetain(source.createDictionaryRequest(dictionaryId, 0));
     }
-    if (dictionary == null) {
-      throw source.createLostException(false, "the dictionary does not exist");
-    }
-    return dictionary.getAddress();
+    return dictionary != null && dictionary.getId() == dictionaryId
+        ? dictionary.getAddress()
+        : copiedDictionary.load(dictionaryId, minBytes);
   }
 
   @Override
   public void close() {
+    copiedDictionary.close();
     if (dictionary != null) {
       dictionary.release();
     }

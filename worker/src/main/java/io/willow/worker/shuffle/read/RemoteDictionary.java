@@ -22,6 +22,7 @@ final class RemoteDictionary implements AutoCloseable {
   private final TaskContext task;
   private final Reservation reservation;
   private DictionaryCache.@Nullable Copy dictionary;
+  private int loadedId;
 
   RemoteDictionary(
       ShuffleSource source,
@@ -39,7 +40,7 @@ final class RemoteDictionary implements AutoCloseable {
   /** See {@link SourceStream#loadDictionary}. */
   long load(int dictionaryId, int minBytes) {
     DictionaryCache.Copy copy = dictionary;
-    if (copy == null || copy.usedBytes() < minBytes) {
+    if (copy == null || loadedId != dictionaryId || copy.usedBytes() < minBytes) {
       close();
       DictionaryCache.Key key =
           new DictionaryCache.Key(
@@ -52,6 +53,7 @@ final class RemoteDictionary implements AutoCloseable {
         dictionaries.addCopy(key, copy);
       }
       dictionary = copy;
+      loadedId = dictionaryId;
     }
     return copy.page().address();
   }

@@ -121,8 +121,11 @@ public final class ShuffleReader implements Operator {
   private void openStreams(
       ShuffleSource source, Reservation reservation, Collection<SourceStream> streams) {
     TaskContext task = context.task();
+    // A source's streams are read one after the other, so they can share it.
+    RemoteDictionary dictionary =
+        new RemoteDictionary(source, connections, store.getDictionaryCache(), task, reservation);
     if (source.worker().id().equals(store.getWorkerId())) {
-      streams.add(new LocalStream(source, store, task, reservation));
+      streams.add(new LocalStream(source, dictionary, store, task, reservation));
       return;
     }
     ForwardedCopies.Division division =
@@ -130,9 +133,6 @@ public final class ShuffleReader implements Operator {
             ? divisions.getOrDefault(
                 source.worker().id(), new ForwardedCopies.Division(null, source))
             : store.getForwardedCopies().divideSource(source);
-    // The two streams are read one after the other, so they can share it.
-    RemoteDictionary dictionary =
-        new RemoteDictionary(source, connections, store.getDictionaryCache(), task, reservation);
     if (division.copied() != null) {
       divisions.put(source.worker().id(), division);
       streams.add(
@@ -186,6 +186,7 @@ public final class ShuffleReader implements Operator {
     while (true) {
       long packet = start;
       int rowCount = 0;
+      int dictionaryId = 0;
       long remainingBytes = context.getScratch().capacityBytes() / 6;
       while (isComplete(stream, packet, end)) {
         remainingBytes -=
@@ -198,9 +199,12 @@ public final class ShuffleReader implements Operator {
           throw stream.reportCorruption("a packet fails its checksum");
         }
         if (PacketFormat.getDictionaryId(packet) != 0) {
+          if (dictionaryId != 0 && dictionaryId != PacketFormat.getDictionaryId(packet)) {
+            break; // The source holds copies of other workers' outputs.
+          }
+          dictionaryId = PacketFormat.getDictionaryId(packet);
           decoder.setDictionary(
-              stream.loadDictionary(
-                  PacketFormat.getDictionaryId(packet), PacketFormat.getDictionaryBytes(packet)));
+              stream.loadDictionary(dictionaryId, PacketFormat.getDictionaryBytes(packet)));
         }
         rowCount += PacketFormat.getRowCount(packet);
         packet += PacketFormat.getLength(packet);

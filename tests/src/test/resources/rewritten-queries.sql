@@ -1,8 +1,33 @@
 -- Aggregation below the null-padded side of a join, with duplicate and NULL keys on both sides.
--- plan: Join \w+_OUTER.*Aggregate FINAL keys=\[0\] \[COUNT
+-- plan: Join \w+_OUTER.*Aggregate PARTIAL keys=\[0\] \[COUNT
 SELECT tier, count(*) AS a, count(duration) AS b, sum(price) AS c, sum(length(url)) AS d, min(url) AS e,
   count(*) FILTER (WHERE duration > 500) AS f
 FROM accounts LEFT JOIN clicks USING (account_id) GROUP BY tier;
+-- Unrounded states pass through a join that duplicates and pads them.
+-- plan: Join \w+_OUTER.*Aggregate PARTIAL keys=\[0\] \[.*STDDEV
+SELECT tier, sum(CAST(price AS DOUBLE) / 4) AS a, avg(duration) AS b, round(stddev_samp(duration), 6) AS c, min(url) AS d, max(url) AS e,
+  max_by(duration, click_id) FILTER (WHERE duration > 0) AS f, bit_xor(click_id) AS g, count(*) AS h
+FROM accounts LEFT JOIN clicks USING (account_id) GROUP BY tier;
+-- The filters read the other input, and a key is computed below two joins.
+-- plan: Aggregate PARTIAL keys=\[0, 1\] \[SUM.*Scan clicks
+SELECT region, duration > 900 AS is_long, sum(price) FILTER (WHERE tier = 1) AS a, count(*) FILTER (WHERE tier = 2) AS b
+FROM clicks JOIN accounts USING (account_id) LEFT JOIN zones USING (zone_id) GROUP BY 1, 2;
+-- Nearly unique keys let the rows bypass the preaggregation, which then leaves MAX to MIN.
+SELECT tier, duration, min(url) AS a, max(url) AS b, avg(click_id) AS c, count(DISTINCT account_id) AS d
+FROM accounts LEFT JOIN clicks USING (account_id) GROUP BY tier, duration;
+-- plan: Expand 3 projections\], \[ *Aggregate PARTIAL
+SELECT device.os, url IS NULL AS b, round(var_pop(duration), 4) AS c, sum(CAST(price AS DOUBLE) * 4) > 0 AS d, count(*) AS e
+FROM clicks GROUP BY ROLLUP (device.os, url IS NULL);
+-- The readers of one aggregation need different measures and keys.
+WITH days AS (SELECT account_id, duration % 3 AS day, count(*) AS n, sum(price) AS total FROM clicks GROUP BY 1, 2)
+SELECT a.day, sum(a.n) AS n, sum(b.total) AS total FROM days a LEFT JOIN days b ON a.account_id = b.account_id AND b.day = a.day + 1 GROUP BY 1;
+-- plan: Aggregate SINGLE[^\n]*\], \[ *Union
+SELECT account_id, count(DISTINCT url) AS a, count(DISTINCT duration) AS b, max_by(click_id, click_id) AS c FROM clicks GROUP BY 1;
+SELECT account_id FROM accounts WHERE tier = 1 EXCEPT SELECT account_id FROM clicks WHERE duration > 900;
+-- Totals with equal keys share one aggregation.
+-- plan: Join PROBE_OUTER
+SELECT sum(a) AS a, sum(b) AS b, sum(c) AS c FROM (SELECT sum(duration) OVER w AS a, count(DISTINCT url) OVER w AS b,
+  max(price) OVER w AS c FROM clicks WINDOW w AS (PARTITION BY device.os));
 -- An argument that is not NULL for a padded row stays above the join.
 SELECT tier, sum(coalesce(duration, 7)) AS a, count(*) FILTER (WHERE url IS NULL) AS b, count(1) AS c
 FROM accounts LEFT JOIN clicks USING (account_id) GROUP BY tier;
@@ -98,10 +123,10 @@ SELECT account_id - max(account_id + 1) OVER (PARTITION BY zone_id) AS a, tier -
 -- plan: DIVIDE
 SELECT tier, avg(duration) AS a, count(DISTINCT c.account_id) AS b, sum(click_id) AS c, count(*) AS d,
   avg(click_id) FILTER (WHERE tier > 1) AS e, sum(DISTINCT duration) AS f
-  FROM clicks c JOIN accounts a ON c.account_id = a.account_id GROUP BY tier;
+  FROM clicks c JOIN accounts a ON c.account_id = a.account_id WHERE zone_id < 4 GROUP BY tier;
 -- plan: DIVIDE
 SELECT avg(duration) AS a, count(DISTINCT tier) AS b, sum(click_id) AS c
-  FROM clicks c JOIN accounts a ON c.account_id = a.account_id WHERE duration + tier < 0;
+  FROM clicks c JOIN accounts a ON c.account_id = a.account_id WHERE duration + tier < 0 AND zone_id < 4;
 -- A bound with a time of day has no equal date.
 SELECT count(*) FILTER (WHERE d >= TIMESTAMP '2026-03-02 12:00:00') AS a, count(*) FILTER (WHERE d = TIMESTAMP '2026-03-02 12:00:00') AS b
   FROM (SELECT DATE '2026-03-01' + region AS d FROM zones);

@@ -22,13 +22,20 @@ public record AggregateCall(
   public static final int NO_FILTER = -1;
 
   /**
-   * Makes a call {@linkplain #hasFixedSizeState with a fixed-size state} return that state as
-   * BINARY.
+   * Makes a call take or return unrounded states.
    *
    * @param valueTypes the argument types of the function
-   * @param readsStates whether the only argument is such a state, instead of values
    */
-  public record StateForm(List<DataType> valueTypes, boolean readsStates) {}
+  public record StateForm(Kind kind, List<DataType> valueTypes) {
+    public enum Kind {
+      /** Returns a {@linkplain #hasFixedSizeState fixed-size state} as BINARY. */
+      RETURNS_STATE,
+      /** Takes such states, and returns their union. */
+      MERGES_STATES,
+      /** Takes the intermediate columns of a partial aggregation, and returns the result. */
+      MERGES_INTERMEDIATES
+    }
+  }
 
   public AggregateCall(
       AggregateFunction function,
@@ -50,13 +57,22 @@ public record AggregateCall(
     return arguments.stream().map(Expression::type).toList();
   }
 
+  /** Returns the types of the function's arguments, which this call may see only as states. */
+  public List<DataType> getValueTypes() {
+    return stateForm == null ? getArgumentTypes() : stateForm.valueTypes;
+  }
+
+  private boolean returnsState() {
+    return stateForm != null && stateForm.kind != StateForm.Kind.MERGES_INTERMEDIATES;
+  }
+
   public DataType type() {
-    return stateForm == null ? function.getResultType(getArgumentTypes()) : DataType.BINARY;
+    return returnsState() ? DataType.BINARY : function.getResultType(getValueTypes());
   }
 
   public List<DataType> getIntermediateTypes() {
-    return orderings.isEmpty() && stateForm == null
-        ? function.getIntermediateTypes(getArgumentTypes())
+    return orderings.isEmpty() && !returnsState()
+        ? function.getIntermediateTypes(getValueTypes())
         : List.of(DataType.BINARY);
   }
 
@@ -65,8 +81,7 @@ public record AggregateCall(
     return switch (function) {
       case MIN, MAX -> type().physicalType() != PhysicalType.VIEW;
       case MIN_BY, MAX_BY ->
-          getArgumentTypes().stream()
-              .allMatch(type -> type.physicalType().byteWidth() <= Long.BYTES);
+          getValueTypes().stream().allMatch(type -> type.physicalType().byteWidth() <= Long.BYTES);
       case COUNT_DISTINCT,
           FIRST,
           LAST,
@@ -87,7 +102,11 @@ public record AggregateCall(
   /** Returns the call that gives this call's state instead of its result. */
   public AggregateCall toState() {
     return new AggregateCall(
-        function, arguments, filterColumn, orderings, new StateForm(getArgumentTypes(), false));
+        function,
+        arguments,
+        filterColumn,
+        orderings,
+        new StateForm(StateForm.Kind.RETURNS_STATE, getArgumentTypes()));
   }
 
   /** Returns the call that merges the states of {@link #toState} in column 0 into one. */
@@ -97,7 +116,7 @@ public record AggregateCall(
         List.of(new Expression.ColumnReference(0, DataType.BINARY)),
         NO_FILTER,
         orderings,
-        new StateForm(getArgumentTypes(), true));
+        new StateForm(StateForm.Kind.MERGES_STATES, getArgumentTypes()));
   }
 
   /** Returns the call with every column index replaced by its image under {@code mapping}. */

@@ -104,6 +104,56 @@ class PlanShapeTest {
   }
 
   @Test
+  void readersOfDifferentMeasuresShareOneAggregation() {
+    JobPlan plan =
+        planQuery(
+            """
+            WITH c AS (SELECT user_id, count(*) AS n, sum(score) AS s FROM events GROUP BY user_id)
+            SELECT a.n, b.s FROM c a JOIN c b ON a.user_id = b.user_id + 1
+            """);
+    assertThat(findNodes(plan, PlanNode.Scan.class)).hasSize(1);
+  }
+
+  @Test
+  void anAggregationPartitionsForItsReaderIfAHotKeyHasFewGroups() {
+    String query =
+        "SELECT user_id, count(DISTINCT page_id), count(DISTINCT %s) FROM events GROUP BY user_id";
+    assertThat(planQuery(query.formatted("duration")).stages()).hasSize(3);
+    assertThat(planQuery(query.formatted("url")).stages()).hasSize(4);
+  }
+
+  @Test
+  void fewGroupsAreFinishedAndSortedByOneTask() {
+    assertThat(planQuery("SELECT duration, count(*) FROM events GROUP BY 1 ORDER BY 2").stages())
+        .hasSize(2);
+    // One user may have most events, whatever the estimate says.
+    assertThat(
+            getScanStage(
+                    planQuery("SELECT url, count(*) FROM events WHERE user_id = 1 GROUP BY 1"),
+                    "events")
+                .output())
+        .isInstanceOf(StageOutput.Hash.class);
+  }
+
+  @Test
+  void aUnionOfAggregationsIsNotShuffledAgain() {
+    String counts = "SELECT user_id, count(*) FROM %s GROUP BY user_id";
+    assertThat(
+            planQuery(counts.formatted("events") + " UNION ALL " + counts.formatted("users"))
+                .stages())
+        .hasSize(3);
+  }
+
+  @Test
+  void onlyAnUnreadLeftJoinWithUniqueKeysIsRemoved() {
+    String query =
+        "SELECT url FROM events LEFT JOIN (SELECT DISTINCT %s FROM users) USING (user_id)";
+    assertThat(findNodes(planQuery(query.formatted("user_id")), PlanNode.Join.class)).isEmpty();
+    assertThat(findNodes(planQuery(query.formatted("user_id, tier")), PlanNode.Join.class))
+        .hasSize(1);
+  }
+
+  @Test
   void aRankFilterReplacesTheWindow() {
     JobPlan plan =
         planQuery(
@@ -116,11 +166,11 @@ class PlanShapeTest {
   }
 
   @Test
-  void onlyExactMeasuresAreAggregatedBelowAJoin() {
+  void onlyMeasuresThatCannotFailAreAggregatedBelowAJoin() {
     String from = " FROM users LEFT JOIN events USING (user_id) GROUP BY tier";
     assertThat(describeEventsStage("SELECT tier, count(*), sum(duration)" + from))
         .contains("Aggregate");
-    assertThat(describeEventsStage("SELECT tier, sum(score)" + from)).doesNotContain("Aggregate");
+    assertThat(describeEventsStage("SELECT tier, stddev(score / 2)" + from)).contains("Aggregate");
     assertThat(describeEventsStage("SELECT tier, sum(duration * duration)" + from))
         .doesNotContain("Aggregate");
   }

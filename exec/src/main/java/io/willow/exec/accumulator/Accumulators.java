@@ -18,8 +18,14 @@ public final class Accumulators {
           new AggregateCall(
               call.function(),
               form.valueTypes().stream().map(type -> new ColumnReference(0, type)).toList(),
-              AggregateCall.NO_FILTER);
-      return new StateAccumulator(create(plain, heap, scratch), form.readsStates(), scratch);
+              AggregateCall.NO_FILTER,
+              call.orderings());
+      Accumulator inner = create(plain, heap, scratch);
+      return switch (form.kind()) {
+        case RETURNS_STATE -> new StateAccumulator(inner, false, scratch);
+        case MERGES_STATES -> new StateAccumulator(inner, true, scratch);
+        case MERGES_INTERMEDIATES -> new IntermediateAccumulator(inner);
+      };
     }
     AggregateFunction function = call.function();
     List<DataType> types = call.getArgumentTypes();

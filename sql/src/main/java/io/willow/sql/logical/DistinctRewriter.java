@@ -12,8 +12,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 
-/** Expresses DISTINCT aggregates through expansion and plain aggregation. */
-public record DistinctRewriter(ColumnAllocator allocator) {
+/**
+ * Expresses DISTINCT aggregates through expansion and plain aggregation.
+ *
+ * @param repeatsInput whether computing the input again costs less than copying its rows
+ */
+public record DistinctRewriter(ColumnAllocator allocator, boolean repeatsInput) {
   /**
    * Removes DISTINCT from the measures. Each distinct argument list gets its own copy of every row,
    * and a lower aggregation removes the duplicates. Plain measures are computed there too: on the
@@ -35,12 +39,12 @@ public record DistinctRewriter(ColumnAllocator allocator) {
     Map<ColumnReference, Measure> uncombinable = new LinkedHashMap<>(aggregate.measures());
     uncombinable.values().removeIf(measure -> measure.distinct() || measure.isCombinable());
     if (!uncombinable.isEmpty()) {
-      if (MeasureSplit.canSplit(uncombinable.values()) && !isCheapToRepeat(aggregate.input())) {
+      if (MeasureSplit.canSplit(uncombinable.values()) && !repeatsInput) {
         return expandWithCombinableParts(aggregate, MeasureSplit.create(uncombinable, allocator));
       }
       copies.addFirst(List.of());
     }
-    if (copies.size() > 1 && isCheapToRepeat(aggregate.input())) {
+    if (copies.size() > 1 && repeatsInput) {
       return aggregateSeparately(aggregate, copies);
     }
     return new DistinctExpansion(aggregate, copies, allocator).createRelation();
@@ -80,15 +84,6 @@ public record DistinctRewriter(ColumnAllocator allocator) {
   /** The ORDER BY of a DISTINCT measure repeats its argument. */
   private static List<ColumnReference> listDistinctColumns(Measure measure) {
     return measure.arguments().stream().distinct().toList();
-  }
-
-  /** Each repetition of a columnar scan decodes only its own arguments and the shared keys. */
-  static boolean isCheapToRepeat(Relation input) {
-    return switch (input) {
-      case Relation.Scan _ -> true;
-      case Project _, Relation.Filter _ -> isCheapToRepeat(input.inputs().getFirst());
-      default -> false;
-    };
   }
 
   /**

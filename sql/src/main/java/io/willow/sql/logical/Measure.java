@@ -10,17 +10,30 @@ import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.WindowCall;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A logical aggregate call. See {@link AggregateCall} for the meaning of {@code orderings}. */
+/**
+ * A logical aggregate call. See {@link AggregateCall} for {@code orderings} and {@code stateForm}.
+ */
 public record Measure(
     AggregateFunction function,
     List<ColumnReference> arguments,
     @Nullable ColumnReference filter,
     boolean distinct,
-    List<AggregateCall.Ordering> orderings) {
+    List<AggregateCall.Ordering> orderings,
+    AggregateCall.@Nullable StateForm stateForm) {
+  public Measure(
+      AggregateFunction function,
+      List<ColumnReference> arguments,
+      @Nullable ColumnReference filter,
+      boolean distinct,
+      List<AggregateCall.Ordering> orderings) {
+    this(function, arguments, filter, distinct, orderings, null);
+  }
+
   public static Measure create(AggregateFunction function, ColumnReference... arguments) {
     return new Measure(function, List.of(arguments), null, false, List.of());
   }
@@ -37,7 +50,17 @@ public record Measure(
   }
 
   public Measure withFilter(@Nullable ColumnReference condition) {
-    return new Measure(function, arguments, condition, distinct, orderings);
+    return new Measure(function, arguments, condition, distinct, orderings, stateForm);
+  }
+
+  public Measure mapColumns(UnaryOperator<ColumnReference> mapping) {
+    return new Measure(
+        function,
+        Lists.map(arguments, mapping),
+        filter == null ? null : mapping.apply(filter),
+        distinct,
+        orderings,
+        stateForm);
   }
 
   /** Returns the arguments without the ORDER BY keys. */
@@ -73,7 +96,27 @@ public record Measure(
   }
 
   public DataType getType() {
-    return function.getResultType(Lists.map(arguments, Expression::type));
+    return function.getResultType(listValueTypes());
+  }
+
+  private List<DataType> listValueTypes() {
+    return stateForm == null ? Lists.map(arguments, Expression::type) : stateForm.valueTypes();
+  }
+
+  public List<DataType> getIntermediateTypes() {
+    return toCall(streamColumns().toList()).getIntermediateTypes();
+  }
+
+  /** Returns the measure that continues this one from its intermediate {@code columns}. */
+  public Measure createMerger(List<ColumnReference> columns) {
+    return new Measure(
+        function,
+        columns,
+        null,
+        false,
+        orderings,
+        new AggregateCall.StateForm(
+            AggregateCall.StateForm.Kind.MERGES_INTERMEDIATES, listValueTypes()));
   }
 
   public Stream<ColumnReference> streamColumns() {
@@ -111,7 +154,8 @@ public record Measure(
             : function,
         Lists.map(arguments, column -> new ColumnReference(layout.indexOf(column), column.type())),
         filter == null ? AggregateCall.NO_FILTER : layout.indexOf(filter),
-        orderings);
+        orderings,
+        stateForm);
   }
 
   /** Returns the window call whose operands are {@link #streamColumns}. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,8 @@ public final class MeasureUnpivoter {
   }
 
   /** Returns null if the aggregation has too few such measures. */
-  public static @Nullable Relation tryUnpivot(Aggregate aggregate, ColumnAllocator allocator) {
+  public static @Nullable Relation tryUnpivot(
+      Aggregate aggregate, ColumnAllocator allocator, BooleanSupplier isCheapToRepeat) {
     Map<Family, Map<ColumnReference, Measure>> families = new LinkedHashMap<>();
     aggregate
         .measures()
@@ -83,7 +85,7 @@ public final class MeasureUnpivoter {
     int repetitionCount = families.size() - (others.isEmpty() ? 1 : 0);
     if (slotCount < 2
         || (slotCount <= SLOTS_PER_REPETITION * repetitionCount
-            && !DistinctRewriter.isCheapToRepeat(aggregate.input()))) {
+            && !isCheapToRepeat.getAsBoolean())) {
       return null;
     }
     MeasureUnpivoter unpivoter = new MeasureUnpivoter(allocator, aggregate);

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,15 @@ public sealed interface Relation {
     return Stream.empty();
   }
 
+  /** Returns a superset of the input columns that this node needs to produce {@code required}. */
+  default Set<ColumnReference> findInputColumns(Set<ColumnReference> required) {
+    return Expressions.findColumns(
+        this instanceof Project project
+            ? required.stream()
+                .flatMap(column -> Stream.ofNullable(project.assignments.get(column)))
+            : Stream.concat(required.stream(), streamExpressions()));
+  }
+
   /** Returns a copy with each input replaced by the result of {@code rewrite}. */
   default Relation mapInputs(UnaryOperator<Relation> rewrite) {
     return switch (this) {
@@ -47,6 +57,9 @@ public sealed interface Relation {
       case Filter node -> new Filter(rewrite.apply(node.input), node.conjuncts);
       case Project node -> new Project(rewrite.apply(node.input), node.assignments);
       case Aggregate node -> new Aggregate(rewrite.apply(node.input), node.keys, node.measures);
+      case Preaggregate node ->
+          new Preaggregate(
+              rewrite.apply(node.input), node.keys, node.intermediates, node.partitionKeys);
       case Expand node -> new Expand(rewrite.apply(node.input), node.columns, node.projections);
       case Window node ->
           new Window(
@@ -199,6 +212,31 @@ public sealed interface Relation {
     public Stream<ColumnReference> streamExpressions() {
       return Stream.concat(
           keys.stream(), measures.values().stream().flatMap(Measure::streamColumns));
+    }
+  }
+
+  /**
+   * The first part of an aggregation. It may emit a key more than once, and gives each measure as
+   * its intermediate columns, which only {@link Measure#createMerger} can read.
+   *
+   * @param partitionKeys if not empty, the groups are shuffled by these keys and combined again
+   */
+  record Preaggregate(
+      Relation input,
+      List<ColumnReference> keys,
+      SequencedMap<Measure, List<ColumnReference>> intermediates,
+      List<ColumnReference> partitionKeys)
+      implements Unary {
+    @Override
+    public List<ColumnReference> columns() {
+      return Stream.concat(keys.stream(), intermediates.values().stream().flatMap(List::stream))
+          .toList();
+    }
+
+    @Override
+    public Stream<ColumnReference> streamExpressions() {
+      return Stream.concat(
+          keys.stream(), intermediates.keySet().stream().flatMap(Measure::streamColumns));
     }
   }
 

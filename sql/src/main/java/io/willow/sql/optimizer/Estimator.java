@@ -19,7 +19,9 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Preaggregate;
 import io.willow.sql.logical.Relation.Project;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -35,6 +37,11 @@ import java.util.stream.Stream;
 public final class Estimator {
   private static final int VIEW_BYTES = 16;
   private static final int ELEMENTS_PER_COLLECTION = 10;
+
+  private static final int TYPICAL_TASK_COUNT = 16;
+
+  /** A condition on a measure usually looks for exceptional groups. */
+  private static final double HAVING_SELECTIVITY = 0.05;
 
   private final PlanningContext context;
   private final IdentityHashMap<Relation, RelationEstimate> estimates = new IdentityHashMap<>();
@@ -82,6 +89,16 @@ public final class Estimator {
     };
   }
 
+  /** Estimates the rows that the scans of {@code relation} read after pruning. */
+  public double estimateScannedRows(Relation relation) {
+    return switch (relation) {
+      case Relation.Scan _ -> estimateRows(relation);
+      case Filter(Relation.Scan scan, List<Expression> conjuncts) ->
+          estimateRows(scan) * estimateScannedFraction(scan, conjuncts);
+      default -> relation.inputs().stream().mapToDouble(this::estimateScannedRows).sum();
+    };
+  }
+
   /** Returns whether {@code relation} is a scan below filters and projections only. */
   public static boolean isScanPipeline(Relation relation) {
     return relation instanceof Relation.Scan
@@ -97,6 +114,18 @@ public final class Estimator {
 
   public double estimateDistinctCount(Relation relation, List<? extends Expression> keys) {
     return estimateRelation(relation).estimateDistinctCount(keys);
+  }
+
+  /** Bounds the combinations of {@code keys} without trusting conditions on other columns. */
+  public double estimateDomainSize(Relation relation, List<ColumnReference> keys) {
+    return keys.stream()
+        .mapToDouble(
+            key ->
+                estimateRelation(relation)
+                    .findColumn(key)
+                    .map(ColumnEstimate::getDomainSize)
+                    .orElse(Double.POSITIVE_INFINITY))
+        .reduce(1, (first, second) -> first * second);
   }
 
   public double estimateNullFraction(Relation relation, Expression expression) {
@@ -166,6 +195,7 @@ public final class Estimator {
                   Optional.ofNullable(project.assignments().get(column))
                       .map(inputs.getFirst()::estimateExpression));
       case Aggregate aggregate -> estimateAggregate(aggregate, inputs.getFirst());
+      case Preaggregate groups -> estimatePreaggregate(groups, inputs.getFirst());
       case Relation.Expand expand ->
           new RelationEstimate(
               inputRows * expand.projections().size(),
@@ -254,6 +284,15 @@ public final class Estimator {
                     .map(_ -> ColumnEstimate.createUnknown(groupCount, groupCount)));
   }
 
+  private static RelationEstimate estimatePreaggregate(
+      Preaggregate groups, RelationEstimate input) {
+    double groupCount = input.estimateDistinctCount(groups.keys());
+    return input.withRowCount(
+        groups.partitionKeys().isEmpty()
+            ? Math.min(input.getRowCount(), TYPICAL_TASK_COUNT * groupCount)
+            : groupCount);
+  }
+
   private RelationEstimate estimateFilter(Filter filter, RelationEstimate input) {
     Map<Set<ColumnReference>, List<Expression>> conjunctsByColumns =
         filter.conjuncts().stream()
@@ -269,6 +308,10 @@ public final class Estimator {
       if (filter.input() instanceof Relation.Scan scan
           && conjuncts.stream().allMatch(Predicates::isLiteralComparison)) {
         selectivity = Math.min(selectivity, estimateScannedFraction(scan, conjuncts));
+      }
+      if (filter.input() instanceof Aggregate aggregate
+          && !Collections.disjoint(group.getKey(), aggregate.measures().keySet())) {
+        selectivity = Math.min(selectivity, HAVING_SELECTIVITY);
       }
       if (Predicates.rejectsNulls(createConjunction(conjuncts), group.getKey())) {
         restrictions.put(group.getKey(), selectivity);

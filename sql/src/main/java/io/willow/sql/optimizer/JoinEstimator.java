@@ -43,7 +43,11 @@ record JoinEstimator(
 
   double estimateMatchedFraction() {
     return Math.min(
-        1, right.estimateDistinctCount(Lists.map(keys, Equality::right)) / estimateKeyDomainSize());
+        1,
+        right.estimateDistinctCount(Lists.map(keys, Equality::right))
+            / Math.max(
+                estimateKeyDomainSize(),
+                left.estimateDistinctCount(Lists.map(keys, Equality::left))));
   }
 
   /**

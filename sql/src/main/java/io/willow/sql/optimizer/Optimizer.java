@@ -10,18 +10,16 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.ConstantFolder;
-import io.willow.sql.logical.DistinctRewriter;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
-import io.willow.sql.logical.Measure;
-import io.willow.sql.logical.MeasureUnpivoter;
-import io.willow.sql.logical.PercentileRewriter;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Preaggregate;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.logical.RowOrders;
+import io.willow.sql.logical.SortKey;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,10 +33,12 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
   private static final int MAX_PREDICATE_GROWTH = 200;
 
   private static final int MAX_NODE_COUNT = 10_000;
-  private static final double MIN_ROWS_PER_HISTOGRAM_ENTRY = 3;
 
-  /** {@code outputs} are the columns of {@code relation} that the statement reads. */
-  public Relation optimize(Relation relation, Set<ColumnReference> outputs) {
+  /**
+   * {@code outputs} are the columns of {@code relation} that the statement returns in {@code
+   * order}.
+   */
+  public Relation optimize(Relation relation, Set<ColumnReference> outputs, List<SortKey> order) {
     if (countNodes(relation, 0) > MAX_NODE_COUNT) {
       throw new WillowException(
           ErrorCode.LIMIT_EXCEEDED,
@@ -52,14 +52,16 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
     Relation ordered =
         pushPredicates(
             WindowOrderer.orderWindows(FieldPusher.pushFields(uncollected, allocator)), List.of());
+    Set<ColumnReference> required =
+        Set.copyOf(Lists.concat(outputs, Lists.map(order, SortKey::column)));
+    Relation pruned = new RedundancyRemover(estimator).removeOperators(ordered, required);
     Relation keyed =
         new JoinKeyDeriver(allocator, estimator)
-            .deriveKeys(new WindowToJoinRewriter(allocator, estimator).rewriteWindows(ordered));
+            .deriveKeys(new WindowToJoinRewriter(allocator, estimator).rewriteWindows(pruned));
     Relation aggregated =
-        new AggregatePusher(allocator, estimator)
-            .pushAggregates(DependentKeyRemover.removeKeys(keyed));
+        AggregatePusher.pushAggregates(DependentKeyRemover.removeKeys(keyed), allocator, estimator);
     Relation narrowed = new ProjectionPusher(allocator, estimator).pushProjections(aggregated);
-    return new SemiJoinReducer(estimator).reduceJoins(narrowed, outputs);
+    return SemiJoinReducer.reduceAllJoins(narrowed, required, estimator);
   }
 
   /** Adds the nodes of {@code relation} to {@code count}, and stops early above the limit. */
@@ -100,25 +102,14 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
             project.mapInputs(input -> pushPredicates(input, inlined)),
             Lists.filter(predicates, canInline.negate()));
       }
-      case Aggregate aggregate
-          when MeasureUnpivoter.tryUnpivot(aggregate, allocator) instanceof Relation unpivoted ->
-          pushPredicates(unpivoted, predicates);
-      case Aggregate aggregate
-          when aggregate.measures().values().stream().anyMatch(Measure::distinct) ->
-          pushPredicates(new DistinctRewriter(allocator).expandDistinct(aggregate), predicates);
-      case Aggregate aggregate
-          when aggregate.measures().values().stream().anyMatch(PercentileRewriter::isPercentile) ->
-          Filter.create(
-              rankPercentiles(
-                  new Aggregate(
-                      pushPredicates(
-                          aggregate.input(),
-                          Lists.filter(
-                              predicates, predicate -> canPush(predicate, aggregate.keys()))),
-                      aggregate.keys(),
-                      aggregate.measures())),
-              Lists.filter(predicates, predicate -> !canPush(predicate, aggregate.keys())));
-      case Aggregate aggregate -> pushThrough(aggregate, aggregate.keys(), predicates);
+      case Aggregate aggregate -> {
+        Predicate<Expression> readsKeys = predicate -> canPush(predicate, aggregate.keys());
+        Relation input = pushPredicates(aggregate.input(), Lists.filter(predicates, readsKeys));
+        yield Filter.create(
+            new AggregateExpander(allocator, estimator, input)
+                .expandMeasures(aggregate.mapInputs(_ -> input)),
+            Lists.filter(predicates, readsKeys.negate()));
+      }
       case Relation.Window window ->
           pushThrough(
               window,
@@ -131,21 +122,11 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
           Relation.Values _,
           Relation.Limit _,
           Relation.KeyFilter _,
+          Preaggregate _,
           Relation.Segment _ ->
           pushThrough(relation, List.of(), predicates);
       case Join join -> pushIntoJoin(OuterJoinOptimizer.simplifyType(join, predicates), predicates);
     };
-  }
-
-  private Relation rankPercentiles(Aggregate aggregate) {
-    PercentileRewriter rewriter = new PercentileRewriter(allocator, aggregate);
-    return rewriter.allowsHistogram()
-            && estimator.estimateRows(aggregate.input())
-                >= MIN_ROWS_PER_HISTOGRAM_ENTRY
-                    * estimator.estimateDistinctCount(
-                        aggregate.input(), rewriter.listHistogramKeys())
-        ? rewriter.rankHistogram()
-        : rewriter.rankRows();
   }
 
   private static boolean canPush(Expression predicate, List<ColumnReference> columns) {

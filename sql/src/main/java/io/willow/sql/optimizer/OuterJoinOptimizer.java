@@ -7,18 +7,14 @@ import static io.willow.sql.logical.Expressions.readsOnly;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.Expression.Literal;
 import io.willow.plan.JoinType;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
-import io.willow.sql.logical.Relation.Project;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -118,9 +114,8 @@ record OuterJoinOptimizer(Optimizer optimizer) {
   }
 
   private static Relation convertToAntiJoin(Join join) {
-    Map<ColumnReference, Expression> nulls = new LinkedHashMap<>();
-    join.right().columns().forEach(column -> nulls.put(column, new Literal(null, column.type())));
-    return Project.appendColumns(
-        new Join(JoinType.PROBE_ANTI, join.left(), join.right(), join.conjuncts()), nulls);
+    return RedundancyRemover.appendNulls(
+        new Join(JoinType.PROBE_ANTI, join.left(), join.right(), join.conjuncts()),
+        join.right().columns());
   }
 }

@@ -57,14 +57,21 @@ final class RelationEstimate {
           estimateExpression(call.arguments().getFirst());
       default -> {
         Set<ColumnReference> arguments = findColumns(expression);
-        double distinctCount =
-            Math.min(estimateMaxValueCount(expression), estimateDistinctCount(arguments));
+        double maxValueCount = estimateMaxValueCount(expression);
+        double distinctCount = Math.min(maxValueCount, estimateDistinctCount(arguments));
         double meanBytes =
             arguments.stream()
                 .mapToDouble(column -> estimateExpression(column).domain().meanBytes())
                 .sum();
+        double domainSize =
+            arguments.stream()
+                .mapToDouble(column -> estimateExpression(column).getDomainSize())
+                .reduce(1, (first, second) -> first * second);
         yield ColumnEstimate.create(
-            new ColumnProfile(distinctCount, 0, Double.NaN, Double.NaN, meanBytes), rowCount);
+                new ColumnProfile(
+                    Math.min(maxValueCount, domainSize), 0, Double.NaN, Double.NaN, meanBytes),
+                rowCount)
+            .limitDistinctCount(distinctCount);
       }
     };
   }

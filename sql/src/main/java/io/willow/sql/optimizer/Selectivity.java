@@ -1,9 +1,12 @@
 package io.willow.sql.optimizer;
 
+import static io.willow.sql.logical.Expressions.findColumns;
+
 import io.willow.columnar.Values;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
+import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Expressions;
@@ -12,6 +15,7 @@ import java.time.LocalDateTime;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,13 +37,18 @@ record Selectivity(RelationEstimate input) {
 
   double estimateConjunction(List<Expression> conjuncts) {
     double selectivity = 1;
+    // Conditions on the same columns often imply each other, as a view's and its reader's do.
+    Map<Set<ColumnReference>, Double> selectivities = new LinkedHashMap<>();
     Map<Expression, Range> ranges = new LinkedHashMap<>();
     for (Expression conjunct : conjuncts) {
       if (conjunct instanceof Call call && findRange(call) instanceof Range range) {
         ranges.merge(call.arguments().getFirst(), range, Range::intersect);
       } else {
-        selectivity *= estimatePredicate(conjunct);
+        selectivities.merge(findColumns(conjunct), estimatePredicate(conjunct), Math::min);
       }
+    }
+    for (double fraction : selectivities.values()) {
+      selectivity *= fraction;
     }
     for (Map.Entry<Expression, Range> entry : ranges.entrySet()) {
       double width = Math.max(0, entry.getValue().high - entry.getValue().low);

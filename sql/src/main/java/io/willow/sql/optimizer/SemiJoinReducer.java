@@ -11,6 +11,7 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Preaggregate;
 import io.willow.sql.logical.Relation.Project;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Discards rows that a join will reject before they are shuffled or aggregated, by a Bloom filter
  * of the keys of the opposite input. Within one stage, runtime filters do the same.
  */
-record SemiJoinReducer(Estimator estimator) {
+record SemiJoinReducer(Estimator estimator, SubplanIndex subplans, Set<Integer> repeatedIds) {
   /**
    * The keys are computed a second time, which has to be cheap beside the rows that they remove.
    */
@@ -32,14 +33,16 @@ record SemiJoinReducer(Estimator estimator) {
   /** {@code relation} has every value that {@code key} has, other than NULL, at the join. */
   private record KeySource(Relation relation, ColumnReference key) {}
 
+  static Relation reduceAllJoins(
+      Relation root, Set<ColumnReference> required, Estimator estimator) {
+    SubplanIndex subplans = new SubplanIndex();
+    return new SemiJoinReducer(estimator, subplans, subplans.findRepeatedAggregates(root))
+        .reduceJoins(root, required);
+  }
+
   /** {@code required} includes the columns of {@code relation} that are read above it. */
-  Relation reduceJoins(Relation relation, Set<ColumnReference> required) {
-    Set<ColumnReference> read =
-        findColumns(
-            relation instanceof Project project
-                ? required.stream()
-                    .flatMap(column -> Stream.ofNullable(project.assignments().get(column)))
-                : Stream.concat(required.stream(), relation.streamExpressions()));
+  private Relation reduceJoins(Relation relation, Set<ColumnReference> required) {
+    Set<ColumnReference> read = relation.findInputColumns(required);
     Relation reduced = relation;
     for (boolean isLeft : List.of(true, false)) {
       if (reduced instanceof Join join
@@ -129,6 +132,7 @@ record SemiJoinReducer(Estimator estimator) {
     return switch (relation) {
       case Project project -> project.assignments().get(key);
       case Aggregate aggregate -> aggregate.keys().contains(key) ? key : null;
+      case Preaggregate groups -> groups.keys().contains(key) ? key : null;
       case Relation.Window window -> window.partitionKeys().contains(key) ? key : null;
       case Filter _, Join _, Relation.Union _ -> key;
       default -> null;
@@ -143,9 +147,15 @@ record SemiJoinReducer(Estimator estimator) {
   private @Nullable Relation pushFilter(
       Relation relation, ColumnReference key, List<KeySource> sources, boolean isShuffled) {
     boolean isScan = relation instanceof Filter filter && filter.input() instanceof Relation.Scan;
-    if (!isScan && findInputKey(relation, key) instanceof ColumnReference inputKey) {
+    // The copies of an aggregation run once, unless one of them is filtered.
+    boolean isShared =
+        relation instanceof Aggregate && repeatedIds.contains(subplans.getId(relation));
+    if (!isScan && !isShared && findInputKey(relation, key) instanceof ColumnReference inputKey) {
       boolean shufflesInput =
-          isShuffled || relation instanceof Aggregate || relation instanceof Relation.Window;
+          isShuffled
+              || relation instanceof Aggregate
+              || (relation instanceof Preaggregate groups && !groups.partitionKeys().isEmpty())
+              || relation instanceof Relation.Window;
       IdentityHashMap<Relation, Relation> replacements = new IdentityHashMap<>();
       for (Relation input : listFilterableInputs(relation)) {
         if (input.columns().contains(inputKey)
@@ -181,7 +191,8 @@ record SemiJoinReducer(Estimator estimator) {
     return sources.stream()
         .filter(
             source ->
-                countScannedRows(source.relation) <= MAX_SCANNED_ROWS_PER_TARGET_ROW * targetRows)
+                estimator.estimateScannedRows(source.relation)
+                    <= MAX_SCANNED_ROWS_PER_TARGET_ROW * targetRows)
         .map(source -> new Relation.KeyFilter(target, key, source.relation, source.key))
         .filter(
             filter ->
@@ -191,16 +202,9 @@ record SemiJoinReducer(Estimator estimator) {
                     estimator.estimateMatchedFraction(filter)))
         .min(
             Comparator.comparingDouble(
-                filter -> estimator.estimateRows(filter) + countScannedRows(filter.source())))
+                filter ->
+                    estimator.estimateRows(filter)
+                        + estimator.estimateScannedRows(filter.source())))
         .orElse(null);
-  }
-
-  private double countScannedRows(Relation relation) {
-    return switch (relation) {
-      case Relation.Scan _ -> estimator.estimateRows(relation);
-      case Filter(Relation.Scan scan, List<Expression> conjuncts) ->
-          estimator.estimateRows(scan) * estimator.estimateScannedFraction(scan, conjuncts);
-      default -> relation.inputs().stream().mapToDouble(this::countScannedRows).sum();
-    };
   }
 }

@@ -1,6 +1,7 @@
 package io.willow.sql.optimizer;
 
 import static io.willow.sql.logical.Expressions.findColumns;
+import static java.util.Objects.requireNonNull;
 
 import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
@@ -9,7 +10,6 @@ import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinType;
 import io.willow.plan.WindowCall;
 import io.willow.sql.logical.ColumnAllocator;
-import io.willow.sql.logical.DistinctRewriter;
 import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.PercentileRewriter;
@@ -17,9 +17,11 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.logical.Relation.Project;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -32,7 +34,7 @@ import java.util.stream.Stream;
 record WindowToJoinRewriter(ColumnAllocator allocator, Estimator estimator) {
   private static final double MIN_ROWS_PER_PARTITION = 100_000;
   private static final double MIN_SCANNED_ROWS = 1_000_000;
-  private static final double MIN_SCANNED_ROWS_PER_PARTITION = 30;
+  private static final double MIN_SCANNED_ROWS_PER_PARTITION = 10;
   private static final int MAX_COPIED_NODES = 20;
 
   Relation rewriteWindows(Relation relation) {
@@ -44,49 +46,74 @@ record WindowToJoinRewriter(ColumnAllocator allocator, Estimator estimator) {
 
   private Relation rewriteWindows(
       Relation relation, Map<List<ColumnReference>, Long> countsByKeys) {
-    return rewriteWindow(
-        relation.mapInputs(input -> rewriteWindows(input, countsByKeys)), countsByKeys);
-  }
-
-  private Relation rewriteWindow(Relation relation, Map<List<ColumnReference>, Long> countsByKeys) {
-    if (!(relation instanceof Relation.Window window)
-        || !(window.call().aggregate() instanceof AggregateCall call)
-        || !window.call().frame().equals(WindowCall.WHOLE_PARTITION)
-        || !window.orderKeys().isEmpty()
-        || call.type().isNested()
-        || call.function() == AggregateFunction.STRING_AGG) {
-      return relation;
+    List<Relation.Window> totals = listTotals(relation);
+    if (totals.isEmpty()) {
+      return relation.mapInputs(input -> rewriteWindows(input, countsByKeys));
     }
-    Measure measure = Measure.fromCall(call, window.operands());
-    Relation source = skipTotals(window.input(), findColumns(window.streamExpressions()));
-    double rowCount = estimator.estimateRows(window.input());
-    double partitionCount = estimator.estimateDistinctCount(window.input(), window.partitionKeys());
+    Relation input = rewriteWindows(totals.getFirst().input(), countsByKeys);
+    Relation source =
+        skipTotals(input, findColumns(totals.stream().flatMap(Relation::streamExpressions)));
+    List<ColumnReference> partitionKeys = totals.getFirst().partitionKeys();
+    SequencedMap<ColumnReference, Measure> measures = new LinkedHashMap<>();
+    totals.forEach(
+        window ->
+            measures.put(
+                window.output(),
+                Measure.fromCall(requireNonNull(window.call().aggregate()), window.operands())));
+    double rowCount = estimator.estimateRows(input);
+    double partitionCount = estimator.estimateDistinctCount(input, partitionKeys);
     // A second scan costs less than a sort that no other call shares, or a distinct count's three.
     boolean isCheaper =
         rowCount >= MIN_ROWS_PER_PARTITION * partitionCount
             || (Estimator.isScanPipeline(source)
-                && (measure.distinct()
-                    || (countsByKeys.getOrDefault(window.partitionKeys(), 0L) == 1
+                && (measures.values().stream().anyMatch(Measure::distinct)
+                    || (countsByKeys.getOrDefault(partitionKeys, 0L) == totals.size()
                         && rowCount >= MIN_SCANNED_ROWS
                         && rowCount >= MIN_SCANNED_ROWS_PER_PARTITION * partitionCount)));
-    if (PercentileRewriter.isPercentile(measure)
+    if (!isCheaper
         || Optimizer.countNodes(source, 0) > MAX_COPIED_NODES
-        || streamWindows(source).findAny().isPresent()
-        || !isCheaper) {
-      return relation;
+        || streamWindows(source).findAny().isPresent()) {
+      return totals.stream()
+          .map(Relation.class::cast)
+          .reduce(input, (below, window) -> window.mapInputs(_ -> below));
     }
     Map<ColumnReference, Expression> keys = new LinkedHashMap<>();
-    window.partitionKeys().forEach(key -> keys.put(allocator.createColumn(key.type()), key));
-    Aggregate totals =
-        new Aggregate(
-            Project.appendColumns(source, keys),
-            List.copyOf(keys.keySet()),
-            new LinkedHashMap<>(Map.of(window.output(), measure)));
+    partitionKeys.forEach(key -> keys.put(allocator.createColumn(key.type()), key));
+    Relation keyed = Project.appendColumns(source, keys);
     return new Join(
         JoinType.PROBE_OUTER,
-        window.input(),
-        measure.distinct() ? new DistinctRewriter(allocator).expandDistinct(totals) : totals,
+        input,
+        new AggregateExpander(allocator, estimator, keyed)
+            .expandMeasures(new Aggregate(keyed, List.copyOf(keys.keySet()), measures)),
         Equality.equateCopies(keys));
+  }
+
+  /**
+   * Lists, from the lowest, the stacked totals that have equal keys and read none of each other.
+   */
+  private static List<Relation.Window> listTotals(Relation top) {
+    List<Relation.Window> totals = new ArrayList<>();
+    Relation relation = top;
+    while (relation instanceof Relation.Window window
+        && isTotal(window)
+        && totals.stream()
+            .allMatch(
+                upper ->
+                    upper.partitionKeys().equals(window.partitionKeys())
+                        && !upper.operands().contains(window.output()))) {
+      totals.addFirst(window);
+      relation = window.input();
+    }
+    return totals;
+  }
+
+  private static boolean isTotal(Relation.Window window) {
+    return window.call().aggregate() instanceof AggregateCall call
+        && window.call().frame().equals(WindowCall.WHOLE_PARTITION)
+        && window.orderKeys().isEmpty()
+        && !call.type().isNested()
+        && call.function() != AggregateFunction.STRING_AGG
+        && !PercentileRewriter.isPercentile(Measure.fromCall(call, window.operands()));
   }
 
   /** Skips nodes that keep each row once and add only other columns, as earlier rewrites do. */

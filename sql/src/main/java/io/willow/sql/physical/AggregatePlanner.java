@@ -1,6 +1,7 @@
 package io.willow.sql.physical;
 
 import io.willow.plan.AggregateCall;
+import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.PlanNode;
 import io.willow.plan.PlanNode.Aggregate.Step;
@@ -8,8 +9,10 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
+import io.willow.sql.optimizer.Estimator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -17,20 +20,76 @@ import java.util.stream.Stream;
  * Aggregates in place if the input's partitioning allows it, and else on both sides of a shuffle.
  */
 final class AggregatePlanner {
-  private static final int MIN_DEDUPLICATED_PROJECTION_COUNT = 3;
+
+  /** Statistics do not show a hot key, but the other keys' domains bound the groups that it has. */
+  private static final double MAX_GROUPS_PER_PARTITION_KEY = 100_000;
+
+  private static final double MIN_PARTITION_KEY_COUNT = 10_000;
+
+  /** One task combines this many partial results in about the time that a further stage takes. */
+  private static final double MAX_GATHERED_ROWS = 100_000;
+
+  private static final double SCANNED_ROWS_PER_TASK = 2_000_000;
+  private static final int MIN_TASK_COUNT = 8;
 
   private final FragmentPlanner planner;
   private final Relation input;
   private final List<ColumnReference> keys;
+  private final List<ColumnReference> partitionKeys;
   private final List<ColumnReference> results;
   private final List<Measure> measures;
 
-  AggregatePlanner(FragmentPlanner planner, Aggregate aggregate, Set<ColumnReference> required) {
+  AggregatePlanner(
+      FragmentPlanner planner,
+      Aggregate aggregate,
+      Set<ColumnReference> required,
+      List<? extends Expression> preferredKeys) {
     this.planner = planner;
     this.input = aggregate.input();
     this.keys = aggregate.keys();
-    this.results = Lists.filter(aggregate.measures().keySet(), required::contains);
+    List<ColumnReference> outputs = List.copyOf(aggregate.measures().keySet());
+    SharedAggregates.Demand demand =
+        planner
+            .sharedAggregates()
+            .addDemand(
+                aggregate,
+                new SharedAggregates.Demand(
+                    IntStream.range(0, outputs.size())
+                        .filter(index -> required.contains(outputs.get(index)))
+                        .boxed()
+                        .collect(Collectors.toSet()),
+                    preferredKeys.stream()
+                        .map(keys::indexOf)
+                        .filter(index -> index >= 0)
+                        .distinct()
+                        .toList()));
+    this.results = demand.measureIndexes().stream().sorted().map(outputs::get).toList();
     this.measures = Lists.map(results, aggregate.measures()::get);
+    this.partitionKeys = choosePartitionKeys(Lists.map(demand.keyIndexes(), keys::get));
+  }
+
+  /** Returns fewer than all keys if that spares the reader a shuffle, and none for few groups. */
+  private List<ColumnReference> choosePartitionKeys(List<ColumnReference> preferredKeys) {
+    if (keys.isEmpty()) {
+      return keys;
+    }
+    Estimator estimator = planner.estimator();
+    double taskCount =
+        Math.max(MIN_TASK_COUNT, estimator.estimateScannedRows(input) / SCANNED_ROWS_PER_TASK);
+    if (Math.min(
+            estimator.estimateUnreducedRows(input, false),
+            taskCount * estimator.estimateDomainSize(input, keys))
+        <= MAX_GATHERED_ROWS) {
+      return List.of();
+    }
+    List<ColumnReference> otherKeys = Lists.filter(keys, key -> !preferredKeys.contains(key));
+    double otherKeyCount = estimator.estimateDomainSize(input, otherKeys);
+    return otherKeys.isEmpty()
+            || (otherKeyCount <= MAX_GROUPS_PER_PARTITION_KEY
+                && estimator.estimateDistinctCount(input, preferredKeys)
+                    >= Math.max(MIN_PARTITION_KEY_COUNT, otherKeyCount))
+        ? preferredKeys
+        : keys;
   }
 
   Fragment planAggregate() {
@@ -47,18 +106,14 @@ final class AggregatePlanner {
             .toList();
     List<Integer> keyIndexes = IntStream.range(0, keys.size()).boxed().toList();
     List<AggregateCall> calls = Lists.map(measures, measure -> measure.toCall(layout));
-    List<Fragment> branches = planner.planBranches(input, layout);
-    if (calls.isEmpty()) {
-      branches =
-          Lists.map(
-              branches,
-              branch -> branch.withNode(deduplicateBeforeExpand(branch.node()), List.of()));
-    }
-    if (branches.size() == 1 && branches.getFirst().distribution().colocates(keys)) {
+    List<Fragment> branches =
+        planner.planBranches(input, layout, partitionKeys.isEmpty() ? keys : partitionKeys);
+    if (areCopartitioned(branches)) {
+      Fragment rows = FragmentPlanner.createUnion(branches);
       return new Fragment(
-          new PlanNode.Aggregate(branches.getFirst().node(), keyIndexes, calls, Step.SINGLE),
+          new PlanNode.Aggregate(rows.node(), keyIndexes, calls, Step.SINGLE),
           outputs,
-          branches.getFirst().distribution());
+          rows.distribution().renameColumns(keys, keys));
     }
     List<ColumnReference> partialColumns =
         Lists.concat(
@@ -80,30 +135,20 @@ final class AggregatePlanner {
                                     branch.node(), keyIndexes, calls, Step.PARTIAL),
                                 partialColumns,
                                 branch.distribution()),
-                            keys)));
+                            partitionKeys)));
     return new Fragment(
         new PlanNode.Aggregate(partials.node(), keyIndexes, calls, Step.FINAL),
         outputs,
         partials.distribution());
   }
 
-  /** Duplicates that a task removes before grouping sets multiply them are looked up only once. */
-  private static PlanNode deduplicateBeforeExpand(PlanNode node) {
-    return switch (node) {
-      case PlanNode.Project _ -> node.mapInputs(AggregatePlanner::deduplicateBeforeExpand);
-      case PlanNode.Expand expand
-          when expand.projections().size() >= MIN_DEDUPLICATED_PROJECTION_COUNT
-              && !expand.input().types().isEmpty()
-              && expand.input().types().stream()
-                  .noneMatch(type -> type.isFloatingPoint() || type.isNested()) ->
-          expand.mapInputs(
-              rows ->
-                  new PlanNode.Aggregate(
-                      rows,
-                      IntStream.range(0, rows.types().size()).boxed().toList(),
-                      List.of(),
-                      Step.PARTIAL));
-      default -> node;
-    };
+  /** Returns whether all rows of a group, whichever branch has them, are in one task. */
+  private boolean areCopartitioned(List<Fragment> branches) {
+    List<Integer> hashKeyIndexes = branches.getFirst().distribution().findHashKeyIndexes(keys);
+    return branches.stream()
+        .allMatch(
+            branch ->
+                branch.distribution().colocates(keys)
+                    && branch.distribution().findHashKeyIndexes(keys).equals(hashKeyIndexes));
   }
 }

@@ -14,6 +14,7 @@ import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Preaggregate;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.optimizer.Estimator;
 import java.util.List;
@@ -28,6 +29,7 @@ record FragmentPlanner(
     Estimator estimator,
     StageBuilder stages,
     TieBreakColumns tieBreaks,
+    SharedAggregates sharedAggregates,
     boolean samplesScans,
     @Nullable FallbackTrigger trigger) {
   boolean distrustsEstimates() {
@@ -35,11 +37,18 @@ record FragmentPlanner(
   }
 
   FragmentPlanner withSampledScans() {
-    return new FragmentPlanner(allocator, estimator, stages, tieBreaks, true, trigger);
+    return new FragmentPlanner(
+        allocator, estimator, stages, tieBreaks, sharedAggregates, true, trigger);
   }
 
   /** Returns a fragment with those columns of {@code relation} that are in {@code required}. */
   Fragment planRelation(Relation relation, Set<ColumnReference> required) {
+    return planRelation(relation, required, List.of());
+  }
+
+  /** The reader needs no shuffle if the rows are partitioned by some of {@code preferredKeys}. */
+  Fragment planRelation(
+      Relation relation, Set<ColumnReference> required, List<? extends Expression> preferredKeys) {
     Fragment fragment =
         switch (relation) {
           case Relation.Scan scan -> planScan(scan, List.of(), required);
@@ -52,17 +61,26 @@ record FragmentPlanner(
               planScan(scan, conjuncts, required);
           case Filter(Relation.Window window, List<Expression> conjuncts) ->
               new WindowPlanner(this, window).planFilteredWindow(conjuncts, required);
-          case Filter filter -> planInput(filter, required).addFilter(filter.conjuncts());
+          case Filter filter ->
+              planRelation(filter.input(), filter.findInputColumns(required), preferredKeys)
+                  .addFilter(filter.conjuncts());
           case Project project -> {
             List<ColumnReference> outputs = Lists.filter(project.columns(), required::contains);
             List<Expression> values = Lists.map(outputs, project.assignments()::get);
-            yield planRelation(project.input(), findColumns(values.stream()))
+            yield planRelation(
+                    project.input(),
+                    findColumns(values.stream()),
+                    preferredKeys.stream()
+                        .flatMap(key -> Stream.ofNullable(project.assignments().get(key)))
+                        .toList())
                 .addProjection(outputs, values);
           }
           case Relation.Expand expand -> planExpand(expand, required);
           case Aggregate aggregate ->
-              new AggregatePlanner(this, aggregate, required).planAggregate();
-          case Relation.KeyFilter filter -> new KeyFilterPlanner(this, filter).planFilter(required);
+              new AggregatePlanner(this, aggregate, required, preferredKeys).planAggregate();
+          case Preaggregate groups -> new PreaggregatePlanner(this, groups).planGroups(required);
+          case Relation.KeyFilter filter ->
+              new KeyFilterPlanner(this, filter).planFilter(required, preferredKeys);
           case Join join -> new JoinPlanner(this, join, required).planJoin();
           case Relation.Window window ->
               new WindowPlanner(this, window).planFilteredWindow(List.of(), required);
@@ -89,13 +107,29 @@ record FragmentPlanner(
                         distribution ->
                             inputs.stream()
                                 .allMatch(input -> input.distribution().equals(distribution)));
-            yield createUnion(
-                shareStage
-                    ? inputs
-                    : Lists.map(inputs, input -> stages.partitionRows(input, input.columns())));
+            yield createUnion(shareStage ? inputs : Lists.map(inputs, this::partitionBranch));
           }
         };
     return fragment.retainColumns(required);
+  }
+
+  /** A partitioned branch needs no further shuffle, unless its hot partitions must be divisible. */
+  private Fragment partitionBranch(Fragment branch) {
+    boolean isPartitioned =
+        branch.distribution().kind() == Distribution.Kind.PARTITIONS
+            && !branch.columns().isEmpty()
+            && !hasPartitionedJoin(branch.node());
+    Fragment partitioned = isPartitioned ? branch : stages.partitionRows(branch, branch.columns());
+    return new Fragment(
+        partitioned.node(),
+        partitioned.columns(),
+        new Distribution(partitioned.distribution().kind(), List.of()));
+  }
+
+  private static boolean hasPartitionedJoin(PlanNode node) {
+    return (node instanceof PlanNode.Join join
+            && !(join.build() instanceof PlanNode.Exchange build && build.broadcast()))
+        || node.inputs().stream().anyMatch(FragmentPlanner::hasPartitionedJoin);
   }
 
   static Set<ColumnReference> addColumns(
@@ -107,16 +141,23 @@ record FragmentPlanner(
    * Plans each branch of nested unions, or else the relation itself, with exactly {@code columns}.
    */
   List<Fragment> planBranches(Relation relation, List<ColumnReference> columns) {
+    return planBranches(relation, columns, List.of());
+  }
+
+  List<Fragment> planBranches(
+      Relation relation, List<ColumnReference> columns, List<ColumnReference> preferredKeys) {
     if (relation
         instanceof
         Project(Relation.Union union, SequencedMap<ColumnReference, Expression> assignments)) {
-      return planBranches(union.mapInputs(input -> new Project(input, assignments)), columns);
+      return planBranches(
+          union.mapInputs(input -> new Project(input, assignments)), columns, preferredKeys);
     }
     return relation instanceof Relation.Union
         ? relation.inputs().stream()
-            .flatMap(input -> planBranches(input, columns).stream())
+            .flatMap(input -> planBranches(input, columns, preferredKeys).stream())
             .toList()
-        : List.of(planRelation(relation, Set.copyOf(columns)).selectColumns(columns));
+        : List.of(
+            planRelation(relation, Set.copyOf(columns), preferredKeys).selectColumns(columns));
   }
 
   /** Combines fragments that have the same columns and distribution. */

@@ -84,7 +84,8 @@ final class JoinPlanner {
     Fragment fragment =
         planner.planRelation(
             Project.appendColumns(relation, computedKeys),
-            FragmentPlanner.addColumns(required, Stream.concat(keys.stream(), residuals.stream())));
+            FragmentPlanner.addColumns(required, Stream.concat(keys.stream(), residuals.stream())),
+            keys);
     List<Expression> nullFilters =
         IntStream.range(0, keys.size())
             .filter(
@@ -151,37 +152,36 @@ final class JoinPlanner {
             : !buildHashKeys.isEmpty()
                 ? buildHashKeys
                 : IntStream.range(0, equalities.size()).boxed().toList();
-    Input partitionedBuild = partitionInput(build, keyIndexes);
-    Input filteredProbe =
-        probeHashKeys.isEmpty() ? filterByBuildKeys(probe, partitionedBuild) : probe;
-    return createJoin(type, partitionInput(filteredProbe, keyIndexes), partitionedBuild);
-  }
-
-  /**
-   * Drops the probe rows that a selective join would reject, before they are shuffled. The keys
-   * come from the build input's own shuffle, so they may be costly to compute.
-   */
-  private Input filterByBuildKeys(Input probe, Input build) {
     double keyCount =
         estimator.estimateDistinctCount(
             build.source.getRelation(),
             Lists.map(equalities, build.source.isLeft() ? Equality::left : Equality::right));
-    if (!probe.source.discardsUnmatchedRows()
-        || equalities.isEmpty()
-        || equalities.stream().anyMatch(Equality::nullSafe)
-        || !KeyFilterPolicy.isWorthwhile(
-            estimator.estimateRows(probe.source.getRelation()),
-            keyCount,
-            estimator.estimateMatchedFraction(probe.source))) {
-      return probe;
+    if (!probeHashKeys.isEmpty() || !shouldFilterByKeys(probe, keyCount)) {
+      return createJoin(type, partitionInput(probe, keyIndexes), partitionInput(build, keyIndexes));
     }
-    return probe.withFragment(
+    // Both the filter and the join read the build input, so it is computed once, before a shuffle.
+    Input storedBuild = shuffleInput(build, keyIndexes);
+    Fragment filteredProbe =
         KeyFilterPlanner.addFilter(
             planner,
             probe.fragment,
             probe.keys,
-            build.fragment.selectColumns(build.keys),
-            keyCount));
+            storedBuild.fragment.selectColumns(build.keys),
+            keyCount,
+            estimator.estimateScannedRows(build.source.getRelation()));
+    return createJoin(
+        type, shuffleInput(probe.withFragment(filteredProbe), keyIndexes), storedBuild);
+  }
+
+  /** Returns whether to drop the probe rows that the join would reject before they are shuffled. */
+  private boolean shouldFilterByKeys(Input probe, double keyCount) {
+    return probe.source.discardsUnmatchedRows()
+        && !equalities.isEmpty()
+        && equalities.stream().noneMatch(Equality::nullSafe)
+        && KeyFilterPolicy.isWorthwhile(
+            estimator.estimateRows(probe.source.getRelation()),
+            keyCount,
+            estimator.estimateMatchedFraction(probe.source));
   }
 
   private Fragment createBroadcastJoin(JoinType type, Input probe, Input build) {
@@ -195,10 +195,13 @@ final class JoinPlanner {
   private Input partitionInput(Input input, List<Integer> keyIndexes) {
     return !keyIndexes.isEmpty() && input.findHashKeyIndexes().equals(keyIndexes)
         ? input
-        : input.withFragment(
-            stages.partitionRows(
-                input.fragment.addFilter(input.nullFilters),
-                Lists.map(keyIndexes, input.keys::get)));
+        : shuffleInput(input, keyIndexes);
+  }
+
+  private Input shuffleInput(Input input, List<Integer> keyIndexes) {
+    return input.withFragment(
+        stages.partitionRows(
+            input.fragment.addFilter(input.nullFilters), Lists.map(keyIndexes, input.keys::get)));
   }
 
   private Fragment createJoin(JoinType type, Input probe, Input build) {

@@ -1,10 +1,11 @@
 package io.willow.sql.physical;
 
-import io.willow.columnar.DataType;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
+import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.PlanNode;
+import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.optimizer.Estimator;
@@ -23,17 +24,23 @@ record KeyFilterPlanner(FragmentPlanner planner, Relation.KeyFilter filter) {
   private static final int MIN_WORD_COUNT = 1 << 13;
   private static final int MAX_WORD_COUNT = 1 << 18;
 
-  Fragment planFilter(Set<ColumnReference> required) {
+  /** A source of this size has so few tasks that every reader can combine their small parts. */
+  private static final double MAX_UNCOMBINED_SCANNED_ROWS = 100_000_000;
+
+  Fragment planFilter(Set<ColumnReference> required, List<? extends Expression> preferredKeys) {
     Estimator estimator = planner.estimator();
     double keyCount = estimator.estimateDistinctCount(filter.source(), List.of(filter.sourceKey()));
     Fragment keys = planner.planRelation(filter.source(), Set.of(filter.sourceKey()));
     return addFilter(
         planner,
         planner.planRelation(
-            filter.input(), FragmentPlanner.addColumns(required, Stream.of(filter.key()))),
+            filter.input(),
+            FragmentPlanner.addColumns(required, Stream.of(filter.key())),
+            preferredKeys),
         List.of(filter.key()),
         keys,
-        keyCount);
+        keyCount,
+        estimator.estimateScannedRows(filter.source()));
   }
 
   /**
@@ -44,37 +51,33 @@ record KeyFilterPlanner(FragmentPlanner planner, Relation.KeyFilter filter) {
       Fragment input,
       List<ColumnReference> keys,
       Fragment source,
-      double keyCount) {
+      double keyCount,
+      double scannedRowCount) {
     int wordCount =
         Integer.highestOneBit(
             Math.clamp(
                 (long) (keyCount * BITS_PER_KEY / Long.SIZE), MIN_WORD_COUNT, MAX_WORD_COUNT));
-    List<ColumnReference> wordColumns =
-        List.of(
-            planner.allocator().createColumn(DataType.BIGINT),
-            planner.allocator().createColumn(DataType.BIGINT));
-    Fragment partialWords =
-        planner
-            .stages()
-            .partitionRows(
-                new Fragment(
-                    new PlanNode.BloomBuild(source.node(), wordCount),
-                    wordColumns,
-                    Distribution.SPLITS),
-                wordColumns.subList(0, 1));
-    AggregateCall union =
-        Measure.create(AggregateFunction.BIT_OR, wordColumns.getLast()).toCall(wordColumns);
+    PlanNode parts = new PlanNode.BloomBuild(source.node(), wordCount);
+    boolean hasFewParts =
+        source.distribution().isSingle()
+            || (wordCount == MIN_WORD_COUNT && scannedRowCount <= MAX_UNCOMBINED_SCANNED_ROWS);
     PlanNode words =
-        planner
-            .stages()
-            .broadcastRows(
-                new PlanNode.Aggregate(
-                    partialWords.node(),
-                    List.of(0),
-                    List.of(union),
-                    PlanNode.Aggregate.Step.SINGLE));
+        planner.stages().broadcastRows(hasFewParts ? parts : combineParts(planner, parts));
     return input.withNode(
         new PlanNode.BloomFilter(input.node(), input.getIndexes(keys), words, wordCount),
         input.order());
+  }
+
+  private static PlanNode combineParts(FragmentPlanner planner, PlanNode parts) {
+    List<ColumnReference> columns = Lists.map(parts.types(), planner.allocator()::createColumn);
+    Fragment partitioned =
+        planner
+            .stages()
+            .partitionRows(
+                new Fragment(parts, columns, Distribution.SPLITS), columns.subList(0, 1));
+    AggregateCall union =
+        Measure.create(AggregateFunction.BIT_OR, columns.getLast()).toCall(columns);
+    return new PlanNode.Aggregate(
+        partitioned.node(), List.of(0), List.of(union), PlanNode.Aggregate.Step.SINGLE);
   }
 }

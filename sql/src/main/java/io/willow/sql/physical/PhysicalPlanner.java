@@ -83,14 +83,20 @@ public final class PhysicalPlanner {
             .splitWindows(relation);
     StageBuilder earlierPlans = stages;
     TieBreakColumns tieBreaks = new TieBreakColumns();
+    SharedAggregates sharedAggregates = new SharedAggregates();
     List<Stage> plan;
-    // Each further pass has more tie-break columns, of which there are finitely many.
+    // Each further pass has more columns or fewer partition keys, so the loop ends.
+    boolean isConsistent;
     do {
       stages = earlierPlans.createCopy();
       plan =
           planOutput(
-              new FragmentPlanner(allocator, estimator, stages, tieBreaks, false, trigger), split);
-    } while (!tieBreaks.finishPass());
+              new FragmentPlanner(
+                  allocator, estimator, stages, tieBreaks, sharedAggregates, false, trigger),
+              split);
+      isConsistent = tieBreaks.finishPass();
+      isConsistent &= sharedAggregates.finishPass();
+    } while (!isConsistent);
     return plan;
   }
 

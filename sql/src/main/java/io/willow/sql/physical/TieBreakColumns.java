@@ -42,7 +42,8 @@ final class TieBreakColumns {
     return planner
         .planRelation(
             node.input(),
-            Set.copyOf(Lists.filter(columns, column -> offsets.contains(column.index() - baseId))))
+            Set.copyOf(Lists.filter(columns, column -> offsets.contains(column.index() - baseId))),
+            node instanceof Relation.Window window ? window.partitionKeys() : List.of())
         .orderColumnsById();
   }
 

@@ -1,5 +1,6 @@
 package io.willow.sql.statement;
 
+
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.requireValue;
@@ -198,7 +199,7 @@ final class JobPlanner {
             () ->
                 planner.planJob(
                     new Optimizer(allocator, estimator)
-                        .optimize(relation, findColumns(values.stream())),
+                        .optimize(relation, findColumns(values.stream()), order),
                     schema));
   }
 

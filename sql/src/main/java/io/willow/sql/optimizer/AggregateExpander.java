@@ -1,0 +1,89 @@
+package io.willow.sql.optimizer;
+
+import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.DistinctRewriter;
+import io.willow.sql.logical.Measure;
+import io.willow.sql.logical.MeasureUnpivoter;
+import io.willow.sql.logical.PercentileRewriter;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Aggregate;
+import io.willow.sql.logical.Relation.Filter;
+import io.willow.sql.logical.Relation.Join;
+import io.willow.sql.logical.Relation.Project;
+
+/**
+ * Expresses the DISTINCT measures and percentiles of the optimized {@code input} by plain
+ * operators.
+ */
+record AggregateExpander(ColumnAllocator allocator, Estimator estimator, Relation input) {
+  private static final double MIN_ROWS_PER_HISTOGRAM_ENTRY = 3;
+
+  /** Scanning and discarding this many rows costs about as much as aggregating a copy of one. */
+  private static final double MAX_SCANNED_ROWS_PER_REPEATED_ROW = 5;
+
+  /** A table of this many rows is broadcast, and cheap to probe a second time. */
+  private static final double MAX_LOOKUP_ROWS = 200_000;
+
+  Relation expandMeasures(Relation relation) {
+    if (isInput(relation)) {
+      return input;
+    }
+    if (relation instanceof Aggregate aggregate) {
+      if (MeasureUnpivoter.tryUnpivot(aggregate, allocator, this::isCheapToRepeat)
+          instanceof Relation unpivoted) {
+        return expandMeasures(unpivoted);
+      }
+      if (aggregate.measures().values().stream().anyMatch(Measure::distinct)) {
+        return expandMeasures(
+            new DistinctRewriter(allocator, isCheapToRepeat()).expandDistinct(aggregate));
+      }
+    }
+    Relation expanded = relation.mapInputs(this::expandMeasures);
+    return expanded instanceof Aggregate aggregate
+            && aggregate.measures().values().stream().anyMatch(PercentileRewriter::isPercentile)
+        ? rankPercentiles(aggregate)
+        : expanded;
+  }
+
+  private Relation rankPercentiles(Aggregate aggregate) {
+    PercentileRewriter rewriter = new PercentileRewriter(allocator, aggregate);
+    return rewriter.allowsHistogram()
+            && estimator.estimateRows(aggregate.input())
+                >= MIN_ROWS_PER_HISTOGRAM_ENTRY
+                    * estimator.estimateDistinctCount(
+                        aggregate.input(), rewriter.listHistogramKeys())
+        ? rewriter.rankHistogram()
+        : rewriter.rankRows();
+  }
+
+  /** Each repetition of a columnar scan decodes only its own arguments and the shared keys. */
+  private boolean isCheapToRepeat() {
+    return isScanWithLookups(input)
+        && estimator.estimateScannedRows(input)
+            <= MAX_SCANNED_ROWS_PER_REPEATED_ROW * estimator.estimateRows(input);
+  }
+
+  private boolean isScanWithLookups(Relation relation) {
+    return switch (relation) {
+      case Relation.Scan _ -> true;
+      case Project _, Filter _, Relation.Union _ ->
+          relation.inputs().stream().allMatch(this::isScanWithLookups);
+      case Join join ->
+          JoinInput.listInputs(join).stream()
+              .anyMatch(
+                  probe ->
+                      !probe.isNullPadded()
+                          && estimator.estimateUnreducedRows(
+                                  probe.getOpposite().getRelation(), true)
+                              <= MAX_LOOKUP_ROWS
+                          && !probe.listKeyColumns().isEmpty()
+                          && isScanWithLookups(probe.getRelation()));
+      default -> false;
+    };
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing whole subplans would be quadratic.
+  private boolean isInput(Relation relation) {
+    return relation == input;
+  }
+}

@@ -1,0 +1,74 @@
+package io.willow.sql.optimizer;
+
+import io.willow.plan.Expression;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
+import io.willow.sql.logical.Measure;
+import io.willow.sql.logical.Relation;
+import io.willow.sql.logical.Relation.Aggregate;
+import io.willow.sql.logical.Relation.Join;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Numbers subplans by their structure, so that the copies of a CTE, view or subquery have one
+ * number. It ignores details such as sort directions, so it may only guide choices between plans.
+ */
+public final class SubplanIndex {
+  private record Structure(
+      Class<?> type,
+      Object detail,
+      List<Integer> inputIds,
+      List<Expression> expressions,
+      int columnCount) {}
+
+  private final IdentityHashMap<Relation, Integer> idsByRelation = new IdentityHashMap<>();
+  private final Map<Structure, Integer> idsByStructure = new HashMap<>();
+
+  public int getId(Relation relation) {
+    Integer id = idsByRelation.get(relation);
+    if (id == null) {
+      id = idsByStructure.computeIfAbsent(describeStructure(relation), _ -> idsByStructure.size());
+      idsByRelation.put(relation, id);
+    }
+    return id;
+  }
+
+  private Structure describeStructure(Relation relation) {
+    Object detail =
+        switch (relation) {
+          case Relation.Scan scan -> scan.name();
+          case Relation.Values values -> values.rows();
+          case Join join -> join.type();
+          case Aggregate aggregate -> Lists.map(aggregate.measures().values(), Measure::function);
+          default -> "";
+        };
+    return new Structure(
+        relation.getClass(),
+        detail,
+        Lists.map(relation.inputs(), this::getId),
+        Expressions.resolveIndexes(
+            relation.streamExpressions().toList(),
+            relation.inputs().stream().flatMap(input -> input.columns().stream()).toList()),
+        relation.columns().size());
+  }
+
+  /** Returns the ids of the aggregations that occur more than once in {@code root}. */
+  Set<Integer> findRepeatedAggregates(Relation root) {
+    Set<Integer> repeated = new HashSet<>();
+    collectAggregates(root, new HashSet<>(), repeated);
+    return repeated;
+  }
+
+  private void collectAggregates(Relation relation, Set<Integer> seen, Set<Integer> repeated) {
+    if (relation instanceof Aggregate && !seen.add(getId(relation))) {
+      repeated.add(getId(relation));
+    } else {
+      relation.inputs().forEach(input -> collectAggregates(input, seen, repeated));
+    }
+  }
+}

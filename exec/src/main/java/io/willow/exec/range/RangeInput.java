@@ -6,17 +6,17 @@ import io.willow.columnar.Hashing;
 import io.willow.columnar.PhysicalType;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
-import io.willow.columnar.WillowException;
 import io.willow.columnar.row.LongArrays;
 import io.willow.columnar.sort.SortColumn;
 import io.willow.columnar.sort.ValueOrder;
 import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
-import io.willow.exec.expression.ExpressionEvaluator;
 import io.willow.exec.sort.SortOperator;
+import io.willow.exec.stream.SlicedEvaluator;
 import io.willow.memory.Scratch;
-import io.willow.memory.ScratchExhaustedException;
+import io.willow.plan.Expression;
+import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinInequality;
 import io.willow.plan.PlanNode;
 import java.util.Arrays;
@@ -53,15 +53,7 @@ record RangeInput(
   /** Pushes the rows, with their coordinates, in the order of those. */
   void sortRows(OperatorContext context, Operator rows, BatchSink sink) {
     int columnCount = getTypes().size();
-    Scratch scratch = context.getScratch();
-    ExpressionEvaluator evaluator =
-        new ExpressionEvaluator(
-            inequalities.stream()
-                .map(inequality -> isBuild ? inequality.buildValue() : inequality.probeValue())
-                .toList(),
-            scratch);
-    Operator located =
-        output -> rows.produce(batch -> locateRows(batch, evaluator, scratch, output));
+    Operator located = output -> rows.produce(createLocator(context, output)::evaluateBatch);
     new SortOperator(
             context,
             located,
@@ -76,37 +68,26 @@ record RangeInput(
    * A row whose values cannot be computed is a candidate for every row of its key. So an overflow
    * fails the join only if the join condition meets it, as in a hash join.
    */
-  private void locateRows(
-      Batch batch, ExpressionEvaluator evaluator, Scratch scratch, BatchSink output) {
-    if (batch.rowCount() == 0) {
-      return;
-    }
-    long mark = scratch.mark();
-    Batch rows = Vectors.compact(batch, scratch);
-    Batch values = tryEvaluate(evaluator, rows, scratch);
-    if (values != null || rows.rowCount() == 1) {
-      output.push(appendCoordinates(rows, values, scratch));
-      scratch.release(mark);
-      return;
-    }
-    scratch.release(mark);
-    int half = batch.rowCount() / 2;
-    locateRows(batch.slice(0, half), evaluator, scratch, output);
-    locateRows(batch.slice(half, batch.rowCount() - half), evaluator, scratch, output);
-  }
-
-  /** Returns null if a row fails, or if the values leave too little scratch for the sort. */
-  private static @Nullable Batch tryEvaluate(
-      ExpressionEvaluator evaluator, Batch rows, Scratch scratch) {
-    long availableBytes = scratch.availableBytes();
-    try {
-      Batch values = evaluator.evaluate(rows);
-      return rows.rowCount() == 1 || 3 * scratch.availableBytes() >= 2 * availableBytes
-          ? values
-          : null;
-    } catch (WillowException | ScratchExhaustedException _) {
-      return null;
-    }
+  private SlicedEvaluator createLocator(OperatorContext context, BatchSink output) {
+    List<DataType> types = getTypes();
+    int[] ownColumns = IntStream.range(0, types.size()).toArray();
+    int[] boundColumns =
+        IntStream.range(types.size(), types.size() + inequalities.size()).toArray();
+    Scratch scratch = context.getScratch();
+    return new SlicedEvaluator(
+        context,
+        Stream.<Expression>concat(
+                IntStream.of(ownColumns)
+                    .mapToObj(column -> new ColumnReference(column, types.get(column))),
+                inequalities.stream()
+                    .map(inequality -> isBuild ? inequality.buildValue() : inequality.probeValue()))
+            .toList(),
+        evaluated -> {
+          Batch rows = Vectors.compact(evaluated, scratch);
+          output.push(
+              appendCoordinates(rows.project(ownColumns), rows.project(boundColumns), scratch));
+        },
+        failed -> output.push(appendCoordinates(Vectors.compact(failed, scratch), null, scratch)));
   }
 
   private Batch appendCoordinates(Batch batch, @Nullable Batch bounds, Scratch scratch) {

@@ -38,6 +38,11 @@ final class BinnedSum {
   /** The exponent of the lowest bit of bin 0, which is that of {@link Double#MIN_VALUE}. */
   private static final int MIN_EXPONENT = -1074;
 
+  /** The bin that has the digit of 1, and the position of that digit in it. */
+  private static final int UNIT_BIN = -MIN_EXPONENT / BIN_BITS;
+
+  private static final int UNIT_SHIFT = -MIN_EXPONENT % BIN_BITS;
+
   private static final int MIN_ESTIMATED_BIN = 6;
 
   /** By header, the factor that scales a value to units of the top bin; NaN if there is none. */
@@ -88,6 +93,20 @@ final class BinnedSum {
     }
     if (index > 0 && index <= binCount) {
       addDigit(state + (long) BIN_BYTES * (index - 1), mantissa >>> (BIN_BITS - shift), sign);
+    }
+  }
+
+  /** Like {@link #add} for an integer of at most 53 bits, which usually is one digit. */
+  static void addInteger(long state, int binCount, long value) {
+    int header = getHeader(state);
+    long magnitude = Math.abs(value);
+    if (header == UNIT_BIN && magnitude < 1L << (BIN_BITS - UNIT_SHIFT)) {
+      addToBin(state, value >> 63, value << UNIT_SHIFT);
+    } else if (header == UNIT_BIN + 1) {
+      addDigit(state, magnitude >>> (BIN_BITS - UNIT_SHIFT), value >> 63);
+      addDigit(state + BIN_BYTES, (magnitude << UNIT_SHIFT) & ((1L << BIN_BITS) - 1), value >> 63);
+    } else {
+      add(state, binCount, (double) value);
     }
   }
 

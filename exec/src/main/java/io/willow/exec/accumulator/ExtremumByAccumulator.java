@@ -4,10 +4,12 @@ import io.willow.columnar.Batch;
 import io.willow.columnar.ByteWriter;
 import io.willow.columnar.DataType;
 import io.willow.columnar.NestedEncoding;
+import io.willow.columnar.Selection;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
 import io.willow.columnar.Vectors;
+import io.willow.columnar.row.LongArrays;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Scratch;
 import io.willow.plan.AggregateCall;
@@ -18,6 +20,9 @@ import java.util.List;
  * with ORDER BY keys. The state is the extremum of an order-preserving encoding of the keys and the
  * value, so the value breaks ties. With ORDER BY keys, the encoding ends with the offset of the
  * value.
+ *
+ * <p>Before it comes the best word-sized key that {@link #update} has seen, as an unsigned number
+ * that is greater for better keys. Only rows with that key are encoded.
  */
 final class ExtremumByAccumulator implements Accumulator {
   private final DataType valueType;
@@ -25,6 +30,7 @@ final class ExtremumByAccumulator implements Accumulator {
   private final List<AggregateCall.Ordering> orderings;
   private final Scratch scratch;
   private final Accumulator pairs;
+  private final boolean isMax;
 
   ExtremumByAccumulator(AggregateCall call, boolean isMax, StateHeap heap, Scratch scratch) {
     List<DataType> types = call.getArgumentTypes();
@@ -32,19 +38,20 @@ final class ExtremumByAccumulator implements Accumulator {
     this.valueType = types.get(0);
     this.keyType = types.get(1);
     this.scratch = scratch;
+    this.isMax = isMax;
     this.pairs = new ViewExtremumAccumulator(DataType.BINARY, isMax, heap, scratch);
   }
 
   @Override
   public int getStateBytes() {
-    return pairs.getStateBytes();
+    return Long.BYTES + pairs.getStateBytes();
   }
 
   @Override
   public void update(Batch arguments, States states) {
     Batch batch =
         orderings.isEmpty()
-            ? Vectors.selectNonNull(arguments.column(1), arguments, scratch)
+            ? selectBestRows(Vectors.selectNonNull(arguments.column(1), arguments, scratch), states)
             : arguments;
     Vector encoded = Vector.allocate(DataType.BINARY, batch.rowLimit(), scratch);
     ByteWriter writer = new ByteWriter(scratch);
@@ -63,22 +70,53 @@ final class ExtremumByAccumulator implements Accumulator {
       }
       writer.finish(encoded.valueAddress(row));
     }
-    pairs.update(batch.withColumns(encoded), states);
+    pairs.update(batch.withColumns(encoded), states.skip(Long.BYTES));
+  }
+
+  private Batch selectBestRows(Batch batch, States states) {
+    if (keyType.physicalType().byteWidth() > Long.BYTES) {
+      return batch;
+    }
+    long keys = Arguments.toOrderedLongs(batch, 1, /* mergesZeros= */ true, scratch);
+    long rows = Selection.toArray(batch.selection());
+    int count = batch.rowCount();
+    long complement = isMax ? 0 : -1;
+    raiseBestKeys(keys, complement, rows, count, states);
+    long selection = scratch.allocate(4L * count);
+    int selectedCount = 0;
+    for (int i = 0; i < count; i++) {
+      int row = Selection.get(rows, i);
+      long best = NativeMemory.getLong(states.getAddress(row)) ^ Long.MIN_VALUE;
+      Selection.set(selection, selectedCount, row);
+      selectedCount += (LongArrays.get(keys, i) ^ complement) == best ? 1 : 0;
+    }
+    return batch.withSelection(selection, selectedCount);
+  }
+
+  private static void raiseBestKeys(
+      long keys, long complement, long rows, int count, States states) {
+    for (int i = 0; i < count; i++) {
+      long state = states.getAddress(Selection.get(rows, i));
+      long best =
+          Math.max(
+              NativeMemory.getLong(state) ^ Long.MIN_VALUE, LongArrays.get(keys, i) ^ complement);
+      NativeMemory.putLong(state, best ^ Long.MIN_VALUE);
+    }
   }
 
   @Override
   public void merge(Batch intermediates, States states) {
-    pairs.merge(intermediates, states);
+    pairs.merge(intermediates, states.skip(Long.BYTES));
   }
 
   @Override
   public Vector[] emitIntermediate(States states, int count) {
-    return pairs.emitIntermediate(states, count);
+    return pairs.emitIntermediate(states.skip(Long.BYTES), count);
   }
 
   @Override
   public Vector emitResult(States states, int count) {
-    Vector encoded = pairs.emitResult(states, count);
+    Vector encoded = pairs.emitResult(states.skip(Long.BYTES), count);
     Vector result = Vector.allocateNullable(valueType, count, scratch);
     ByteWriter writer = new ByteWriter(scratch);
     for (int row = 0; row < count; row++) {
@@ -105,12 +143,12 @@ final class ExtremumByAccumulator implements Accumulator {
 
   @Override
   public void combine(long target, long source) {
-    pairs.combine(target, source);
+    pairs.combine(target + Long.BYTES, source + Long.BYTES);
   }
 
   @Override
   public void attachBuffer(long state, long buffer, int bufferBytes) {
-    pairs.attachBuffer(state, buffer, bufferBytes);
+    pairs.attachBuffer(state + Long.BYTES, buffer, bufferBytes);
   }
 
   /** Encoding at most doubles a row. */

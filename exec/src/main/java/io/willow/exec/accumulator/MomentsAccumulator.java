@@ -7,6 +7,7 @@ import static io.willow.memory.NativeMemory.putLong;
 
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
+import io.willow.columnar.Selection;
 import io.willow.columnar.StringView;
 import io.willow.columnar.Validity;
 import io.willow.columnar.Vector;
@@ -33,6 +34,8 @@ final class MomentsAccumulator implements Accumulator {
   private static final int YY = Y + SUM_BYTES;
   private static final int XY = YY + SUM_BYTES;
 
+  private static final double SMALL_INTEGER_LIMIT = 0x1p26;
+
   private final AggregateFunction function;
   private final boolean isBivariate;
   private final DoubleDouble leftEstimate = new DoubleDouble();
@@ -56,8 +59,41 @@ final class MomentsAccumulator implements Accumulator {
     Batch batch = Arguments.selectNonNull(arguments, scratch);
     long xValues = Arguments.toDoubles(batch, 0, scratch);
     long yValues = isBivariate ? Arguments.toDoubles(batch, 1, scratch) : 0;
-    for (int i = 0; i < batch.rowCount(); i++) {
-      addRow(states.getAddress(batch.rowAt(i)), xValues + 8L * i, yValues + 8L * i);
+    long rows = Selection.toArray(batch.selection());
+    int count = batch.rowCount();
+    if (areSmallIntegers(xValues, count) && (!isBivariate || areSmallIntegers(yValues, count))) {
+      addIntegerRows(xValues, yValues, rows, count, states);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      addRow(states.getAddress(Selection.get(rows, i)), xValues + 8L * i, yValues + 8L * i);
+    }
+  }
+
+  private static boolean areSmallIntegers(long values, int count) {
+    for (int i = 0; i < count; i++) {
+      double value = getDouble(values + 8L * i);
+      if (!(Math.abs(value) < SMALL_INTEGER_LIMIT) || value != Math.rint(value)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Gives the same states as {@link #addRow}, because these products have no rounding error. */
+  private void addIntegerRows(long xValues, long yValues, long rows, int count, States states) {
+    for (int i = 0; i < count; i++) {
+      long state = states.getAddress(Selection.get(rows, i));
+      long x = (long) getDouble(xValues + 8L * i);
+      putLong(state, getLong(state) + 1);
+      BinnedSum.addInteger(state + X, BIN_COUNT, x);
+      BinnedSum.addInteger(state + XX, BIN_COUNT, x * x);
+      if (isBivariate) {
+        long y = (long) getDouble(yValues + 8L * i);
+        BinnedSum.addInteger(state + Y, BIN_COUNT, y);
+        BinnedSum.addInteger(state + YY, BIN_COUNT, y * y);
+        BinnedSum.addInteger(state + XY, BIN_COUNT, x * y);
+      }
     }
   }
 

@@ -114,6 +114,17 @@ class AggregateFunctionsTest {
     assertThat(aggregate(VAR_POP, DOUBLE, 1.0, Double.NaN)).isEqualTo(Double.NaN);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {1, 3e5, 2e7, 1e9})
+  void varianceOfIntegersIsExactAtEveryMagnitude(double unit) {
+    assertThat(aggregate(VAR_POP, DOUBLE, unit, -unit, 0.0, 3 * unit, -3 * unit))
+        .isEqualTo(4 * unit * unit);
+    assertThat(
+            aggregateRows(
+                COVAR_POP, List.of(DOUBLE, DOUBLE), List.of(), 3 * unit, -unit, unit, unit))
+        .isEqualTo(-unit * unit);
+  }
+
   @Test
   void covarianceAndCorrelationIgnoreIncompletePairs() {
     List<DataType> types = List.of(DOUBLE, DOUBLE);

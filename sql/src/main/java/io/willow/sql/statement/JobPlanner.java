@@ -1,6 +1,5 @@
 package io.willow.sql.statement;
 
-
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.requireValue;

@@ -100,12 +100,7 @@ final class QueryGenerator {
       outputs.add(
           choices.nextBoolean(60)
               ? generateScalarSubquery(source)
-              : // An unknown IN is false in Spark, and NULL in DuckDB.
-              new Column(
-                  "/*duckdb COALESCE*/("
-                      + generateSubqueryPredicate(source)
-                      + "/*duckdb , FALSE*/)",
-                  ValueType.BOOLEAN));
+              : new Column(generateSubqueryPredicate(source, true), ValueType.BOOLEAN));
     }
     return buildSelect(choices.nextBoolean(15) ? "DISTINCT " : "", outputs, source, "");
   }
@@ -243,7 +238,7 @@ final class QueryGenerator {
     }
     List<String> predicates = choices.generateList(0, 1, getExpressions(source)::generatePredicate);
     if (choices.nextBoolean(15)) {
-      predicates.add(generateSubqueryPredicate(source));
+      predicates.add(generateSubqueryPredicate(source, false));
     }
     String filter =
         predicates.isEmpty()
@@ -312,7 +307,7 @@ final class QueryGenerator {
               : generateRange(choices.pickDistinct(List.of(outer, inner), 2)));
     }
     if (choices.nextBoolean(10)) {
-      predicates.add(generateSubqueryPredicate(inner));
+      predicates.add(generateSubqueryPredicate(inner, false));
     }
     if (choices.nextBoolean(20)) {
       predicates.add(getExpressions(outer, inner).generatePredicate());
@@ -328,7 +323,7 @@ final class QueryGenerator {
         "(SELECT " + aggregate.sql() + " FROM " + inner.sql() + ")", aggregate.type());
   }
 
-  private String generateSubqueryPredicate(Source outer) {
+  private String generateSubqueryPredicate(Source outer, boolean isProjected) {
     String negation = choices.pickOne("", "NOT ");
     return switch (choices.nextInt(0, 4)) {
       case 0 -> {
@@ -344,12 +339,19 @@ final class QueryGenerator {
       default -> {
         Column value = getExpressions(outer).generateAny(1);
         Source inner = generateSubquerySource(outer);
-        yield "(%s %s (SELECT %s FROM %s))"
-            .formatted(
-                value.sql(),
-                choices.nextBoolean(85) ? negation + "IN" : choices.pickOne("< ANY", ">= ALL"),
-                getExpressions(inner).generate(value.type(), 1),
-                inner.sql());
+        String operator =
+            choices.nextBoolean(85) ? negation + "IN" : choices.pickOne("< ANY", ">= ALL");
+        String predicate =
+            "(%s %s (SELECT %s FROM %s))"
+                .formatted(
+                    value.sql(),
+                    operator,
+                    getExpressions(inner).generate(value.type(), 1),
+                    inner.sql());
+        // An unknown IN is false in Spark, and NULL in DuckDB.
+        yield isProjected && operator.endsWith("IN")
+            ? "/*duckdb COALESCE*/(" + predicate + "/*duckdb , FALSE*/)"
+            : predicate;
       }
     };
   }

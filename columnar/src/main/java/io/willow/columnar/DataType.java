@@ -31,6 +31,10 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> chil
   public static final DataType DATE = of(TypeKind.DATE);
   public static final DataType TIMESTAMP = of(TypeKind.TIMESTAMP);
   public static final DataType TIMESTAMP_NTZ = of(TypeKind.TIMESTAMP_NTZ);
+
+  /** The type of NULL, also inside a value such as {@code array(NULL)}. Every value is NULL. */
+  public static final DataType VOID = struct(List.of(new Field("$null", BOOLEAN)));
+
   public static final DataType INTERVAL_YEAR_MONTH =
       interval(IntervalField.YEAR, IntervalField.MONTH);
   public static final DataType INTERVAL_DAY_TIME =
@@ -175,6 +179,9 @@ public record DataType(TypeKind kind, int precision, int scale, List<Field> chil
   /** Returns the SQL spelling, such as {@code DECIMAL(12,2)} or {@code ARRAY<VARCHAR>}. */
   @Override
   public String toString() {
+    if (equals(VOID)) {
+      return "VOID";
+    }
     return switch (kind) {
       case DECIMAL -> "DECIMAL(" + precision + "," + scale + ")";
       case ARRAY -> "ARRAY<" + elementType() + ">";

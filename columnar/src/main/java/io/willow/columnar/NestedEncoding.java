@@ -3,16 +3,16 @@ package io.willow.columnar;
 import io.willow.memory.NativeMemory;
 
 /**
- * The encoding of arrays, structs and maps as byte strings. It is canonical and order-preserving:
- * operators hash, compare and sort nested values as BINARY. It never reaches durable storage.
+ * The encoding of arrays, structs and maps as byte strings. It is order-preserving: operators hash,
+ * compare and sort nested values as BINARY. It is canonical except that -0.0 precedes 0.0, so the
+ * planner applies {@link #normalizeZeros} to keys. It never reaches durable storage.
  *
  * <p>A nested value is a sequence of <em>elements</em>: an array's elements, a struct's fields, or
  * a map's alternating keys and values in insertion order. An element is the byte {@link #NULL}, or
  * the byte {@link #PRESENT} followed by:
  *
  * <ul>
- *   <li>for a fixed-width type, big-endian bytes that sort as unsigned, with -0.0 and NaN
- *       normalized;
+ *   <li>for a fixed-width type, big-endian bytes that sort as unsigned, with NaN normalized;
  *   <li>for a string, its bytes, with 0 written as (1, 1) and 1 as (1, 2), then {@link #END};
  *   <li>for a nested type, its elements, then {@link #END}.
  * </ul>
@@ -50,10 +50,9 @@ public final class NestedEncoding {
         writeLong(NativeMemory.getLong(value) ^ Long.MIN_VALUE, writer);
       }
       case FLOAT ->
-          writeInt(flipNegative(Float.floatToIntBits(NativeMemory.getFloat(value) + 0f)), writer);
+          writeInt(flipNegative(Float.floatToIntBits(NativeMemory.getFloat(value))), writer);
       case DOUBLE ->
-          writeLong(
-              flipNegative(Double.doubleToLongBits(NativeMemory.getDouble(value) + 0d)), writer);
+          writeLong(flipNegative(Double.doubleToLongBits(NativeMemory.getDouble(value))), writer);
       case VIEW -> {
         if (type.isNested()) {
           writer.writeView(value);
@@ -128,6 +127,27 @@ public final class NestedEncoding {
       }
     }
     return position + 1;
+  }
+
+  /** Replaces each -0.0 in the element at {@code element} by 0.0, and returns the next address. */
+  public static long normalizeZeros(DataType type, long element) {
+    long position = element + 1;
+    if (isNull(element)) {
+      return position;
+    }
+    if (type.isNested()) {
+      for (int index = 0; NativeMemory.getByte(position) != END; index++) {
+        position = normalizeZeros(getElementType(type, index), position);
+      }
+      return position + 1;
+    }
+    // The flipped bits of -0.0 are -1.
+    if (type.kind() == TypeKind.FLOAT && readInt(position) == -1) {
+      NativeMemory.putInt(position, Integer.reverseBytes(Integer.MIN_VALUE));
+    } else if (type.kind() == TypeKind.DOUBLE && readLong(position) == -1) {
+      NativeMemory.putLong(position, Long.reverseBytes(Long.MIN_VALUE));
+    }
+    return skipElement(type, element);
   }
 
   /** Returns the type of element {@code index} in the sequence that encodes a {@code parent}. */

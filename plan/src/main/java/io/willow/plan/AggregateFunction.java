@@ -112,7 +112,9 @@ public enum AggregateFunction {
   }
 
   private @Nullable DataType findParameterType(int index, DataType type) {
-    DataType asDouble = type.isNumeric() || type.equals(DataType.VARCHAR) ? DataType.DOUBLE : null;
+    boolean isVoid = type.equals(DataType.VOID);
+    DataType asDouble =
+        isVoid || type.isNumeric() || type.equals(DataType.VARCHAR) ? DataType.DOUBLE : null;
     DataType asNumber = type.isNumeric() ? type : asDouble;
     DataType asFractions =
         type.kind() == TypeKind.ARRAY ? DataType.array(DataType.DOUBLE) : asDouble;
@@ -121,8 +123,10 @@ public enum AggregateFunction {
       case SUM, TRY_SUM, WRAPPING_SUM -> asNumber;
       case AVG, TRY_AVG -> type.equals(DataType.TIMESTAMP) ? DataType.DOUBLE : asNumber;
       case COUNT_IF, BOOL_AND, BOOL_OR ->
-          type.equals(DataType.BOOLEAN) || type.equals(DataType.VARCHAR) ? DataType.BOOLEAN : null;
-      case BIT_AND, BIT_OR, BIT_XOR -> type.isInteger() ? type : null;
+          isVoid || type.equals(DataType.BOOLEAN) || type.equals(DataType.VARCHAR)
+              ? DataType.BOOLEAN
+              : null;
+      case BIT_AND, BIT_OR, BIT_XOR -> type.isInteger() ? type : isVoid ? DataType.INTEGER : null;
       case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP, COVAR_POP, COVAR_SAMP, CORR, MEDIAN ->
           asDouble;
       case STRING_AGG -> DataType.VARCHAR;

@@ -204,6 +204,10 @@ public enum ScalarFunction {
   CRC32("crc32", "BINARY -> BIGINT"),
   MURMUR3("hash", "ANY... -> INTEGER"),
   XXHASH64("xxhash64", "ANY... -> BIGINT"),
+  /** Takes a hash and the index bits of HyperLogLog; gives 64 times its register plus its rank. */
+  REGISTER_ENTRY("", "BIGINT, INTEGER -> INTEGER"),
+  /** Takes the distinct register entries of a group, and the index bits. */
+  ESTIMATE_CARDINALITY("", "ARRAY<INTEGER>, INTEGER -> BIGINT"),
   /**
    * Applies a partition transform of Iceberg. Takes the value, the transform's name and its width.
    */
@@ -293,6 +297,8 @@ public enum ScalarFunction {
   MAKE_ARRAY("array", "T?... -> ARRAY<T>"),
   /** Takes alternating keys and values of the call's map type. */
   MAKE_MAP(""),
+  /** Replaces each -0.0 in a nested value by 0.0, so that equal values have equal bytes. */
+  NORMALIZE_ZEROS("", "T -> T"),
   /** The {@code []} operator. An array index is zero-based. */
   SUBSCRIPT("", "ARRAY<T>, INTEGER -> T", "MAP<K,V>, K -> V"),
   ELEMENT_AT("element_at", "ARRAY<T>, INTEGER -> T", "MAP<K,V>, K -> V"),

@@ -62,10 +62,7 @@ public final class Signature {
       DataType argument = argumentTypes.get(index);
       String pattern = getPattern(index);
       DataType parameter =
-          TypeCoercion.resolveNullTypes(
-              argument != null && pattern.equals("ANY")
-                  ? argument
-                  : substitute(pattern, variables));
+          argument != null && pattern.equals("ANY") ? argument : substitute(pattern, variables);
       int cost = argument == null ? 0 : TypeCoercion.getImplicitCastCost(argument, parameter);
       if (cost == TypeCoercion.NO_IMPLICIT_CAST) {
         return Optional.empty();
@@ -74,10 +71,7 @@ public final class Signature {
       parameterTypes.add(parameter);
     }
     return Optional.of(
-        new Binding(
-            List.copyOf(parameterTypes),
-            TypeCoercion.resolveNullTypes(substitute(result, variables)),
-            totalCost));
+        new Binding(List.copyOf(parameterTypes), substitute(result, variables), totalCost));
   }
 
   private String getPattern(int argumentIndex) {
@@ -88,7 +82,7 @@ public final class Signature {
   /** Widens the variables in {@code pattern} to cover {@code type}; returns false if impossible. */
   private static boolean unify(
       String pattern, DataType type, Map<String, DataType> variables, boolean isAnsi) {
-    if (type.equals(TypeCoercion.NULL_TYPE)) {
+    if (type.equals(DataType.VOID)) {
       return true;
     }
     if (pattern.length() == 1) {
@@ -141,7 +135,7 @@ public final class Signature {
     return switch (variable) {
       case "N" -> DataType.DOUBLE;
       case "I" -> DataType.BIGINT;
-      default -> DataType.VARCHAR;
+      default -> DataType.VOID;
     };
   }
 

@@ -17,12 +17,6 @@ import java.util.stream.IntStream;
  * The implicit casts of Spark SQL. {@code isAnsi} is the setting {@code spark.sql.ansi.enabled}.
  */
 public final class TypeCoercion {
-  /**
-   * The type of NULL, also inside a constructor such as {@code array(NULL)}, until its context
-   * gives it one.
-   */
-  public static final DataType NULL_TYPE =
-      DataType.struct(List.of(new Field("$null", DataType.BOOLEAN)));
 
   /** An interval of months, days and microseconds. It exists only inside expressions. */
   public static final DataType CALENDAR_INTERVAL =
@@ -45,10 +39,10 @@ public final class TypeCoercion {
   }
 
   public static Optional<DataType> findCommonType(DataType left, DataType right, boolean isAnsi) {
-    if (left.equals(right) || right.equals(NULL_TYPE)) {
+    if (left.equals(right) || right.equals(DataType.VOID)) {
       return Optional.of(left);
     }
-    if (left.equals(NULL_TYPE)) {
+    if (left.equals(DataType.VOID)) {
       return Optional.of(right);
     }
 
@@ -125,9 +119,15 @@ public final class TypeCoercion {
     return Optional.of(new DataType(left.kind(), 0, 0, children));
   }
 
-  /** Replaces each {@link #NULL_TYPE} in {@code type} by VARCHAR. */
-  public static DataType resolveNullTypes(DataType type) {
-    if (type.equals(NULL_TYPE)) {
+  /**
+   * Returns the type in which a file stores {@code type}: VOID becomes INT, or VARCHAR if nested.
+   */
+  public static DataType toStoredType(DataType type) {
+    return type.equals(DataType.VOID) ? DataType.INTEGER : resolveNullTypes(type);
+  }
+
+  private static DataType resolveNullTypes(DataType type) {
+    if (type.equals(DataType.VOID)) {
       return DataType.VARCHAR;
     }
     return type.isNested()
@@ -162,7 +162,9 @@ public final class TypeCoercion {
 
   private static boolean canCast(DataType source, DataType target, boolean isAnsi) {
 
-    if (source.equals(target) || source.equals(NULL_TYPE) || target.kind() == TypeKind.VARCHAR) {
+    if (source.equals(target)
+        || source.equals(DataType.VOID)
+        || target.kind() == TypeKind.VARCHAR) {
       return true;
     }
     if (source.equals(CALENDAR_INTERVAL) || target.equals(CALENDAR_INTERVAL)) {

@@ -23,7 +23,7 @@ import io.willow.memory.Scratch;
  * 9 bits of register index) per nonzero register.
  */
 final class HyperLogLogAccumulator implements Accumulator {
-  private static final int INDEX_BITS = HyperLogLogEstimator.INDEX_BITS;
+  private static final int INDEX_BITS = 9;
   private static final int REGISTER_COUNT = 1 << INDEX_BITS;
 
   private final Scratch scratch;
@@ -43,7 +43,7 @@ final class HyperLogLogAccumulator implements Accumulator {
     long hashes = Arguments.toLongs(batch, 0, scratch);
     for (int i = 0; i < batch.rowCount(); i++) {
       long hash = getLong(hashes + 8L * i);
-      int rank = Long.numberOfLeadingZeros((hash << INDEX_BITS) | (REGISTER_COUNT >> 1)) + 1;
+      int rank = HyperLogLogEstimator.computeRank(hash, INDEX_BITS);
       raiseRegister(states.getAddress(batch.rowAt(i)) + (hash >>> (Long.SIZE - INDEX_BITS)), rank);
     }
   }
@@ -117,10 +117,17 @@ final class HyperLogLogAccumulator implements Accumulator {
   @Override
   public Vector emitResult(States states, int count) {
     Vector result = Vector.allocate(DataType.BIGINT, count, scratch);
+    HyperLogLogEstimator estimator = HyperLogLogEstimator.getInstance(INDEX_BITS);
     for (int row = 0; row < count; row++) {
-      putLong(
-          result.valueAddress(row),
-          HyperLogLogEstimator.estimateCardinality(states.getAddress(row)));
+      long registers = states.getAddress(row);
+      int emptyCount = 0;
+      double weightSum = 0;
+      for (int index = 0; index < REGISTER_COUNT; index++) {
+        int rank = getByte(registers + index);
+        emptyCount += rank == 0 ? 1 : 0;
+        weightSum += HyperLogLogEstimator.computeWeight(rank);
+      }
+      putLong(result.valueAddress(row), estimator.estimateCardinality(emptyCount, weightSum));
     }
     return result;
   }

@@ -162,10 +162,29 @@ final class Normalizer {
         operands.replaceAll(operand -> call(ScalarFunction.LOWER, operand));
         yield call(ScalarFunction.LIKE, operands);
       }
+      case REGEXP_LIKE,
+          REGEXP_EXTRACT,
+          REGEXP_EXTRACT_ALL,
+          REGEXP_REPLACE,
+          REGEXP_COUNT,
+          REGEXP_INSTR,
+          REGEXP_SUBSTR,
+          SPLIT,
+          STR_TO_MAP -> {
+        // Spark matches in a Java string, which has U+FFFD for malformed bytes.
+        List<Expression> operands = new ArrayList<>(arguments);
+        operands.set(0, repairText(first));
+        yield fold(function, type, operands);
+      }
+      case GET_JSON_OBJECT -> repairText(fold(function, type, arguments));
       case PMOD -> expandPositiveModulo(type, first, last);
 
       default -> null;
     };
+  }
+
+  private Expression repairText(Expression text) {
+    return call(ScalarFunction.MAKE_VALID_UTF8, text);
   }
 
   /** Leaves only non-null literals in the list; the other items become equality tests. */

@@ -76,6 +76,7 @@ final class ArrayFunctions {
       case ARRAYS_ZIP -> ArrayFunctions::zipToStructs;
       case ARRAY_REPEAT -> RowFunction.nullAware(ArrayFunctions::repeatElement);
       case SLICE -> edit(ArrayFunctions::retainSlice);
+      case NORMALIZE_ZEROS -> ArrayFunctions::normalizeZeros;
       case REVERSE -> ArrayFunctions::reverse;
       case FLATTEN -> ArrayFunctions::flatten;
       case SEQUENCE -> ArrayFunctions::generateSequence;
@@ -112,8 +113,33 @@ final class ArrayFunctions {
   static IntPredicate matchArgument(Invocation call, Elements elements) {
     ByteWriter encoded = call.getBuffer().next().getWriter();
     encoded.truncate(0);
-    NestedEncoding.writeElement(call.getType(1), call.getAddress(1), encoded);
-    return index -> elements.compare(index, encoded.address(), encoded.length()) == 0;
+    DataType type = call.getType(1);
+    NestedEncoding.writeElement(type, call.getAddress(1), encoded);
+    if (!type.containsType(DataType::isFloatingPoint)) {
+      return index -> elements.compare(index, encoded.address(), encoded.length()) == 0;
+    }
+    NestedEncoding.normalizeZeros(type, encoded.address());
+    ByteWriter candidate = call.getBuffer().next().next().getWriter();
+    return index -> {
+      candidate.truncate(0);
+      elements.write(index, candidate);
+      NestedEncoding.normalizeZeros(type, candidate.address());
+      return NativeMemory.compare(
+              candidate.address(), candidate.length(), encoded.address(), encoded.length())
+          == 0;
+    };
+  }
+
+  private static void normalizeZeros(Invocation call) {
+    ByteWriter writer = call.getWriter();
+    writer.writeView(call.getAddress(0));
+    long position = writer.address();
+    for (int index = 0; position < writer.address() + writer.length(); index++) {
+      position =
+          NestedEncoding.normalizeZeros(
+              NestedEncoding.getElementType(call.getType(0), index), position);
+    }
+    call.setWritten();
   }
 
   private static int countElements(Invocation call) {

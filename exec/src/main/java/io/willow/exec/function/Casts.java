@@ -120,6 +120,9 @@ public final class Casts {
   }
 
   private Conversion createConversion(DataType source, DataType target) {
+    if (source.equals(DataType.VOID)) {
+      return (_, _, _) -> false;
+    }
     if (source.equals(target)
         || (isReinterpretation(source, target)
             && !source.containsType(cast::isZoned)

@@ -164,8 +164,7 @@ final class EncodingFunctions {
     return switch (bitCount) {
       case 0 -> createSha2(256);
       case 224, 256, 384, 512 -> createDigest("SHA-" + bitCount);
-      default ->
-          throw new IllegalArgumentException("The bit count must be 0, 224, 256, 384 or 512");
+      default -> Invocation::setNull;
     };
   }
 

@@ -23,6 +23,7 @@ public final class Functions {
           EncodingFunctions::create,
           JsonFunctions::create,
           TextFormatFunctions::create,
+          HyperLogLogFunctions::create,
           RegexFunctions::create);
 
   private Functions() {}

@@ -8,6 +8,7 @@ import io.willow.columnar.PhysicalType;
 import io.willow.columnar.StringView;
 import io.willow.columnar.TypeKind;
 import io.willow.memory.NativeMemory;
+import io.willow.plan.TypeCoercion;
 import java.util.Base64;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +48,7 @@ record JsonWriter(ValueText valueText, boolean omitsNullFields, @Nullable JsonPa
   }
 
   void write(DataType type, long address, ByteWriter writer, ValueBuffer buffer) {
-    if (type.isNested()) {
+    if (type.isNested() && !type.equals(TypeCoercion.CALENDAR_INTERVAL)) {
       writeNested(type, address, writer, buffer);
       return;
     }

@@ -1,5 +1,7 @@
 package io.willow.exec.function;
 
+import io.willow.columnar.DataType;
+import io.willow.columnar.NestedEncoding;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +91,12 @@ final class MapFunctions {
   static void setWrittenMap(Invocation call) {
     Elements keys = call.getWrittenElements();
     keys.retain(MapFunctions::isKey);
+    DataType keyType = call.getResultType().keyType();
+    if (keyType.containsType(DataType::isFloatingPoint)) {
+      for (int index = 0; index < keys.size(); index++) {
+        NestedEncoding.normalizeZeros(keyType, keys.getAddress(index));
+      }
+    }
     keys.sort(keys::compare);
     if (keys.size() > 0 && keys.isNull(0)) {
       throw new IllegalArgumentException("NULL map key");

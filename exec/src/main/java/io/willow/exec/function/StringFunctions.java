@@ -111,12 +111,25 @@ final class StringFunctions {
 
   private static String capitalizeWords(String text, boolean startsWord) {
     int[] characters = text.toLowerCase(Locale.ROOT).codePoints().toArray();
+    StringBuilder result = new StringBuilder(text.length());
     for (int index = 0; index < characters.length; index++) {
-      if (index == 0 ? startsWord : characters[index - 1] == ' ') {
-        characters[index] = Character.toTitleCase(characters[index]);
+      int character = characters[index];
+      if (!(index == 0 ? startsWord : characters[index - 1] == ' ')) {
+        result.appendCodePoint(character);
+      } else if (character < 0x80 || Character.toTitleCase(character) != character) {
+        result.appendCodePoint(Character.toTitleCase(character));
+      } else {
+        // The upper case of a ligature or a sharp s has several letters.
+        String upper = Character.toString(character).toUpperCase(Locale.ROOT);
+        int firstEnd = upper.offsetByCodePoints(0, 1);
+        result.append(
+            firstEnd == upper.length()
+                ? Character.toString(character)
+                : upper.substring(0, firstEnd)
+                    + upper.substring(firstEnd).toLowerCase(Locale.ROOT));
       }
     }
-    return new String(characters, 0, characters.length);
+    return result.toString();
   }
 
   private static void concatenate(Invocation call) {

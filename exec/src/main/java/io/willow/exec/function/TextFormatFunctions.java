@@ -33,7 +33,15 @@ final class TextFormatFunctions {
       }
       case SPLIT_CSV -> TextFormatFunctions::splitRecord;
       case QUOTE_CSV -> call -> call.setString(quoteField(call.getString(0), call.getString(1)));
-      case MAKE_VALID_UTF8 -> call -> call.setString(call.getString(0));
+      case MAKE_VALID_UTF8 ->
+          call -> {
+            if (Utf8.isValid(call.getData(0), call.getLength(0))) {
+              call.setToArgument(0);
+            } else {
+              TextChunks.writeConverted(call, 0, text -> text);
+              call.setWritten();
+            }
+          };
       default -> null;
     };
   }

@@ -5,9 +5,8 @@ import io.willow.memory.Loops;
 import io.willow.memory.NativeMemory;
 
 /**
- * Searches and measures off-heap UTF-8, eight bytes at a time where possible. A character starts at
- * every byte that is not a continuation byte, so malformed input never causes an out-of-bounds
- * read.
+ * Searches and measures off-heap UTF-8, eight bytes at a time where possible. Malformed input never
+ * causes an out-of-bounds read.
  */
 final class Utf8 {
   private static final long LOW_BITS = 0x0101010101010101L;
@@ -45,10 +44,44 @@ final class Utf8 {
       return length;
     }
     int count = 0;
-    for (int offset = 0; offset < length; offset++) {
-      count += isContinuation(data + offset) ? 0 : 1;
+    for (int offset = 0; offset < length; offset += getDeclaredLength(data + offset)) {
+      count++;
     }
     return count;
+  }
+
+  /**
+   * Like Spark, measures a character by its first byte alone, also if the next ones are malformed.
+   */
+  private static int getDeclaredLength(long address) {
+    int lead = NativeMemory.getByte(address) & 0xFF;
+    return lead < 0xC2 || lead > 0xF4 ? 1 : lead < 0xE0 ? 2 : lead < 0xF0 ? 3 : 4;
+  }
+
+  /**
+   * Returns whether the bytes are well-formed: no overlong form, surrogate or truncated character.
+   */
+  static boolean isValid(long data, int length) {
+    if (isAscii(data, length)) {
+      return true;
+    }
+    for (int offset = 0; offset < length; ) {
+      if (NativeMemory.getByte(data + offset) >= 0) {
+        offset++;
+        continue;
+      }
+      int byteCount = getDeclaredLength(data + offset);
+      if (byteCount == 1 || findNextCharacter(data, length, offset) != offset + byteCount) {
+        return false;
+      }
+      int codePoint = readCodePoint(data + offset, byteCount);
+      if ((byteCount == 3 && (codePoint < 0x800 || Character.isSurrogate((char) codePoint)))
+          || (byteCount == 4 && codePoint < 0x10000)) {
+        return false;
+      }
+      offset += byteCount;
+    }
+    return true;
   }
 
   /** Returns the offset of the character that follows the one at {@code offset}. */
@@ -77,9 +110,9 @@ final class Utf8 {
     }
     int offset = start;
     for (; remaining > 0 && offset < length; remaining--) {
-      offset = findNextCharacter(data, length, offset);
+      offset += getDeclaredLength(data + offset);
     }
-    return offset;
+    return Math.min(offset, length);
   }
 
   static boolean matchesAt(long address, byte[] expected) {

@@ -7,6 +7,8 @@ import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
+import io.willow.columnar.Field;
+import io.willow.columnar.TypeKind;
 import io.willow.plan.AggregateCall;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
@@ -40,6 +42,9 @@ final class AggregateCallBinder {
           .flatMap(
               function -> function.getSqlNames().stream().map(name -> Map.entry(name, function)))
           .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+
+  /** The accumulator of APPROX_COUNT_DISTINCT has 512 registers. */
+  private static final int DEFAULT_INDEX_BITS = 9;
 
   private final FunctionCall syntax;
   private final String name;
@@ -96,9 +101,7 @@ final class AggregateCallBinder {
 
   Expression bindCall() {
     List<Expression> values =
-        Lists.map(
-            binder.bindArguments(listArguments(syntax)),
-            value -> requireValue(binder.applyGrouping(value)));
+        Lists.map(binder.bindArguments(listArguments(syntax)), binder::applyGrouping);
     List<SortKey> keys = new OrderByBinder(binder, List.of()).bindItems(syntax.order());
     if (isAggregate(syntax)
         && !syntax.distinct()
@@ -115,6 +118,9 @@ final class AggregateCallBinder {
       return evaluateMeasure(createMode(values, keys, groups));
     }
 
+    if (name.equals("approx_count_distinct")) {
+      return bindDistinctEstimate(values);
+    }
     if (name.matches("percentile_(cont|disc)") && keys.size() == 1) {
       return bindOrderedPercentile(keys.getFirst(), values);
     }
@@ -184,6 +190,23 @@ final class AggregateCallBinder {
       if (name.equals("try_sum") && type.startField().countsMonths()) {
         amount = FunctionCalls.createExplicitCast(amount, DataType.INTEGER, /* isTry= */ true);
       }
+      if (name.equals("try_avg")) {
+        Expression sum =
+            new AggregateCallBinder(
+                    new FunctionCall(
+                        syntax.span(),
+                        "try_sum",
+                        syntax.arguments(),
+                        syntax.distinct(),
+                        syntax.filter(),
+                        List.of(),
+                        false),
+                    binder,
+                    groups,
+                    evaluator)
+                .bindValues(values, keys);
+        amount = createCall(ScalarFunction.NVL2, sum, amount, Expressions.UNTYPED_NULL);
+      }
       return Intervals.createFromAmount(
           name.matches(".*avg|mean")
               ? Arithmetic.createRounding(ScalarFunction.ROUND, List.of(amount))
@@ -251,7 +274,7 @@ final class AggregateCallBinder {
   private Measure createMode(List<Expression> values, List<SortKey> keys, Groups rows) {
     List<Expression> operands = Lists.concat(Lists.map(keys, SortKey::column), values);
     Errors.checkArgumentCount(name, operands, 1, 2);
-    ColumnReference value = binder.assignColumn(operands.getFirst());
+    ColumnReference value = binder.assignKey(operands.getFirst());
     ColumnReference count =
         addPartitionAggregate(
             Measure.create(AggregateFunction.COUNT, value),
@@ -264,6 +287,52 @@ final class AggregateCallBinder {
             binder.assignColumn(createCall(ScalarFunction.NEGATE, count)));
   }
 
+  /** Returns whether the order of nested values can depend on a part that follows -0.0 or 0.0. */
+  private static boolean comparesAfterFloat(DataType type) {
+    List<Field> fields = type.children();
+    return type.kind() == TypeKind.STRUCT
+        ? fields.subList(0, fields.size() - 1).stream()
+                .anyMatch(field -> field.type().containsType(DataType::isFloatingPoint))
+            || comparesAfterFloat(fields.getLast().type())
+        : type.isNested() && type.containsType(DataType::isFloatingPoint);
+  }
+
+  /** Spark derives the number of registers from the relative standard deviation. */
+  private Expression bindDistinctEstimate(List<Expression> values) {
+    Errors.checkArgumentCount(name, values, 1, 2);
+    Expression hash =
+        createCall(
+            ScalarFunction.NVL2,
+            values.getFirst(),
+            createCall(ScalarFunction.XXHASH64, values.getFirst()),
+            Expressions.UNTYPED_NULL);
+    double deviation =
+        values.size() == 1 ? 0.05 : FunctionCalls.requireConstantDouble(values.getLast());
+    int indexBits = (int) Math.ceil(2 * Math.log(1.106 / deviation) / Math.log(2));
+    if (indexBits == DEFAULT_INDEX_BITS) {
+      return evaluateMeasure(
+          Measure.create(AggregateFunction.APPROX_COUNT_DISTINCT, binder.assignColumn(hash)));
+    }
+    if (indexBits < 4 || indexBits > 24) {
+      throw Errors.createInvalid(
+          "The relative deviation of " + name + " must be from 0.0003 to 0.39, got " + deviation);
+    }
+    // A state of fixed size would reserve all registers for each group.
+    Expression bitCount = Expressions.createInteger(indexBits);
+    ColumnReference entry =
+        binder.assignColumn(createCall(ScalarFunction.REGISTER_ENTRY, hash, bitCount));
+    return createCall(
+        ScalarFunction.ESTIMATE_CARDINALITY,
+        evaluateMeasure(
+            new Measure(
+                AggregateFunction.COLLECT_SET,
+                List.of(entry),
+                null,
+                /* distinct= */ true,
+                List.of())),
+        bitCount);
+  }
+
   private Measure createMeasure(List<Expression> operands, List<SortKey> keys) {
     AggregateFunction function = getFunction();
     if (syntax.arguments().isEmpty()) {
@@ -274,28 +343,24 @@ final class AggregateCallBinder {
         && function != AggregateFunction.COLLECT_LIST) {
       throw Errors.createUnsupported("This ORDER BY in " + name);
     }
-    List<Expression> values = operands;
+    boolean distinct =
+        function == AggregateFunction.COLLECT_SET
+            || (syntax.distinct()
+                && function != AggregateFunction.MIN
+                && function != AggregateFunction.MAX);
+    List<Expression> values = distinct ? Lists.map(operands, Comparisons::normalizeKey) : operands;
     if (function == AggregateFunction.STRING_AGG && values.size() == 1) {
       values = List.of(values.getFirst(), createString(""));
-    } else if (function == AggregateFunction.APPROX_COUNT_DISTINCT && values.size() == 2) {
-      // An exact count has every relative error that a caller can ask for.
-      return new Measure(
-          AggregateFunction.COUNT,
-          List.of(binder.assignColumn(values.getFirst())),
-          null,
-          /* distinct= */ true,
-          List.of());
-    }
-    if (function == AggregateFunction.APPROX_COUNT_DISTINCT) {
-      values =
-          Lists.map(
-              values,
-              value ->
-                  createCall(
-                      ScalarFunction.NVL2,
-                      value,
-                      createCall(ScalarFunction.XXHASH64, value),
-                      Expressions.UNTYPED_NULL));
+    } else if ((function == AggregateFunction.MIN_BY || function == AggregateFunction.MAX_BY)
+        && values.size() == 2) {
+      values = List.of(values.getFirst(), Comparisons.normalizeKey(values.getLast()));
+    } else if ((function == AggregateFunction.MIN || function == AggregateFunction.MAX)
+        && values.size() == 1
+        && comparesAfterFloat(values.getFirst().type())) {
+      return Measure.create(
+          function == AggregateFunction.MIN ? AggregateFunction.MIN_BY : AggregateFunction.MAX_BY,
+          binder.assignColumn(values.getFirst()),
+          binder.assignKey(values.getFirst()));
     }
     List<ColumnReference> arguments = new ArrayList<>();
     for (DataType type : function.getParameterTypes(Lists.map(values, Expression::type))) {
@@ -303,14 +368,9 @@ final class AggregateCallBinder {
     }
     keys.forEach(key -> arguments.add(key.column()));
 
-    boolean distinct =
-        function == AggregateFunction.COLLECT_SET
-            || (syntax.distinct()
-                && function != AggregateFunction.MIN
-                && function != AggregateFunction.MAX);
     if (distinct
         && !operands.stream()
-            .map(binder::assignColumn)
+            .map(binder::assignKey)
             .toList()
             .containsAll(Lists.map(keys, SortKey::column))) {
       throw Errors.createInvalid(

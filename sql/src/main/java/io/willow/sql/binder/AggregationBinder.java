@@ -1,7 +1,6 @@
 package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createInteger;
-import static io.willow.sql.logical.Expressions.requireValue;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.columnar.DataType;
@@ -119,7 +118,7 @@ record AggregationBinder(ExpressionBinder binder) {
 
   /** Maps with the same entries form one group. */
   private ColumnReference assignKey(Expression key) {
-    return binder.assignColumn(NestedReordering.sortMapEntries(requireValue(key)));
+    return binder.assignKey(NestedReordering.sortMapEntries(key));
   }
 
   /** Expands GROUP BY ALL. */

@@ -50,7 +50,7 @@ final class Arithmetic {
         && first.index() > second.index()) {
       return createNumericOperation(function, second, first);
     }
-    DataType commonType = Expressions.findCommonType(List.of(left, right));
+    DataType commonType = findOperandType(left, right, DataType.DOUBLE);
     if (!commonType.isNumeric()) {
       throw Errors.createInvalid("Cannot apply " + function + " to " + commonType);
     }
@@ -70,6 +70,11 @@ final class Arithmetic {
                 createCast(
                     operand.type().isNumeric() ? operand : createCast(operand, commonType), type)),
         type);
+  }
+
+  private static DataType findOperandType(Expression left, Expression right, DataType typeOfNulls) {
+    DataType type = Expressions.findCommonType(List.of(left, right));
+    return type.equals(DataType.VOID) ? typeOfNulls : type;
   }
 
   /** Binds {@code try_add} and the like. */
@@ -111,7 +116,7 @@ final class Arithmetic {
     if (left.type().isInterval() && left.type().kind() == right.type().kind()) {
       return createIntegerDivision(Intervals.getAmount(left), Intervals.getAmount(right));
     }
-    DataType commonType = Expressions.findCommonType(List.of(left, right));
+    DataType commonType = findOperandType(left, right, DataType.BIGINT);
     if (commonType.isDecimal()) {
       return createTypedCall(
           ScalarFunction.DIVIDE,
@@ -135,6 +140,11 @@ final class Arithmetic {
       value = FunctionCalls.createImplicitCast(value, getImplicitDecimalType(value.type()));
     } else if (!value.type().isNumeric()) {
       value = FunctionCalls.createImplicitCast(value, DataType.DOUBLE);
+    }
+    if (arguments.size() == 2
+        && arguments.getLast() instanceof Literal digits
+        && digits.value() == null) {
+      return new Literal(null, value.type());
     }
     int digitCount =
         arguments.size() == 1

@@ -37,7 +37,7 @@ public final class ColumnValues {
         source.type().equals(DataType.VARCHAR)
             ? column.type().equals(DataType.VARCHAR)
             : TypeCoercion.findCommonType(source.type(), column.type()).isPresent();
-    if (!isAssignable && !source.equals(Expressions.UNTYPED_NULL)) {
+    if (!isAssignable) {
       throw Errors.createInvalid(
           "Cannot insert " + source.type() + " into the column " + column + " without a CAST");
     }

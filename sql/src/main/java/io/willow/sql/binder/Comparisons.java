@@ -5,6 +5,7 @@ import static io.willow.sql.logical.Expressions.createCast;
 
 import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
@@ -18,7 +19,22 @@ final class Comparisons {
 
   static Expression createComparison(ScalarFunction function, Expression left, Expression right) {
     return createCall(
-        function, convertOperand(left, right.type()), convertOperand(right, left.type()));
+        function,
+        normalizeKey(convertOperand(left, right.type())),
+        normalizeKey(convertOperand(right, left.type())));
+  }
+
+  /**
+   * Prepares a value to be compared, grouped or sorted: operators compare nested values as bytes.
+   */
+  static Expression normalizeKey(Expression value) {
+    boolean isNormalized =
+        value instanceof Call call && call.function() == ScalarFunction.NORMALIZE_ZEROS;
+    return !isNormalized
+            && value.type().isNested()
+            && value.type().containsType(DataType::isFloatingPoint)
+        ? createCall(ScalarFunction.NORMALIZE_ZEROS, value)
+        : value;
   }
 
   private static Expression convertOperand(Expression operand, DataType otherType) {

@@ -47,14 +47,13 @@ final class DateArithmetic {
     if (!subtracts && function != ScalarFunction.ADD) {
       return null;
     }
-    boolean isNull =
-        value.equals(Expressions.UNTYPED_NULL) || amount.equals(Expressions.UNTYPED_NULL);
+    boolean isNull = Expressions.isVoid(value) || Expressions.isVoid(amount);
     if ((Intervals.isInterval(value) && Intervals.isInterval(amount))
         || (isNull && (value.type().isInterval() || amount.type().isInterval()))) {
       return combineIntervals(function, value, amount);
     }
-    if (value.type().isTimestamp() && amount.equals(Expressions.UNTYPED_NULL)) {
-      return new Literal(null, subtracts ? DataType.INTERVAL_DAY_TIME : value.type());
+    if (value.type().isDatetime() && Expressions.isVoid(amount) && !subtracts) {
+      return new Literal(null, value.type().isTimestamp() ? value.type() : DataType.TIMESTAMP);
     }
     if (Intervals.isInterval(amount)) {
       return addInterval(
@@ -62,7 +61,8 @@ final class DateArithmetic {
     }
     if (subtracts
         && (amount.type().isDatetime()
-            || (value.type().isDatetime() && amount.type().equals(DataType.VARCHAR)))) {
+            || (value.type().isDatetime()
+                && (amount.type().equals(DataType.VARCHAR) || Expressions.isVoid(amount))))) {
       return subtractDatetimes(value, amount);
     }
     return value.type().equals(DataType.DATE)

@@ -3,7 +3,6 @@ package io.willow.sql.binder;
 import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.readsOnly;
-import static io.willow.sql.logical.Expressions.requireValue;
 import static io.willow.sql.logical.Expressions.splitConjuncts;
 import static io.willow.sql.logical.Expressions.substitute;
 import static java.util.Objects.requireNonNull;
@@ -135,8 +134,12 @@ final class ExpressionBinder {
       relation = getRelation();
     }
     return assignedColumns.computeIfAbsent(
-        requireValue(expression),
-        value -> environment.allocator().assignColumn(value, pendingAssignments));
+        expression, value -> environment.allocator().assignColumn(value, pendingAssignments));
+  }
+
+  /** Like {@link #assignColumn}, for a value by which rows are grouped or sorted. */
+  ColumnReference assignKey(Expression expression) {
+    return assignColumn(Comparisons.normalizeKey(expression));
   }
 
   /** Returns a new column with the values of {@code column}. */

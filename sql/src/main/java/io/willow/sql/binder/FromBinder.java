@@ -1,7 +1,6 @@
 package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createCall;
-import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
@@ -125,8 +124,7 @@ final class FromBinder {
             default -> values.getFirst();
           };
       outputs.add(
-          new NamedColumn(
-              "", name, environment.allocator().assignColumn(requireValue(merged), mergedValues)));
+          new NamedColumn("", name, environment.allocator().assignColumn(merged, mergedValues)));
     }
     // As in Spark, the shared columns also come first in the expansion of a qualified star.
     Predicate<NamedColumn> isShared =

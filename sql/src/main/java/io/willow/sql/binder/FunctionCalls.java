@@ -8,7 +8,6 @@ import static io.willow.sql.logical.Expressions.createTypedCall;
 import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
-import io.willow.columnar.Field;
 import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
@@ -40,6 +39,10 @@ final class FunctionCalls {
           Arithmetic.createRounding(
               ScalarFunction.valueOf(name.toUpperCase(Locale.ROOT)), arguments);
       case "ceiling" -> Arithmetic.createRounding(ScalarFunction.CEIL, arguments);
+      case "greatest", "least", "arrays_overlap" ->
+          createCall(
+              ScalarFunction.findBySqlName(name).orElseThrow(),
+              Lists.map(arguments, Comparisons::normalizeKey));
       case "nullif" -> Comparisons.createNullIf(arguments);
       case "equal_null" -> {
         Errors.checkArgumentCount(name, arguments, 2, 2);
@@ -52,6 +55,15 @@ final class FunctionCalls {
             ? createCall(ScalarFunction.COALESCE, size, createInteger(-1))
             : size;
       }
+      case "concat" -> createConcatenation(arguments);
+      case "left" ->
+          arguments.size() == 2 && arguments.getFirst().type().equals(DataType.BINARY)
+              ? createCall(
+                  ScalarFunction.SUBSTRING,
+                  arguments.getFirst(),
+                  createInteger(1),
+                  arguments.getLast())
+              : createCall(ScalarFunction.LEFT, arguments);
       case "concat_ws" ->
           createCall(
               ScalarFunction.CONCAT_WS,
@@ -92,12 +104,11 @@ final class FunctionCalls {
               : createCall(ScalarFunction.DECODE, arguments);
       case "elt" -> {
         Errors.checkArgumentCount(name, arguments, 2, Short.MAX_VALUE);
+        List<Expression> choices = arguments.subList(1, arguments.size());
+        DataType type = findTextType(choices);
         yield createCall(
             ScalarFunction.ELEMENT_AT,
-            NestedValues.createArray(
-                Lists.map(
-                    arguments.subList(1, arguments.size()),
-                    value -> createCast(value, DataType.VARCHAR))),
+            NestedValues.createArray(Lists.map(choices, value -> createCast(value, type))),
             // A position below 1 is out of bounds.
             createCall(
                 ScalarFunction.IF,
@@ -146,7 +157,7 @@ final class FunctionCalls {
       case "map" ->
           NestedValues.createMap(selectAlternating(arguments, 0), selectAlternating(arguments, 1));
       case "array" -> NestedValues.createArray(arguments);
-      // The result takes the type of the other branches of a CASE.
+
       case "raise_error" ->
           new Call(
               ScalarFunction.CASE,
@@ -154,13 +165,31 @@ final class FunctionCalls {
                   createCall(
                       ScalarFunction.IS_NULL, createCall(ScalarFunction.RAISE_ERROR, arguments)),
                   Expressions.UNTYPED_NULL),
-              TypeCoercion.NULL_TYPE);
+              DataType.VOID);
       default ->
           createCall(
               ScalarFunction.findBySqlName(name)
                   .orElseThrow(() -> Errors.createUnsupported("The function " + name)),
               arguments);
     };
+  }
+
+  private static DataType findTextType(List<Expression> values) {
+    return values.stream().allMatch(value -> value.type().equals(DataType.BINARY))
+        ? DataType.BINARY
+        : DataType.VARCHAR;
+  }
+
+  static Expression createConcatenation(List<Expression> values) {
+    if (values.isEmpty()) {
+      return createString("");
+    }
+    DataType type = findTextType(values);
+    return createCall(
+        ScalarFunction.CONCAT,
+        Lists.map(
+            values,
+            value -> value.type().equals(DataType.BINARY) ? createCast(value, type) : value));
   }
 
   private static Expression createPatternCall(String name, List<Expression> arguments) {
@@ -224,30 +253,7 @@ final class FunctionCalls {
         Dialect.getCurrent().withAnsi(true).runInScope(() -> createCheckedCast(value, type));
     return cast instanceof Literal || value.type().equals(type)
         ? cast
-        : createTypedCall(
-            ScalarFunction.TRY_CAST,
-            List.of(createCast(value, replaceNullTypes(value.type(), type))),
-            type);
-  }
-
-  /** Gives each untyped NULL in {@code source} the corresponding type in {@code target}. */
-  private static DataType replaceNullTypes(DataType source, DataType target) {
-    if (source.equals(TypeCoercion.NULL_TYPE)) {
-      return target;
-    }
-    return source.isNested() && target.isNested()
-        ? new DataType(
-            source.kind(),
-            0,
-            0,
-            IntStream.range(0, source.children().size())
-                .mapToObj(
-                    index ->
-                        new Field(
-                            source.children().get(index).name(),
-                            replaceNullTypes(source.childType(index), target.childType(index))))
-                .toList())
-        : TypeCoercion.resolveNullTypes(source);
+        : createTypedCall(ScalarFunction.TRY_CAST, List.of(value), type);
   }
 
   static Expression createCheckedCast(Expression value, DataType type) {
@@ -292,6 +298,13 @@ final class FunctionCalls {
       return value;
     }
     throw Errors.createInvalid("Expected a constant integer argument");
+  }
+
+  static double requireConstantDouble(Expression expression) {
+    if (expression instanceof Literal(Number value, _)) {
+      return value.doubleValue();
+    }
+    throw Errors.createInvalid("Expected a constant number argument");
   }
 
   static String requireConstantString(Expression expression) {

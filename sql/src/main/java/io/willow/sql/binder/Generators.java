@@ -43,13 +43,7 @@ final class Generators {
   static BoundQuery bindGenerator(FunctionCall call, ExpressionBinder binder) {
     String name = call.name().replace("_outer", "");
     boolean outer = call.name().endsWith("_outer");
-    List<Expression> arguments =
-        Lists.map(
-            call.arguments(),
-            operand -> {
-              Expression value = binder.bindExpression(operand);
-              return value instanceof Expression.Call ? requireValue(value) : value;
-            });
+    List<Expression> arguments = Lists.map(call.arguments(), binder::bindExpression);
     List<NamedColumn> values =
         switch (name) {
           case "range" -> {

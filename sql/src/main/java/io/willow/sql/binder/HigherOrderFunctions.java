@@ -242,7 +242,7 @@ final class HigherOrderFunctions {
     for (DataType type : types) {
       parameters.add(createParameter(depth, parameters.size(), type));
     }
-    Expression result = requireValue(body.apply(parameters));
+    Expression result = body.apply(parameters);
     return new Call(
         ScalarFunction.LAMBDA, Lists.concat(parameters, List.of(result)), result.type());
   }

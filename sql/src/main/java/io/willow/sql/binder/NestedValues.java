@@ -14,7 +14,6 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
-import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.syntax.ExpressionNode;
@@ -75,7 +74,7 @@ final class NestedValues {
   }
 
   static Expression createArray(List<Expression> elements) {
-    DataType type = Expressions.findUnresolvedCommonType(elements);
+    DataType type = Expressions.findCommonType(elements);
     return new Call(
         ScalarFunction.MAKE_ARRAY,
         Lists.map(elements, element -> createCast(element, type)),
@@ -84,9 +83,7 @@ final class NestedValues {
 
   static Expression createMap(List<Expression> keys, List<Expression> values) {
     DataType type =
-        DataType.map(
-            Expressions.findUnresolvedCommonType(keys),
-            Expressions.findUnresolvedCommonType(values));
+        DataType.map(Expressions.findCommonType(keys), Expressions.findCommonType(values));
     List<Expression> arguments = new ArrayList<>();
     for (int index = 0; index < keys.size(); index++) {
       arguments.add(createCast(keys.get(index), type.childType(0)));
@@ -96,7 +93,13 @@ final class NestedValues {
   }
 
   static Expression zipArrays(List<String> names, List<Expression> arguments) {
-    List<Expression> arrays = Lists.map(arguments, Expressions::requireValue);
+    List<Expression> arrays =
+        Lists.map(
+            arguments,
+            array ->
+                Expressions.isVoid(array)
+                    ? createCast(array, DataType.array(DataType.VOID))
+                    : array);
     arrays.forEach(array -> requireKind("arrays_zip", array, TypeKind.ARRAY));
     DataType struct =
         createStructType(names, Lists.map(arrays, array -> array.type().elementType()));
@@ -144,7 +147,7 @@ final class NestedValues {
   }
 
   static Expression getField(Expression value, int index) {
-    if (value.type().childType(index).equals(TypeCoercion.NULL_TYPE)) {
+    if (value.type().childType(index).equals(DataType.VOID)) {
       return Expressions.UNTYPED_NULL;
     }
     Expression struct = requireValue(value);

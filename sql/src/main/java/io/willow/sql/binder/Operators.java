@@ -52,11 +52,15 @@ record Operators(ExpressionBinder binder) {
             Comparisons.createComparison(
                 ScalarFunction.LESS_THAN_OR_EQUAL, values.get(0), values.get(2)));
       }
-      case IN -> createCall(ScalarFunction.IN, padComparands(bindOperands(operands)));
+      case IN ->
+          createCall(
+              ScalarFunction.IN,
+              Lists.map(padComparands(bindOperands(operands)), Comparisons::normalizeKey));
       case NOT ->
           containsMembership(operands.getFirst())
               ? bindNegation(operands.getFirst())
               : createCall(ScalarFunction.NOT, bindOperands(operands));
+      case CONCAT -> FunctionCalls.createConcatenation(bindOperands(operands));
       case RLIKE -> createCall(ScalarFunction.REGEXP_LIKE, bindOperands(operands));
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO ->
           bindArithmetic(getFunction(operation.operator()), operands);
@@ -66,7 +70,7 @@ record Operators(ExpressionBinder binder) {
       case NEGATE -> FunctionCalls.createSignChange(ScalarFunction.NEGATE, bindOperands(operands));
       case UNARY_PLUS -> {
         Expression operand = binder.bindOperand(operands.getFirst());
-        yield operand.type().equals(DataType.VARCHAR)
+        yield operand.type().equals(DataType.VARCHAR) || Expressions.isVoid(operand)
             ? createCast(operand, DataType.DOUBLE)
             : operand;
       }
@@ -130,7 +134,7 @@ record Operators(ExpressionBinder binder) {
   }
 
   static Expression requireBoolean(Expression condition) {
-    if (!condition.type().equals(DataType.BOOLEAN) && !condition.equals(Expressions.UNTYPED_NULL)) {
+    if (!condition.type().equals(DataType.BOOLEAN) && !Expressions.isVoid(condition)) {
       throw Errors.createInvalid(
           "A condition must be BOOLEAN, got " + requireValue(condition).type());
     }

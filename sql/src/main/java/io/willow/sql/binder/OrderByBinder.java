@@ -21,7 +21,7 @@ record OrderByBinder(ExpressionBinder binder, List<NamedColumn> outputs) {
     for (SortItem item : items) {
       for (ColumnReference column :
           binder.environment.locateErrors(
-              item.key(), () -> Lists.map(bindValues(item.key()), binder::assignColumn))) {
+              item.key(), () -> Lists.map(bindValues(item.key()), binder::assignKey))) {
         keys.add(new SortKey(column, item.descending(), item.nullsFirst()));
       }
     }

@@ -94,8 +94,13 @@ final class Pivots {
     if (!isNullIfAbsent) {
       measures.replaceAll((_, measure) -> AggregateCallBinder.ignoreNulls(measure, binder));
     }
-    List<ColumnReference> keys =
-        Lists.map(listKeptColumns(), column -> binder.assignColumn(column.value()));
+    List<NamedColumn> keptColumns =
+        Lists.map(
+            listKeptColumns(),
+            column ->
+                new NamedColumn(
+                    column.qualifier(), column.name(), binder.assignKey(column.value())));
+    List<ColumnReference> keys = Lists.map(keptColumns, column -> (ColumnReference) column.value());
     Relation aggregate =
         RowAlignment.alignMeasures(
             new Relation.Aggregate(
@@ -104,7 +109,7 @@ final class Pivots {
             aligned -> aligned);
     return new BoundQuery(
         Relation.Project.appendColumns(aggregate, isNullIfAbsent ? nullIfAbsentResults : results),
-        Lists.concat(listKeptColumns(), outputs));
+        Lists.concat(keptColumns, outputs));
   }
 
   private ColumnReference addResult(

@@ -48,9 +48,9 @@ final class SelectBinder {
     Map<ColumnReference, Map<String, ColumnReference>> namesByColumn = new HashMap<>();
     for (NamedColumn item : bindItems()) {
       String name = item.name().isEmpty() ? "_c" + outputs.size() : item.name();
+      Expression value = select.distinct() ? Comparisons.normalizeKey(item.value()) : item.value();
       outputs.add(
-          new NamedColumn(
-              "", name, assignOutput(new NamedColumn("", name, item.value()), namesByColumn)));
+          new NamedColumn("", name, assignOutput(new NamedColumn("", name, value), namesByColumn)));
     }
     applyFilter(select.qualify());
     binder.names.enterOrderBy(select);

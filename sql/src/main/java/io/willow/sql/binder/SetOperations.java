@@ -87,8 +87,13 @@ final class SetOperations {
 
   private static BoundQuery applyOperation(
       SetOperation operation, BoundQuery left, BoundQuery right, Environment environment) {
-    BoundQuery union = createUnion(List.of(left, right), environment.allocator());
     boolean keepsDuplicates = operation.keepsDuplicates();
+    boolean comparesRows = !keepsDuplicates || operation.kind() != SetOperation.Kind.UNION;
+    BoundQuery union =
+        createUnion(
+            Lists.map(
+                List.of(left, right), input -> comparesRows ? normalizeColumns(input) : input),
+            environment.allocator());
     List<ColumnReference> columns = union.relation().columns();
     if (operation.kind() == SetOperation.Kind.UNION) {
       return keepsDuplicates
@@ -119,6 +124,15 @@ final class SetOperations {
             Project.create(sets.getLast(), List.of(), rightColumns),
             Equality.equateCopies(rightColumns)),
         union.columns());
+  }
+
+  private static BoundQuery normalizeColumns(BoundQuery query) {
+    return new BoundQuery(
+        query.relation(),
+        Lists.map(
+            query.columns(),
+            column ->
+                new NamedColumn("", column.name(), Comparisons.normalizeKey(column.value()))));
   }
 
   private static BoundQuery createUnion(List<BoundQuery> inputs, ColumnAllocator allocator) {

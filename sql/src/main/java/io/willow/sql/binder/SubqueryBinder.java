@@ -4,7 +4,6 @@ import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createConjunction;
 import static io.willow.sql.logical.Expressions.createLong;
 import static io.willow.sql.logical.Expressions.createString;
-import static io.willow.sql.logical.Expressions.requireValue;
 import static io.willow.sql.logical.Expressions.substitute;
 
 import io.willow.columnar.DataType;
@@ -151,7 +150,7 @@ record SubqueryBinder(ExpressionBinder binder) {
       throw Errors.createInvalid(
           "A scalar subquery must have one column, got " + subquery.columns().size());
     }
-    Expression value = requireValue(subquery.columns().getFirst().value());
+    Expression value = subquery.columns().getFirst().value();
     Expression overAggregate = value;
     Relation relation = subquery.relation();
     while (relation instanceof Project project) {
@@ -225,7 +224,10 @@ record SubqueryBinder(ExpressionBinder binder) {
     return IntStream.range(0, values.size())
         .mapToObj(
             index ->
-                createCall(comparison, values.get(index), subquery.columns().get(index).value()))
+                createCall(
+                    comparison,
+                    Comparisons.normalizeKey(values.get(index)),
+                    Comparisons.normalizeKey(subquery.columns().get(index).value())))
         .toList();
   }
 

@@ -2,7 +2,6 @@ package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
-import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
 import io.willow.plan.AggregateFunction;
@@ -59,7 +58,7 @@ final class WindowBinder {
     }
     Specification window = resolveWindow(over.window(), new HashSet<>());
     List<ColumnReference> partitionKeys =
-        Lists.map(window.partitionKeys(), key -> binder.assignColumn(binder.bindExpression(key)));
+        Lists.map(window.partitionKeys(), key -> binder.assignKey(binder.bindExpression(key)));
     List<SortKey> orderKeys = new OrderByBinder(binder, List.of()).bindItems(window.order());
     List<ColumnReference> operands = new ArrayList<>();
     Frame frame = bindFrame(window.frame(), orderKeys, operands);
@@ -282,9 +281,9 @@ final class WindowBinder {
 
   /** The default of LAG or LEAD takes the type of the value. */
   private static Expression castDefault(Expression defaultValue, Expression value) {
-    return value.equals(Expressions.UNTYPED_NULL)
+    return Expressions.isVoid(value)
         ? defaultValue
-        : FunctionCalls.createCheckedCast(defaultValue, requireValue(value).type());
+        : FunctionCalls.createCheckedCast(defaultValue, value.type());
   }
 
   private int addOperand(Expression value, List<ColumnReference> operands) {

@@ -28,7 +28,7 @@ public final class Expressions {
   public static final Literal FALSE = new Literal(false, DataType.BOOLEAN);
 
   /** The literal NULL before its context gives it a type. */
-  public static final Literal UNTYPED_NULL = new Literal(null, TypeCoercion.NULL_TYPE);
+  public static final Literal UNTYPED_NULL = new Literal(null, DataType.VOID);
 
   public static final Set<ScalarFunction> COMPARISONS =
       Set.of(
@@ -67,9 +67,7 @@ public final class Expressions {
     Signature.Binding binding =
         function.bind(
             arguments.stream()
-                .map(
-                    argument ->
-                        argument.type().equals(TypeCoercion.NULL_TYPE) ? null : argument.type())
+                .map(argument -> argument.type().equals(DataType.VOID) ? null : argument.type())
                 .toList(),
             Dialect.getCurrent().isAnsi());
     List<Expression> castArguments =
@@ -126,11 +124,6 @@ public final class Expressions {
     if (expression.equals(UNTYPED_NULL)) {
       return new Literal(null, type);
     }
-    if (expression instanceof Call call && call.type().equals(TypeCoercion.NULL_TYPE)) {
-      // Such a call is a CASE whose only result is NULL.
-      return new Call(
-          call.function(), List.of(call.arguments().getFirst(), new Literal(null, type)), type);
-    }
     if (expression instanceof Call call && takesElementTypes(call, type)) {
       return new Call(
           call.function(),
@@ -143,7 +136,7 @@ public final class Expressions {
               .toList(),
           type);
     }
-    return createTypedCall(ScalarFunction.CAST, List.of(requireValue(expression)), type);
+    return createTypedCall(ScalarFunction.CAST, List.of(expression), type);
   }
 
   /** Returns whether a cast of {@code call} can be applied to the arguments of that constructor. */
@@ -154,27 +147,20 @@ public final class Expressions {
         && call.type().children().size() == type.children().size();
   }
 
-  /** Gives each untyped NULL its default type. */
-  public static Expression requireValue(Expression expression) {
-    return createCast(expression, resolveType(expression.type()));
+  public static boolean isVoid(Expression expression) {
+    return expression.type().equals(DataType.VOID);
   }
 
-  private static DataType resolveType(DataType type) {
-    return type.equals(TypeCoercion.NULL_TYPE)
-        ? DataType.INTEGER
-        : TypeCoercion.resolveNullTypes(type);
+  /** Casts a VOID to INT, for a use that needs another type. */
+  public static Expression requireValue(Expression expression) {
+    return isVoid(expression) ? createCast(expression, DataType.INTEGER) : expression;
   }
 
   public static DataType findCommonType(List<? extends Expression> expressions) {
-    return resolveType(findUnresolvedCommonType(expressions));
-  }
-
-  /** Like {@link #findCommonType}, but keeps the NULL type where no expression has another. */
-  public static DataType findUnresolvedCommonType(List<? extends Expression> expressions) {
     return expressions.stream()
         .map(Expression::type)
         .reduce(
-            TypeCoercion.NULL_TYPE,
+            DataType.VOID,
             (left, right) ->
                 TypeCoercion.findCommonType(left, right, Dialect.getCurrent().isAnsi())
                     .orElseThrow(

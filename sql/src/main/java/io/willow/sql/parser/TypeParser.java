@@ -39,7 +39,7 @@ public final class TypeParser {
 
   /** Returns Spark's name of a type. */
   public static String formatType(DataType type) {
-    if (type.equals(TypeCoercion.NULL_TYPE)) {
+    if (type.equals(DataType.VOID)) {
       return "void";
     }
     if (type.equals(TypeCoercion.CALENDAR_INTERVAL)) {
@@ -98,6 +98,7 @@ public final class TypeParser {
       case "DOUBLE" -> DataType.DOUBLE;
       case "STRING", "VARCHAR", "CHAR", "CHARACTER", "TEXT" -> DataType.VARCHAR;
       case "BINARY", "VARBINARY", "BLOB" -> DataType.BINARY;
+      case "VOID" -> DataType.VOID;
       case "DATE" -> DataType.DATE;
       case "TIMESTAMP" -> context.settings.getTimestampType();
       case "TIMESTAMP_LTZ" -> DataType.TIMESTAMP;

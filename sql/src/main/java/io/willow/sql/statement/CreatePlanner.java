@@ -7,6 +7,7 @@ import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.plan.TypeCoercion;
 import io.willow.spi.PartitionField;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
@@ -38,7 +39,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
         create.query() != null
             ? planner.bindQuery(create.query())
             : JobPlanner.createEmptyQuery(declared.schema());
-    Schema schema = requireDistinctNames(JobPlanner.getSchema(query));
+    Schema schema = requireDistinctNames(getStoredSchema(query));
     Map<String, String> properties = new TreeMap<>(declared.properties());
     for (NamedColumn column : query.columns()) {
       new ColumnRules(planner.findStringLength(column), false, null, null)
@@ -142,8 +143,7 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     }
     BoundQuery query = new JobPlanner(context).bindQuery(view.query());
     List<String> queryNames = Lists.map(query.columns(), NamedColumn::name);
-    Schema schema =
-        requireDistinctNames(JobPlanner.getSchema(query.applyAlias("", view.columns())));
+    Schema schema = requireDistinctNames(getStoredSchema(query.applyAlias("", view.columns())));
     List<String> names = Lists.map(schema.names(), TableScope::quoteName);
     // The line break ends a trailing comment.
     String subquery = " FROM (" + view.queryText() + "\n)";
@@ -158,6 +158,13 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
       text = "SELECT *" + subquery + " AS v(" + String.join(", ", names) + ")";
     }
     return new PlannedStatement.CreateView(view.prefix() + text, schema, view.ifExists());
+  }
+
+  private static Schema getStoredSchema(BoundQuery query) {
+    return new Schema(
+        Lists.map(
+            query.columns(),
+            column -> new Field(column.name(), TypeCoercion.toStoredType(column.value().type()))));
   }
 
   private static Optional<String> findDuplicate(List<String> names) {

@@ -3,11 +3,11 @@ package io.willow.plan;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 
-/** The columns that a Parquet scan can produce besides those of its table. */
+/** The columns that a scan can produce besides those of its table. */
 public final class MetadataColumns {
   public static final Field FILE_NAME = new Field("$file_name", DataType.VARCHAR);
 
-  /** Distinguishes the rows of one file, in every attempt alike. */
+  /** Distinguishes the rows of one file, in every attempt alike. It ascends in a text file. */
   public static final Field ROW_ID = new Field("$row_id", DataType.BIGINT);
 
   /** Orders an Iceberg file among the table's commits. */

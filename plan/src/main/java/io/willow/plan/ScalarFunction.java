@@ -281,7 +281,8 @@ public enum ScalarFunction {
   JSON_OBJECT_KEYS("json_object_keys", "VARCHAR -> ARRAY<VARCHAR>"),
   /**
    * Parses a string as the nested type of the call. Except for {@code json_tuple}, it also takes
-   * the patterns of DATE, TIMESTAMP and TIMESTAMP_NTZ, which are empty for the defaults.
+   * the patterns of DATE, TIMESTAMP and TIMESTAMP_NTZ, which are empty for the defaults, a list
+   * such as {@code allowComments=true}, and whether an error fails the job.
    */
   FROM_JSON(""),
   /** Takes the value, the same patterns, and whether to omit NULL fields. */

@@ -63,16 +63,47 @@ final class JsonFunctions {
           }
         };
       }
-      case FROM_JSON ->
-          readDocument(
-              bound.argumentTypes().size() == 1 ? FACTORY : FROM_JSON_FACTORY,
-              new JsonReader(bound)::readDocument,
-              JsonReader::setMalformedResult);
+      case FROM_JSON -> {
+        JsonReader reader = new JsonReader(bound);
+        ParsedArgument<RowFunction> parser =
+            new ParsedArgument<>(
+                4,
+                syntax ->
+                    readDocument(
+                        bound.argumentTypes().size() == 1 ? FACTORY : configureFactory(syntax),
+                        reader::readDocument,
+                        JsonReader::setMalformedResult));
+        yield call -> parser.get(call).compute(call);
+      }
       case JSON_ARRAY_LENGTH -> readDocument(JsonFunctions::countElements);
       case JSON_OBJECT_KEYS -> readDocument(JsonFunctions::listKeys);
       case TO_JSON -> createWriter(bound);
       default -> null;
     };
+  }
+
+  private static JsonFactory configureFactory(String options) {
+    if (options.isEmpty()) {
+      return FROM_JSON_FACTORY;
+    }
+    JsonFactoryBuilder builder = new JsonFactoryBuilder(FROM_JSON_FACTORY);
+    for (String option : options.split(",", -1)) {
+      String[] parts = option.split("=", 2);
+      builder.configure(
+          switch (parts[0]) {
+            case "allowComments" -> JsonReadFeature.ALLOW_JAVA_COMMENTS;
+            case "allowUnquotedFieldNames" -> JsonReadFeature.ALLOW_UNQUOTED_FIELD_NAMES;
+            case "allowSingleQuotes" -> JsonReadFeature.ALLOW_SINGLE_QUOTES;
+            case "allowNumericLeadingZeros" -> JsonReadFeature.ALLOW_LEADING_ZEROS_FOR_NUMBERS;
+            case "allowNonNumericNumbers" -> JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS;
+            case "allowBackslashEscapingAnyCharacter" ->
+                JsonReadFeature.ALLOW_BACKSLASH_ESCAPING_ANY_CHARACTER;
+            case "allowUnquotedControlChars" -> JsonReadFeature.ALLOW_UNESCAPED_CONTROL_CHARS;
+            default -> throw new IllegalArgumentException("Unknown JSON option " + option);
+          },
+          Boolean.parseBoolean(parts[1]));
+    }
+    return builder.build();
   }
 
   private static RowFunction createWriter(BoundCall bound) {

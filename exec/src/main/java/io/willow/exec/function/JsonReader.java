@@ -48,10 +48,21 @@ final class JsonReader {
     } else if (!tryRead(parser, type, call.getResultAddress(), call.getBuffer())) {
       setMalformedResult(call);
     }
+    if (hasMismatch) {
+      failIfStrict(call);
+    }
+  }
+
+  private static void failIfStrict(Invocation call) {
+    if (call.getBoolean(5, false)) {
+      throw new IllegalArgumentException(
+          "The document is malformed or does not fit the schema, and the mode is FAILFAST");
+    }
   }
 
   /** As in Spark, a malformed document gives a struct of NULLs, or NULL for another type. */
   static void setMalformedResult(Invocation call) {
+    failIfStrict(call);
     if (call.getResultType().kind() != TypeKind.STRUCT) {
       call.setNull();
       return;

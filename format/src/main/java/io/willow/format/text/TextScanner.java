@@ -32,6 +32,9 @@ public final class TextScanner {
   private final FileFormat.Text format;
   private final InputFile file;
 
+  /** Ascends through the file, because a record has at least one byte. */
+  private long nextRowId;
+
   public TextScanner(ScanContext context, ScanSplit split, FileFormat.Text format, InputFile file) {
     this.context = context;
     this.split = split;
@@ -62,6 +65,7 @@ public final class TextScanner {
             context.columns(),
             SparkValues.parseZone(context.settings().timeZone()).normalized());
     try (TextInput input = text.openRange(start, end)) {
+      nextRowId = start + context.cursor().getStartRow();
       scanRecords(openRecords(text, input, scan, start == 0), input, filter);
     } catch (MalformedDataException e) {
       if (end - start == split.file().length()) {
@@ -101,6 +105,7 @@ public final class TextScanner {
   private void scanRecords(RecordReader reader, TextInput input, Residual filter)
       throws IOException {
     int columnCount = context.columns().size();
+    int rowIdColumn = context.columns().fields().indexOf(MetadataColumns.ROW_ID);
     int maxRows = Math.clamp(MAX_BATCH_VALUES / (columnCount + 1), 1, context.getMaxBatchRows());
     List<@Nullable Object[]> rows = new ArrayList<>();
     InputCursor cursor = context.cursor();
@@ -123,8 +128,12 @@ public final class TextScanner {
         hasRecords = outcome != RecordReader.Outcome.END;
         rowCount += hasRecords ? 1 : 0;
         if (outcome == RecordReader.Outcome.ROW) {
+          if (rowIdColumn >= 0) {
+            row[rowIdColumn] = nextRowId;
+          }
           rows.add(row);
         }
+        nextRowId++;
       }
       long startNanos = System.nanoTime();
       pushRows(rows, filter);

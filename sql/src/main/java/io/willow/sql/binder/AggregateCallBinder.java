@@ -192,18 +192,7 @@ final class AggregateCallBinder {
       }
       if (name.equals("try_avg")) {
         Expression sum =
-            new AggregateCallBinder(
-                    new FunctionCall(
-                        syntax.span(),
-                        "try_sum",
-                        syntax.arguments(),
-                        syntax.distinct(),
-                        syntax.filter(),
-                        List.of(),
-                        false),
-                    binder,
-                    groups,
-                    evaluator)
+            new AggregateCallBinder(syntax.withName("try_sum"), binder, groups, evaluator)
                 .bindValues(values, keys);
         amount = createCall(ScalarFunction.NVL2, sum, amount, Expressions.UNTYPED_NULL);
       }

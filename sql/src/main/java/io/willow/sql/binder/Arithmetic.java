@@ -45,10 +45,11 @@ final class Arithmetic {
       ScalarFunction function, Expression left, Expression right) {
     // One order makes a + b and b + a the same grouping key.
     if ((function == ScalarFunction.ADD || function == ScalarFunction.MULTIPLY)
-        && left instanceof ColumnReference first
         && right instanceof ColumnReference second
-        && first.index() > second.index()) {
-      return createNumericOperation(function, second, first);
+        && (left instanceof ColumnReference first
+            ? first.index() > second.index()
+            : left instanceof Literal)) {
+      return createNumericOperation(function, /* left= */ right, /* right= */ left);
     }
     DataType commonType = findOperandType(left, right, DataType.DOUBLE);
     if (!commonType.isNumeric()) {

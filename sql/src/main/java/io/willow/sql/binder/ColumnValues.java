@@ -13,9 +13,11 @@ import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.ColumnAllocator;
+import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
+import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.syntax.ColumnRules;
 import io.willow.sql.syntax.ColumnRules.StringLength;
 import java.util.ArrayList;
@@ -28,11 +30,17 @@ public final class ColumnValues {
   private ColumnValues() {}
 
   /**
-   * Casts {@code value} by Spark's ANSI store assignment policy. {@code byName} matches the fields
-   * of structs by name.
+   * Casts {@code value} by Spark's store assignment policy. {@code byName} matches the fields of
+   * structs by name.
    */
-  public static Expression assignValue(Expression value, Field column, boolean byName) {
+  public static Expression assignValue(
+      Expression value, Field column, boolean byName, SessionSettings settings) {
     Expression source = byName ? NestedReordering.reorderFields(value, column.type()) : value;
+    if (settings.hasLegacyAssignment()) {
+      return Dialect.getCurrent()
+          .withAnsi(false)
+          .runInScope(() -> FunctionCalls.createCheckedCast(source, column.type()));
+    }
     boolean isAssignable =
         source.type().equals(DataType.VARCHAR)
             ? column.type().equals(DataType.VARCHAR)

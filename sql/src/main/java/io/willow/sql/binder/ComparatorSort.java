@@ -1,6 +1,9 @@
 package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createCast;
+import static io.willow.sql.logical.Expressions.createInteger;
+import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.substitute;
 
 import io.willow.plan.Expression;
@@ -15,16 +18,29 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Binds {@code array_sort} with a comparator as a stable sort by a key. The comparator must depend
- * only on how one expression of the left element compares with the same expression of the right.
+ * Binds {@code array_sort} with a comparator. If that depends only on how one expression of the
+ * left element compares with the same expression of the right, it is a stable sort by that key.
+ * Otherwise, or if a key is NULL, all pairs are compared.
  */
 record ComparatorSort(Expression leftKey, Expression rightKey) {
+  /** Gives the inner transform parameters that no lambda inside the comparator has. */
+  private static final int INNER_DEPTH = 1000;
+
   static Expression createSort(
       Expression array, int depth, Function<List<Expression>, Expression> comparator) {
     // The left parameter is also the element parameter of a transform at this depth.
     Expression left = HigherOrderFunctions.createParameter(depth, 1, array.type().elementType());
     Expression right = HigherOrderFunctions.createParameter(depth, 2, left.type());
     Expression body = comparator.apply(List.of(left, right));
+    Expression byRank =
+        sortByRank(
+            array,
+            depth,
+            substitute(
+                body,
+                Map.of(
+                    right,
+                    HigherOrderFunctions.createParameter(depth + INNER_DEPTH, 1, left.type()))));
     for (Expression key : streamSubexpressions(body).toList()) {
       ComparatorSort sort = new ComparatorSort(key, substitute(key, Map.of(left, right)));
       int signIfLess = sort.evaluateSign(body, -1).orElse(0);
@@ -32,18 +48,86 @@ record ComparatorSort(Expression leftKey, Expression rightKey) {
           && sort.evaluateSign(body, 1).orElse(0) == -signIfLess
           && sort.evaluateSign(body, 0).isPresent()
           && streamSubexpressions(key).noneMatch(right::equals)) {
+        Expression hasNullKey =
+            createCall(
+                ScalarFunction.ARRAY_CONTAINS,
+                HigherOrderFunctions.createTransform(
+                    array, depth, _ -> createCall(ScalarFunction.IS_NULL, key)),
+                Expressions.TRUE);
         return createCall(
             ScalarFunction.IF,
-            createCall(
-                ScalarFunction.GREATER_THAN,
-                createCall(ScalarFunction.SIZE, array),
-                Expressions.createInteger(1)),
-            sortByKey(array, depth, rejectNull(key), /* ascending= */ signIfLess < 0),
-            array);
+            hasNullKey,
+            byRank,
+            sortByKey(array, depth, key, /* ascending= */ signIfLess < 0));
       }
     }
-    throw Errors.createUnsupported(
-        "A comparator that does more than compare one key of two elements");
+    return byRank;
+  }
+
+  /**
+   * Counts the predecessors of each element. {@code order} compares the element of a transform at
+   * {@code depth} with that of an inner one. The counts are distinct only if it is a consistent
+   * order; otherwise Spark's result depends on its sorting algorithm.
+   */
+  private static Expression sortByRank(Expression array, int depth, Expression order) {
+    Expression sign =
+        createCall(
+            ScalarFunction.COALESCE,
+            order,
+            createCast(
+                createCall(
+                    ScalarFunction.RAISE_ERROR,
+                    createString("The comparator of array_sort returned NULL")),
+                order.type()));
+    Expression entries =
+        createCall(
+            ScalarFunction.SORT_ARRAY,
+            HigherOrderFunctions.createTransform(
+                array,
+                depth,
+                outer -> {
+                  Expression follows =
+                      HigherOrderFunctions.createTransform(
+                          array,
+                          depth + INNER_DEPTH,
+                          inner ->
+                              Operators.createCase(
+                                  List.of(
+                                      createCall(
+                                          ScalarFunction.EQUAL, outer.getFirst(), inner.getFirst()),
+                                      createCall(
+                                          ScalarFunction.GREATER_THAN,
+                                          outer.getFirst(),
+                                          inner.getFirst())),
+                                  List.of(
+                                      Expressions.FALSE,
+                                      createCall(
+                                          ScalarFunction.GREATER_THAN_OR_EQUAL,
+                                          sign,
+                                          createInteger(0)),
+                                      createCall(
+                                          ScalarFunction.GREATER_THAN, sign, createInteger(0)))));
+                  return NestedValues.createStruct(
+                      List.of("rank", "element"),
+                      List.of(
+                          createCall(
+                              ScalarFunction.SIZE,
+                              createCall(ScalarFunction.ARRAY_REMOVE, follows, Expressions.FALSE)),
+                          outer.getLast()));
+                }));
+    Expression isConsistent =
+        createCall(
+            ScalarFunction.OR,
+            createCall(
+                ScalarFunction.EQUAL,
+                NestedValues.createFieldAccess(entries, "rank"),
+                HigherOrderFunctions.createTransform(array, depth, List::getFirst)),
+            createCall(ScalarFunction.IS_NULL, array),
+            Expressions.createFailingCondition(
+                "The comparator of array_sort is not a consistent order; make it handle NULL and ties"));
+    return Operators.createCase(
+        List.of(isConsistent),
+        List.of(NestedValues.createFieldAccess(entries, "element"), Expressions.UNTYPED_NULL));
   }
 
   private static Stream<Expression> streamSubexpressions(Expression expression) {
@@ -123,18 +207,5 @@ record ComparatorSort(Expression leftKey, Expression rightKey) {
           case GREATER_THAN_OR_EQUAL -> order >= 0 ? 1 : 0;
           default -> null;
         });
-  }
-
-  /** With a NULL key the comparator is not a total order, so no sort by key can match it. */
-  private static Expression rejectNull(Expression key) {
-    Expression error =
-        Expressions.createFailingCondition(
-            "The comparator of array_sort defines no order for a NULL key; use coalesce on the"
-                + " key");
-    return createCall(
-        ScalarFunction.IF,
-        createCall(ScalarFunction.IS_NULL, key),
-        new Call(ScalarFunction.CASE, List.of(error, key), key.type()),
-        key);
   }
 }

@@ -13,7 +13,6 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.MetadataColumns;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
@@ -40,7 +39,9 @@ import io.willow.sql.syntax.ExpressionNode.Star;
 import io.willow.sql.syntax.ExpressionNode.Subquery;
 import io.willow.sql.syntax.Operator;
 import io.willow.sql.syntax.QueryNode.Select;
+import io.willow.sql.syntax.WindowDefinition;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -75,8 +76,10 @@ final class ExpressionBinder {
   private final Map<ColumnReference, Expression> pendingAssignments = new LinkedHashMap<>();
   private final IdentityHashMap<ExpressionNode, Expression> boundValues = new IdentityHashMap<>();
 
+  private final IdentityHashMap<ExpressionNode, Expression> valuesByNode = new IdentityHashMap<>();
   private @Nullable WindowBinder windowBinder;
   private @Nullable Function<FunctionCall, Expression> aggregateBinder;
+  private @Nullable Expression fileUri;
   private Relation relation;
 
   private int depth;
@@ -205,9 +208,22 @@ final class ExpressionBinder {
     checkDepth(++depth);
     Expression expression = environment.locateErrors(node, () -> bindNode(node));
     depth--;
+    if (!environment.isMacro()) {
+      valuesByNode.put(node, expression);
+    }
     return environment.getSettings().keepsLastMapValue()
         ? DuplicateMapKeys.keepLastValues(expression)
         : expression;
+  }
+
+  /** Returns the last result of {@link #bindOperand} for {@code node}, or null. */
+  @Nullable Expression findValue(ExpressionNode node) {
+    return valuesByNode.get(node);
+  }
+
+  /** Returns the definition of a window that has been bound. */
+  WindowDefinition.Specification resolveWindow(WindowDefinition window) {
+    return requireNonNull(windowBinder).resolveWindow(window, new HashSet<>());
   }
 
   private Expression bindNode(ExpressionNode node) {
@@ -232,7 +248,10 @@ final class ExpressionBinder {
       case Cast cast -> FunctionCalls.bindCast(cast, bindOperand(cast.value()));
       case Assignment assignment ->
           ColumnValues.assignValue(
-              bindOperand(assignment.value()), assignment.column(), /* byName= */ true);
+              bindOperand(assignment.value()),
+              assignment.column(),
+              /* byName= */ true,
+              environment.getSettings());
       case MetadataColumn column ->
           rememberValue(node, ScanMetadata.bindColumn(column.field(), this));
       case FieldAccess access ->
@@ -282,15 +301,11 @@ final class ExpressionBinder {
     if (name.equals("struct") || name.equals("arrays_zip")) {
       return NestedValues.bindNamedFields(call.arguments(), name.equals("arrays_zip"), this);
     }
-    if (Set.of("rand", "random", "uuid", "monotonically_increasing_id").contains(name)) {
+    if (call.isRandom() || name.equals("monotonically_increasing_id")) {
       return rememberValue(call, RandomFunctions.bindCall(call, this));
     }
     if (name.equals("input_file_name")) {
-      return rememberValue(
-          call,
-          expandMacro(
-              requireNonNull(FunctionMacros.findMacro("_file_uri", 1)),
-              List.of(ScanMetadata.bindColumn(MetadataColumns.FILE_NAME, this))));
+      return getFileUri();
     }
     List<Expression> arguments = bindArguments(call.arguments());
     if (FunctionMacros.findMacro(name, arguments.size()) instanceof FunctionMacros.Macro macro) {
@@ -304,6 +319,14 @@ final class ExpressionBinder {
             grouping.createGroupingId(arguments),
             name.equals("grouping") ? DataType.TINYINT : DataType.BIGINT)
         : FunctionCalls.createFunctionCall(name, arguments, environment);
+  }
+
+  /** All references are one expression, so that GROUP BY can name it. */
+  Expression getFileUri() {
+    if (fileUri == null) {
+      fileUri = ScanMetadata.bindFileUri(this);
+    }
+    return fileUri;
   }
 
   /**

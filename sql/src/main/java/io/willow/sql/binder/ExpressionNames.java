@@ -1,12 +1,15 @@
 package io.willow.sql.binder;
 
+import static io.willow.sql.logical.Expressions.createCast;
 import static java.util.stream.Collectors.joining;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.IntervalField;
 import io.willow.columnar.IntervalText;
+import io.willow.columnar.TypeKind;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Literal;
+import io.willow.plan.TypeCoercion;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.IntervalLiteral;
 import io.willow.sql.parser.TypeParser;
@@ -31,20 +34,20 @@ import io.willow.sql.syntax.ExpressionNode.Row;
 import io.willow.sql.syntax.ExpressionNode.ScalarSubquery;
 import io.willow.sql.syntax.ExpressionNode.Star;
 import io.willow.sql.syntax.Operator;
+import io.willow.sql.syntax.SortItem;
 import io.willow.sql.syntax.Span;
-import io.willow.sql.syntax.WindowDefinition;
 import io.willow.sql.syntax.WindowDefinition.FrameBound;
 import io.willow.sql.syntax.WindowDefinition.FrameClause;
-import io.willow.sql.syntax.WindowDefinition.Reference;
 import io.willow.sql.syntax.WindowDefinition.Specification;
-import java.math.BigDecimal;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Objects;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Names a column that has no alias after its expression, as Spark does. */
@@ -52,22 +55,28 @@ final class ExpressionNames {
   /** Bounds the name of a long IN list or CASE. */
   private static final int MAX_NAME_LENGTH = 1_000;
 
-  private static final Pattern UPPER_CASE_FUNCTION =
-      Pattern.compile(
-          "a?(sin|cos|tan)h?|ceil|floor|sqrt|exp|log\\d*|pow(er)?|(dense_|percent_)?rank");
+  private static final String LAMBDA_VARIABLE = "namedlambdavariable()";
 
-  /** By name and argument count. */
-  private static final Map<String, String> DEFAULT_ARGUMENTS =
-      Map.of("round/1", ", 0", "bround/1", ", 0", "split/2", ", -1", "percentile/2", ", 1");
+  private final ExpressionBinder binder;
+  private final Deque<List<String>> lambdaParameters = new ArrayDeque<>();
 
-  private final Scope scope;
-
-  ExpressionNames(Scope scope) {
-    this.scope = scope;
+  /** {@code binder} has bound the expressions. */
+  ExpressionNames(ExpressionBinder binder) {
+    this.binder = binder;
   }
 
   String deriveName(ExpressionNode item) {
-    return findOwnName(item) instanceof String name ? name : formatExpression(item);
+    boolean isComputedField =
+        item instanceof FieldAccess || (item instanceof ColumnName name && isCurrentValue(name));
+    return !isComputedField && findOwnName(item) instanceof String name
+        ? name
+        : formatExpression(item);
+  }
+
+  private boolean isCurrentValue(ColumnName name) {
+    return name.isSimple()
+        && name.parts().getFirst().matches("(?i)current_(date|timestamp)")
+        && binder.findValue(name) instanceof Literal;
   }
 
   /** Returns an alias, or the name of a column or field that is at most cast. */
@@ -94,11 +103,14 @@ final class ExpressionNames {
     String text =
         switch (node) {
           case Constant constant -> formatValue(constant.literal().value());
-          case ColumnName name -> String.join(".", scope.stripQualifier(name.parts()));
+          case ColumnName name -> formatName(name);
           case Alias alias -> formatExpression(alias.value()) + " AS " + alias.names().getFirst();
           case FieldAccess access -> formatExpression(access.value()) + "." + access.field();
           case Cast(Span span, Constant value, DataType type, _) when span.equals(value.span()) ->
-              formatType(type) + " '" + formatExpression(value) + "'";
+              formatType(type) + " '" + formatDatetime(node, value) + "'";
+          case Cast(_, Constant(_, Literal literal), DataType type, _)
+              when literal.value() == null && type.isNested() ->
+              "NULL";
           case Cast cast ->
               "%sCAST(%s AS %s)"
                   .formatted(
@@ -109,23 +121,86 @@ final class ExpressionNames {
           case Operation operation -> formatOperation(operation);
           case Case branches -> formatCase(branches);
           case FunctionCall call -> formatCall(call);
-          case Over over -> formatCall(over.call()) + " OVER " + formatWindow(over);
-          case Row row -> "struct(" + formatList(row.fields()) + ")";
-          case Star _ -> "*";
-          case Lambda _ -> "lambdafunction()";
-          case ScalarSubquery _ -> "scalarsubquery()";
-          case Exists _ -> "exists()";
-          case AnyComparison any -> "(" + formatExpression(any.value()) + " IN (listquery()))";
+          case Over over ->
+              formatCall(over.call())
+                  + (over.call().ignoreNulls() && over.call().name().equals("nth_value")
+                      ? " ignore nulls"
+                      : "")
+                  + " OVER "
+                  + formatWindow(over);
+          case Row row -> formatRow(row);
+          case Star star ->
+              String.join(", ", Lists.map(binder.scope.expandStar(star), NamedColumn::name));
+          case Lambda lambda -> formatLambda(lambda);
+          case ScalarSubquery query -> "scalarsubquery(" + formatCorrelation(query) + ")";
+          case Exists query -> "exists(" + formatCorrelation(query) + ")";
+          case AnyComparison any ->
+              "("
+                  + formatExpression(any.value())
+                  + " IN (listquery("
+                  + formatCorrelation(any)
+                  + ")))";
           case GroupingSets _, Assignment _, MetadataColumn _ -> "";
         };
     return text.length() > MAX_NAME_LENGTH ? text.substring(0, MAX_NAME_LENGTH) : text;
+  }
+
+  private String formatName(ColumnName name) {
+    List<String> parts = name.parts();
+    if (lambdaParameters.stream()
+        .flatMap(List::stream)
+        .anyMatch(parts.getFirst()::equalsIgnoreCase)) {
+      return String.join(".", Lists.replace(parts, 0, LAMBDA_VARIABLE));
+    }
+    if (isCurrentValue(name)) {
+      return parts.getFirst().toLowerCase(Locale.ROOT) + "()";
+    }
+    List<String> path = binder.scope.stripQualifier(parts);
+    if (!path.isEmpty()) {
+      return String.join(".", path);
+    }
+    return binder.names.isAlias(name)
+        ? "lateralAliasReference(" + String.join(".", parts) + ")"
+        : parts.getLast();
+  }
+
+  /** A typed literal has the text of its value in the session's zone. */
+  private String formatDatetime(ExpressionNode literal, Constant text) {
+    return binder.findValue(literal) instanceof Literal value
+            && createCast(value, DataType.VARCHAR) instanceof Literal(String canonical, _)
+        ? canonical
+        : formatExpression(text);
+  }
+
+  private String formatRow(Row row) {
+    return IntStream.range(0, row.fields().size())
+        .mapToObj(
+            index ->
+                Objects.toString(findOwnName(row.fields().get(index)), "col" + (index + 1))
+                    + ", "
+                    + formatExpression(row.fields().get(index).stripAlias()))
+        .collect(joining(", ", "named_struct(", ")"));
+  }
+
+  private String formatLambda(Lambda lambda) {
+    lambdaParameters.push(lambda.parameters());
+    String body = formatExpression(lambda.body());
+    lambdaParameters.pop();
+    return "lambdafunction("
+        + body
+        + (", " + LAMBDA_VARIABLE).repeat(lambda.parameters().size())
+        + ")";
+  }
+
+  private String formatCorrelation(ExpressionNode.Subquery subquery) {
+    return formatList(List.copyOf(binder.names.listCorrelatedNames(subquery)));
   }
 
   private static String formatValue(@Nullable Object value) {
     return switch (value) {
       case null -> "NULL";
       case byte[] bytes -> "X'" + HexFormat.of().withUpperCase().formatHex(bytes) + "'";
-      case BigDecimal decimal -> decimal.toPlainString();
+
       default -> value.toString();
     };
   }
@@ -142,30 +217,66 @@ final class ExpressionNames {
     if (isCastFunction(call)) {
       return formatExpression(call.arguments().getFirst());
     }
-    // The parser gives trim its side as a first argument.
-    List<ExpressionNode> arguments =
-        call.name().equals("trim")
-            ? call.arguments().subList(1, call.arguments().size())
-            : call.arguments();
-    String list = formatList(arguments);
-    if (call.name().equals("if")) {
-      return "(IF(" + list + "))";
+    String name = call.name();
+    List<String> arguments =
+        name.equals("count") && AggregateCallBinder.listArguments(call).isEmpty()
+            ? List.of("1")
+            : Lists.map(call.arguments(), this::formatExpression);
+    if (name.equals("trim") && arguments.size() == 2) {
+      // The parser gives trim its side as a first argument.
+      name =
+          switch (arguments.getFirst()) {
+            case "LEADING" -> "ltrim";
+            case "TRAILING" -> "rtrim";
+            default -> name;
+          };
+      arguments = arguments.subList(1, 2);
+    } else if (name.matches("to_(var)?char")
+        && findType(call.arguments().getFirst()) instanceof DataType type
+        && type.isDatetime()) {
+      name = "date_format";
+    } else if (name.matches("make_(dt_|ym_)?interval")) {
+      List<String> defaults =
+          name.contains("ym")
+              ? List.of("0", "0")
+              : Lists.concat(
+                  Collections.nCopies(name.contains("dt") ? 3 : 6, "0"), List.of("0.000000"));
+      arguments = Lists.concat(arguments, defaults.subList(arguments.size(), defaults.size()));
     }
-    return (UPPER_CASE_FUNCTION.matcher(call.name()).matches()
-            ? call.name().toUpperCase(Locale.ROOT)
-            : call.name())
-        + (call.distinct() ? "(DISTINCT " : "(")
-        + (call.name().equals("count") && list.equals("*") ? "1" : list)
-        + DEFAULT_ARGUMENTS.getOrDefault(call.name() + "/" + arguments.size(), "")
-        + ")"
+    if (name.equals("from_json")
+        && findType(call) instanceof DataType type
+        && type.kind() == TypeKind.MAP) {
+      return "entries";
+    }
+    if (call.distinct()) {
+      arguments = Lists.replace(arguments, 0, "DISTINCT " + arguments.getFirst());
+    }
+    return CallNames.formatCall(name, arguments)
+        + formatWithinGroup(call)
         + (call.filter() == null ? "" : " FILTER (WHERE " + formatExpression(call.filter()) + ")");
   }
 
+  private String formatWithinGroup(FunctionCall call) {
+    return call.order().isEmpty()
+        ? ""
+        : call.order().stream()
+            .map(
+                item ->
+                    call.name().matches("listagg|string_agg")
+                        ? formatSortItem(item)
+                        : formatExpression(item.key())
+                            + (item.descending() != call.name().equals("mode") ? " DESC" : ""))
+            .collect(joining(", ", " WITHIN GROUP (ORDER BY ", ")"));
+  }
+
+  private String formatSortItem(SortItem item) {
+    return formatExpression(item.key())
+        + (item.descending() ? " DESC" : " ASC")
+        + (item.nullsFirst() ? " NULLS FIRST" : " NULLS LAST");
+  }
+
   private String formatWindow(Over over) {
-    WindowDefinition definition = over.window();
-    if (!(definition instanceof Specification window)) {
-      return ((Reference) definition).name();
-    }
+    Specification window = binder.resolveWindow(over.window());
     List<String> clauses = new ArrayList<>();
     if (!window.partitionKeys().isEmpty()) {
       clauses.add("PARTITION BY " + formatList(window.partitionKeys()));
@@ -173,12 +284,17 @@ final class ExpressionNames {
     if (!window.order().isEmpty()) {
       clauses.add(
           window.order().stream()
-              .map(
-                  item ->
-                      formatExpression(item.key())
-                          + (item.descending() ? " DESC" : " ASC")
-                          + (item.nullsFirst() ? " NULLS FIRST" : " NULLS LAST"))
+              .map(this::formatSortItem)
               .collect(joining(", ", "ORDER BY ", "")));
+    }
+    if (over.call().name().matches("lag|lead")) {
+      List<ExpressionNode> arguments = over.call().arguments();
+      String offset =
+          ((over.call().name().equals("lag") ? "-" : "")
+                  + (arguments.size() > 1 ? formatExpression(arguments.get(1)) : "1"))
+              .replace("--", "");
+      return "(%s ROWS BETWEEN %2$s FOLLOWING AND %2$s FOLLOWING)"
+          .formatted(String.join(" ", clauses), offset);
     }
     clauses.add(
         window.frame() instanceof FrameClause frame
@@ -218,6 +334,9 @@ final class ExpressionNames {
     List<String> operands = Lists.map(node.operands(), this::formatExpression);
     String first = operands.getFirst();
     String rest = String.join(", ", operands.subList(1, operands.size()));
+    if (node.operator() == Operator.LIKE && operands.size() == 3) {
+      return CallNames.formatCall("like", operands);
+    }
     if (node.operator() == Operator.AND || node.operator() == Operator.OR) {
       return operands.stream()
           .limit(MAX_NAME_LENGTH)
@@ -232,6 +351,11 @@ final class ExpressionNames {
   /** Spark names datetime arithmetic after the function that it resolves to. */
   private @Nullable String findDatetimeTemplate(Operation node) {
     boolean isSum = node.operator() == Operator.ADD;
+    if (node.operator() == Operator.MULTIPLY) {
+      return findType(node.operands().getLast()) instanceof DataType type && type.isInterval()
+          ? "(%2$s * %1$s)"
+          : null;
+    }
     if (!isSum && node.operator() != Operator.SUBTRACT) {
       return null;
     }
@@ -253,20 +377,14 @@ final class ExpressionNames {
       String days = "extractansiintervaldays(" + amountText + ")";
       return "date_add(%s, %s)".formatted(startText, isSum ? days : "(- " + days + ")");
     }
-    return amount.isInterval() && (isDate || start.isTimestamp() || start.equals(DataType.VARCHAR))
+    return (amount.isInterval() || amount.equals(TypeCoercion.CALENDAR_INTERVAL))
+            && (isDate || start.isTimestamp() || start.equals(DataType.VARCHAR))
         ? startText + (isSum ? " + " : " - ") + amountText
         : null;
   }
 
-  /** Returns null for a type that only binding would tell, since binding extends the relation. */
   private @Nullable DataType findType(ExpressionNode node) {
-    return switch (node) {
-      case Constant constant -> constant.literal().type();
-      case Cast cast -> cast.type();
-      case IntervalConstant interval -> IntervalLiteral.parseInterval(interval).type();
-      case ColumnName name -> scope.findColumn(name.parts()).map(Expression::type).orElse(null);
-      default -> null;
-    };
+    return binder.findValue(node) instanceof Expression value ? value.type() : null;
   }
 
   private static String formatInterval(IntervalConstant interval) {

@@ -10,6 +10,7 @@ import io.willow.sql.logical.Decorrelator;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Project;
+import io.willow.sql.logical.RowOrders;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.RelationNode;
 import io.willow.sql.syntax.RelationNode.AliasedRelation;
@@ -98,7 +99,11 @@ final class FromBinder {
     } else {
       right = bindFrom(join.right(), environment);
     }
-    return joinInputs(join, left, right, conjuncts, environment);
+    return joinInputs(join, removeSort(left), removeSort(right), conjuncts, environment);
+  }
+
+  private static BoundQuery removeSort(BoundQuery input) {
+    return new BoundQuery(RowOrders.removeSorts(input.relation()), input.columns());
   }
 
   /** Joins on {@code conjuncts}, to which it adds the equalities of USING, and on any ON clause. */

@@ -5,7 +5,6 @@ import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createInteger;
 import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.createTypedCall;
-import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.TypeKind;
@@ -39,7 +38,7 @@ final class FunctionCalls {
           Arithmetic.createRounding(
               ScalarFunction.valueOf(name.toUpperCase(Locale.ROOT)), arguments);
       case "ceiling" -> Arithmetic.createRounding(ScalarFunction.CEIL, arguments);
-      case "greatest", "least", "arrays_overlap" ->
+      case "greatest", "least" ->
           createCall(
               ScalarFunction.findBySqlName(name).orElseThrow(),
               Lists.map(arguments, Comparisons::normalizeKey));
@@ -54,6 +53,12 @@ final class FunctionCalls {
         yield environment.getSettings().hasLegacySizeOfNull()
             ? createCall(ScalarFunction.COALESCE, size, createInteger(-1))
             : size;
+      }
+      case "base64" -> {
+        Expression text = createCall(ScalarFunction.BASE64, arguments);
+        yield environment.getSettings().chunksBase64()
+            ? text
+            : createCall(ScalarFunction.REPLACE, text, createString("\r\n"));
       }
       case "concat" -> createConcatenation(arguments);
       case "left" ->
@@ -136,7 +141,23 @@ final class FunctionCalls {
       }
       case "map_from_entries" -> {
         Errors.checkArgumentCount(name, arguments, 1, 1);
-        yield NestedValues.createMapFromEntries(requireValue(arguments.getFirst()));
+        Expression entries = arguments.getFirst();
+        Expression map = NestedValues.createMapFromEntries(entries);
+        Expression hasNullEntry =
+            createCall(
+                ScalarFunction.ARRAY_CONTAINS,
+                HigherOrderFunctions.createTransform(
+                    entries,
+                    0,
+                    parameters -> createCall(ScalarFunction.IS_NULL, parameters.getLast())),
+                Expressions.TRUE);
+        yield createCall(
+            ScalarFunction.IF,
+            hasNullEntry,
+            Expressions.UNTYPED_NULL,
+            environment.getSettings().keepsLastMapValue()
+                ? DuplicateMapKeys.keepLastValues(map)
+                : map);
       }
       case "position" -> createCall(ScalarFunction.POSITION, arguments);
       case "overlay", "lpad", "rpad" ->

@@ -1,14 +1,9 @@
 package io.willow.sql.binder;
 
-import static java.util.Objects.requireNonNull;
 
 import io.willow.plan.Expression;
 import io.willow.sql.parser.StatementParser;
 import io.willow.sql.syntax.ExpressionNode;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,19 +42,14 @@ final class FunctionMacros {
 
   private static Map<Overload, Macro> loadMacros() {
     Map<Overload, Macro> macros = new HashMap<>();
-    try (InputStream input =
-        requireNonNull(FunctionMacros.class.getResourceAsStream("function-macros.txt"))) {
-      for (Matcher match =
-              DEFINITION.matcher(new String(input.readAllBytes(), StandardCharsets.UTF_8));
-          match.find(); ) {
-        List<String> parameters =
-            match.group(2).isEmpty() ? List.of() : List.of(match.group(2).split(", "));
-        macros.put(
-            new Overload(match.group(1), parameters.size()), new Macro(parameters, match.group(3)));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    for (Matcher match = DEFINITION.matcher(Resources.readText("function-macros.txt"));
+        match.find(); ) {
+      List<String> parameters =
+          match.group(2).isEmpty() ? List.of() : List.of(match.group(2).split(", "));
+      macros.put(
+          new Overload(match.group(1), parameters.size()), new Macro(parameters, match.group(3)));
     }
+
     return macros;
   }
 }

@@ -11,6 +11,7 @@ import io.willow.sql.logical.Relation.Join;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Subquery;
 import io.willow.sql.syntax.Node;
+import io.willow.sql.syntax.Operator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -48,7 +49,7 @@ record JoinConditionBinder(List<NamedColumn> columns, Environment environment) {
   }
 
   /** Replaces one of {@code sides} by a relation that also computes {@code subquery}. */
-  private Expression bindOverOneInput(Subquery subquery, List<Relation> sides) {
+  private Expression bindOverOneInput(ExpressionNode subquery, List<Relation> sides) {
     for (int index = 1; index >= 0; index--) {
       ExpressionBinder binder = createBinder(sides.get(index));
       Expression value = binder.assignColumn(binder.bindExpression(subquery));
@@ -67,9 +68,13 @@ record JoinConditionBinder(List<NamedColumn> columns, Environment environment) {
     return new ExpressionBinder(new BoundQuery(relation, columns), environment);
   }
 
-  private static Stream<Subquery> streamSubqueries(Node node) {
-    return node instanceof Subquery subquery
-        ? Stream.of(subquery)
+  /** NOT IN is not the negation of IN, so it is bound as a whole. */
+  private static Stream<ExpressionNode> streamSubqueries(Node node) {
+    return node instanceof Subquery
+            || (node instanceof ExpressionNode.Operation not
+                && not.operator() == Operator.NOT
+                && Operators.containsMembership(not))
+        ? Stream.of((ExpressionNode) node)
         : node.listChildren().stream().flatMap(JoinConditionBinder::streamSubqueries);
   }
 }

@@ -3,6 +3,7 @@ package io.willow.sql.binder;
 import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createString;
 import static io.willow.sql.logical.Expressions.requireValue;
+import static java.util.stream.Collectors.joining;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.TypeKind;
@@ -24,16 +25,28 @@ import java.util.regex.Pattern;
 final class JsonCalls {
   private static final List<String> PATTERN_OPTIONS =
       List.of("dateFormat", "timestampFormat", "timestampNTZFormat");
+  private static final List<String> SYNTAX_OPTIONS =
+      List.of(
+          "allowComments",
+          "allowUnquotedFieldNames",
+          "allowSingleQuotes",
+          "allowNumericLeadingZeros",
+          "allowNonNumericNumbers",
+          "allowBackslashEscapingAnyCharacter",
+          "allowUnquotedControlChars");
   private static final String TIME_ZONE = "timeZone";
   private static final String IGNORE_NULL_FIELDS = "ignoreNullFields";
 
   static final Set<String> OPTIONS =
-      Set.copyOf(Lists.concat(PATTERN_OPTIONS, List.of(TIME_ZONE, IGNORE_NULL_FIELDS)));
+      Set.copyOf(
+          Lists.concat(
+              Lists.concat(PATTERN_OPTIONS, SYNTAX_OPTIONS),
+              List.of(TIME_ZONE, IGNORE_NULL_FIELDS, "mode")));
 
   /** The options that only state what Willow does anyway. */
   private static final Pattern DEFAULT_OPTION =
       Pattern.compile(
-          "(?i)mode=permissive|multiLine=\\w+|allow(SingleQuotes|NonNumericNumbers)=true|allowUnquotedControlChars=false");
+          "(?i)(multiLine|primitivesAsString|prefersDecimal|inferTimestamp|dropFieldIfAllNull)=\\w+|locale=en([-_]US)?|pretty=false");
 
   private JsonCalls() {}
 
@@ -41,11 +54,25 @@ final class JsonCalls {
     Errors.checkArgumentCount("from_json", arguments, 2, 3);
     Map<String, String> options =
         readOptions(arguments.subList(2, arguments.size()), OPTIONS, DEFAULT_OPTION);
+    String mode = options.getOrDefault("mode", "permissive");
+    if (!mode.matches("(?i)permissive|failfast")) {
+      throw Errors.createInvalid(
+          "The mode of from_json must be PERMISSIVE or FAILFAST, got " + mode);
+    }
+    String syntax =
+        SYNTAX_OPTIONS.stream()
+            .filter(options::containsKey)
+            .map(name -> name + "=" + options.get(name))
+            .collect(joining(","));
     return createJsonCall(
         options,
         ScalarFunction.FROM_JSON,
         Lists.concat(
-            List.of(createCast(arguments.getFirst(), DataType.VARCHAR)), listPatterns(options)),
+            Lists.concat(
+                List.of(createCast(arguments.getFirst(), DataType.VARCHAR)), listPatterns(options)),
+            List.of(
+                createString(syntax),
+                new Literal(mode.equalsIgnoreCase("failfast"), DataType.BOOLEAN))),
         requireStringKeys(
             TypeParser.parseSchema(
                 FunctionCalls.requireConstantString(arguments.get(1)), settings)));

@@ -4,6 +4,7 @@ import static io.willow.sql.logical.Expressions.createString;
 
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
+import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.Alias;
@@ -13,6 +14,7 @@ import io.willow.sql.syntax.ExpressionNode.Subquery;
 import io.willow.sql.syntax.Node;
 import io.willow.sql.syntax.QueryNode;
 import io.willow.sql.syntax.QueryNode.Select;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class NameResolver {
   private final ExpressionBinder binder;
   private final Map<String, ExpressionNode> aliases = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final List<ColumnName> correlatedNames = new ArrayList<>();
   private boolean prefersAliases;
 
   NameResolver(ExpressionBinder binder) {
@@ -46,6 +49,19 @@ final class NameResolver {
         aliases.putIfAbsent(call.name(), key);
       }
     }
+  }
+
+  /** Returns the names in a bound {@code subquery} that refer to this query's columns. */
+  List<ColumnName> listCorrelatedNames(Subquery subquery) {
+    return Lists.filter(
+        correlatedNames,
+        name ->
+            name.span().start() >= subquery.query().span().start()
+                && name.span().end() <= subquery.query().span().end());
+  }
+
+  boolean isAlias(ColumnName name) {
+    return aliases.containsKey(name.parts().getFirst());
   }
 
   void enterOrderBy(Select select) {
@@ -67,7 +83,7 @@ final class NameResolver {
     return (followsAlias && !isTableQualified(names) && (prefersAliases || !hasUsableColumn(names))
             ? bindAlias(names)
             : binder.scope.findColumn(names))
-        .or(() -> findOuterColumn(names))
+        .or(() -> findOuterColumn(identifier))
         .or(() -> mayBeString ? Optional.of(createString(names.getFirst())) : bindAlias(names))
         .orElseGet(() -> bindPredefinedName(String.join(".", names)));
   }
@@ -144,12 +160,15 @@ final class NameResolver {
     return Optional.of(value);
   }
 
-  private Optional<Expression> findOuterColumn(List<String> names) {
+  private Optional<Expression> findOuterColumn(ColumnName name) {
     Optional<Expression> column = Optional.empty();
     for (ExpressionBinder outer = binder.environment.outer();
         column.isEmpty() && outer != null;
         outer = outer.environment.outer()) {
-      column = outer.scope.findColumn(names).map(outer::applyGrouping);
+      column = outer.scope.findColumn(name.parts()).map(outer::applyGrouping);
+      if (column.isPresent()) {
+        outer.names.correlatedNames.add(name);
+      }
     }
     return column;
   }
@@ -158,6 +177,9 @@ final class NameResolver {
     if (name.matches("(?i)current_date|current_timestamp")) {
       return FunctionCalls.createFunctionCall(
           name.toLowerCase(Locale.ROOT), List.of(), binder.environment);
+    }
+    if (name.matches("(?i)_metadata\\.\\w+")) {
+      return ScanMetadata.bindField(name.substring(name.indexOf('.') + 1), binder);
     }
     if (binder.grouping instanceof Grouping grouping && name.equalsIgnoreCase("grouping__id")) {
       return grouping.createGroupingId(List.of());

@@ -11,6 +11,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -79,6 +80,25 @@ public final class NestedReordering {
                       NestedValues.getField(value, sourceIndexes.get(index)),
                       target.childType(index)));
     };
+  }
+
+  /** Returns {@code struct} without the field at {@code path}. */
+  static Expression removeField(Expression struct, List<String> path) {
+    List<Field> fields = struct.type().children();
+    int index = new Schema(fields).indexOf(path.getFirst());
+    if (struct.type().kind() != TypeKind.STRUCT || index < 0) {
+      throw Errors.createInvalid(struct.type() + " has no field " + path.getFirst());
+    }
+    // As in Spark, a NULL struct becomes a struct of NULLs.
+    List<String> names = new ArrayList<>(Lists.map(fields, Field::name));
+    List<Expression> values = new ArrayList<>(NestedValues.listFields(struct));
+    if (path.size() > 1) {
+      values.set(index, removeField(values.get(index), path.subList(1, path.size())));
+    } else {
+      names.remove(index);
+      values.remove(index);
+    }
+    return NestedValues.createStruct(names, values);
   }
 
   private static boolean hasReorderedFields(DataType source, DataType target) {

@@ -10,6 +10,7 @@ import static io.willow.sql.logical.Expressions.requireValue;
 import io.willow.columnar.DataType;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
@@ -24,6 +25,7 @@ import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.RelationNode;
 import io.willow.sql.syntax.RelationNode.Pivot;
 import io.willow.sql.syntax.RelationNode.Unpivot;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -55,8 +57,11 @@ final class Pivots {
     List<Expression> axes = Lists.map(pivot.columns(), this::consumeColumns);
     for (ExpressionNode item : pivot.values()) {
       List<Expression> values =
-          Lists.map(
-              requireSize(item.stripAlias().listRowFields(), axes.size()), binder::bindExpression);
+          axes.size() == 1
+              ? List.of(binder.bindExpression(item.stripAlias()))
+              : Lists.map(
+                  requireSize(item.stripAlias().listRowFields(), axes.size()),
+                  binder::bindExpression);
       String name = item instanceof Alias alias ? alias.names().getFirst() : formatValues(values);
       ColumnReference matches =
           binder.assignColumn(
@@ -71,17 +76,16 @@ final class Pivots {
                       .toList()));
       ColumnReference anyMatch = addMeasure(Measure.create(AggregateFunction.MAX, matches));
       for (ExpressionNode aggregate : pivot.aggregates()) {
+        ColumnReference result = addResult(aggregate.stripAlias(), matches, anyMatch);
         String suffix =
             aggregate instanceof Alias alias
                 ? alias.names().getFirst()
                 : binder.environment.getSettings().isInFirstReleaseView()
                     ? Integer.toString(outputs.size())
-                    : new ExpressionNames(binder.scope).formatExpression(aggregate);
+                    : new ExpressionNames(binder).formatExpression(aggregate);
         outputs.add(
             new NamedColumn(
-                "",
-                pivot.aggregates().size() == 1 ? name : name + "_" + suffix,
-                addResult(aggregate.stripAlias(), matches, anyMatch)));
+                "", pivot.aggregates().size() == 1 ? name : name + "_" + suffix, result));
       }
     }
     // For a value that does not occur, Spark gives NULL, even as a count, if all results are
@@ -129,14 +133,33 @@ final class Pivots {
   }
 
   private static String formatValues(List<Expression> values) {
-    String text =
-        String.join(
-            ", ",
-            Lists.map(
-                values,
-                value ->
-                    value instanceof Literal literal ? String.valueOf(literal.value()) : "value"));
-    return values.size() == 1 ? text : "{" + text + "}";
+    return values.size() == 1 ? formatValue(values.getFirst()) : "{" + formatList(values) + "}";
+  }
+
+  private static String formatList(List<Expression> values) {
+    return String.join(", ", Lists.map(values, Pivots::formatValue));
+  }
+
+  /** Returns the text of a cast to a string. */
+  private static String formatValue(Expression value) {
+    return switch (value) {
+      case Call call when call.function() == ScalarFunction.MAKE_STRUCT ->
+          "{" + formatList(call.arguments()) + "}";
+      case Call call when call.function() == ScalarFunction.MAKE_ARRAY ->
+          "[" + formatList(call.arguments()) + "]";
+      case Literal(BigDecimal decimal, _) -> decimal.toPlainString();
+      case Literal literal
+          when !value.type().isTimestamp()
+              && !value.type().isInterval()
+              && !value.type().equals(DataType.BINARY) ->
+          String.valueOf(literal.value());
+      default -> {
+        if (createCast(value, DataType.VARCHAR) instanceof Literal(String text, _)) {
+          yield text;
+        }
+        throw Errors.createInvalid("A computed value of PIVOT needs an alias");
+      }
+    };
   }
 
   private Expression bindAggregate(FunctionCall syntax, ColumnReference filter) {

@@ -1,6 +1,7 @@
 package io.willow.sql.binder;
 
 import static io.willow.sql.logical.Expressions.createCall;
+import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.createLong;
 
 import io.willow.columnar.DataType;
@@ -10,6 +11,7 @@ import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.plan.MetadataColumns;
 import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.RowOrders;
@@ -18,6 +20,7 @@ import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.Node;
 import io.willow.sql.syntax.RelationNode.Sample;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -27,11 +30,27 @@ import org.jspecify.annotations.Nullable;
  * among identical rows. {@code monotonically_increasing_id} numbers all rows.
  */
 final class RandomFunctions {
+  /** The number of arguments before the optional seed. */
+  private static final Map<String, Integer> OPERAND_COUNTS =
+      Map.of("shuffle", 1, "randstr", 1, "uniform", 2);
+
   private RandomFunctions() {}
 
   static Expression bindCall(FunctionCall call, ExpressionBinder binder) {
     String name = call.name();
-    Errors.checkArgumentCount(name, call.arguments(), 0, name.startsWith("rand") ? 1 : 0);
+    int operandCount = OPERAND_COUNTS.getOrDefault(name, 0);
+    Errors.checkArgumentCount(
+        name, call.arguments(), operandCount, name.startsWith("mono") ? 0 : operandCount + 1);
+    // Willow writes no text files, so the order of their lines does not depend on an earlier job.
+    if (name.equals("monotonically_increasing_id")
+        && ScanMetadata.findScan(binder.getRelation()) instanceof Relation.Scan scan
+        && !scan.table().isColumnar()) {
+      return numberRows(
+          Lists.map(
+              List.of(MetadataColumns.FILE_NAME, MetadataColumns.ROW_ID),
+              field -> SortKey.createAscending(ScanMetadata.bindColumn(field, binder))),
+          binder);
+    }
     if (name.equals("monotonically_increasing_id")) {
       // Ordering by all columns gives each reader of a view the same ids, whichever columns it
       // reads.
@@ -43,18 +62,36 @@ final class RandomFunctions {
       List<SortKey> order =
           SortKey.removeRedundantKeys(
               Lists.concat(input.keys(), Lists.map(columns, SortKey::createAscending)));
-      return Arithmetic.createOperation(
-          ScalarFunction.SUBTRACT, addRowNumber(List.of(), order, binder), createLong(1));
+      return numberRows(order, binder);
     }
+    List<Expression> arguments = binder.bindArguments(call.arguments());
     Long seed =
-        call.arguments().size() == 1
-            ? FunctionCalls.requireConstantLong(binder.bindOperand(call.arguments().getFirst()))
-            : null;
-    return hashRows(
-        name.equals("uuid") ? ScalarFunction.SEEDED_UUID : ScalarFunction.SEEDED_RANDOM,
-        seed,
-        call,
-        binder);
+        arguments.size() == operandCount
+            ? null
+            : Long.valueOf(
+                Expressions.isVoid(arguments.getLast())
+                    ? 0
+                    : FunctionCalls.requireConstantLong(arguments.getLast()));
+    Expression random =
+        hashRows(
+            name.equals("uuid") ? ScalarFunction.SEEDED_UUID : ScalarFunction.SEEDED_RANDOM,
+            seed,
+            call,
+            binder);
+    if (!(FunctionMacros.findMacro("_" + name, operandCount + 1)
+        instanceof FunctionMacros.Macro macro)) {
+      return random;
+    }
+    List<Expression> operands = arguments.subList(0, operandCount);
+    Expression result = binder.expandMacro(macro, Lists.concat(operands, List.of(random)));
+    return name.equals("uniform")
+        ? createCast(result, Expressions.findCommonType(operands))
+        : result;
+  }
+
+  private static Expression numberRows(List<SortKey> order, ExpressionBinder binder) {
+    return Arithmetic.createOperation(
+        ScalarFunction.SUBTRACT, addRowNumber(List.of(), order, binder), createLong(1));
   }
 
   /** Binds TABLESAMPLE over the binder's relation. */
@@ -71,7 +108,9 @@ final class RandomFunctions {
     Expression seed =
         createLong(givenSeed != null ? givenSeed : deriveSeed(call, binder.environment));
     // A row's position is fixed for one job, but a given seed must also survive a rewritten table.
-    if (givenSeed == null && ScanMetadata.isAvailable(binder.getRelation())) {
+    if (givenSeed == null
+        && ScanMetadata.findScan(binder.getRelation()) instanceof Relation.Scan scan
+        && scan.table().isColumnar()) {
       return createCall(
           function,
           seed,

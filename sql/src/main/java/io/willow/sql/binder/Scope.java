@@ -11,24 +11,23 @@ import io.willow.sql.syntax.ExpressionNode.Star;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
 
 /** Resolves dotted names, in any letter case, among the columns of one FROM clause. */
 record Scope(List<NamedColumn> columns) {
   /** Reads {@code names} as a qualifier, a column and struct fields, with the longest qualifier. */
   Optional<Expression> findColumn(List<String> names) {
     for (int nameIndex = names.size() - 1; nameIndex >= 0; nameIndex--) {
-      String qualifier = String.join(".", names.subList(0, nameIndex));
-      String name = names.get(nameIndex);
       List<Expression> matches =
           columns.stream()
-              .filter(
-                  column ->
-                      column.name().equalsIgnoreCase(name) && column.matchesQualifier(qualifier))
+              .filter(matchName(names, nameIndex))
               .map(NamedColumn::value)
               .distinct()
               .toList();
       if (matches.size() > 1) {
-        throw Errors.createInvalid("Column " + name + " is ambiguous");
+        throw Errors.createInvalid("Column " + names.get(nameIndex) + " is ambiguous");
       }
       if (matches.size() == 1) {
         Expression value = matches.getFirst();
@@ -41,34 +40,69 @@ record Scope(List<NamedColumn> columns) {
     return Optional.empty();
   }
 
-  /** Returns {@code names} without the longest qualifier that precedes a column. */
+  /**
+   * Returns {@code names} without the longest qualifier that precedes a column; empty without a
+   * column.
+   */
   List<String> stripQualifier(List<String> names) {
     for (int nameIndex = names.size() - 1; nameIndex >= 0; nameIndex--) {
-      String qualifier = String.join(".", names.subList(0, nameIndex));
-      String name = names.get(nameIndex);
-      if (columns.stream()
-          .anyMatch(
-              column ->
-                  column.name().equalsIgnoreCase(name) && column.matchesQualifier(qualifier))) {
+      if (columns.stream().anyMatch(matchName(names, nameIndex))) {
         return names.subList(nameIndex, names.size());
       }
     }
-    return List.of(names.getLast());
+    return List.of();
   }
 
   /** Expands a star, without the columns of its EXCEPT clause. */
   List<NamedColumn> expandStar(Star star) {
     List<NamedColumn> expanded = new ArrayList<>(expandStar(star.qualifier()));
+    if (star.pattern() != null) {
+      expanded.removeIf(matchPattern(star.pattern()).negate());
+    }
     for (List<String> excluded : star.excluded()) {
-      String qualifier = String.join(".", excluded.subList(0, excluded.size() - 1));
-      if (!expanded.removeIf(
-          column ->
-              column.name().equalsIgnoreCase(excluded.getLast())
-                  && column.matchesQualifier(qualifier))) {
+      if (!tryExclude(expanded, excluded)) {
         throw Errors.createInvalid(String.join(".", excluded) + " in EXCEPT is not a column of *");
       }
     }
     return expanded;
+  }
+
+  private static Predicate<NamedColumn> matchPattern(String text) {
+    try {
+      Pattern pattern = Pattern.compile(text, Pattern.CASE_INSENSITIVE);
+      return column -> pattern.matcher(column.name()).matches();
+    } catch (PatternSyntaxException e) {
+      throw Errors.createInvalid(
+          "The column pattern " + text + " is invalid: " + e.getDescription());
+    }
+  }
+
+  /** {@code names} are a qualifier, a column and struct fields. */
+  private static boolean tryExclude(List<NamedColumn> columns, List<String> names) {
+    for (int nameIndex = names.size() - 1; nameIndex >= 0; nameIndex--) {
+      Predicate<NamedColumn> isNamed = matchName(names, nameIndex);
+      List<String> fields = names.subList(nameIndex + 1, names.size());
+      if (columns.stream().anyMatch(isNamed)) {
+        columns.removeIf(column -> fields.isEmpty() && isNamed.test(column));
+        columns.replaceAll(
+            column ->
+                isNamed.test(column)
+                    ? new NamedColumn(
+                        column.qualifier(),
+                        column.name(),
+                        NestedReordering.removeField(column.value(), fields))
+                    : column);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Tests for the column {@code names[nameIndex]}, with the preceding names as its qualifier. */
+  private static Predicate<NamedColumn> matchName(List<String> names, int nameIndex) {
+    String qualifier = String.join(".", names.subList(0, nameIndex));
+    return column ->
+        column.name().equalsIgnoreCase(names.get(nameIndex)) && column.matchesQualifier(qualifier);
   }
 
   /** Expands {@code *} after {@code prefix}, which is empty or names a table or a struct. */

@@ -52,6 +52,9 @@ final class SelectBinder {
       outputs.add(
           new NamedColumn("", name, assignOutput(new NamedColumn("", name, value), namesByColumn)));
     }
+    if (outputs.isEmpty()) {
+      throw Errors.createInvalid("The select list matches no column");
+    }
     applyFilter(select.qualify());
     binder.names.enterOrderBy(select);
     List<SortKey> keys = new OrderByBinder(binder, outputs).bindItems(order);
@@ -127,7 +130,7 @@ final class SelectBinder {
   private String deriveName(ExpressionNode item) {
     return binder.environment.getSettings().isInFirstReleaseView()
         ? Objects.toString(ExpressionNames.findOwnName(item), "")
-        : new ExpressionNames(binder.scope).deriveName(item);
+        : new ExpressionNames(binder).deriveName(item);
   }
 
   private void applyFilter(@Nullable ExpressionNode condition) {

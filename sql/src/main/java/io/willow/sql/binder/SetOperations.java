@@ -35,10 +35,7 @@ final class SetOperations {
     for (ExpressionNode row : values.rows()) {
       ExpressionBinder binder =
           new ExpressionBinder(FromBinder.bindFrom(null, environment), environment);
-      List<NamedColumn> columns = new ArrayList<>();
-      binder
-          .bindRow(row)
-          .forEach(value -> columns.add(new NamedColumn("", "col" + (columns.size() + 1), value)));
+      List<NamedColumn> columns = bindRow(row, binder);
       rows.add(new BoundQuery(binder.getRelation(), columns));
     }
     BoundQuery union = createUnion(rows, environment.allocator());
@@ -51,6 +48,28 @@ final class SetOperations {
             union.relation().columns(),
             Lists.map(inputs, row -> row.streamExpressions().map(Literal.class::cast).toList())),
         union.columns());
+  }
+
+  /** As in Spark, a struct constructor is a row like {@code (a, b)}. */
+  private static List<NamedColumn> bindRow(ExpressionNode row, ExpressionBinder binder) {
+    if (row instanceof ExpressionNode.FunctionCall call
+        && call.name().equals("struct")
+        && binder.bindExpression(row) instanceof Expression.Call struct) {
+      return IntStream.range(0, struct.arguments().size())
+          .mapToObj(
+              index -> new NamedColumn("", "col" + (index + 1), struct.arguments().get(index)))
+          .toList();
+    }
+    List<NamedColumn> columns = new ArrayList<>();
+    row.listRowFields()
+        .forEach(
+            field ->
+                columns.add(
+                    new NamedColumn(
+                        "",
+                        "col" + (columns.size() + 1),
+                        binder.bindExpression(field.stripAlias()))));
+    return columns;
   }
 
   /** A chain of hundreds of operations is a left-deep tree, so it is walked without recursion. */

@@ -64,6 +64,9 @@ record TableBinder(Environment environment) {
   }
 
   BoundQuery bindFiles(TableSpec files) {
+    if (!files.format().matches("parquet|csv|json|text(file)?|")) {
+      throw Errors.createUnsupported("Reading a path in the format " + files.format());
+    }
     Map<String, String> options = new TreeMap<>(environment.getSettings().listFileOptions());
     options.putAll(files.properties());
     String name =

@@ -19,8 +19,10 @@ import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.SortKey;
+import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.FunctionCall;
 import io.willow.sql.syntax.ExpressionNode.Over;
+import io.willow.sql.syntax.Operator;
 import io.willow.sql.syntax.WindowDefinition;
 import io.willow.sql.syntax.WindowDefinition.FrameBound;
 import io.willow.sql.syntax.WindowDefinition.FrameClause;
@@ -154,7 +156,7 @@ final class WindowBinder {
         .orElse(Function.AGGREGATE);
   }
 
-  private Specification resolveWindow(WindowDefinition definition, Set<String> visitedNames) {
+  Specification resolveWindow(WindowDefinition definition, Set<String> visitedNames) {
     if (definition instanceof Reference(String name)) {
       if (!namedWindows.containsKey(name) || !visitedNames.add(name)) {
         throw Errors.createInvalid("Window " + name + " is not defined");
@@ -195,10 +197,21 @@ final class WindowBinder {
     }
     Expression offset = binder.bindExpression(bound.offset());
     Expression amount = offset.type().isInterval() ? Intervals.getAmount(offset) : offset;
-    if (!(amount instanceof Literal literal)
-        || literal.value() == null
-        || (literal.value() instanceof Number number && number.doubleValue() < 0)) {
-      throw Errors.createInvalid("A frame offset must be a constant that is not negative");
+    if (!(amount instanceof Literal literal) || literal.value() == null) {
+      throw Errors.createInvalid("A frame offset must be a constant that is not NULL");
+    }
+    if (literal.value() instanceof Number number && number.doubleValue() < 0) {
+      if (offset.type().isFloatingPoint()) {
+        throw Errors.createInvalid("A floating-point frame offset must not be negative");
+      }
+      return bindBound(
+          new FrameBound(
+              kind == BoundKind.PRECEDING ? BoundKind.FOLLOWING : BoundKind.PRECEDING,
+              new ExpressionNode.Operation(
+                  bound.offset().span(), Operator.NEGATE, List.of(bound.offset()))),
+          rows,
+          orderKeys,
+          operands);
     }
     if (rows) {
       return new Bound(kind, FunctionCalls.requireConstantLong(offset), -1);
@@ -261,6 +274,8 @@ final class WindowBinder {
         Errors.checkArgumentCount(name, values, 1, 1);
         arguments = values;
       }
+      // As in Hive, a rank may repeat its ORDER BY keys as arguments.
+      case RANK, DENSE_RANK, PERCENT_RANK -> {}
       default -> Errors.checkArgumentCount(name, values, 0, 0);
     }
     DataType type =

@@ -21,6 +21,7 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.ResolverStyle;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.function.BiFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.regex.Pattern;
@@ -131,6 +132,8 @@ public final class ConstantFolder {
             case Integer _, Long _ -> values.getFirst().toString();
             default -> DateFolder.formatAsIso(values.getFirst());
           };
+      case LOWER -> ((String) values.getFirst()).toLowerCase(Locale.ROOT);
+      case UPPER -> ((String) values.getFirst()).toUpperCase(Locale.ROOT);
       case CONCAT -> values.stream().map(String.class::cast).collect(joining());
       case REPLACE ->
           values.size() == 3 && values.getLast().equals("")
@@ -195,7 +198,7 @@ public final class ConstantFolder {
           LocalDateTime.parse(text.contains(":") ? text.replace(' ', 'T') : text + "T00:00");
       case String text when SHORT_DATE.matcher(text).matches() ->
           LocalDate.parse(text, SHORT_DATE_FORMAT).atStartOfDay();
-      case String text when text.matches("-?\\d{1,18}") -> new BigDecimal(text);
+      case String text when text.matches("[+-]?\\d{1,18}") -> new BigDecimal(text);
       case null, default -> value;
     };
   }

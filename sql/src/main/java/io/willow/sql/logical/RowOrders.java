@@ -63,6 +63,25 @@ public final class RowOrders {
         && relation.inputs().stream().allMatch(RowOrders::readsOnlyLiterals);
   }
 
+  private static boolean readsOnlyLiteralsAndRanges(Relation relation) {
+    return relation instanceof Relation.Scan scan
+        ? RangeTable.parseName(scan.name()).isPresent()
+        : relation.inputs().stream().allMatch(RowOrders::readsOnlyLiteralsAndRanges);
+  }
+
+  /**
+   * Spark does not sort an input of a join. Over a table its order is then unspecified, so there
+   * the sort stays as the most useful one.
+   */
+  public static Relation removeSorts(Relation relation) {
+    if (isSortMarker(relation) && readsOnlyLiteralsAndRanges(relation)) {
+      return removeSorts(relation.inputs().getFirst());
+    }
+    return relation instanceof Project || relation instanceof Filter
+        ? relation.mapInputs(RowOrders::removeSorts)
+        : relation;
+  }
+
   static boolean isSortMarker(Relation relation) {
     return relation instanceof Relation.Limit limit
         && limit.limit() == Relation.Limit.UNLIMITED
@@ -151,7 +170,7 @@ public final class RowOrders {
               new Ordered(scan, List.of(SortKey.createAscending(scan.columns().getFirst())), true);
           case Relation.Union union when union.inputs().stream().allMatch(RowOrders::isSingleRow) ->
               numberBranches(union);
-          case Relation.Union union when readsOnlyLiterals(union) -> orderBranches(union);
+          case Relation.Union union when readsOnlyLiteralsAndRanges(union) -> orderBranches(union);
           case Relation.Limit limit when !isSortMarker(limit) ->
               new Ordered(limit, limit.keys(), false);
           case Relation.Limit sort -> prependKeys(sort, sort.keys(), values);

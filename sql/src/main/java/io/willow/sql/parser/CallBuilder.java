@@ -39,7 +39,10 @@ record CallBuilder(ParseContext context, ExpressionBuilder expressions) {
               null,
               List.of(),
               /* ignoreNulls= */ tree.getToken(IGNORE, 0) != null);
-      case PositionContext _, SubstringContext _, OverlayContext _ -> buildKeywordCall(tree, null);
+      case PositionContext _ -> buildKeywordCall(tree, null).withName("locate");
+      case SubstringContext substring when substring.FROM() != null ->
+          buildKeywordCall(tree, null).withName("substring");
+      case SubstringContext _, OverlayContext _ -> buildKeywordCall(tree, null);
       case ExtractContext extract -> buildKeywordCall(tree, context.readName(extract.field));
       case TimestampaddContext add -> buildKeywordCall(tree, readUnit(add.unit, add.invalidUnit));
       case TimestampdiffContext difference ->

@@ -108,7 +108,7 @@ final class ChangeBuilder {
     String location =
         path == null
             ? requireNonNull(clauses.location())
-            : new ConstantBuilder(context).readString(path);
+            : TableScope.removeFileScheme(new ConstantBuilder(context).readString(path));
     // Hive's default format is delimited text.
     String format = clauses.format().isEmpty() ? "textfile" : clauses.format();
     return new Statement.WriteDirectory(

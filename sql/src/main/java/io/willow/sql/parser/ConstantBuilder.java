@@ -130,7 +130,7 @@ record ConstantBuilder(ParseContext context) {
       return text.substring(2, text.length() - 1);
     }
     String body = text.substring(1, text.length() - 1);
-    return body.indexOf('\\') < 0 && body.indexOf(quote) < 0
+    return context.settings.hasRawStrings() || (body.indexOf('\\') < 0 && body.indexOf(quote) < 0)
         ? body
         : ESCAPE
             .matcher(body)

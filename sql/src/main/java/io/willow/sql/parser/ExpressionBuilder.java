@@ -154,6 +154,16 @@ record ExpressionBuilder(ParseContext context) {
         tree.name != null
             ? List.of(context.readName(tree.name))
             : context.readNames(tree.identifierList());
+    if (context.settings.hasRegexColumnNames()
+        && names.isEmpty()
+        && value instanceof ColumnName name
+        && tree.stop.getText().startsWith("`")) {
+      return new Star(
+          name.span(),
+          name.parts().subList(0, name.parts().size() - 1),
+          List.of(),
+          name.parts().getLast());
+    }
     return names.isEmpty() ? value : new Alias(getSpan(tree), value, names);
   }
 

@@ -87,13 +87,12 @@ public final class ParsedQuery {
   private static boolean isUnseeded(Node node) {
     return (node instanceof Sample sample && sample.seed() == null)
         || (node instanceof FunctionCall call
-            && call.arguments().isEmpty()
-            && call.name().matches("rand|random|uuid"));
+            && call.isRandom()
+            && (call.arguments().isEmpty() || call.name().matches("randstr|uniform|shuffle")));
   }
 
   static boolean callsRand(Node root) {
-    return containsNode(
-        root, node -> node instanceof FunctionCall call && call.name().matches("rand(om)?"));
+    return containsNode(root, node -> node instanceof FunctionCall call && call.isRandom());
   }
 
   /** Returns whether the query's columns can change with those of its tables. */

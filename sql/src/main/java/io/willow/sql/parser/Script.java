@@ -39,7 +39,13 @@ public final class Script {
   public static List<Job> splitJobs(String script, Map<String, String> parameters) {
     List<Job> whole = List.of(new Job(script, script));
     try {
-      List<Part> parts = splitStatements(script);
+      List<Part> parts =
+          splitStatements(script).stream()
+              .flatMap(
+                  part ->
+                      MultiInserts.splitStatement(part.text).stream()
+                          .map(text -> new Part(text, part.line, part.column)))
+              .toList();
       List<Job> jobs = parts.size() > 1 ? createJobs(parts, new Session(parameters)) : whole;
       return jobs.isEmpty() ? whole : jobs;
     } catch (WillowException invalid) {

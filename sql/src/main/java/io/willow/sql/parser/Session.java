@@ -51,7 +51,7 @@ final class Session {
   }
 
   void setVariable(String name, String value) {
-    String key = name.replaceFirst(NAMESPACE, "");
+    String key = SessionSettings.getCurrentName(name.replaceFirst(NAMESPACE, ""));
     SessionSettings.checkSetting(key, value);
     variables.put(key, value);
   }

@@ -76,7 +76,8 @@ record StatementBuilder(ParseContext context, Session session) {
           instanceof LocationSpecContext location) {
         locations.put(
             readPartition(item.getRuleContext(PartitionSpecContext.class, 0)),
-            new ConstantBuilder(context).readString(location.stringLit()));
+            TableScope.removeFileScheme(
+                new ConstantBuilder(context).readString(location.stringLit())));
       }
     }
     return new Statement.AddPartitions(readTarget(tree), locations);

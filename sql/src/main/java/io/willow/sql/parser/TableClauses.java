@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser.RowFormatContext;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the clauses that say what a table's columns are and how its files are stored. */
@@ -52,6 +53,7 @@ final class TableClauses {
   private final List<PartitionField> partitionFields = new ArrayList<>();
   private final Map<String, String> properties = new TreeMap<>();
   private String format = "";
+  private boolean isHiveTable;
   private @Nullable String location;
 
   private TableClauses(ParseContext context) {
@@ -73,6 +75,13 @@ final class TableClauses {
         && clauses.properties.remove(TABLE_COMMENT) instanceof String comment) {
       clauses.properties.put("comment", comment);
     }
+    // Spark's Hive tables keep the partitions that receive no rows, whatever the session's mode.
+    if ((clauses.isHiveTable
+            || (clauses.format.isEmpty() && context.settings.createsHiveTablesByDefault()))
+        && !clauses.partitionFields.isEmpty()
+        && !clauses.format.equals("iceberg")) {
+      clauses.properties.putIfAbsent(SessionSettings.OVERWRITE_MODE_PROPERTY, "dynamic");
+    }
     if (!FORMATS.contains(clauses.format)) {
       throw context.createUnsupported(statement, "The table format " + clauses.format);
     }
@@ -80,7 +89,7 @@ final class TableClauses {
         new Schema(clauses.columns),
         clauses.partitionFields,
         clauses.format,
-        clauses.location,
+        clauses.location == null ? null : TableScope.removeFileScheme(clauses.location),
         clauses.properties,
         hasQuery);
   }
@@ -96,6 +105,7 @@ final class TableClauses {
   }
 
   private void readClause(ParserRuleContext tree) {
+    isHiveTable |= tree instanceof CreateFileFormatContext || tree instanceof RowFormatContext;
     switch (tree) {
       case CreateTableClausesContext _,
           CreateFileFormatContext _,
@@ -117,7 +127,13 @@ final class TableClauses {
           partitionFields.add(readTransform(context, field.transform()));
       case TableProviderContext provider -> {
         String name = TableScope.joinName(context.readParts(provider.multipartIdentifier()));
-        format = name.equals("hive") ? format : name;
+        isHiveTable |= name.equals("hive");
+        format =
+            name.equals("hive")
+                ? format
+                : name.replaceFirst(
+                    "^(com\\.databricks\\.spark|org\\.apache\\.spark\\.sql(\\.execution\\.datasources)?)\\.(\\w+)(\\.\\w+)?$",
+                    "$3");
       }
       case GenericFileFormatContext _ -> setStoredFormat(context.readName(tree));
       case TableFileFormatContext classes -> setStoredFormat(findHiveFormat(classes.inFmt));

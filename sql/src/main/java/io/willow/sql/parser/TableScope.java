@@ -49,16 +49,27 @@ public record TableScope(String database, Map<String, ParsedQuery> temporaryView
   /** Returns the files that {@code format.`location`} names, or null for any other name. */
   public static @Nullable TableSpec findFiles(List<String> parts) {
     return parts.size() == 2
-            && parts.getFirst().matches("(?i)parquet|csv|json|text")
+            && parts
+                .getFirst()
+                .matches("(?i)parquet|csv|json|text|orc|avro|delta|hudi|xml|binaryfile")
             && parts.getLast().contains("/")
         ? new TableSpec(
-            Schema.of(), List.of(), joinName(parts.subList(0, 1)), parts.getLast(), Map.of(), false)
+            Schema.of(),
+            List.of(),
+            joinName(parts.subList(0, 1)),
+            removeFileScheme(parts.getLast()),
+            Map.of(),
+            false)
         : null;
   }
 
   /** Returns the name by which the jobs that write and read a directory are ordered. */
   public static String formatPathName(String location) {
-    return location.replaceFirst("^file:(//)?", "").replaceFirst("(?<=.)/$", "");
+    return removeFileScheme(location).replaceFirst("(?<=.)/$", "");
+  }
+
+  static String removeFileScheme(String location) {
+    return location.replaceFirst("^file:(//)?(?=/)", "");
   }
 
   /** Returns the qualifier of the names in a database, which is empty for the default one. */

@@ -15,6 +15,7 @@ import io.willow.spi.TableSnapshot;
 import io.willow.sql.binder.ColumnValues;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
+import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.syntax.ColumnRules;
 import io.willow.sql.syntax.ExpressionNode;
 import io.willow.sql.syntax.ExpressionNode.ColumnName;
@@ -98,7 +99,10 @@ final class InsertMapping {
 
   /** Returns a value for each column of the table. */
   List<Expression> createRow(
-      List<String> columns, List<Expression> queryValues, Function<Field, Expression> defaults) {
+      List<String> columns,
+      List<Expression> queryValues,
+      Function<Field, Expression> defaults,
+      SessionSettings settings) {
     List<Field> targets = listTargets(columns);
     if (targets.size() != queryValues.size()) {
       throw new WillowException(
@@ -112,7 +116,7 @@ final class InsertMapping {
       // As in Spark, naming the columns also matches the fields of structs by name.
       Expression value =
           ColumnValues.assignValue(
-              queryValues.get(index), column, /* byName= */ !columns.isEmpty());
+              queryValues.get(index), column, /* byName= */ !columns.isEmpty(), settings);
       if (values.put(schema.indexOf(column.name()), value) != null) {
         throw new WillowException(
             ErrorCode.INVALID_QUERY, "The column " + column.name() + " is assigned twice");

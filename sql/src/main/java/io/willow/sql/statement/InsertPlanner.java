@@ -2,6 +2,7 @@ package io.willow.sql.statement;
 
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createString;
+import static io.willow.sql.parser.SessionSettings.OVERWRITE_MODE_PROPERTY;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
@@ -45,7 +46,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans the statements that add rows or replace whole partitions. */
 record InsertPlanner(PlanningContext context, ParsedQuery session) {
-  private static final String OVERWRITE_MODE_PROPERTY = "partitionOverwriteMode";
 
   PlannedStatement planInsert(Statement.Insert insert) {
     TableSnapshot.Metadata table = context.getMetadata(insert.target());
@@ -56,7 +56,8 @@ record InsertPlanner(PlanningContext context, ParsedQuery session) {
         mapping.createRow(
             insert.byName() ? Lists.map(query.columns(), NamedColumn::name) : insert.columns(),
             JobPlanner.listValues(query),
-            column -> bindDefault(column, table.properties(), context, session));
+            column -> bindDefault(column, table.properties(), context, session),
+            session.getSettings());
     Map<String, @Nullable String> constants = mapping.formatConstants();
     if (storesEmptyPartitionAsNull(table)) {
       if (constants.containsValue("")) {

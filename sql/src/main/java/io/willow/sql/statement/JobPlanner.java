@@ -2,7 +2,6 @@ package io.willow.sql.statement;
 
 import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.findColumns;
-import static io.willow.sql.logical.Expressions.requireValue;
 
 import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
@@ -208,9 +207,7 @@ final class JobPlanner {
 
   static Schema getSchema(BoundQuery query) {
     return new Schema(
-        Lists.map(
-            query.columns(),
-            column -> new Field(column.name(), requireValue(column.value()).type())));
+        Lists.map(query.columns(), column -> new Field(column.name(), column.value().type())));
   }
 
   static int getColumnIndex(Schema schema, String name) {

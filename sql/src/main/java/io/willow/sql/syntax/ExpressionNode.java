@@ -4,6 +4,7 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.plan.Expression.Literal;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An expression as it is written. */
@@ -35,9 +36,14 @@ public sealed interface ExpressionNode extends Node {
     }
   }
 
-  /** {@code qualifier.* EXCEPT (excluded)}. */
-  record Star(Span span, List<String> qualifier, List<List<String>> excluded)
-      implements ExpressionNode {}
+  /** {@code qualifier.* EXCEPT (excluded)}, or the columns whose names match {@code pattern}. */
+  record Star(
+      Span span, List<String> qualifier, List<List<String>> excluded, @Nullable String pattern)
+      implements ExpressionNode {
+    public Star(Span span, List<String> qualifier, List<List<String>> excluded) {
+      this(span, qualifier, excluded, null);
+    }
+  }
 
   /** Only a generator has several {@code names}. */
   record Alias(Span span, ExpressionNode value, List<String> names) implements ExpressionNode {
@@ -65,8 +71,19 @@ public sealed interface ExpressionNode extends Node {
       List<SortItem> order,
       boolean ignoreNulls)
       implements ExpressionNode {
+    private static final Set<String> RANDOM_FUNCTIONS =
+        Set.of("rand", "random", "randn", "randstr", "uniform", "shuffle", "uuid");
+
     public FunctionCall(Span span, String name, List<ExpressionNode> arguments) {
       this(span, name, arguments, false, null, List.of(), false);
+    }
+
+    public FunctionCall withName(String newName) {
+      return new FunctionCall(span, newName, arguments, distinct, filter, order, ignoreNulls);
+    }
+
+    public boolean isRandom() {
+      return RANDOM_FUNCTIONS.contains(name);
     }
 
     public boolean hasAggregateClauses() {

@@ -1,0 +1,50 @@
+package io.willow.sql.parser;
+
+import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.INSERT;
+import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.INTO;
+import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.OVERWRITE;
+
+import io.willow.sql.logical.Lists;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.antlr.v4.runtime.Token;
+
+/** Splits {@code FROM source INSERT ... INSERT ...}, whose clauses Spark also runs one by one. */
+final class MultiInserts {
+  private static final Pattern START = Pattern.compile("(?i)\\s*+(FROM|WITH|--|/\\*)");
+
+  private MultiInserts() {}
+
+  /** Returns a statement per INSERT clause, in which the other clauses are blank. */
+  static List<String> splitStatement(String text) {
+    List<Integer> starts = START.matcher(text).lookingAt() ? findClauses(text) : List.of();
+    if (starts.size() < 2) {
+      return List.of(text);
+    }
+    return IntStream.range(0, starts.size())
+        .mapToObj(
+            index ->
+                text.substring(0, starts.getFirst())
+                    + text.substring(starts.getFirst(), starts.get(index)).replaceAll("[^\n]", " ")
+                    + text.substring(
+                        starts.get(index),
+                        index + 1 < starts.size() ? starts.get(index + 1) : text.length()))
+        .toList();
+  }
+
+  private static List<Integer> findClauses(String text) {
+    List<Token> tokens =
+        Lists.filter(new SourceText(text).readTokens(), token -> !SourceText.isComment(token));
+    List<Integer> starts = new ArrayList<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      if (tokens.get(index).getType() == INSERT
+          && Set.of(INTO, OVERWRITE).contains(GrammarExtensions.getType(tokens, index + 1))) {
+        starts.add(tokens.get(index).getStartIndex());
+      }
+    }
+    return starts;
+  }
+}

@@ -18,6 +18,46 @@ class ScriptTest {
   private final TestCluster cluster = TestCluster.getShared();
 
   @Test
+  void multiInsertRunsEachClause() {
+    cluster.queryRows(
+        """
+  CREATE TABLE multi_low (n BIGINT); CREATE TABLE multi_max (n BIGINT);
+  WITH source AS (SELECT * FROM range(4)) FROM source
+  INSERT INTO multi_low SELECT id WHERE id < 2 -- INSERT INTO nothing
+  INSERT OVERWRITE TABLE multi_max SELECT max(id)
+  """);
+    assertThat(queryText("SELECT * FROM multi_low, multi_max ORDER BY 1"))
+        .isEqualTo("[[0, 3], [1, 3]]");
+  }
+
+  @Test
+  void hiveTableKeepsUnwrittenPartitionsInStaticMode() {
+    assertThat(
+            queryText(
+                """
+  SET spark.sql.sources.partitionOverwriteMode=static;
+  CREATE TABLE hive_parts (n INT) PARTITIONED BY (p STRING) STORED AS PARQUET;
+  INSERT INTO hive_parts VALUES (1, 'a'), (2, 'b');
+  INSERT OVERWRITE TABLE hive_parts PARTITION (p) SELECT 3, 'a';
+  SELECT * FROM hive_parts ORDER BY p
+  """))
+        .isEqualTo("[[3, a], [2, b]]");
+  }
+
+  @Test
+  void legacyAssignmentCastsOutsideAnsiMode() {
+    assertThat(
+            queryText(
+                """
+  SET spark.sql.storeAssignmentPolicy=LEGACY;
+  CREATE TABLE legacy_target (n INT, d DATE);
+  INSERT INTO legacy_target VALUES ('1', '2026-03-01'), ('x', 'y');
+  SELECT * FROM legacy_target ORDER BY n
+  """))
+        .isEqualTo("[[null, null], [1, 2026-03-01]]");
+  }
+
+  @Test
   void aNightlyScriptRunsAndIsSafeToRerun() {
     String script =
         """

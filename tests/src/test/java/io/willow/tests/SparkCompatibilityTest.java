@@ -84,6 +84,41 @@ class SparkCompatibilityTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvFileSource(resources = "/spark-columns.txt", delimiterString = " => ", quoteCharacter = '\0')
+  void columnHasSparksNameAndType(String expression, String expected) {
+    assertThat(
+            cluster
+                .queryRows(
+                    "DESCRIBE SELECT "
+                        + expression
+                        + " FROM (SELECT 1 AS n, 'x' AS s, array(1) AS a, DATE '2026-03-01' AS d) t")
+                .getFirst()
+                .subList(0, 2))
+        .containsExactly(expected.split(": ", 2));
+  }
+
+  @Test
+  void calendarIntervalIsReturnedAsText() {
+    assertThat(cluster.queryRows("SELECT make_interval(1, 2, 0, 3)"))
+        .containsExactly(List.of("1 years 2 months 3 days"));
+  }
+
+  @Test
+  void voidColumnIsStoredAsIntegerOrString() {
+    cluster.queryRows("CREATE TABLE voids AS SELECT max(NULL) AS n, array() AS a");
+    assertThat(cluster.queryRows("SELECT typeof(n), typeof(a) FROM voids"))
+        .containsExactly(List.of("int", "array<string>"));
+  }
+
+  @Test
+  void randomFunctionsHaveTheirDistributions() {
+    assertThat(
+            cluster.queryRows(
+                "SELECT abs(avg(r)) < 0.05, round(stddev(r), 1), min(u), max(u), count(DISTINCT s) > 9990, count(DISTINCT a) FROM (SELECT randn(1) r, uniform(3, 7, 2) u, randstr(5, 3) s, shuffle(array(1, 2, 3), 4) a FROM range(10000))"))
+        .containsExactly(List.of("true", "1.0", "3", "6", "true", "6"));
+  }
+
   @Test
   void viewKeepsItsSettingsAndResultsUseTheSessionZone() {
     cluster.queryRows(

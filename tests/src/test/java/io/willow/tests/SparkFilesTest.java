@@ -66,6 +66,22 @@ class SparkFilesTest {
         .hasMessageContaining("calendar is ambiguous");
   }
 
+  @Test
+  void textRowsKnowTheirFileAndLine() throws IOException {
+    Path directory = Files.createDirectories(cluster.getFilesDirectory().resolve("lines"));
+    Files.writeString(directory.resolve("a.csv"), "z\ny\n");
+    Files.writeString(directory.resolve("b c.csv"), "x\n");
+    assertThat(
+            cluster.queryRows(
+                "SELECT monotonically_increasing_id(), _c0, _metadata.file_name, endswith(input_file_name(), '/a.csv') FROM csv.`file://"
+                    + directory
+                    + "` ORDER BY 1"))
+        .containsExactly(
+            List.of("0", "z", "a.csv", "true"),
+            List.of("1", "y", "a.csv", "true"),
+            List.of("2", "x", "b%20c.csv", "false"));
+  }
+
   private void attachResource(String table) throws IOException {
     Path file = cluster.getFilesDirectory().resolve(table + ".parquet");
     try (InputStream input = getClass().getResourceAsStream("/spark-files/" + file.getFileName())) {

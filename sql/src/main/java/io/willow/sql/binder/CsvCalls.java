@@ -139,7 +139,7 @@ final class CsvCalls {
   /** Returns the text of a field, without quotes. The keys of {@code options} ignore case. */
   static Expression formatValue(Expression value, Map<String, String> options) {
     DataType type = value.type();
-    if (type.isNested() || type.equals(DataType.BINARY)) {
+    if ((type.isNested() && !type.equals(DataType.VOID)) || type.equals(DataType.BINARY)) {
       throw Errors.createUnsupported("CSV with a field of type " + type);
     }
     Dialect dialect = Dialect.getCurrent();

@@ -99,7 +99,10 @@ final class FromBinder {
     } else {
       right = bindFrom(join.right(), environment);
     }
-    return joinInputs(join, removeSort(left), removeSort(right), conjuncts, environment);
+    // Spark moves a semi or anti join below the sort of its left input.
+    boolean keepsSort = join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI;
+    return joinInputs(
+        join, keepsSort ? left : removeSort(left), removeSort(right), conjuncts, environment);
   }
 
   private static BoundQuery removeSort(BoundQuery input) {

@@ -41,7 +41,7 @@ final class RandomFunctions {
     int operandCount = OPERAND_COUNTS.getOrDefault(name, 0);
     Errors.checkArgumentCount(
         name, call.arguments(), operandCount, name.startsWith("mono") ? 0 : operandCount + 1);
-    // Willow writes no text files, so the order of their lines does not depend on an earlier job.
+    // The ids of a text file follow its lines.
     if (name.equals("monotonically_increasing_id")
         && ScanMetadata.findScan(binder.getRelation()) instanceof Relation.Scan scan
         && !scan.table().isColumnar()) {

@@ -14,7 +14,10 @@ final class CoordinatorJvmOptions {
   private static final List<String> SMALL_FOOTPRINT_FLAGS =
       List.of(
           "-XX:+UseG1GC",
-          "-XX:ParallelGCThreads=2",
+          // G1 uses more than two threads only for a large heap, whose pauses would stall the loop.
+          "-XX:ParallelGCThreads=" + Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8),
+          "-XX:ConcGCThreads=1",
+          "-XX:MaxTenuringThreshold=2",
           "-XX:GCTimeRatio=4",
           // The coordinator requests a collection periodically; see journal/resident-size.md.
           "-XX:+ExplicitGCInvokesConcurrent",

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.StageActivity;
 import io.willow.api.StageStatus;
+import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.coordinator.state.StageLayout;
 import io.willow.plan.InputRange;
-import io.willow.rpc.WorkerAddress;
 import io.willow.rpc.control.ForwardTarget;
 import io.willow.rpc.control.MapLocations;
 import io.willow.scheduler.DemandPredictor;
@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -41,7 +42,7 @@ final class StageExecution implements ShuffleClaim.Stage {
   private static final Pattern LITERAL = Pattern.compile("'[^']*'|(?<![#\\d])\\d+");
 
   private static final int SMALL_PAGE_BYTES = 64 << 10;
-  private static final int MAX_SAMPLED_TASKS = 2_048;
+  private static final int MAX_SAMPLED_TASKS = 512;
 
   final PreparedStage plan;
 
@@ -270,7 +271,7 @@ final class StageExecution implements ShuffleClaim.Stage {
   }
 
   @Nullable TaskPhases findPhases(int taskIndex) {
-    return phasesByIndex.get(taskIndex);
+    return phasesByIndex.isEmpty() ? null : phasesByIndex.get(taskIndex);
   }
 
   boolean isInCurrentPhase(Task part) {
@@ -302,7 +303,7 @@ final class StageExecution implements ShuffleClaim.Stage {
   }
 
   private void updateCurrentPhase(int taskIndex) {
-    if (phasesByIndex.get(taskIndex) instanceof TaskPhases phases
+    if (findPhases(taskIndex) instanceof TaskPhases phases
         && phases.updateCurrentPhase(getParts(taskIndex))) {
       listAllParts(taskIndex).forEach(this::updatePending);
     }
@@ -422,10 +423,10 @@ final class StageExecution implements ShuffleClaim.Stage {
     if (task.isReplaced) {
       return;
     }
-    if (task.attempts.isEmpty()) {
-      runningTasks.remove(task);
-    } else {
+    if (!task.attempts.isEmpty()) {
       runningTasks.add(task);
+    } else if (!runningTasks.isEmpty()) {
+      runningTasks.remove(task);
     }
     pendingTasks.setPending(
         task,
@@ -439,19 +440,21 @@ final class StageExecution implements ShuffleClaim.Stage {
   /** Returns where the output of this complete stage is. */
   byte[] encodeLocations() {
     if (locations == null) {
-      Map<WorkerAddress, Integer> workers = new LinkedHashMap<>();
+      Map<WorkerSession, Integer> workers = new LinkedHashMap<>();
+      int[] taskIndexes = new int[tasks.size()];
       int[] workerIndexes = new int[tasks.size()];
       long[] attempts = new long[tasks.size()];
+      Function<WorkerSession, Integer> newWorkerIndex = _ -> workers.size();
       for (int index = 0; index < tasks.size(); index++) {
         Task.Output output = requireNonNull(tasks.get(index).output);
-        workerIndexes[index] =
-            workers.computeIfAbsent(output.worker().getInfo().address(), _ -> workers.size());
+        taskIndexes[index] = tasks.get(index).index;
+        workerIndexes[index] = workers.computeIfAbsent(output.worker(), newWorkerIndex);
         attempts[index] = output.id().attempt();
       }
       locations =
           new MapLocations(
-                  List.copyOf(workers.keySet()),
-                  tasks.stream().mapToInt(task -> task.index).toArray(),
+                  workers.keySet().stream().map(worker -> worker.getInfo().address()).toList(),
+                  taskIndexes,
                   workerIndexes,
                   attempts)
               .encode();

@@ -39,6 +39,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,10 @@ final class SnapshotContext implements PlanningContext {
   private static final int MAX_SPLIT_COUNT = 16_384;
 
   private static final int MAX_CONCURRENT_TABLES = 16;
+
+  /** A long listing on a virtual thread would keep a carrier from heartbeats and Raft. */
+  private static final Executor PREFETCH_EXECUTOR =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("prefetch-", 0).daemon().factory());
 
   private final JobPreparer.Request request;
   private final Connectors connectors;
@@ -87,7 +93,7 @@ final class SnapshotContext implements PlanningContext {
                     name,
                     CompletableFuture.supplyAsync(
                         () -> requireNonNull(connectors.loadTable(name, request.tables(), job)),
-                        Thread::startVirtualThread)));
+                        PREFETCH_EXECUTOR)));
   }
 
   /** Plans the splits of different tables concurrently, ahead of {@link #planSplits}. */
@@ -104,7 +110,7 @@ final class SnapshotContext implements PlanningContext {
           .map(
               tableScans ->
                   CompletableFuture.runAsync(
-                      () -> tableScans.forEach(this::planSplits), Thread::startVirtualThread))
+                      () -> tableScans.forEach(this::planSplits), PREFETCH_EXECUTOR))
           .toList()
           .forEach(ThreadEventLoop::joinUnwrapped);
     }

@@ -1,10 +1,12 @@
 package io.willow.spi;
 
 import io.willow.columnar.DataType;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A change of a table that writes no rows. A path names a column and then struct fields. */
 public sealed interface TableChange {
@@ -23,9 +25,40 @@ public sealed interface TableChange {
   record AlterProperties(Map<String, String> updates, Set<String> removals)
       implements TableChange {}
 
-  /** Changes the partitioning of future writes. */
-  record AlterPartitioning(List<PartitionField> added, List<PartitionField> removed)
+  /**
+   * Changes the partitioning of future writes. {@code removed} may be a field's name as a column.
+   */
+  record AlterPartitioning(
+      @Nullable PartitionField added, @Nullable PartitionField removed, @Nullable String addedName)
       implements TableChange {}
+
+  /** Changes where a directory table's files are, or where an Iceberg table's new files go. */
+  record SetLocation(String location) implements TableChange {}
+
+  /**
+   * Points an Iceberg tag or branch at a snapshot.
+   *
+   * @param keepsExisting whether an existing reference is left alone
+   * @param snapshotId null for the current snapshot
+   * @param maxAge null if the reference never expires
+   */
+  record SetReference(
+      String name,
+      boolean isBranch,
+      boolean mayCreate,
+      boolean mayReplace,
+      boolean keepsExisting,
+      @Nullable String snapshotId,
+      @Nullable Duration maxAge)
+      implements TableChange {}
+
+  record DropReference(String name, boolean isBranch, boolean ifExists) implements TableChange {}
+
+  /** Merges small manifests. */
+  record RewriteManifests() implements TableChange {}
+
+  /** Deletes the files from before {@code olderThan} that no snapshot references. */
+  record RemoveOrphanFiles(Instant olderThan) implements TableChange {}
 
   /** Makes an earlier snapshot current. */
   record Restore(SnapshotSelector snapshot) implements TableChange {}
@@ -41,6 +74,9 @@ public sealed interface TableChange {
   record AddColumn(List<String> path, DataType type) implements ColumnChange {}
 
   record RenameColumn(List<String> path, String name) implements ColumnChange {}
+
+  /** {@code after} is the name of a sibling, or null for the first position. */
+  record MoveColumn(List<String> path, @Nullable String after) implements ColumnChange {}
 
   record DropColumn(List<String> path) implements ColumnChange {}
 

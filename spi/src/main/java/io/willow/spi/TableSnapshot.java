@@ -76,8 +76,11 @@ public interface TableSnapshot {
     return List.of();
   }
 
-  /** Returns the locations of the files that are worth rewriting. */
-  default Set<String> selectFilesToCompact() {
+  /**
+   * Returns the locations of the files that are worth rewriting and may have rows of {@code
+   * request}.
+   */
+  default Set<String> selectFilesToCompact(ScanRequest request) {
     throw new WillowException(
         ErrorCode.UNSUPPORTED, "Only managed and Iceberg tables can be compacted");
   }

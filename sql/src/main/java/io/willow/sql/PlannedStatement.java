@@ -58,7 +58,11 @@ public sealed interface PlannedStatement {
 
   record ChangeTable(TableChange change) implements PlannedStatement {}
 
-  record CompactTable() implements PlannedStatement {}
+  /**
+   * @param filter the plan of a query whose scan has the rows to compact, or null for all
+   * @param order the text of an ORDER BY list, or empty
+   */
+  record CompactTable(@Nullable JobPlan filter, String order) implements PlannedStatement {}
 
   record CreateView(String query, Schema schema, IfExists ifExists) implements PlannedStatement {}
 

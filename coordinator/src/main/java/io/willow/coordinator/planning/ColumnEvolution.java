@@ -110,6 +110,14 @@ final class ColumnEvolution {
         throw createError(change, field.type() + " cannot be widened to " + widen.type());
       }
       fields.set(index, new Field(field.name(), widen.type()));
+    } else if (change instanceof TableChange.MoveColumn(_, String after)) {
+      fields.remove(index);
+      int position = after == null ? 0 : new Schema(fields).indexOf(after) + 1;
+      if (after != null && position == 0) {
+        throw createError(change, after + " is not among " + new Schema(fields).names());
+      }
+      fields.add(position, field);
+      mappings.add(position, mappings.remove(index));
     } else if (fields.size() == 1) {
       throw createError(change, "it is the only one");
     } else {

@@ -88,7 +88,7 @@ final class JobPreparation {
       case PlannedStatement.RewriteFiles rewrite ->
           statements.rewriteFiles(rewrite.fileQuery(), rewrite.writePlanner());
       case PlannedStatement.ChangeTable change -> statements.changeTable(change.change());
-      case PlannedStatement.CompactTable _ -> statements.compactTable();
+      case PlannedStatement.CompactTable compaction -> statements.compactTable(compaction);
       case PlannedStatement.CreateView view ->
           shouldCreate(view.ifExists(), /* isView= */ true)
               ? prepareView(view)

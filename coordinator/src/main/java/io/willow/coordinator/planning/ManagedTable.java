@@ -200,10 +200,11 @@ final class ManagedTable implements TableSnapshot {
   }
 
   @Override
-  public Set<String> selectFilesToCompact() {
+  public Set<String> selectFilesToCompact(ScanRequest request) {
     CompactionSelector selector = new CompactionSelector();
-    version
-        .streamBlocks()
+    version.segments().stream()
+        .filter(segment -> request.partitionFilter().test(segment.getPartitionValues()))
+        .flatMap(Segment::streamBlocks)
         .forEach(
             block ->
                 selector.addFile(
@@ -279,6 +280,12 @@ final class ManagedTable implements TableSnapshot {
               throw new WillowException(
                   ErrorCode.UNSUPPORTED,
                   "Only a table with a LOCATION can have partitions with one");
+          case TableChange.SetLocation _, TableChange.SetReference _, TableChange.DropReference _ ->
+              throw new WillowException(
+                  ErrorCode.UNSUPPORTED, "A managed table has no location, tags or branches");
+          // The coordinators do both by themselves.
+          case TableChange.RewriteManifests _, TableChange.RemoveOrphanFiles _ ->
+              new CatalogChange.None();
           case TableChange.AlterPartitioning _ -> throw createPartitioningError();
           case TableChange.Restore restore ->
               new CatalogChange.Restore(getVersion(restore.snapshot()).id());

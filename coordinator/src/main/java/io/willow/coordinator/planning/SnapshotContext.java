@@ -296,22 +296,21 @@ final class SnapshotContext implements PlanningContext {
     if (splitsByScan.get(key) instanceof SplitList planned) {
       return planned;
     }
-    try (Stream<ScanSplit> splits = openSplits(scan)) {
+    try (Stream<ScanSplit> splits = getTable(scan.table()).openSplits(createScanRequest(scan))) {
       SplitList planned = SplitList.collect(splits.iterator());
       splitsByScan.put(key, planned);
       return planned;
     }
   }
 
-  private Stream<ScanSplit> openSplits(PlanNode.Scan scan) {
+  ScanRequest createScanRequest(PlanNode.Scan scan) {
     TableSnapshot table = getTable(scan.table());
     Set<String> locations = selectedFiles.get(scan.table());
-    return table.openSplits(
-        new ScanRequest(
-            new Schema(scan.columns()),
-            scan.filters(),
-            PartitionPruner.createFilter(scan),
-            locations == null ? ScanRequest.ALL_FILES : locations::contains,
-            Math.max(MIN_SPLIT_BYTES, table.getMetadata().sizeBytes() / MAX_SPLIT_COUNT)));
+    return new ScanRequest(
+        new Schema(scan.columns()),
+        scan.filters(),
+        PartitionPruner.createFilter(scan),
+        locations == null ? ScanRequest.ALL_FILES : locations::contains,
+        Math.max(MIN_SPLIT_BYTES, table.getMetadata().sizeBytes() / MAX_SPLIT_COUNT));
   }
 }

@@ -12,16 +12,20 @@ import io.willow.coordinator.state.TableDefinition;
 import io.willow.coordinator.state.TableVersion;
 import io.willow.plan.JobPlan;
 import io.willow.plan.PlanNode;
+import io.willow.spi.ScanRequest;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
+import io.willow.sql.PlannedStatement;
 import io.willow.sql.statement.SqlPlanner;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Prepares the statements that change a job's target, in the same way for every connector. */
 final class TableStatements {
@@ -126,25 +130,38 @@ final class TableStatements {
   }
 
   /** Merges the target's small files, and applies its delete files. */
-  PreparedJob compactTable() {
-    return compactFiles(context.getTable(getTargetName()).selectFilesToCompact());
+  PreparedJob compactTable(PlannedStatement.CompactTable compaction) {
+    String name = getTargetName();
+    Stream<ScanRequest> requests =
+        compaction.filter() instanceof JobPlan filter
+            ? filter.stages().stream()
+                .flatMap(stage -> stage.findNodes(PlanNode.Scan.class).stream())
+                .filter(scan -> scan.table().equals(name))
+                .map(context::createScanRequest)
+            : Stream.of(
+                new ScanRequest(Schema.of(), List.of(), _ -> true, ScanRequest.ALL_FILES, 1));
+    return compactFiles(
+        requests
+            .flatMap(scan -> context.getTable(name).selectFilesToCompact(scan).stream())
+            .collect(Collectors.toSet()),
+        compaction.order());
   }
 
   /** The table may have been dropped or replaced since the job was submitted. */
   PreparedJob compactAppends() {
     return request.tables().get(getTargetName()) instanceof TableVersion version
             && version.definition() instanceof TableDefinition.Managed
-        ? compactFiles(((ManagedTable) context.getTable(getTargetName())).selectSmallAppends())
+        ? compactFiles(((ManagedTable) context.getTable(getTargetName())).selectSmallAppends(), "")
         : NO_EFFECT;
   }
 
-  private PreparedJob compactFiles(Set<String> locations) {
+  private PreparedJob compactFiles(Set<String> locations, String order) {
     if (locations.isEmpty()) {
       return NO_EFFECT;
     }
     return writeRows(
         SqlPlanner.planCompaction(
-            getTargetName(), context.selectFiles(getTargetName(), locations), context),
+            getTargetName(), context.selectFiles(getTargetName(), locations), order, context),
         new WriteMode.ReplaceFiles(locations, false));
   }
 

@@ -4,7 +4,6 @@ import static org.apache.spark.sql.catalyst.parser.SqlBaseParser.*;
 
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
-import io.willow.spi.PartitionField;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableChange.AlterProperties;
 import io.willow.spi.TableChange.ColumnChange;
@@ -23,7 +22,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
-import org.apache.spark.sql.catalyst.parser.SqlBaseParser;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser.ColPositionContext;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser.HiveChangeColumnContext;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser.SetTableLocationContext;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser.SetTableSerDeContext;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the forms of ALTER TABLE, and CALL, that change a table's definition or history. */
@@ -69,7 +71,13 @@ record AlterBuilder(ParseContext context, Session session) {
               new AlterProperties(Map.of(), Set.of()));
       case AddTableColumnsContext add -> buildAddColumns(add);
       case AlterTableAlterColumnContext alter -> buildAlterColumns(alter);
-      case AlterClusterByContext _ -> findPartitioning(tree);
+      case HiveChangeColumnContext change -> buildHiveChange(change);
+      case SetTableLocationContext set ->
+          new TableChange.SetLocation(
+              new ConstantBuilder(context).readString(set.locationSpec().stringLit()));
+      case SetTableSerDeContext set when set.SERDE() == null && set.partitionSpec() == null ->
+          new AlterProperties(TableClauses.readProperties(context, set.propertyList()), Set.of());
+      case AlterClusterByContext _ -> findIcebergClause(tree);
       default -> null;
     };
   }
@@ -89,6 +97,9 @@ record AlterBuilder(ParseContext context, Session session) {
             column, "Adding a column with NOT NULL or DEFAULT, or a field with a length,");
       }
       changes.add(new TableChange.AddColumn(path, field.type()));
+      column
+          .colDefinitionDescriptorWithPosition()
+          .forEach(option -> addMove(changes, path, option.colPosition()));
     }
     return new TableChange.AlterColumns(changes, new AlterProperties(properties, Set.of()));
   }
@@ -110,6 +121,8 @@ record AlterBuilder(ParseContext context, Session session) {
           throw context.createUnsupported(action, "Changing a column to CHAR or VARCHAR");
         }
         properties.removals().add(ColumnRules.Key.TYPE.formatProperty(name));
+      } else if (action.colPosition() != null) {
+        addMove(changes, path, action.colPosition());
       } else if (action.start.getType() == DROP) {
         ColumnRules.Key key =
             action.dropDefault != null ? ColumnRules.Key.DEFAULT : ColumnRules.Key.REQUIRED;
@@ -122,22 +135,43 @@ record AlterBuilder(ParseContext context, Session session) {
     return new TableChange.AlterColumns(changes, properties);
   }
 
-  /** Reads Iceberg's ADD or DROP PARTITION FIELD, for which CLUSTER BY NONE stands in. */
-  private @Nullable TableChange findPartitioning(ParserRuleContext tree) {
+  /** CLUSTER BY NONE stands in for a clause of Iceberg's. */
+  private @Nullable TableChange findIcebergClause(ParserRuleContext tree) {
     Token anchor = tree.getRuleContext(IdentifierReferenceContext.class, 0).stop;
-    TransformContext added =
-        context.parseExtension(
-            GrammarExtensions.Kind.ADDED_PARTITION_FIELD, anchor, SqlBaseParser::transform);
-    TransformContext dropped =
-        context.parseExtension(
-            GrammarExtensions.Kind.DROPPED_PARTITION_FIELD, anchor, SqlBaseParser::transform);
-    return added == null && dropped == null
-        ? null
-        : new TableChange.AlterPartitioning(readTransforms(added), readTransforms(dropped));
+    return context.findExtension(GrammarExtensions.Kind.ICEBERG_CLAUSE, anchor)
+            instanceof List<Token> tokens
+        ? new IcebergClauses(context, tree).readChange(tokens)
+        : null;
   }
 
-  private List<PartitionField> readTransforms(@Nullable TransformContext tree) {
-    return tree == null ? List.of() : List.of(TableClauses.readTransform(context, tree));
+  private TableChange buildHiveChange(HiveChangeColumnContext tree) {
+    context.refuseIfPresent(tree.partitionSpec(), "Changing a column of one partition");
+    List<String> path = context.readParts(tree.colName);
+    String newName = context.readName(tree.colType().errorCapturingIdentifier());
+    Map<String, String> properties = new TreeMap<>();
+    Field field =
+        new ColumnDefinitions(context, properties)
+            .readColumn(tree.colType(), String.join(".", path));
+    ColumnRules rules = ColumnRules.readProperties(properties, field.name());
+    if (!newName.equalsIgnoreCase(path.getLast()) || rules.isRequired() || rules.length() != null) {
+      throw context.createUnsupported(
+          tree, "CHANGE COLUMN with another name, NOT NULL or a length");
+    }
+    List<ColumnChange> changes =
+        new ArrayList<>(List.of(new TableChange.WidenColumn(path, field.type())));
+    addMove(changes, path, tree.colPosition());
+    return new TableChange.AlterColumns(
+        changes,
+        new AlterProperties(properties, Set.of(ColumnRules.Key.TYPE.formatProperty(field.name()))));
+  }
+
+  private void addMove(
+      List<ColumnChange> changes, List<String> path, @Nullable ColPositionContext position) {
+    if (position != null) {
+      changes.add(
+          new TableChange.MoveColumn(
+              path, position.afterCol == null ? null : context.readName(position.afterCol)));
+    }
   }
 
   private Statement buildCall(CallContext tree) {

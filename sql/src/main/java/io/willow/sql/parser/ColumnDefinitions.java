@@ -39,8 +39,7 @@ record ColumnDefinitions(ParseContext context, Map<String, String> properties) {
   void readOption(ParserRuleContext option, String column) {
     context.refuseIfPresent(
         option.getRuleContext(GenerationExpressionContext.class, 0), "A generated column");
-    context.refuseIfPresent(
-        option.getRuleContext(ColPositionContext.class, 0), "FIRST or AFTER for a column");
+
     if (option.getRuleContext(ColumnConstraintDefinitionContext.class, 0)
         instanceof ColumnConstraintDefinitionContext constraint) {
       checkConstraint(constraint, constraint.columnConstraint().checkConstraint());

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Takes the syntax that Willow accepts beyond Spark out of a statement's tokens, and keeps each
  * piece under the token that precedes it: QUALIFY, ANY or ALL before a subquery, ORDER BY among a
- * function's arguments, a window that extends another, PIVOT's alias, Iceberg's PARTITION FIELD and
- * WRITE ORDERED, and the ANALYZE of EXPLAIN. It is applied only to a statement that Spark's grammar
+ * function's arguments, a window that extends another, PIVOT's alias, Iceberg's clauses of ALTER
+ * TABLE, and the ANALYZE of EXPLAIN. It is applied only to a statement that Spark's grammar
  * rejects, so it cannot change the meaning of Spark SQL.
  */
 final class GrammarExtensions {
@@ -43,8 +43,7 @@ final class GrammarExtensions {
     ARGUMENT_ORDER,
     BASE_WINDOW,
     PIVOT_ALIAS,
-    ADDED_PARTITION_FIELD,
-    DROPPED_PARTITION_FIELD
+    ICEBERG_CLAUSE
   }
 
   private record Anchor(Kind kind, Token precedingToken) {}
@@ -65,12 +64,11 @@ final class GrammarExtensions {
         // Willow chooses the layout of its files, so a statement without effect stands in.
         end = tokens.size();
         Stream.of(RECOVER, PARTITIONS).forEach(type -> remaining.add(changeType(token, type)));
-      } else if (isPartitionField(tokens, index)) {
+      } else if (getType(tokens, 0) == ALTER
+          && IcebergClauses.isClause(tokens.subList(index, tokens.size()))) {
         end = tokens.size();
-        addPiece(
-            token.getType() == ADD ? Kind.ADDED_PARTITION_FIELD : Kind.DROPPED_PARTITION_FIELD,
-            remaining.getLast(),
-            tokens.subList(index + 3, end));
+        pieces.put(
+            new Anchor(Kind.ICEBERG_CLAUSE, remaining.getLast()), tokens.subList(index, end));
         Stream.of(CLUSTER, BY, NONE).forEach(type -> remaining.add(changeType(token, type)));
       } else if (isQualify(tokens, index)) {
         end = findEnd(tokens, index + 1, QUALIFY_TERMINATORS);
@@ -110,14 +108,6 @@ final class GrammarExtensions {
     CommonToken copy = new CommonToken(token);
     copy.setType(type);
     return copy;
-  }
-
-  private static boolean isPartitionField(List<Token> tokens, int index) {
-    return getType(tokens, 0) == ALTER
-        && Set.of(ADD, DROP).contains(getType(tokens, index))
-        && getType(tokens, index + 1) == PARTITION
-        && getType(tokens, index + 2) == IDENTIFIER
-        && tokens.get(index + 2).getText().equalsIgnoreCase("field");
   }
 
   private static boolean isWriteOrder(List<Token> tokens, int index) {

@@ -94,6 +94,11 @@ final class ParseContext {
     return tokens == null ? null : parseTokens(tokens, rule);
   }
 
+  /** Returns the piece of an extension that Spark's grammar has no rule for, if there is one. */
+  @Nullable List<Token> findExtension(GrammarExtensions.Kind kind, Token precedingToken) {
+    return extensions.findPiece(kind, precedingToken);
+  }
+
   /** Must follow the building of the tree, so that no piece of the text is ignored. */
   void checkExtensionsAreUsed() {
     if (extensions.findUnusedAnchor() instanceof Token anchor) {

@@ -142,8 +142,23 @@ public sealed interface Statement {
     ROLLBACK_TO_SNAPSHOT("snapshot_id"),
     SET_CURRENT_SNAPSHOT("snapshot_id"),
     ROLLBACK_TO_TIMESTAMP("timestamp"),
-    REWRITE_DATA_FILES(),
-    EXPIRE_SNAPSHOTS("older_than", "retain_last");
+    REWRITE_DATA_FILES("strategy", "sort_order", "options", "where"),
+    REWRITE_POSITION_DELETE_FILES("options", "where"),
+    REWRITE_MANIFESTS("use_caching"),
+    EXPIRE_SNAPSHOTS(
+        "older_than",
+        "retain_last",
+        "max_concurrent_deletes",
+        "stream_results",
+        "snapshot_ids",
+        "clean_expired_metadata"),
+    REMOVE_ORPHAN_FILES(
+        "older_than",
+        "location",
+        "dry_run",
+        "max_concurrent_deletes",
+        "stream_results",
+        "prefix_listing");
 
     final List<String> parameters;
 

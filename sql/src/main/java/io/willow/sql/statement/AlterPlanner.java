@@ -1,8 +1,12 @@
 package io.willow.sql.statement;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
+import io.willow.plan.Expression.Literal;
+import io.willow.plan.JobPlan;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableChange.AlterColumns;
@@ -15,21 +19,31 @@ import io.willow.sql.binder.QueryBinder;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.ParsedQuery;
 import io.willow.sql.parser.Statement;
+import io.willow.sql.parser.StatementParser;
+import io.willow.sql.parser.TableScope;
 import io.willow.sql.syntax.ColumnRules;
 import io.willow.sql.syntax.ExpressionNode;
+import io.willow.sql.syntax.QueryNode;
+import io.willow.sql.syntax.RelationNode.TableName;
+import io.willow.sql.syntax.Span;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Plans the statements that change a table's definition or history. */
 record AlterPlanner(PlanningContext context, ParsedQuery session) {
-  /** Iceberg's default. */
+  /** This and the next two are Iceberg's. */
   private static final Duration MAX_SNAPSHOT_AGE = Duration.ofDays(5);
+
+  private static final Duration ORPHAN_FILE_AGE = Duration.ofDays(3);
+  private static final Duration MIN_ORPHAN_FILE_AGE = Duration.ofDays(1);
 
   PlannedStatement planChange(String table, TableChange change) {
     if (change instanceof AlterProperties properties) {
@@ -92,8 +106,18 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
 
   PlannedStatement planCall(Statement.CallProcedure call) {
     Map<String, ExpressionNode> arguments = call.arguments();
+    // The other arguments that are not read only tune Spark's execution.
+    for (String parameter : List.of("snapshot_ids", "location")) {
+      if (arguments.containsKey(parameter)) {
+        throw new WillowException(
+            ErrorCode.UNSUPPORTED, "The argument " + parameter + " is not supported");
+      }
+    }
     return switch (call.procedure()) {
-      case REWRITE_DATA_FILES -> new PlannedStatement.CompactTable();
+      case REWRITE_DATA_FILES, REWRITE_POSITION_DELETE_FILES -> planCompaction(call);
+      case REWRITE_MANIFESTS ->
+          new PlannedStatement.ChangeTable(new TableChange.RewriteManifests());
+      case REMOVE_ORPHAN_FILES -> planOrphanRemoval(call);
       case ROLLBACK_TO_SNAPSHOT, SET_CURRENT_SNAPSHOT ->
           createRestore(new SnapshotSelector.Version(Long.toString(bindLong(call, "snapshot_id"))));
       case ROLLBACK_TO_TIMESTAMP ->
@@ -113,6 +137,51 @@ record AlterPlanner(PlanningContext context, ParsedQuery session) {
                 (int) Math.min(retainedCount, Integer.MAX_VALUE)));
       }
     };
+  }
+
+  private PlannedStatement planCompaction(Statement.CallProcedure call) {
+    JobPlan filter = null;
+    if (findText(call, "where") instanceof String condition) {
+      Span span = session.getRoot().span();
+      JobPlanner planner = new JobPlanner(context);
+      QueryNode rows =
+          QueryNode.Select.createAll(
+                  new TableName(span, TableScope.createAbsoluteParts(call.target())))
+              .withWhere(StatementParser.parseExpression(condition));
+      filter = planner.planResult(planner.bindQuery(session.withRoot(rows)));
+    }
+    // A Z-order is approximated by the order of its columns.
+    String order = requireNonNullElse(findText(call, "sort_order"), "");
+    return new PlannedStatement.CompactTable(
+        filter, order.replaceFirst("(?i)^\\s*zorder\\s*\\((.*)\\)\\s*$", "$1"));
+  }
+
+  private PlannedStatement planOrphanRemoval(Statement.CallProcedure call) {
+    Instant olderThan =
+        call.arguments().containsKey("older_than")
+            ? bindInstant(call, "older_than")
+            : context.getStartTime().minus(ORPHAN_FILE_AGE);
+    if (olderThan.isAfter(context.getStartTime().minus(MIN_ORPHAN_FILE_AGE))) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY,
+          "older_than must be at least 24 hours ago, because running writers have unreferenced files");
+    }
+    if ("true".equals(findText(call, "dry_run"))) {
+      throw new WillowException(ErrorCode.UNSUPPORTED, "The argument dry_run is not supported");
+    }
+    return new PlannedStatement.ChangeTable(new TableChange.RemoveOrphanFiles(olderThan));
+  }
+
+  private @Nullable String findText(Statement.CallProcedure call, String parameter) {
+    if (!(call.arguments().get(parameter) instanceof ExpressionNode argument)) {
+      return null;
+    }
+    if (!(QueryBinder.bindConstant(argument, session, context)
+        instanceof Literal(Object value, _))) {
+      throw new WillowException(
+          ErrorCode.INVALID_QUERY, "The argument " + parameter + " must be a constant");
+    }
+    return Objects.toString(value, null);
   }
 
   private static PlannedStatement createRestore(SnapshotSelector snapshot) {

@@ -54,6 +54,8 @@ public final class SqlPlanner {
       case Statement.Insert _ -> new TargetFiles(List.of(), true, true);
       case Statement.AddPartitions add ->
           new TargetFiles(List.copyOf(add.locations().values()), true, false);
+      case Statement.ChangeTable(_, TableChange.SetLocation(String location)) ->
+          new TargetFiles(List.of(location), true, false);
       case Statement.Drop _, Statement.CreateView _ -> TargetFiles.NONE;
       default -> new TargetFiles(List.of(), true, false);
     };
@@ -93,9 +95,12 @@ public final class SqlPlanner {
   }
 
   /** Plans the rewriting of some files of {@code target}, which make up the table {@code files}. */
-  public static JobPlan planCompaction(String target, String files, PlanningContext context) {
+  public static JobPlan planCompaction(
+      String target, String files, String order, PlanningContext context) {
     ParsedStatement parsed =
-        StatementParser.parseStatement("TABLE " + TableScope.quoteName(files), Map.of());
+        StatementParser.parseStatement(
+            "TABLE " + TableScope.quoteName(files) + (order.isEmpty() ? "" : " ORDER BY " + order),
+            Map.of());
     return new StatementPlanner(context, parsed.session())
         .planCopy(target, requireNonNull(parsed.statement().query()));
   }

@@ -243,6 +243,52 @@ class IcebergTest {
         .contains("empty_text");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"lake.db.moved", "managed_moved"})
+  void movesColumnsAndCompactsSelectedPartitions(String table) {
+    Consumer<String> run = statement -> execute(statement.replace("$t", table));
+    run.accept(
+        "CREATE TABLE $t PARTITIONED BY (p) AS SELECT id, id * 2 AS v, id AS p FROM range(2)");
+    run.accept("INSERT INTO $t SELECT * FROM $t");
+    run.accept("ALTER TABLE $t ADD COLUMN c INT AFTER id; ALTER TABLE $t ALTER COLUMN v FIRST");
+    run.accept(
+        "CALL system.rewrite_data_files(table => '$t', where => 'p = 1', sort_order => 'id DESC', options => map('min-input-files', '2'))");
+    run.accept("CALL system.rewrite_manifests('$t')");
+    assertRows("SELECT DISTINCT * FROM " + table, "0|0|null|0", "2|1|null|1");
+    assertRows(
+        "SELECT p, count(DISTINCT f), count(*) FROM (SELECT p, input_file_name() AS f FROM "
+            + table
+            + ") GROUP BY p",
+        "0|2|2",
+        "1|1|2");
+  }
+
+  @Test
+  void tagKeepsItsFilesThroughExpiryAndOrphanRemoval() throws IOException {
+    execute(
+        "CREATE TABLE lake.db.tagged AS SELECT 1 AS id",
+        "ALTER TABLE lake.db.tagged CREATE TAG `First` RETAIN 7 DAYS",
+        "ALTER TABLE lake.db.tagged ADD PARTITION FIELD bucket(2, id) AS shard",
+        "ALTER TABLE lake.db.tagged REPLACE PARTITION FIELD shard WITH id",
+        "UPDATE lake.db.tagged SET id = 2",
+        "CALL lake.system.expire_snapshots('db.tagged', TIMESTAMP '2999-01-01 00:00:00', max_concurrent_deletes => 4)");
+    Path location = Path.of(server.loadTable("tagged").location());
+    Path orphan = Files.writeString(location.resolve("data/orphan.parquet"), "x");
+    try (Stream<Path> files = Files.walk(location)) {
+      files.forEach(file -> assertThat(file.toFile().setLastModified(0)).isTrue());
+    }
+    Path recent = Files.writeString(location.resolve("data/recent.parquet"), "x");
+    execute("CALL lake.system.remove_orphan_files('db.tagged')");
+    assertThat(orphan).doesNotExist();
+    assertThat(recent).exists();
+    assertRows(
+        "SELECT * FROM lake.db.tagged VERSION AS OF 'First' UNION ALL SELECT * FROM lake.db.tagged",
+        "1",
+        "2");
+    execute("ALTER TABLE lake.db.tagged DROP TAG `First`");
+    assertThat(server.loadTable("tagged").refs()).containsOnlyKeys("main");
+  }
+
   @Test
   void prunesFilesWithoutOpeningThem() throws IOException {
     execute(

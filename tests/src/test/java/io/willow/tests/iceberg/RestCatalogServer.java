@@ -20,6 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.apache.iceberg.Table;
+import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.catalog.Namespace;
 import org.apache.iceberg.catalog.SessionCatalog;
 import org.apache.iceberg.catalog.TableIdentifier;
@@ -42,6 +43,7 @@ import org.apache.iceberg.rest.requests.RenameTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
 import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
+import org.apache.iceberg.rest.responses.LoadTableResponse;
 
 /**
  * An Iceberg REST catalog on loopback. Iceberg's own handlers check each commit, and an interceptor
@@ -135,6 +137,9 @@ public final class RestCatalogServer implements AutoCloseable {
       Object response;
       try {
         response = routeRequest(exchange);
+        if (response instanceof LoadTableResponse table && table.metadataLocation() != null) {
+          writeMetadataFile(table);
+        }
       } catch (RuntimeException e) {
         status =
             switch (e) {
@@ -159,6 +164,14 @@ public final class RestCatalogServer implements AutoCloseable {
         exchange.sendResponseHeaders(status, body.length);
         exchange.getResponseBody().write(body);
       }
+    }
+  }
+
+  /** The catalog keeps these files in memory, but metadata tables need them. */
+  private synchronized void writeMetadataFile(LoadTableResponse table) {
+    var file = org.apache.iceberg.Files.localOutput(table.metadataLocation());
+    if (!file.toInputFile().exists()) {
+      TableMetadataParser.write(table.tableMetadata(), file);
     }
   }
 

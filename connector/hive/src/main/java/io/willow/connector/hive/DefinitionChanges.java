@@ -1,5 +1,6 @@
 package io.willow.connector.hive;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
@@ -30,6 +31,21 @@ final class DefinitionChanges {
       case TableChange.AlterColumns alter ->
           changeProperties(addColumns(table, alter.changes()), alter.properties());
       case TableChange.AddPartitions add -> addPartitions(store, table, add.locations(), zone);
+      case TableChange.SetLocation(String location) -> {
+        var _ = ConcurrentIo.callUnchecked(() -> store.listDirectory(location));
+        if (!table.partitionColumns().isEmpty()) {
+          throw new WillowException(
+              ErrorCode.UNSUPPORTED,
+              "SET LOCATION is not supported for a partitioned directory table, whose partitions Spark would leave where they are. Create the table again");
+        }
+        yield new HiveDefinition(
+            store.normalizeLocation(location),
+            table.schema(),
+            List.of(),
+            table.options(),
+            table.properties(),
+            Map.of());
+      }
       default -> throw newUnsupportedError();
     };
   }
@@ -96,6 +112,15 @@ final class DefinitionChanges {
       HiveDefinition table, List<TableChange.ColumnChange> changes) {
     List<Field> fields = new ArrayList<>(table.getDataColumns().fields());
     for (TableChange.ColumnChange change : changes) {
+      if (change instanceof TableChange.WidenColumn(List<String> path, DataType type)
+          && path.size() == 1
+          && table.schema().fields().stream()
+              .anyMatch(
+                  field ->
+                      field.name().equalsIgnoreCase(path.getFirst())
+                          && field.type().equals(type))) {
+        continue; // Hive's CHANGE COLUMN repeats the type.
+      }
       if (!(change instanceof TableChange.AddColumn added) || added.path().size() > 1) {
         throw newUnsupportedError();
       }

@@ -20,6 +20,8 @@ import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -228,10 +230,11 @@ final class IcebergTable implements TableSnapshot {
   }
 
   @Override
-  public Set<String> selectFilesToCompact() {
+  public Set<String> selectFilesToCompact(ScanRequest request) {
     CompactionSelector selector = new CompactionSelector();
+    Expression filter = IcebergFilters.convertFilters(files.schema(), request);
     try (Stream<IcebergFiles.Entry> entries =
-        IcebergErrors.call(handle.getName(), () -> files.openEntries(Expressions.alwaysTrue()))) {
+        IcebergErrors.call(handle.getName(), () -> files.openEntries(filter))) {
       entries.forEach(
           entry ->
               selector.addFile(
@@ -272,6 +275,13 @@ final class IcebergTable implements TableSnapshot {
   public Transaction beginChange(TableChange change) {
     if (change instanceof TableChange.Rename rename) {
       return handle.beginRename(rename.name(), metadata.uuid());
+    }
+    if (change instanceof TableChange.SetLocation(String location)) {
+      try {
+        handle.getIo().getStore().checkAllowed(StoreFileIo.toLocation(location));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
     TableChange resolved =
         change instanceof TableChange.Restore restore

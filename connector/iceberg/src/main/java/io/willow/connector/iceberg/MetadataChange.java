@@ -4,18 +4,28 @@ import io.willow.plan.TableTarget;
 import io.willow.plan.WrittenFile;
 import io.willow.spi.CommitLog;
 import io.willow.spi.ExternalTransaction;
+import io.willow.spi.PartitionField;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableChange;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.ManageSnapshots;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.UpdatePartitionSpec;
 import org.apache.iceberg.UpdateProperties;
 import org.apache.iceberg.UpdateSchema;
+import org.apache.iceberg.exceptions.ValidationException;
 
 /** Commits a {@link TableChange}. */
 record MetadataChange(TableHandle handle, TableChange change) implements ExternalTransaction {
+  /** A larger manifest is worth keeping, since it usually prunes to few partitions. */
+  private static final long MERGED_MANIFEST_BYTES = 256 << 10;
+
   @Override
   public TableTarget getTarget() {
     return TableTarget.STORE;
@@ -42,11 +52,40 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
       case TableChange.AlterProperties alter -> changeProperties(table.updateProperties(), alter);
       case TableChange.AddPartitions _ ->
           throw new UnsupportedOperationException("its partitions have no locations");
-      case TableChange.AlterPartitioning alter -> {
-        UpdatePartitionSpec update = table.updateSpec().caseSensitive(false);
-        alter.removed().forEach(field -> update.removeField(IcebergPartitions.toTerm(field)));
-        alter.added().forEach(field -> update.addField(IcebergPartitions.toTerm(field)));
-        update.commit();
+      case TableChange.AlterPartitioning alter -> changePartitioning(table, alter);
+      case TableChange.SetLocation(String location) ->
+          table
+              .updateLocation()
+              .setLocation(
+                  handle.getIo().getStore().normalizeLocation(StoreFileIo.toLocation(location)))
+              .commit();
+      case TableChange.SetReference reference -> setReference(table, reference);
+      case TableChange.DropReference(String name, boolean isBranch, boolean ifExists) -> {
+        if (!ifExists || table.refs().containsKey(name)) {
+          ManageSnapshots update = table.manageSnapshots();
+          (isBranch ? update.removeBranch(name) : update.removeTag(name)).commit();
+        }
+      }
+      case TableChange.RewriteManifests _ -> {
+        if (table.currentSnapshot() != null) {
+          table
+              .rewriteManifests()
+              .rewriteIf(
+                  manifest ->
+                      manifest.length() < MERGED_MANIFEST_BYTES
+                          && manifest.partitionSpecId() == table.spec().specId())
+              .clusterBy(_ -> "")
+              .commit();
+        }
+      }
+      case TableChange.RemoveOrphanFiles(Instant olderThan) -> {
+        // Their snapshot may have expired, so that running jobs are the only users of a file.
+        log.awaitReaders();
+        try {
+          OrphanFiles.deleteFiles(table, handle.getIo().getStore(), olderThan);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
       }
       case TableChange.Restore restore ->
           table
@@ -57,6 +96,46 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
       case TableChange.ExpireSnapshots expire -> expireSnapshots(table, expire, log);
       case TableChange.Rename _ -> throw new IllegalStateException("A catalog renames tables");
     }
+  }
+
+  private static void changePartitioning(Table table, TableChange.AlterPartitioning change) {
+    UpdatePartitionSpec update = table.updateSpec().caseSensitive(false);
+    if (change.removed() instanceof PartitionField field) {
+      if (field.transform() == PartitionField.Transform.IDENTITY
+          && table.schema().caseInsensitiveFindField(field.column()) == null) {
+        update.removeField(field.column());
+      } else {
+        update.removeField(IcebergPartitions.toTerm(field));
+      }
+    }
+    if (change.added() instanceof PartitionField field) {
+      update.addField(change.addedName(), IcebergPartitions.toTerm(field));
+    }
+    update.commit();
+  }
+
+  private static void setReference(Table table, TableChange.SetReference change) {
+    String name = change.name();
+    boolean exists = table.refs().containsKey(name);
+    if (exists && change.keepsExisting()) {
+      return;
+    }
+    ValidationException.check(
+        change.snapshotId() != null || table.currentSnapshot() != null, "it has no snapshot");
+    long id =
+        change.snapshotId() instanceof String text
+            ? Long.parseLong(text)
+            : table.currentSnapshot().snapshotId();
+    ManageSnapshots update = table.manageSnapshots();
+    if (exists ? change.mayReplace() : !change.mayCreate()) {
+      update = change.isBranch() ? update.replaceBranch(name, id) : update.replaceTag(name, id);
+    } else {
+      update = change.isBranch() ? update.createBranch(name, id) : update.createTag(name, id);
+    }
+    if (change.maxAge() instanceof Duration age) {
+      update.setMaxRefAgeMs(name, age.toMillis());
+    }
+    update.commit();
   }
 
   private static void changeProperties(
@@ -78,6 +157,14 @@ record MetadataChange(TableHandle handle, TableChange change) implements Externa
               path.getLast(),
               IcebergTypes.toIcebergType(add.type()));
       case TableChange.RenameColumn rename -> update.renameColumn(name, rename.name());
+      case TableChange.MoveColumn(_, String after) -> {
+        if (after == null) {
+          update.moveFirst(name);
+        } else {
+          update.moveAfter(
+              name, name.substring(0, name.length() - path.getLast().length()) + after);
+        }
+      }
       case TableChange.DropColumn _ -> update.deleteColumn(name);
       case TableChange.WidenColumn widen ->
           update.updateColumn(name, IcebergTypes.toIcebergType(widen.type()).asPrimitiveType());

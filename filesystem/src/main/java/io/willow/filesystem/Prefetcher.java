@@ -209,6 +209,8 @@ public final class Prefetcher implements AutoCloseable {
     private final InputFile input;
     private final List<Block> blocks = new ArrayList<>();
     private int groupCount;
+    private byte[] tail = new byte[0];
+    private long tailStart = Long.MAX_VALUE;
 
     private PlannedFile(InputFile input) {
       this.input = input;
@@ -221,9 +223,16 @@ public final class Prefetcher implements AutoCloseable {
       blocks.add(block);
     }
 
-    /** Returns whether the first planned range has arrived. */
+    /** Serves the reads from {@code start} on from {@code bytes}, which end the file. */
+    public void setTail(long start, byte[] bytes) {
+      tailStart = start;
+      tail = bytes;
+    }
+
+    /** Returns whether the tail or the first planned range has arrived. */
     public boolean hasMetadata() {
-      return blocks.getFirst().request instanceof Request request && request.completion.isDone();
+      return tail.length > 0
+          || blocks.getFirst().request instanceof Request request && request.completion.isDone();
     }
 
     /**
@@ -275,6 +284,10 @@ public final class Prefetcher implements AutoCloseable {
 
     @Override
     public void read(long position, ByteBuffer target) throws IOException {
+      if (position >= tailStart) {
+        target.put(tail, (int) (position - tailStart), target.remaining());
+        return;
+      }
       for (long next = position; target.hasRemaining(); ) {
         Block block = findBlock(next);
         if (block == null || (block.request == null && !tryStart(block, true))) {

@@ -20,6 +20,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,10 +32,13 @@ final class SplitOpener implements AutoCloseable {
   private static final int MAX_LOOKAHEAD_SPLITS = 64;
 
   /** Up to this size a whole file costs no more than its footer. */
-  private static final int WHOLE_FILE_BYTES = 512 << 10;
+  static final int WHOLE_FILE_BYTES = 512 << 10;
 
   /** Holds most footers, and the start of a text file from which its dialect is detected. */
   private static final int METADATA_BYTES = 128 << 10;
+
+  /** The wait for a footer that was requested earlier is no safe point, so it is short. */
+  private static final long FOOTER_TIMEOUT_MILLIS = 200;
 
   private final ScanContext context;
   private final FileOpener opener;
@@ -57,6 +62,16 @@ final class SplitOpener implements AutoCloseable {
     }
     while (!pendingFiles.isEmpty() && pendingFiles.firstKey() < index) {
       pendingFiles.pollFirstEntry().getValue().close();
+    }
+    if (prefetcher == null
+        && FooterCache.SHARED.findRequest(splits.get(index).file())
+            instanceof CompletableFuture<?> request) {
+      context
+          .task()
+          .awaitUninterruptibly(
+              request
+                  .thenApply(_ -> true)
+                  .completeOnTimeout(false, FOOTER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
     }
     Prefetcher requests = prefetcher == null ? new Prefetcher(context.task()) : prefetcher;
     prefetcher = requests;
@@ -101,6 +116,8 @@ final class SplitOpener implements AutoCloseable {
         file.planMetadata(new Range(end - 1, Math.min(length, end + METADATA_BYTES - 1)));
       }
       file.planRanges(List.of(new Range(Math.max(2 * METADATA_BYTES, split.offset() - 1), end)));
+    } else if (FooterCache.SHARED.findFooter(split.file()) instanceof byte[] footer) {
+      file.setTail(length - footer.length, footer);
     } else {
       file.planMetadata(new Range(length - METADATA_BYTES, length));
     }

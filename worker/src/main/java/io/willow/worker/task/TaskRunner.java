@@ -12,6 +12,7 @@ import io.willow.exec.stage.StageInput;
 import io.willow.exec.write.TableWriter;
 import io.willow.format.EndRequest;
 import io.willow.format.InputCursor;
+import io.willow.format.scan.FooterCache;
 import io.willow.memory.TaskContext;
 import io.willow.plan.HeapEstimate;
 import io.willow.plan.InputRange;
@@ -27,6 +28,7 @@ import io.willow.rpc.codec.RecordCodec;
 import io.willow.rpc.control.MapLocations;
 import io.willow.rpc.control.TaskAssignment;
 import io.willow.rpc.control.TaskFailure;
+import io.willow.rpc.control.TaskInput;
 import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.shuffle.write.HashPartitioner;
 import io.willow.worker.shuffle.write.OutputWriter;
@@ -77,6 +79,11 @@ final class TaskRunner implements AutoCloseable {
 
     storedAssignment = records.createEntry(ASSIGNMENT_CODEC);
     storedAssignment.storeValue(assignment);
+    for (TaskInput input : assignment.inputs().values()) {
+      if (input instanceof TaskInput.Scan scan) {
+        FooterCache.SHARED.requestFooters(environment.externalStorage(), scan.splits());
+      }
+    }
   }
 
   private AssignedSources createSources(TaskAssignment assignment) {

@@ -39,6 +39,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -56,6 +57,7 @@ import java.util.stream.Stream;
  */
 public final class LargeTableBenchmark {
   private static final int DAY_COUNT = 365;
+  private static final int WARM_UP_DAY_COUNT = 3;
   private static final int WORKER_COUNT = 400;
   private static final int COLUMN_COUNT = 11;
   private static final Schema SCHEMA =
@@ -104,10 +106,9 @@ public final class LargeTableBenchmark {
     createTable(isIceberg);
     BiConsumer<Integer, WriteMode> commitDay =
         isIceberg ? this::commitIcebergDay : this::commitManagedDay;
-    printTimes(
-        "append one day",
-        IntStream.range(0, DAY_COUNT),
-        day -> commitDay.accept(day, new WriteMode.Append()));
+    IntConsumer appendDay = day -> commitDay.accept(day, new WriteMode.Append());
+    printTimes("append, cold JVM", IntStream.range(0, WARM_UP_DAY_COUNT), appendDay);
+    printTimes("append one day", IntStream.range(WARM_UP_DAY_COUNT, DAY_COUNT), appendDay);
     printTimes(
         "replace one day",
         random.ints(5, 0, DAY_COUNT),
@@ -139,11 +140,13 @@ public final class LargeTableBenchmark {
                   operation.accept(day);
                   return (System.nanoTime() - startNanos) / 1_000_000;
                 })
-            .sorted()
             .toArray();
+    long firstMillis = millis[0];
+    Arrays.sort(millis);
     System.out.printf(
-        "%-20s median %5d ms, maximum %5d ms of %3d; %s%n",
+        "%-20s first %5d ms, median %5d ms, maximum %5d ms of %3d; %s%n",
         action,
+        firstMillis,
         millis[millis.length / 2],
         millis[millis.length - 1],
         millis.length,

@@ -59,7 +59,7 @@ final class OrphanFiles {
             ReachableFileUtil.metadataFileLocations(table, false),
             ReachableFileUtil.manifestListLocations(table),
             ReachableFileUtil.statisticsFilesLocations(table),
-            List.of(ReachableFileUtil.versionHintLocation(table)))
+            List.of("version-hint.text"))
         .forEach(paths -> paths.forEach(path -> hashes.add(hashName(path))));
     Set<String> visited = new HashSet<>();
     for (Snapshot snapshot : table.snapshots()) {

@@ -1,6 +1,6 @@
 """Time one day of a large directory table against that day alone, and run concurrent scans of all its files.
 
-    python directory_tables.py --launcher ../bin/willow --directory DIR --days 365 --files-per-day 800 --jobs 8
+    python -m lake.directory_tables --launcher ../bin/willow --directory DIR --days 365 --files-per-day 800 --jobs 8
 
 The files are hard links to a few Parquet files of 20 rows, so they take little space.
 """
@@ -11,6 +11,7 @@ import re
 import shutil
 import time
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import duckdb
@@ -72,6 +73,12 @@ def main() -> None:
         }
         rounds = [{name: time_query(client, sql, day_rows) for name, sql in queries.items()} for _ in range(8)]
         print(json.dumps({name: [times[name] for times in rounds] for name in queries}), flush=True)
+        with ThreadPoolExecutor(8) as executor:
+            days = [executor.submit(time_query, client, queries["table"], day_rows) for _ in range(8)]
+            seconds = []
+            while not all(query.done() for query in days):
+                seconds.append(time_query(client, "SELECT 1", 1))
+        print(json.dumps({"eight_days": [query.result() for query in days], "slowest_select_1": max(seconds)}))
         if arguments.jobs:
             jobs = [
                 {"name": f"c{index}", "sql": f"CREATE TABLE c{index} AS SELECT count(n) AS n FROM whole"}
@@ -80,12 +87,12 @@ def main() -> None:
             start_time = time.monotonic()
             client.send_request("runs", {"id": "scans", "jobs": jobs})
             client.wait_for_run("scans")
-            seconds = round(time.monotonic() - start_time, 1)
+            scan_seconds = round(time.monotonic() - start_time, 1)
             for index in range(arguments.jobs):
                 time_query(client, f"SELECT n FROM c{index}", day_rows * arguments.days)
             heap_log = (cluster.directory / "nodes/coordinator-1/heap.log").read_text()
             heap_megabytes = max(map(int, re.findall(r"->(\d+)M", heap_log)), default=0)
-            print(json.dumps({"scan_seconds": seconds, "coordinator_heap_after_gc_mb": heap_megabytes}))
+            print(json.dumps({"scan_seconds": scan_seconds, "coordinator_heap_after_gc_mb": heap_megabytes}))
 
 
 if __name__ == "__main__":

@@ -50,7 +50,7 @@ SCANS = {
 }
 
 
-def generate_tables(bucket: Path, seed: int) -> None:
+def generate_tables(bucket: Path, seed: int, scale: int) -> None:
     def select_rows(columns: list[str], first: int, count: int) -> str:
         values = ", ".join(f"CAST(hash(i, '{name}', {seed}) % 1000000007 AS BIGINT) AS {name}" for name in columns)
         return f"SELECT {values} FROM range({first}, {first + count}) AS t(i)"
@@ -63,7 +63,7 @@ def generate_tables(bucket: Path, seed: int) -> None:
         ("tiny", NARROW_COLUMNS, 3000, 20, "parquet", "COMPRESSION zstd"),
     ]:
         (bucket / table).mkdir(parents=True)
-        for index in range(file_count):
+        for index in range(file_count * (1 if table == "tiny" else scale)):
             query = select_rows(columns, index * row_count, row_count)
             connection.execute(f"COPY ({query}) TO '{bucket / table}/{index:05}.{suffix}' ({options})")
 
@@ -96,6 +96,7 @@ def main() -> int:
     parser.add_argument("--only", default=",".join(SCANS))
     parser.add_argument("--repetitions", type=int, default=3)
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--scale", type=int, default=1, help="multiplies the generated files, but not the tiny ones")
     parser.add_argument("--workers", type=int, default=2)
     parser.add_argument("--worker-cores", type=int, default=3)
     parser.add_argument("--worker-memory-mib", type=int, default=2048)
@@ -104,7 +105,7 @@ def main() -> int:
     root = arguments.directory.resolve()
     bucket = root / "bucket"
     if not bucket.exists():
-        generate_tables(bucket, arguments.seed)
+        generate_tables(bucket, arguments.seed, arguments.scale)
     for path in (root / "cluster", root / ".uploads", bucket / "output"):
         shutil.rmtree(path, ignore_errors=True)
     (root / "credentials.sh").write_text(CREDENTIAL_SCRIPT)

@@ -35,6 +35,12 @@ public final class Prefetcher implements AutoCloseable {
   private static final long MIN_WINDOW_BYTES = 2 << 20;
   private static final long MAX_WINDOW_BYTES = 64 << 20;
 
+  /**
+   * The used window grows with the bytes read. Else the first blocks of a stage's tasks would share
+   * the link with all the others.
+   */
+  private static final long INITIAL_WINDOW_BYTES = 16 << 20;
+
   /** A window has about this many blocks, which is also its number of connections. */
   private static final int BLOCKS_PER_WINDOW = 16;
 
@@ -87,6 +93,7 @@ public final class Prefetcher implements AutoCloseable {
   private final SequencedSet<Block> buffered = new LinkedHashSet<>();
 
   private long windowBytes;
+  private long readBytes;
 
   public Prefetcher(TaskContext task) {
     this.task = task;
@@ -118,10 +125,18 @@ public final class Prefetcher implements AutoCloseable {
   /** Starts requests in the planned order while the window has room. */
   public void startRequests() {
     for (PlannedFile file : files) {
+      int group = Integer.MAX_VALUE;
       for (Block block : file.blocks) {
-        if (block.request == null && !block.pendingEnds.isEmpty() && !tryStart(block, false)) {
+        // The blocks of a group are needed together.
+        boolean isDeferred =
+            block.group != group
+                && reservation.pinnedBytes() >= INITIAL_WINDOW_BYTES + 2 * readBytes;
+        if (block.request == null
+            && !block.pendingEnds.isEmpty()
+            && (isDeferred || !tryStart(block, false))) {
           return;
         }
+        group = block.group;
       }
     }
   }
@@ -232,7 +247,7 @@ public final class Prefetcher implements AutoCloseable {
     /** Returns whether the tail or the first planned range has arrived. */
     public boolean hasMetadata() {
       return tail.length > 0
-          || blocks.getFirst().request instanceof Request request && request.completion.isDone();
+          || (blocks.getFirst().request instanceof Request request && request.completion.isDone());
     }
 
     /**
@@ -302,6 +317,7 @@ public final class Prefetcher implements AutoCloseable {
           int count = (int) Math.min(target.remaining(), block.range.end - next);
           target.put(NativeMemory.asByteBuffer(page.address() + next - block.range.start, count));
           markConsumed(block, next, next + count);
+          readBytes += count;
           buffered.addLast(block);
           next += count;
         }

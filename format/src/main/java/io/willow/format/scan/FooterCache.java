@@ -60,8 +60,8 @@ public final class FooterCache {
     }
   }
 
-  /** Returns null if the footer is too large, or invalid. */
-  private static byte @Nullable [] readFooter(FileOpener opener, DataFile file) throws IOException {
+  /** Returns no bytes if the footer is too large, or invalid. */
+  private static byte[] readFooter(FileOpener opener, DataFile file) throws IOException {
     ByteBuffer tail = ByteBuffer.allocate(MAX_FOOTER_BYTES).order(ByteOrder.LITTLE_ENDIAN);
     try (InputFile input = opener.open(file)) {
       input.read(file.length() - MAX_FOOTER_BYTES, tail);
@@ -69,13 +69,13 @@ public final class FooterCache {
     int end = MAX_FOOTER_BYTES - TRAILER_BYTES;
     int length = tail.getInt(end);
     return length < 0 || length > end
-        ? null
+        ? new byte[0]
         : Arrays.copyOfRange(tail.array(), end - length, MAX_FOOTER_BYTES);
   }
 
   private synchronized boolean endRequest(DataFile file, byte @Nullable [] footer) {
     requests.remove(file);
-    if (footer != null) {
+    if (footer != null && footer.length > 0) {
       footers.put(file, footer);
       heapBytes += footer.length + ENTRY_BYTES;
     }

@@ -53,7 +53,7 @@ class CommitCrashTest {
           "coordinator.state.Catalog#setPendingCommit",
           "connector.iceberg.FencedOperations#addMark",
           "connector.iceberg.FencedOperations#commit",
-          "connector.iceberg.IcebergTransaction#deleteFilesExcept",
+          "connector.iceberg.IcebergTransaction#deleteAbandonedFiles",
           "coordinator.driver.JobCommit#proposeEnd");
 
   /** The steps of a commit to an Iceberg table in Willow's catalog. */

@@ -45,6 +45,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -114,6 +115,20 @@ public final class LargeTableBenchmark {
         random.ints(5, 0, DAY_COUNT),
         day -> commitDay.accept(day, new WriteMode.Overwrite(createPartition(day))));
     printTimes("plan one day", random.ints(9, 0, DAY_COUNT), this::planDay);
+    CompletableFuture<?> load =
+        CompletableFuture.runAsync(
+            () ->
+                IntStream.range(0, 8)
+                    .forEach(
+                        day -> {
+                          commitDay.accept(day, new WriteMode.Overwrite(createPartition(day)));
+                          planDay(day);
+                        }));
+    printTimes(
+        "SELECT 1 meanwhile",
+        IntStream.iterate(0, _ -> !load.isDone(), index -> index),
+        _ -> planQuery("SELECT 1"));
+    load.join();
     printTimes(
         "snapshot the state",
         IntStream.range(0, 3),
@@ -234,20 +249,23 @@ public final class LargeTableBenchmark {
     String sql =
         "SELECT c0, sum(c1), max(c2) FROM t WHERE day = DATE '%s' GROUP BY c0"
             .formatted(createPartition(day).get("day"));
-    Job job =
-        new Job(
-            0, "", new JobSpec("", new JobSpec.Sql(sql), null, List.of("t"), 0), null, null, 0, 0);
-    TableVersion table = leader.call(state -> requireNonNull(state.getCatalog().findTable("t")));
-    PreparedJob prepared =
-        preparer
-            .prepareJob(
-                new JobPreparer.Request(
-                    job, RunSpec.createDefault(""), Map.of("t", table), WORKER_COUNT, 1L << 30))
-            .join();
+    PreparedJob prepared = planQuery(sql);
     int splitCount = prepared.stages().getFirst().scans().getFirst().splits().size();
     if (splitCount != filesPerDay) {
       throw new IllegalStateException(
           "Planned " + splitCount + " splits for " + filesPerDay + " files");
     }
+  }
+
+  private PreparedJob planQuery(String sql) {
+    Job job =
+        new Job(
+            0, "", new JobSpec("", new JobSpec.Sql(sql), null, List.of("t"), 0), null, null, 0, 0);
+    TableVersion table = leader.call(state -> requireNonNull(state.getCatalog().findTable("t")));
+    return preparer
+        .prepareJob(
+            new JobPreparer.Request(
+                job, RunSpec.createDefault(""), Map.of("t", table), WORKER_COUNT, 1L << 30))
+        .join();
   }
 }

@@ -3,7 +3,7 @@ package io.willow.connector.iceberg;
 import static java.util.Objects.requireNonNull;
 
 import io.willow.filesystem.ConcurrentIo;
-import io.willow.filesystem.FileStore;
+import io.willow.filesystem.FileEntry;
 import io.willow.plan.TableTarget;
 import io.willow.plan.WrittenFile;
 import io.willow.spi.CommitLog;
@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -38,10 +40,12 @@ record IcebergTransaction(
 
   @Override
   public void commit(List<WrittenFile> files, CommitLog log) {
+    CompletableFuture<List<String>> abandoned =
+        ConcurrentIo.startCall(() -> listFilesExcept(files));
     if (commitWithRetries(handle, () -> update.accept(opener.apply(log), files))) {
       try {
-        deleteFilesExcept(files);
-      } catch (IOException | UncheckedIOException e) {
+        deleteAbandonedFiles(abandoned.join());
+      } catch (IOException | CompletionException e) {
         LOG.warn("Cannot delete the files of abandoned attempts in {}", getTarget.directory(), e);
       }
     }
@@ -63,17 +67,22 @@ record IcebergTransaction(
     }
   }
 
-  private void deleteFilesExcept(List<WrittenFile> committed) throws IOException {
-    FileStore store = handle.getIo().getStore();
+  private List<String> listFilesExcept(List<WrittenFile> committed) throws IOException {
     Set<String> names =
         committed.stream()
             .map(file -> file.location().substring(file.location().lastIndexOf('/') + 1))
             .collect(Collectors.toSet());
-    ConcurrentIo.forEach(
-        store
-            .listDirectory(requireNonNull(getTarget.directory()).location())
-            .filter(entry -> !names.contains(entry.getName())),
-        entry -> store.deleteFile(entry.location()));
+    return handle
+        .getIo()
+        .getStore()
+        .listDirectory(requireNonNull(getTarget.directory()).location())
+        .filter(entry -> !names.contains(entry.getName()))
+        .map(FileEntry::location)
+        .toList();
+  }
+
+  private void deleteAbandonedFiles(List<String> locations) throws IOException {
+    ConcurrentIo.forEach(locations.stream(), handle.getIo().getStore()::deleteFile);
   }
 
   @Override

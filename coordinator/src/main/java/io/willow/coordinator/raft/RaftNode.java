@@ -281,7 +281,7 @@ public final class RaftNode implements AutoCloseable {
    */
   public void append(Supplier<byte[]> encoder) {
     String leaderId = getLeaderId();
-    if (leaderId == null) {
+    if (leaderId == null || isJvmShuttingDown()) {
       return;
     }
     executor.execute(
@@ -297,6 +297,19 @@ public final class RaftNode implements AutoCloseable {
             LOG.debug("Cannot append through leader {}", leaderId, e);
           }
         });
+  }
+
+  /**
+   * Libraries' shutdown hooks stop their thread pools, and the errors that follow must not be
+   * logged as the outcomes of jobs. A hook of our own could run after theirs.
+   */
+  private static boolean isJvmShuttingDown() {
+    try {
+      Runtime.getRuntime().removeShutdownHook(Thread.currentThread());
+      return false;
+    } catch (IllegalStateException _) {
+      return true;
+    }
   }
 
   private void submitEntry(byte[] entry) throws IOException {

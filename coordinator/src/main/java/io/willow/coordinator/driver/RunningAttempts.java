@@ -8,6 +8,7 @@ import io.willow.rpc.TaskAttemptId;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.QueueShares;
 import io.willow.scheduler.TaskPlacement;
+import java.util.List;
 
 /** Records which attempts of one job run, and charges them to their workers and their queue. */
 final class RunningAttempts {
@@ -92,7 +93,7 @@ final class RunningAttempts {
   }
 
   void onWorkerUnavailable(StageExecution stage, WorkerSession worker) {
-    for (Task task : stage.listAllParts()) {
+    for (Task task : List.copyOf(stage.getRunningTasks())) {
       for (int index = task.attempts.size() - 1; index >= 0; index--) {
         if (task.attempts.get(index).worker().equals(worker)) {
           removeLostAttempt(stage, task, task.attempts.get(index), "it ran on " + worker.getId());
@@ -103,7 +104,7 @@ final class RunningAttempts {
 
   /** Forgets attempts without a message to their workers. */
   void removeAttempts(StageExecution stage) {
-    for (Task task : stage.listAllParts()) {
+    for (Task task : List.copyOf(stage.getRunningTasks())) {
       while (!task.attempts.isEmpty()) {
         removeAttempt(stage, task, task.attempts.getLast());
       }

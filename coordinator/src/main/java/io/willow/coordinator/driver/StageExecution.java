@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.api.StageActivity;
 import io.willow.api.StageStatus;
-import io.willow.coordinator.membership.WorkerSession;
 import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.coordinator.state.StageLayout;
 import io.willow.plan.InputRange;
 import io.willow.rpc.control.ForwardTarget;
-import io.willow.rpc.control.MapLocations;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.ProfileStore;
 import io.willow.scheduler.ShuffleBudget;
@@ -23,13 +21,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,7 +66,7 @@ final class StageExecution implements ShuffleClaim.Stage {
   private int[] attemptCounts = new int[0];
 
   private @Nullable StageLayout layout;
-  private byte @Nullable [] locations;
+  private @Nullable OutputLocations locations;
   private WorkEstimate work = WorkEstimate.ZERO;
 
   /** Each stage is assumed to halve its input, since exact sizes are known only when it ends. */
@@ -439,25 +435,12 @@ final class StageExecution implements ShuffleClaim.Stage {
 
   /** Returns where the output of this complete stage is. */
   byte[] encodeLocations() {
+    return getLocations().encode();
+  }
+
+  OutputLocations getLocations() {
     if (locations == null) {
-      Map<WorkerSession, Integer> workers = new LinkedHashMap<>();
-      int[] taskIndexes = new int[tasks.size()];
-      int[] workerIndexes = new int[tasks.size()];
-      long[] attempts = new long[tasks.size()];
-      Function<WorkerSession, Integer> newWorkerIndex = _ -> workers.size();
-      for (int index = 0; index < tasks.size(); index++) {
-        Task.Output output = requireNonNull(tasks.get(index).output);
-        taskIndexes[index] = tasks.get(index).index;
-        workerIndexes[index] = workers.computeIfAbsent(output.worker(), newWorkerIndex);
-        attempts[index] = output.id().attempt();
-      }
-      locations =
-          new MapLocations(
-                  workers.keySet().stream().map(worker -> worker.getInfo().address()).toList(),
-                  taskIndexes,
-                  workerIndexes,
-                  attempts)
-              .encode();
+      locations = new OutputLocations(tasks);
     }
     return locations;
   }

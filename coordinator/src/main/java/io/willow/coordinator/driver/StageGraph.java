@@ -194,11 +194,13 @@ final class StageGraph {
     return runnable;
   }
 
-  /** Returns the number of splits and partitions that the stage's layout divides. */
+  /** Returns the number of splits, maps and partitions that the stage reads. */
   static long countInputs(StageExecution stage) {
     return stage.plan.scans().stream().mapToLong(scan -> scan.splits().getGroupCount()).sum()
         + stage.producers.stream()
-            .mapToLong(producer -> producer.statistics.partitionBytes.length)
+            .mapToLong(
+                producer ->
+                    producer.statistics.partitionBytes.length + (long) producer.getSliceCount())
             .sum();
   }
 
@@ -208,11 +210,15 @@ final class StageGraph {
     StageSizing sizing = jobSizing.withBroadcastBytes(findLargestBroadcastBytes(stage));
     int count = isPartitioned(stage) ? choosePartitionCount(jobSizing) : 1;
     PreparedStage plan = stage.plan;
-    return () ->
-        new StageShape(
-            count,
-            plan.limitAssignments(
-                AdaptiveSlicing.sliceStage(plan.listGroupCosts(), inputs, sizing)));
+    List<OutputLocations> locations =
+        stage.producers.stream().map(StageExecution::getLocations).toList();
+    return () -> {
+      // The first task would otherwise encode them on the event loop.
+      locations.forEach(OutputLocations::encode);
+      return new StageShape(
+          count,
+          plan.limitAssignments(AdaptiveSlicing.sliceStage(plan.listGroupCosts(), inputs, sizing)));
+    };
   }
 
   /** All exchanges of a job have one partition count, which keeps join inputs co-partitioned. */

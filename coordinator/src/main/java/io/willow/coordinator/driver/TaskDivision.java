@@ -136,7 +136,7 @@ final class TaskDivision {
           if (elapsedMillis >= minMillis) {
             // An attempt that declines leaves its turn to the others.
             task.nextEndRequestMillis = nowMillis + Math.min(elapsedMillis / 2, 2_000);
-            links.endAttemptEarly(attempt, MIN_REMAINING_MILLIS);
+            links.endAttemptEarly(attempt, Math.max(MIN_REMAINING_MILLIS, minMillis));
             requestCount++;
           }
         }

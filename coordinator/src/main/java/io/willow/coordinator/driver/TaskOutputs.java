@@ -286,7 +286,7 @@ final class TaskOutputs {
             && !replicas.tryPromoteReplica(stage, task)) {
           replicas.removeReplica(task.output.id());
           Task.Output repaired =
-              stage.plan.output() == PreparedStage.Output.TABLE
+              stage.plan.output() == PreparedStage.Output.TABLE && !task.range.isIntermediate()
                   ? repairs.repairOutput(task.output, worker.getId())
                   : null;
           if (repaired == null) {

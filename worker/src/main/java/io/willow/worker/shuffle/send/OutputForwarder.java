@@ -30,8 +30,14 @@ public final class OutputForwarder {
   /** Enough to fill a link despite round trips, and few enough not to overflow its queues. */
   private static final int MAX_CONCURRENT_TRANSFERS = 6;
 
-  /** A larger piece has a hot key, whose rows are divided among readers on all workers. */
-  private static final int MAX_PIECE_RATIO = 2;
+  /** A larger range has a hot key, whose rows are divided among readers on all workers. */
+  private static final int MAX_RANGE_RATIO = 2;
+
+  /**
+   * The ranges of a sort are equal only over all maps, so one map may exceed the ratio by this
+   * share.
+   */
+  private static final double MAX_EXCESS_FRACTION = 0.25;
 
   /** Bounds the request, which lists the end offset of each partition in each spool. */
   private static final int MAX_INDEX_ENTRIES = 64 << 10;
@@ -39,6 +45,11 @@ public final class OutputForwarder {
   private static final class ForwardedStage {
     final List<ForwardTarget> targets;
     final Set<ForwardTarget> failedTargets = ConcurrentHashMap.newKeySet();
+
+    /**
+     * By target: how far the pieces so far exceed their mean size times {@link #MAX_RANGE_RATIO}.
+     */
+    final Map<ForwardTarget, Double> excessBytes = new HashMap<>();
 
     ForwardedStage(List<ForwardTarget> targets) {
       this.targets = targets;
@@ -147,6 +158,19 @@ public final class OutputForwarder {
     }
   }
 
+  private synchronized boolean isHotRange(
+      TaskOutput output, DataRequest.ForwardOutput piece, ForwardTarget target) {
+    ForwardedStage stage = stages.get(StageKey.of(piece.attemptId()));
+    double allowedBytes =
+        (double) MAX_RANGE_RATIO
+            * output.getEncodedBytes()
+            * piece.partitionCount()
+            / output.partitionCount();
+    return stage == null
+        || stage.excessBytes.merge(target, piece.getTotalBytes() - allowedBytes, Double::sum)
+            > MAX_EXCESS_FRACTION * output.getEncodedBytes();
+  }
+
   /** Returns whether the target has stored the piece. */
   boolean sendPiece(TaskAttemptId id, ForwardTarget target) throws IOException {
     TaskOutput output = store.getOutput(id);
@@ -157,8 +181,7 @@ public final class OutputForwarder {
     int[] endOffsets = store.readRelativeOffsets(output, target.firstPartition(), partitionCount);
     DataRequest.ForwardOutput request =
         new DataRequest.ForwardOutput(id, target.firstPartition(), partitionCount, endOffsets);
-    if ((double) request.getTotalBytes() / partitionCount
-        > (double) MAX_PIECE_RATIO * output.getEncodedBytes() / output.partitionCount()) {
+    if (isHotRange(output, request, target)) {
       return false;
     }
     try (ConnectionPool.Lease lease = connections.newLease(target.worker())) {

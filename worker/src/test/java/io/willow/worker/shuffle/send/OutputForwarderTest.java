@@ -3,6 +3,7 @@ package io.willow.worker.shuffle.send;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.willow.columnar.DataType;
 import io.willow.memory.Page;
 import io.willow.rpc.control.ForwardTarget;
 import io.willow.rpc.control.WorkerCommand;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +89,32 @@ class OutputForwarderTest extends ShuffleTestBase {
     assertThat(sender.sendPiece(getMapId(1), getTarget())).isTrue();
     readPartitions(5, 6);
     assertThat(sender.sendPiece(getMapId(2), getTarget())).isFalse();
+  }
+
+  @Test
+  void largePieceIsForwardedUnlessItsRangeIsLargeInEveryMap() throws IOException {
+    startNodes(false);
+    types = List.of(DataType.BIGINT, DataType.DOUBLE);
+    List<List<Object>> rows =
+        IntStream.range(0, 20_000)
+            .mapToObj(row -> List.<Object>of(row % 5 == 0 ? 7L : row, random.nextDouble()))
+            .toList();
+    for (int map = 0; map < 4; map++) {
+      writeRows(1, 32, rows, random);
+    }
+    int hotPartition =
+        IntStream.range(0, 32)
+            .filter(partition -> readPartitions(partition, partition + 1).size() > rows.size() / 2)
+            .findFirst()
+            .orElseThrow();
+    ForwardTarget target =
+        new ForwardTarget(nodes.getFirst().address, hotPartition, hotPartition + 1);
+    startForwarder(0);
+    OutputForwarder sender = startForwarder(1);
+
+    assertThat(sender.sendPiece(getMapId(0), target)).isTrue();
+    sender.sendPiece(getMapId(1), target);
+    assertThat(sender.sendPiece(getMapId(2), target)).isFalse();
   }
 
   @Test

@@ -15,6 +15,8 @@ from pathlib import Path
 from statistics import fmean, pstdev
 from typing import Any
 
+from memory.record_simulator_runs import SPILL_RATE_KEY
+
 Costs = dict[str, float]
 Run = dict[str, Any]
 
@@ -51,6 +53,11 @@ def list_cluster_options(run: Run) -> list[str]:
         f"--worker-cores={settings['worker_core_count']}",
         f"--worker-memory={settings['worker_memory_mib']}m",
         f"--task-slots={settings['task_slot_count'] or 0}",
+        *(
+            f"--spill-bandwidth={option.split('=')[-1]}"
+            for option in settings["extra_options"]
+            if SPILL_RATE_KEY in option
+        ),
     ]
 
 

@@ -13,17 +13,24 @@ from pathlib import Path
 from engines.willow_cluster import ClusterSettings, WillowCluster
 from memory.packing import learn_profiles, measure_night
 
-CLUSTER_FORMAT = "POLICY:WORKERSxCORESxMIB[:SLOTS]"
+CLUSTER_FORMAT = "POLICY:WORKERSxCORESxMIB[:SLOTS][@DISK_BYTES_PER_SECOND]"
 WARM_UP_RUN_COUNT = 3
+SPILL_RATE_KEY = "worker.spill.bytes-per-second"
 
 
 def parse_cluster(text: str) -> ClusterSettings:
-    match = re.fullmatch(r"([a-z-]+):(\d+)x(\d+)x(\d+)(?::(\d+))?", text)
+    match = re.fullmatch(r"([a-z-]+):(\d+)x(\d+)x(\d+)(?::(\d+))?(?:@(\d+))?", text)
     if match is None:
         raise argparse.ArgumentTypeError(f"expected {CLUSTER_FORMAT}, got {text!r}")
     slot_count = None if match[5] is None else int(match[5])
+    options = () if match[6] is None else (f"--set={SPILL_RATE_KEY}={match[6]}",)
     return ClusterSettings(
-        int(match[2]), int(match[4]), int(match[3]), task_slot_count=slot_count, memory_policy=match[1]
+        int(match[2]),
+        int(match[4]),
+        int(match[3]),
+        task_slot_count=slot_count,
+        memory_policy=match[1],
+        extra_options=options,
     )
 
 

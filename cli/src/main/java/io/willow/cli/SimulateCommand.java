@@ -62,6 +62,12 @@ final class SimulateCommand implements Callable<Integer> {
   String diskBandwidth = "1g";
 
   @Option(
+      names = "--spill-bandwidth",
+      paramLabel = "SIZE",
+      description = "A limit on spills alone, like worker.spill.bytes-per-second.")
+  @Nullable String spillBandwidth;
+
+  @Option(
       names = "--input-bandwidth",
       paramLabel = "SIZE",
       description = "Bytes per second at which each worker can read table files.")
@@ -161,6 +167,7 @@ final class SimulateCommand implements Callable<Integer> {
             .build(),
         new ClusterModel.Bandwidths(
             ByteSizes.parseSize(diskBandwidth),
+            ByteSizes.parseSize(requireNonNullElse(spillBandwidth, diskBandwidth)),
             ByteSizes.parseSize(inputBandwidth),
             ByteSizes.parseSize(networkBandwidth)),
         prediction,

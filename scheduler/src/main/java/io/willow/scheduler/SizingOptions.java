@@ -18,6 +18,16 @@ public record SizingOptions(long maxTaskBytes, long poolPercent, Set<Packing> pa
   private static final long MIN_TASK_OUTPUT_BYTES = 16 << 20;
 
   /**
+   * Returns the input size above which a reader starts last. Its state would otherwise send the
+   * input of the other readers through a slow disk, which takes longer than the reader itself.
+   */
+  public long getDeferredTaskBytes(ShuffleBudget budget) {
+    return packing.contains(Packing.SIZE) && budget.hasSlowDisks()
+        ? budget.capacity().poolBytes() / budget.capacity().workerCount() / 3
+        : Long.MAX_VALUE;
+  }
+
+  /**
    * Returns the sizing of a stage from the predictions for all of its tasks.
    *
    * @param footprintBytes the shuffle data that is in the pools while its tasks run

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingTasks {
   private final List<Task> wholeTasks;
   private final long meanInputBytes;
+  private final long deferredBytes;
   private final List<Task> wholeTasksByRank;
   private final int[] ranks;
   private final Comparator<Task> order;
@@ -26,8 +27,13 @@ final class PendingTasks {
   private final NavigableSet<Task> pendingParts;
   private int pendingWholeCount;
 
-  /** Creates a pending task for each slice. */
   PendingTasks(List<TaskSlice> slices) {
+    this(slices, Long.MAX_VALUE);
+  }
+
+  /** Creates a pending task for each slice. Readers of over {@code deferredBytes} start last. */
+  PendingTasks(List<TaskSlice> slices, long deferredBytes) {
+    this.deferredBytes = deferredBytes;
     wholeTasks =
         IntStream.range(0, slices.size())
             .mapToObj(index -> new Task(index, slices.get(index), InputRange.ALL, 1))
@@ -55,6 +61,9 @@ final class PendingTasks {
    */
   private long getStartPriority(Task task) {
     long bytes = task.slice.inputBytes();
+    if (task.slice instanceof TaskSlice.Partitions && bytes > deferredBytes) {
+      return -bytes;
+    }
     return task.slice instanceof TaskSlice.Partitions
             && Math.abs(bytes - meanInputBytes) < meanInputBytes / 2
         ? meanInputBytes

@@ -14,6 +14,7 @@ import io.willow.scheduler.ClusterCapacity;
 import io.willow.scheduler.DemandPredictor;
 import io.willow.scheduler.PushMergePolicy;
 import io.willow.scheduler.QueueShares;
+import io.willow.scheduler.ShuffleBudget;
 import io.willow.scheduler.SizingOptions;
 import io.willow.scheduler.StageShape;
 import java.util.HashMap;
@@ -150,17 +151,17 @@ final class StageSequencer {
 
   private CompletableFuture<ComputedLayout> computeLayout(
       StageExecution stage, ClusterCapacity capacity) {
+    ShuffleBudget budget = workers.getShuffleBudget().getShare(capacity);
     Supplier<StageShape> shape =
-        graph.prepareShape(
-            stage,
-            stage.createSizing(sizingOptions, workers.getShuffleBudget().getShare(capacity)));
+        graph.prepareShape(stage, stage.createSizing(sizingOptions, budget));
+    long deferredBytes = sizingOptions.getDeferredTaskBytes(workers.getShuffleBudget());
     return offloader.compute(
         StageGraph.countInputs(stage),
         () -> {
           StageLayout layout = new StageLayout(epoch, shape.get());
           return new ComputedLayout(
               layout,
-              new PendingTasks(layout.shape().tasks()),
+              new PendingTasks(layout.shape().tasks(), deferredBytes),
               proposer.measureCommand(
                   new Command.FixLayout(job.id(), planFingerprint, stage.plan.id(), layout)));
         },
@@ -169,6 +170,8 @@ final class StageSequencer {
 
   private void fixLayout(StageExecution stage, ComputedLayout computed, ClusterCapacity capacity) {
     stage.setLayout(computed.layout(), computed.tasks());
+    stage.isOutputLarge =
+        workers.getShuffleBudget().getShare(capacity).shouldCompress(stage.predictOutputBytes());
     stage.mayBePushed =
         pushMergePolicy.mayPush(
             stage.getLayout().shape(), execution.getAffinity().getWorkerCount(), capacity);

@@ -516,6 +516,19 @@ class ClusterSimulationTest {
         .isGreaterThan(1_000);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stagesAreCompressedOnlyIfMemoryIsShort(boolean isMemoryShort) {
+    SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);
+    cluster.isMemoryShort = isMemoryShort;
+    cluster.time.runFor(2_000);
+    cluster.submitRun(createIndependentJobs(1));
+    cluster.checkConvergence();
+    cluster.submitRun(createIndependentJobs(1));
+    cluster.checkConvergence();
+    assertThat(cluster.hasCompressedStage).isEqualTo(isMemoryShort);
+  }
+
   @Test
   void mapsRunInPassesThatAreNoRetries() {
     SimulatedCluster cluster = new SimulatedCluster(1, ProtocolBug.NONE);

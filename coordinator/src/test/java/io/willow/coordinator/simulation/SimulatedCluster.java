@@ -43,6 +43,8 @@ final class SimulatedCluster {
   /** Whether messages suffer random losses, duplicates and long delays. */
   boolean isNetworkFaulty;
 
+  boolean hasCompressedStage;
+
   /** Whether each job's shuffle output exceeds the pools, and the spill disks are slow. */
   boolean isMemoryShort;
 

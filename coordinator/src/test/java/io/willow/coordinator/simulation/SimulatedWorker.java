@@ -200,7 +200,10 @@ final class SimulatedWorker extends SimulatedNode {
 
   private void handleJobCommand(HeldJob job, WorkerCommand.JobCommand command) {
     switch (command) {
-      case WorkerCommand.DefineStage define -> job.stages.putIfAbsent(define.stageId(), define);
+      case WorkerCommand.DefineStage define -> {
+        job.stages.putIfAbsent(define.stageId(), define);
+        cluster.hasCompressedStage |= define.isOutputLarge();
+      }
       case WorkerCommand.SetMapLocations set -> job.locations.put(set.stageId(), set.locations());
       case WorkerCommand.StartTasks start -> start.tasks().forEach(task -> startTask(job, task));
       case WorkerCommand.StartMerge start -> {

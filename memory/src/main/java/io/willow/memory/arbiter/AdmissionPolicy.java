@@ -33,6 +33,7 @@ final class AdmissionPolicy {
   private final TaskTable tasks;
   private final Forecaster forecaster;
   private final LongSupplier clock;
+  private boolean hasSlowDisks;
   private long protectedBytes;
 
   AdmissionPolicy(
@@ -48,9 +49,12 @@ final class AdmissionPolicy {
     this.clock = clock;
   }
 
-  /** Sets the size of the unpinned pages that no task beyond one per core may displace. */
-  void setProtectedBytes(long bytes) {
-    protectedBytes = bytes;
+  /** No task beyond one per core may displace {@code unpinnedBytes} to a slow disk. */
+  void setDiskState(boolean hasSlowDisks, long unpinnedBytes) {
+    this.hasSlowDisks = hasSlowDisks;
+    forecaster.setSlowDisks(hasSlowDisks);
+    // The margin covers the write-back share, and the output of the running tasks.
+    protectedBytes = hasSlowDisks ? unpinnedBytes + settings.capacityBytes() / 8 : 0;
   }
 
   /** Returns the irrevocable reservation of a task, given the budget for all tasks. */
@@ -140,7 +144,7 @@ final class AdmissionPolicy {
   /** Returns whether the queued {@code task} would take a core at once if it were admitted. */
   boolean wouldPreempt(ScheduledTask task) {
     return tasks.outranksRunningTask(task)
-        || (tasks.preemptsRunningTask(task)
+        || (tasks.preemptsRunningTask(task, 0)
             && tasks.getAdmittedTasks().countOlderTasks(task) < settings.cores());
   }
 
@@ -184,8 +188,9 @@ final class AdmissionPolicy {
       return true;
     }
     long overflowBytes = Math.min(predictOverflowBytes(task), forecaster.predictPeakBytes(task));
-    if (overflowBytes <= 0) {
-      return true;
+    if (overflowBytes <= 0 || hasSlowDisks) {
+      // Spilling to a slow disk stalls every core, not only that of its task.
+      return overflowBytes <= 0;
     }
     ScheduledTask victim = task;
     for (ScheduledTask admitted : tasks.getAdmittedTasks()) {

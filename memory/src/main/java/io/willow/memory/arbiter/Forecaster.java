@@ -23,6 +23,9 @@ final class Forecaster {
   /** Leaves a margin for error before the waiting request is refused. */
   private static final long MAX_RELEASE_DELAY_NANOS = ArbiterSettings.GRANT_TIMEOUT_NANOS * 2 / 3;
 
+  /** With a slow disk, a task that may just fit is worth running alone. */
+  private static final double SLOW_DISK_FIT_FACTOR = 1.5;
+
   private final ArbiterSettings settings;
   private final LongSupplier budgetBytes;
 
@@ -30,10 +33,15 @@ final class Forecaster {
   private double cpuBias = 1;
 
   private double memoryBias = 1;
+  private boolean hasSlowDisks;
 
   Forecaster(ArbiterSettings settings, LongSupplier budgetBytes) {
     this.settings = settings;
     this.budgetBytes = budgetBytes;
+  }
+
+  void setSlowDisks(boolean hasSlowDisks) {
+    this.hasSlowDisks = hasSlowDisks;
   }
 
   void observeFinishedTask(ScheduledTask task, long nowNanos) {
@@ -91,7 +99,10 @@ final class Forecaster {
    * its neighbors cannot revoke. Any further shortage falls on them.
    */
   private long limitIfSpilling(ScheduledTask task, long bytes) {
-    if (!task.wasShort && task.spec.predictedPeakBytes() * memoryBias <= budgetBytes.getAsLong()) {
+    double peakBytes = task.spec.predictedPeakBytes() * memoryBias;
+    if (hasSlowDisks
+        ? peakBytes <= SLOW_DISK_FIT_FACTOR * budgetBytes.getAsLong()
+        : !task.wasShort && peakBytes <= budgetBytes.getAsLong()) {
       return bytes;
     }
     long shareBytes =

@@ -424,7 +424,7 @@ public final class TaskScheduler {
     int waitingCount = 0;
     for (ScheduledTask task : tasks.getTasks(RUNNABLE)) {
       if (!task.urgent
-          && (hasPrecedence(task) || tasks.preemptsRunningTask(task))
+          && (hasPrecedence(task) || tasks.preemptsRunningTask(task, waitingCount))
           && canGetScratchRegion(task)) {
         waitingCount++;
       }
@@ -485,8 +485,7 @@ public final class TaskScheduler {
   /** Reports the size of the unpinned pages that are still to be read. */
   public void setRetainedBytes(long residentBytes, long diskBytes, boolean hasSlowDisks) {
     retainedBytes = settings.policy() == MemoryPolicy.ELASTIC ? residentBytes + diskBytes : 0;
-    // The margin covers the write-back share, and the output of the running tasks.
-    admission.setProtectedBytes(hasSlowDisks ? residentBytes + settings.capacityBytes() / 8 : 0);
+    admission.setDiskState(hasSlowDisks, residentBytes);
   }
 
   /**

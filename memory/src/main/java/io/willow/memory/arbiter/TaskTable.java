@@ -78,17 +78,18 @@ final class TaskTable {
 
   /** Returns whether {@code task} has a higher priority class than a running task. */
   boolean outranksRunningTask(ScheduledTask task) {
-    return getRankLead(task) > PRIORITY_RANK_GAP;
+    return getRankLead(task, 0) > PRIORITY_RANK_GAP;
   }
 
-  /** Returns whether {@code task}, once it is admitted, takes the core of a running task. */
-  boolean preemptsRunningTask(ScheduledTask task) {
-    return getRankLead(task) > TaskSpec.PREEMPTION_RANK_GAP;
+  /** Returns whether {@code task} takes a core, when the {@code takenCount} youngest are taken. */
+  boolean preemptsRunningTask(ScheduledTask task, int takenCount) {
+    return getRankLead(task, takenCount) > TaskSpec.PREEMPTION_RANK_GAP;
   }
 
-  private long getRankLead(ScheduledTask task) {
+  private long getRankLead(ScheduledTask task, int skippedCount) {
     TaskSet running = getTasks(TaskState.RUNNING);
-    return running.isEmpty() ? 0 : running.getLast().spec.rank() - task.spec.rank();
+    int index = running.size() - 1 - skippedCount;
+    return index < 0 ? 0 : running.get(index).spec.rank() - task.spec.rank();
   }
 
   void transition(ScheduledTask task, TaskState newState) {

@@ -7,6 +7,7 @@ import io.willow.memory.MemoryPolicy;
 import io.willow.memory.TaskDemand;
 import io.willow.memory.TaskSpec;
 import io.willow.memory.TaskState;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +50,31 @@ class PredictedAdmissionTest {
     scheduler.setRetainedBytes(600, 0, false);
     scheduler.tick();
     assertThat(task.getState()).isEqualTo(TaskState.RUNNING);
+  }
+
+  @Test
+  void taskThatMayJustFitRunsAloneBesideASlowDisk() {
+    scheduler.setRetainedBytes(0, 0, true);
+    submitTask(MemoryCurve.ofConstant(1_100), 0.1);
+    assertThat(submitTask(MemoryCurve.ofConstant(100), 0.1).getState()).isEqualTo(TaskState.QUEUED);
+  }
+
+  @Test
+  void waitingTasksPreemptOnlyTasksThatTheyOutrank() {
+    List<ScheduledTask> waiting = Stream.generate(() -> submitRankedTask(10_000)).limit(2).toList();
+    waiting.forEach(task -> scheduler.suspend(task, TaskState.WAITING_FOR_DISK, true));
+    List<ScheduledTask> running = Stream.of(0, 0, 0, 60_000).map(this::submitRankedTask).toList();
+    waiting.forEach(scheduler::wake);
+    assertThat(running)
+        .extracting(ScheduledTask::isYieldRequested)
+        .containsExactly(false, false, false, true);
+  }
+
+  private ScheduledTask submitRankedTask(int rank) {
+    ScheduledTask task =
+        scheduler.createTask(new TaskSpec("task", rank, 0, 0, 0), new PassiveDriver());
+    scheduler.submit(task);
+    return task;
   }
 
   @Test

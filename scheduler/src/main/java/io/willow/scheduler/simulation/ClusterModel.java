@@ -26,14 +26,20 @@ public record ClusterModel(
     PERFECT
   }
 
-  /** Bytes per second of each worker. {@code input} is the rate at which it reads table files. */
-  public record Bandwidths(long disk, long input, long network) {
+  /**
+   * Bytes per second of each worker.
+   *
+   * @param spill the part of {@code disk} that spills may use
+   * @param input the rate at which it reads table files
+   */
+  public record Bandwidths(long disk, long spill, long input, long network) {
     public Bandwidths {
-      if (disk < 1 || input < 1 || network < 1) {
+      if (disk < 1 || spill < 1 || input < 1 || network < 1) {
         throw new IllegalArgumentException(
-            "The bandwidths disk=%d, input=%d and network=%d must be positive"
-                .formatted(disk, input, network));
+            "The bandwidths disk=%d, spill=%d, input=%d and network=%d must be positive"
+                .formatted(disk, spill, input, network));
       }
+      spill = Math.min(spill, disk);
     }
   }
 
@@ -63,7 +69,7 @@ public record ClusterModel(
   }
 
   ShuffleBudget createShuffleBudget() {
-    return new ShuffleBudget(getCapacity(), workerCount * bandwidths.disk);
+    return new ShuffleBudget(getCapacity(), workerCount * bandwidths.spill);
   }
 
   DemandPredictor createPredictor() {

@@ -111,8 +111,15 @@ final class SimulatedStage implements ShuffleClaim.Stage {
   }
 
   void setLayout(List<TaskSlice> slices) {
+    long deferredBytes =
+        cluster.createSizingOptions().getDeferredTaskBytes(cluster.createShuffleBudget());
     slices.stream()
-        .sorted(Comparator.comparingLong(TaskSlice::inputBytes).reversed())
+        .sorted(
+            Comparator.comparingLong(
+                slice ->
+                    slice instanceof TaskSlice.Partitions && slice.inputBytes() > deferredBytes
+                        ? slice.inputBytes()
+                        : -slice.inputBytes()))
         .forEach(pendingSlices::add);
     hasLayout = true;
     taskCount = slices.size();
@@ -185,7 +192,8 @@ final class SimulatedStage implements ShuffleClaim.Stage {
     long replicaBytes = workerCount > 1 ? tableBytes : 0;
     return new TaskWork.Transfers(
         isScan ? passCount * slice.inputBytes() / DECODED_SIZE_FACTOR : 0,
-        readBytes + tableBytes + replicaBytes,
+        readBytes,
+        tableBytes + replicaBytes,
         fetchedBytes / workerCount * (workerCount - 1) + replicaBytes);
   }
 

@@ -173,7 +173,8 @@ final class SimulatedTask implements TaskDriver {
             * worker.storeOutput(work.stage(), outputBytes / PHASE_COUNT / work.stage().passCount);
     long spilledBytes = stateBytes + evictedBytes;
     worker.spilledBytes += spilledBytes;
-    long awaitedBytes = 2 * stateBytes + work.transfers().diskBytes() / PHASE_COUNT;
+    long awaitedSpillBytes = 2 * stateBytes + work.transfers().spilledInputBytes() / PHASE_COUNT;
+    long awaitedBytes = awaitedSpillBytes + work.transfers().tableBytes() / PHASE_COUNT;
     long networkBytes = work.transfers().networkBytes() / PHASE_COUNT;
     double slowdown = work.isScan() ? newFraction * costs.scanShortageSlowdown() : 0;
     long busyNanos =
@@ -185,7 +186,9 @@ final class SimulatedTask implements TaskDriver {
                 + networkBytes * costs.networkNanosPerByte());
     long transferNanos =
         Math.max(
-            worker.disk.transferBytes(awaitedBytes + evictedBytes),
+            Math.max(
+                worker.disk.transferBytes(awaitedBytes + evictedBytes),
+                worker.spillThrottle.transferBytes(awaitedSpillBytes + evictedBytes)),
             Math.max(
                 worker.input.transferBytes(work.transfers().inputBytes() / PHASE_COUNT),
                 worker.network.transferBytes(networkBytes)));

@@ -33,12 +33,13 @@ final class SimulatedWorker {
   final CostModel costs;
   private final boolean hasSlowDisk;
   final SimulatedDevice disk;
+  final SimulatedDevice spillThrottle;
   final SimulatedDevice input;
   final SimulatedDevice network;
   long stateBytes;
   long spilledBytes;
   private final long grantableBytes;
-  private final long diskBytesPerSecond;
+  private final long spillBytesPerSecond;
   private final List<Consumer<SimulatedCoordinator>> messages = new ArrayList<>();
   private final Map<SimulatedStage, List<SimulatedTable>> tables = new HashMap<>();
 
@@ -54,10 +55,11 @@ final class SimulatedWorker {
     PoolLayout layout = PoolLayout.of(config);
     costs = cluster.costs();
     grantableBytes = layout.grantableBytes();
-    diskBytesPerSecond = cluster.bandwidths().disk();
+    spillBytesPerSecond = cluster.bandwidths().spill();
     hasSlowDisk = cluster.createShuffleBudget().hasSlowDisks();
     slots = new WorkerSlots(id, config.cores(), config.taskSlots(), config.poolBytes());
-    disk = new SimulatedDevice(events, diskBytesPerSecond);
+    disk = new SimulatedDevice(events, cluster.bandwidths().disk());
+    spillThrottle = new SimulatedDevice(events, spillBytesPerSecond);
     input = new SimulatedDevice(events, cluster.bandwidths().input());
     network = new SimulatedDevice(events, cluster.bandwidths().network());
     scheduler = new TaskScheduler(layout.createArbiterSettings(config), events::getNanos);
@@ -101,7 +103,7 @@ final class SimulatedWorker {
         slots.getTaskCount(),
         forecast,
         residentOutputBytes,
-        spilledBytes == 0 ? 0 : diskBytesPerSecond);
+        spilledBytes == 0 ? 0 : spillBytesPerSecond);
   }
 
   boolean shouldCompress() {

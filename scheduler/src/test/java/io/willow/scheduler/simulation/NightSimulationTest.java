@@ -168,7 +168,7 @@ class NightSimulationTest {
                 .policy(policy)
                 .build(),
             new ClusterModel.Bandwidths(
-                diskBytesPerSecond, 1_000 * MEGABYTE, networkBytesPerSecond),
+                diskBytesPerSecond, diskBytesPerSecond, 1_000 * MEGABYTE, networkBytesPerSecond),
             ClusterModel.Prediction.PROFILES,
             costs),
         List.of(jobs),

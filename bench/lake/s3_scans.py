@@ -24,6 +24,7 @@ from lake.s3_server import ServerSettings, run_server
 WIDE_COLUMNS = [f"c{index}" for index in range(100)]
 NARROW_COLUMNS = WIDE_COLUMNS[:8]
 CREDENTIAL_SCRIPT = """#!/bin/sh
+[ -e "$(dirname "$0")/.provider-down" ] && exit 1
 end=$(($(date +%s) + 20))
 echo '{"Version": 1, "AccessKeyId": "a", "SecretAccessKey": "s", "SessionToken": "expires-'$end'",'
 echo '"Expiration": "'$(date -u -d @$end +%FT%TZ)'"}'
@@ -74,19 +75,23 @@ def time_statement(client: RestClient, sql: str) -> tuple[float, Any]:
     return round(time.monotonic() - start_time, 2), rows
 
 
-def disturb_job(client: RestClient, root: Path, duration_seconds: float) -> dict[str, Any]:
-    """Throttle every request from the middle of a job that reads and writes. Its keys expire meanwhile."""
-    sql = "CREATE TABLE disturbed USING parquet LOCATION 's3://bucket/output/disturbed' AS SELECT * FROM s3_narrow"
+def disturb_job(client: RestClient, root: Path, fault: str, duration_seconds: float) -> dict[str, Any]:
+    """From the middle of a job that reads and writes, throttle all requests or let the keys expire without new ones."""
+    location = f"s3://bucket/output/{fault}"
+    query = "SELECT * FROM s3_narrow WHERE length(sha2(repeat(CAST(c0 AS STRING), 200), 256)) > 0"
+    sql = f"CREATE OR REPLACE TABLE disturbed USING parquet LOCATION '{location}' AS {query}"
     run_id = str(uuid.uuid4())
     client.send_request("runs", {"id": run_id, "jobs": [{"name": "disturbed", "sql": sql}]})
     wait_until(lambda: any((root / ".uploads").glob("[0-9a-f]*/*")), "the first multipart upload", 120)
-    (root / ".slow-down").touch()
+    (root / f".{fault}").touch()
     time.sleep(duration_seconds)
-    (root / ".slow-down").unlink()
+    if client.send_request(f"runs/{run_id}")["finished"]:
+        raise RuntimeError(f"The job ended during the fault {fault}: {client.send_request(f'runs/{run_id}')['jobs']}")
+    (root / f".{fault}").unlink()
     report = client.wait_for_run(run_id)
     query = select_sums(NARROW_COLUMNS)
     is_equal = client.execute_sql(query.format(table="disturbed")) == client.execute_sql(query.format(table="narrow"))
-    return {"job": report["jobs"][0], "task_retry_count": report["task_retry_count"], "is_equal": is_equal}
+    return {fault: report["jobs"][0], "task_retry_count": report["task_retry_count"], "is_equal": is_equal}
 
 
 def main() -> int:
@@ -147,8 +152,8 @@ def main() -> int:
                     "first_s3": pairs[0][1][0],
                 }
                 print(json.dumps(result), flush=True)
-            if arguments.disturb_seconds:
-                print(json.dumps(disturb_job(client, root, arguments.disturb_seconds)))
+            for fault in ("slow-down", "provider-down") if arguments.disturb_seconds else ():
+                print(json.dumps(disturb_job(client, root, fault, arguments.disturb_seconds)), flush=True)
     return 0
 
 

@@ -6,7 +6,6 @@ import io.willow.columnar.Schema;
 import io.willow.columnar.WillowException;
 import io.willow.plan.ColumnProfile;
 import io.willow.plan.ScanSplit;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -42,8 +41,8 @@ public interface TableSnapshot {
     }
   }
 
-  /** One state in a table's history. */
-  record SnapshotInfo(long id, Instant committedAt, long rowCount, long fileCount) {}
+  /** The content of a metadata table, as objects of {@link io.willow.columnar.Values}. */
+  record MetadataRows(Schema schema, List<List<@Nullable Object>> rows) {}
 
   Metadata getMetadata();
 
@@ -71,9 +70,10 @@ public interface TableSnapshot {
         ErrorCode.UNSUPPORTED, "Only managed and Iceberg tables have snapshots");
   }
 
-  /** Returns the snapshots that {@link #getSnapshot} accepts, oldest first. */
-  default List<SnapshotInfo> listSnapshots() {
-    return List.of();
+  /** Returns the metadata table {@code name}, such as {@code snapshots}. */
+  default MetadataRows readMetadataTable(String name) {
+    throw new WillowException(
+        ErrorCode.UNSUPPORTED, "Only managed and Iceberg tables have metadata tables");
   }
 
   /**

@@ -25,7 +25,7 @@ public interface PlanningContext {
   /** Returns a name under which this context has the files at the location of {@code files}. */
   String findFiles(TableSpec files);
 
-  List<TableSnapshot.SnapshotInfo> listSnapshots(String table);
+  TableSnapshot.MetadataRows readMetadataTable(String table, String name);
 
   /**
    * Returns the names in the catalog, with true for views. Only a statement with the input {@link

@@ -93,8 +93,8 @@ public class TestCatalog implements PlanningContext {
   }
 
   @Override
-  public List<TableSnapshot.SnapshotInfo> listSnapshots(String table) {
-    return List.of();
+  public TableSnapshot.MetadataRows readMetadataTable(String table, String name) {
+    return new TableSnapshot.MetadataRows(Schema.of(), List.of());
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.willow.coordinator.planning;
 
 import static java.util.Objects.requireNonNull;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
@@ -30,7 +31,10 @@ import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
 import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +42,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A table in the workers' replicated store. */
 final class ManagedTable implements TableSnapshot {
@@ -187,16 +192,28 @@ final class ManagedTable implements TableSnapshot {
   }
 
   @Override
-  public List<SnapshotInfo> listSnapshots() {
-    return listVersions().stream()
-        .map(
-            entry ->
-                new SnapshotInfo(
-                    entry.id(),
-                    Instant.ofEpochMilli(entry.committedAtMillis()),
-                    entry.getRowCount(),
-                    entry.totals().fileCount()))
-        .toList();
+  public MetadataRows readMetadataTable(String name) {
+    if (!name.equals("snapshots")) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED, "The only metadata table of a managed table is snapshots");
+    }
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    for (TableVersion entry : listVersions()) {
+      rows.add(
+          Arrays.asList(
+              LocalDateTime.ofInstant(
+                  Instant.ofEpochMilli(entry.committedAtMillis()), ZoneOffset.UTC),
+              entry.id(),
+              entry.getRowCount(),
+              entry.totals().fileCount()));
+    }
+    return new MetadataRows(
+        Schema.of(
+            new Field("committed_at", DataType.TIMESTAMP),
+            new Field("snapshot_id", DataType.BIGINT),
+            new Field("total_records", DataType.BIGINT),
+            new Field("total_data_files", DataType.BIGINT)),
+        rows);
   }
 
   @Override

@@ -177,7 +177,9 @@ final class SnapshotContext implements PlanningContext {
    */
   @Override
   public String findVersion(String name, SnapshotSelector selector) {
-    String version = name + "$" + selector.toString().toLowerCase(Locale.ROOT);
+    // Names are lower-case, but two tags may differ only in case.
+    String version =
+        name + "$" + selector.toString().replaceAll("\\p{Lu}", "^$0").toLowerCase(Locale.ROOT);
     tables.put(version, getTable(name).getSnapshot(selector));
     return version;
   }
@@ -202,8 +204,8 @@ final class SnapshotContext implements PlanningContext {
   }
 
   @Override
-  public List<TableSnapshot.SnapshotInfo> listSnapshots(String table) {
-    return getTable(table).listSnapshots();
+  public TableSnapshot.MetadataRows readMetadataTable(String table, String name) {
+    return getTable(table).readMetadataTable(name);
   }
 
   @Override

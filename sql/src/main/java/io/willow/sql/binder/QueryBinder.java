@@ -66,7 +66,13 @@ public final class QueryBinder {
   }
 
   static Instant bindInstant(ExpressionNode node, Environment environment) {
-    if (!(FunctionCalls.createCheckedCast(bindConstant(node, environment), DataType.TIMESTAMP)
+    Expression value = bindConstant(node, environment);
+    if (value.type().isInteger()
+        && value instanceof Literal(Number seconds, _)
+        && Math.abs(seconds.doubleValue()) < 1e12) {
+      return Instant.ofEpochSecond(seconds.longValue());
+    }
+    if (!(FunctionCalls.createCheckedCast(value, DataType.TIMESTAMP)
         instanceof Literal(LocalDateTime time, _))) {
       throw Errors.createInvalid("Expected a constant timestamp such as '2026-03-01 10:00:00'");
     }

@@ -1,14 +1,12 @@
 package io.willow.sql.binder;
 
-import static io.willow.sql.logical.Expressions.createLong;
-
-import io.willow.columnar.DataType;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
 import io.willow.spi.SnapshotSelector;
+import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.sql.CatalogEntry;
 import io.willow.sql.logical.Lists;
@@ -19,11 +17,11 @@ import io.willow.sql.parser.TableScope;
 import io.willow.sql.syntax.QueryNode.CommonTable;
 import io.willow.sql.syntax.RelationNode.TableName;
 import io.willow.sql.syntax.RelationNode.TableVersion;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Binds the names of tables, views and files in a FROM clause. */
 record TableBinder(Environment environment) {
@@ -55,10 +53,21 @@ record TableBinder(Environment environment) {
           bindView(name, StatementParser.parseView(view.query()))
               .applyAlias(TableScope.formatFullName(name), List.of());
       case null -> {
-        if (!(scope.findSnapshotsOwner(table.parts()) instanceof String owner)) {
+        if (!(scope.findOwningTable(table.parts()) instanceof String owner)
+            || environment.context().findEntry(owner).isEmpty()) {
           throw new WillowException(ErrorCode.TABLE_NOT_FOUND, "Table " + name + " does not exist");
         }
-        yield bindSnapshots(owner, name);
+        String part = table.parts().getLast();
+        yield part.matches("(?i)(branch|tag)_.+")
+            ? bindScan(
+                environment
+                    .context()
+                    .findVersion(
+                        owner, new SnapshotSelector.Version(part.substring(part.indexOf('_') + 1))),
+                name)
+            : bindMetadataTable(
+                environment.context().readMetadataTable(owner, part.toLowerCase(Locale.ROOT)),
+                name);
       }
     };
   }
@@ -120,26 +129,16 @@ record TableBinder(Environment environment) {
     return Lists.map(columns, column -> (ColumnReference) column.value());
   }
 
-  private BoundQuery bindSnapshots(String table, String qualifier) {
-    List<NamedColumn> columns =
-        createColumns(
-            List.of(
-                new Field("committed_at", DataType.TIMESTAMP),
-                new Field("snapshot_id", DataType.BIGINT),
-                new Field("total_records", DataType.BIGINT),
-                new Field("total_data_files", DataType.BIGINT)),
-            qualifier);
+  private BoundQuery bindMetadataTable(TableSnapshot.MetadataRows table, String qualifier) {
+    List<Field> fields = table.schema().fields();
+    List<NamedColumn> columns = createColumns(fields, qualifier);
     List<List<Literal>> rows =
         Lists.map(
-            environment.context().listSnapshots(table),
-            snapshot ->
-                List.of(
-                    new Literal(
-                        LocalDateTime.ofInstant(snapshot.committedAt(), ZoneOffset.UTC),
-                        DataType.TIMESTAMP),
-                    createLong(snapshot.id()),
-                    createLong(snapshot.rowCount()),
-                    createLong(snapshot.fileCount())));
+            table.rows(),
+            row ->
+                IntStream.range(0, fields.size())
+                    .mapToObj(index -> new Literal(row.get(index), fields.get(index).type()))
+                    .toList());
     return new BoundQuery(new Relation.Values(listReferences(columns), rows), columns);
   }
 

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
+import org.apache.spark.sql.catalyst.parser.SqlBaseParser.InsertIntoReplaceWhereContext;
 import org.jspecify.annotations.Nullable;
 
 /** Builds INSERT, DELETE, UPDATE and MERGE. */
@@ -55,6 +56,7 @@ final class ChangeBuilder {
       }
       case DeleteFromTableContext delete ->
           buildChange(
+              delete,
               null,
               List.of(
                   new RowClause(
@@ -63,6 +65,7 @@ final class ChangeBuilder {
               List.of());
       case UpdateTableContext update ->
           buildChange(
+              update,
               null,
               List.of(
                   new RowClause(
@@ -81,11 +84,20 @@ final class ChangeBuilder {
     if (tree.getToken(DIRECTORY, 0) != null) {
       return buildDirectoryWrite(tree, query);
     }
-    context.refuseIfPresent(tree.getRuleContext(WhereClauseContext.class, 0), "REPLACE WHERE");
+
     context.refuseIfPresent(
         tree.getRuleContext(OptionsClauseContext.class, 0), "WITH options after a table name");
     context.refuseIfPresent(
         tree.getRuleContext(ErrorCapturingNotContext.class, 0), "INSERT with IF NOT EXISTS");
+    if (tree instanceof InsertIntoReplaceWhereContext replace) {
+      return buildChange(
+          replace,
+          new MergeSource(body, "source", null),
+          List.of(
+              new RowClause(queries.buildWhere(replace.whereClause()), Action.DELETE, List.of())),
+          List.of(new RowClause(null, Action.COPY_SOURCE, List.of())),
+          List.of());
+    }
     return new Statement.Insert(
         session.readTarget(tree.getRuleContext(IdentifierReferenceContext.class, 0), context),
         tree instanceof InsertOverwriteTableContext,
@@ -134,6 +146,7 @@ final class ChangeBuilder {
     String sourceName =
         relation instanceof TableName name ? TableScope.joinName(name.parts()) : "source";
     return buildChange(
+        tree,
         new MergeSource(
             relation,
             readQualifier(tree.sourceAlias, sourceName),
@@ -188,11 +201,11 @@ final class ChangeBuilder {
   }
 
   private Statement buildChange(
+      ParserRuleContext tree,
       @Nullable MergeSource source,
       List<RowClause> matched,
       List<RowClause> notMatched,
       List<RowClause> notMatchedBySource) {
-    ParserRuleContext tree = statement.dmlStatementNoWith();
     String target =
         session.readTarget(tree.getRuleContext(IdentifierReferenceContext.class, 0), context);
     List<ExpressionNode> operands = new ArrayList<>();
@@ -202,7 +215,7 @@ final class ChangeBuilder {
     }
     Span span = getSpan(tree);
     if (source != null) {
-      operands.add(source.condition());
+      Stream.ofNullable(source.condition()).forEach(operands::add);
       operands.add(new Exists(span, Select.createAll(source.relation())));
     }
     QueryNode query = queries.addCommonTables(statement.ctes(), new InlineTable(span, operands));
@@ -218,7 +231,10 @@ final class ChangeBuilder {
         session.wrapQuery(query, context));
   }
 
-  private String readQualifier(TableAliasContext alias, String tableName) {
+  private String readQualifier(@Nullable TableAliasContext alias, String tableName) {
+    if (alias == null) {
+      return tableName;
+    }
     context.refuseIfPresent(alias.identifierList(), "A column list after this alias");
     return alias.strictIdentifier() == null
         ? tableName

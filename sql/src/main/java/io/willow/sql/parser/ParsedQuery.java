@@ -128,7 +128,7 @@ public final class ParsedQuery {
         if (!(scope.temporaryViews().get(TableScope.joinName(table.parts()))
             instanceof ParsedQuery view)) {
           inputs.tables.add(scope.resolveName(table.parts()));
-          Stream.ofNullable(scope.findSnapshotsOwner(table.parts())).forEach(inputs.tables::add);
+          Stream.ofNullable(scope.findOwningTable(table.parts())).forEach(inputs.tables::add);
         } else if (inputs.temporaryViews.add(view)) {
           view.collectInputs(view.root, Set.of(), inputs);
         }

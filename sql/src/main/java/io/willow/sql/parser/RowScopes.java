@@ -110,6 +110,8 @@ public final class RowScopes {
     Map<String, RowScope.Range> ranges = new TreeMap<>();
     conditions.forEach(condition -> addRanges(condition, alias, ranges));
     scopes.merge(names.resolveName(table.parts()), new RowScope(ranges), RowScope::merge);
+    Stream.ofNullable(names.findOwningTable(table.parts()))
+        .forEach(owner -> scopes.put(owner, RowScope.ALL));
     String writtenName = TableScope.joinName(table.parts());
     if (names.temporaryViews().get(writtenName) instanceof ParsedQuery view
         && visitedViews.add(view)) {

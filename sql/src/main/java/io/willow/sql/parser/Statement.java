@@ -112,7 +112,11 @@ public sealed interface Statement {
     }
   }
 
-  record MergeSource(RelationNode relation, String qualifier, ExpressionNode condition) {}
+  /**
+   * Without a {@code condition}, as in REPLACE WHERE, all rows are inserted, and the target's are
+   * changed as without a source.
+   */
+  record MergeSource(RelationNode relation, String qualifier, @Nullable ExpressionNode condition) {}
 
   /** One WHEN clause. Only {@code ASSIGN} has assignments. */
   record RowClause(@Nullable ExpressionNode condition, Action action, List<SetItem> assignments) {

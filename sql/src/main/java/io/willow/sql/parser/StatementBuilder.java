@@ -85,8 +85,13 @@ record StatementBuilder(ParseContext context, Session session) {
 
   private Statement buildInspection(ParserRuleContext tree) {
     return switch (tree) {
-      case ShowNamespacesContext show when show.multipartIdentifier() == null ->
-          buildListing(InspectCatalog.Kind.SHOW_DATABASES, tree);
+      case ShowNamespacesContext show ->
+          new InspectCatalog(
+              InspectCatalog.Kind.SHOW_DATABASES,
+              show.multipartIdentifier() == null
+                  ? ""
+                  : TableScope.resolveDatabase(context.readParts(show.multipartIdentifier())),
+              readPattern(tree));
       case ShowTablesContext _ -> buildListing(InspectCatalog.Kind.SHOW_TABLES, tree);
       case ShowViewsContext _ -> buildListing(InspectCatalog.Kind.SHOW_VIEWS, tree);
       case DropNamespaceContext _ -> buildListing(InspectCatalog.Kind.DROP_DATABASE, tree);
@@ -113,13 +118,17 @@ record StatementBuilder(ParseContext context, Session session) {
 
   private Statement buildListing(InspectCatalog.Kind kind, ParserRuleContext tree) {
     IdentifierReferenceContext database = tree.getRuleContext(IdentifierReferenceContext.class, 0);
-    StringLitContext pattern = tree.getRuleContext(StringLitContext.class, 0);
     return new InspectCatalog(
         kind,
         database == null
             ? session.getTableScope().database()
             : TableScope.resolveDatabase(context.readParts(database)),
-        pattern == null ? "*" : new ConstantBuilder(context).readString(pattern));
+        readPattern(tree));
+  }
+
+  private String readPattern(ParserRuleContext tree) {
+    StringLitContext pattern = tree.getRuleContext(StringLitContext.class, 0);
+    return pattern == null ? "*" : new ConstantBuilder(context).readString(pattern);
   }
 
   private Statement buildDescription(InspectTable.Kind kind, ParserRuleContext tree) {

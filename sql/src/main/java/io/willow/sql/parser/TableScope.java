@@ -5,6 +5,7 @@ import io.willow.spi.TableSpec;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public record TableScope(String database, Map<String, ParsedQuery> temporaryViews) {
   private static final String DEFAULT_CATALOG = "spark_catalog";
   private static final String DEFAULT_DATABASE = "default";
+  private static final Pattern METADATA_TABLE =
+      Pattern.compile(
+          "(?i)snapshots|history|refs|metadata_log_entries|manifests|partitions|(data_|delete_)?files|(branch|tag)_.+");
 
   /** Returns the lower-case name of a catalog entry, or the name of a path. */
   public String resolveName(List<String> parts) {
@@ -39,9 +43,12 @@ public record TableScope(String database, Map<String, ParsedQuery> temporaryView
     return temporaryViews.containsKey(joinName(parts));
   }
 
-  /** Returns the table in {@code table.snapshots}, or null for any other name. */
-  public @Nullable String findSnapshotsOwner(List<String> parts) {
-    return parts.size() > 1 && parts.getLast().equalsIgnoreCase("snapshots")
+  /**
+   * Returns the table in {@code table.snapshots}, {@code table.tag_x} and the like, or null for any
+   * other name.
+   */
+  public @Nullable String findOwningTable(List<String> parts) {
+    return parts.size() > 1 && METADATA_TABLE.matcher(parts.getLast()).matches()
         ? resolveName(parts.subList(0, parts.size() - 1))
         : null;
   }

@@ -76,6 +76,14 @@ record InspectionPlanner(PlanningContext context, ParsedQuery session) {
                       context.listOutsideDatabases().stream(),
                       Stream.concat(Stream.of(""), context.listEntries().keySet().stream())
                           .map(name -> TableScope.formatDatabase(TableScope.getDatabase(name))))
+                  .filter(
+                      name ->
+                          listing.database().isEmpty() || name.startsWith(listing.database() + "."))
+                  .map(
+                      name ->
+                          listing.database().isEmpty()
+                              ? name
+                              : name.substring(listing.database().length() + 1))
                   .filter(name -> matchesPattern(name, listing.pattern()))
                   .distinct()
                   .sorted()

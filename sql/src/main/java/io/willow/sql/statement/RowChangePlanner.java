@@ -82,13 +82,18 @@ final class RowChangePlanner {
         affectedFiles -> dialect.runInScope(() -> planRows(affectedFiles)));
   }
 
+  private boolean hasJoin() {
+    return change.source() != null && change.source().condition() != null;
+  }
+
   private boolean isInsertOnly() {
     return change.matched().isEmpty() && change.notMatchedBySource().isEmpty();
   }
 
   private JobPlan planRows(String affectedFiles) {
     int scanBranchCount = change.notMatchedBySource().isEmpty() ? 1 : 2;
-    boolean keepsPartitions = !isInsertOnly() && !clauses.changesPartitions();
+    boolean keepsPartitions =
+        !isInsertOnly() && (hasJoin() || change.source() == null) && !clauses.changesPartitions();
     JobPlanner planner =
         new JobPlanner(
             context, keepsPartitions ? new InPlaceRewrite(affectedFiles, scanBranchCount) : null);
@@ -100,7 +105,7 @@ final class RowChangePlanner {
     RelationNode target = createTargetWithFiles();
     List<ExpressionNode> fileName = List.of(createName(MetadataColumns.FILE_NAME.name()));
     List<QueryNode> queries = new ArrayList<>();
-    if (change.source() == null) {
+    if (!hasJoin()) {
       queries.add(
           Select.create(span, fileName, target)
               .withWhere(clauses.createAnyCondition(change.matched())));
@@ -167,7 +172,7 @@ final class RowChangePlanner {
   ParsedQuery createRowQuery(String affectedFiles) {
     RelationNode target = createTarget(affectedFiles);
     List<QueryNode> queries = new ArrayList<>();
-    if (change.source() == null) {
+    if (!hasJoin()) {
       queries.add(clauses.changeRows(target, change.matched(), null));
     } else if (!change.notMatchedBySource().isEmpty()) {
       // These clauses must not see the source's columns, so their rows come from a join of their
@@ -182,7 +187,11 @@ final class RowChangePlanner {
           clauses.changeRows(
               joinSource(JoinKind.LEFT, target), change.matched(), createName(MATCHED)));
     }
-    if (!change.notMatched().isEmpty()) {
+    if (!hasJoin() && change.source() instanceof MergeSource source) {
+      RelationNode rows =
+          new AliasedRelation(span, source.relation(), source.qualifier(), table.schema().names());
+      queries.add(clauses.insertRows(rows, change.notMatched()));
+    } else if (!change.notMatched().isEmpty()) {
       // With a WHEN MATCHED clause, every file that has a match is among the affected ones.
       RelationNode matchable =
           createTarget(change.matched().isEmpty() ? change.target() : affectedFiles);
@@ -245,7 +254,7 @@ final class RowChangePlanner {
 
   private ParsedQuery wrapQuery(QueryNode query) {
     List<CommonTable> tables = new ArrayList<>(change.commonTables());
-    if (change.source() instanceof MergeSource source) {
+    if (hasJoin() && change.source() instanceof MergeSource source) {
       // Ties in the source are broken by the columns that a query reads. The filter is always true,
       // and makes both queries read all of them, so that they see the same rows.
       ExpressionNode readsAllColumns =

@@ -289,6 +289,34 @@ class IcebergTest {
     assertThat(server.loadTable("tagged").refs()).containsOnlyKeys("main");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"lake.db.replaced", "managed_replaced"})
+  void replacesTheRowsOfACondition(String table) {
+    execute(
+        "CREATE TABLE " + table + " PARTITIONED BY (p) AS SELECT id, id % 3 AS p FROM range(6)",
+        "INSERT INTO "
+            + table
+            + " REPLACE WHERE p >= 1 SELECT id + 10, p FROM "
+            + table
+            + " WHERE p = 2");
+    assertRows("SELECT * FROM " + table, "0|0", "3|0", "12|2", "15|2");
+  }
+
+  @Test
+  void readsMetadataTablesAndTags() {
+    execute(
+        "CREATE TABLE lake.db.described PARTITIONED BY (day) AS SELECT id, DATE '2026-01-01' AS day FROM range(3)",
+        "ALTER TABLE lake.db.described CREATE TAG old",
+        "DELETE FROM lake.db.described WHERE id = 1");
+    assertRows(
+        "SELECT operation, summary['total-records'] FROM lake.db.described.snapshots JOIN lake.db.described.history USING (snapshot_id)",
+        "append|3",
+        "overwrite|2");
+    assertRows("SELECT partition.day, record_count FROM lake.db.described.files", "2026-01-01|2");
+    assertRows("SELECT count(*) FROM lake.db.described.tag_old", "3");
+    assertRows("SHOW NAMESPACES IN lake", "db");
+  }
+
   @Test
   void prunesFilesWithoutOpeningThem() throws IOException {
     execute(

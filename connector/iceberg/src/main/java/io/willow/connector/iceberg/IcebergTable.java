@@ -23,7 +23,6 @@ import io.willow.spi.WriteMode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -212,21 +211,8 @@ final class IcebergTable implements TableSnapshot {
   }
 
   @Override
-  public List<SnapshotInfo> listSnapshots() {
-    return metadata.snapshots().stream()
-        .sorted(
-            Comparator.comparingLong(Snapshot::sequenceNumber)
-                .thenComparingLong(Snapshot::timestampMillis))
-        .map(
-            snapshot -> {
-              IcebergFiles content = new IcebergFiles(files.table(), snapshot, files.schema());
-              return new SnapshotInfo(
-                  snapshot.snapshotId(),
-                  Instant.ofEpochMilli(snapshot.timestampMillis()),
-                  content.getTotal(SnapshotSummary.TOTAL_RECORDS_PROP),
-                  content.getTotal(SnapshotSummary.TOTAL_DATA_FILES_PROP));
-            })
-        .toList();
+  public MetadataRows readMetadataTable(String name) {
+    return IcebergErrors.call(handle.getName(), () -> MetadataTables.readRows(files.table(), name));
   }
 
   @Override

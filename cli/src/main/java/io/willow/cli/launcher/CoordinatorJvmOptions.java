@@ -14,6 +14,7 @@ final class CoordinatorJvmOptions {
   private static final List<String> SMALL_FOOTPRINT_FLAGS =
       List.of(
           "-XX:+UseG1GC",
+          "-XX:+UseCompactObjectHeaders",
           // G1 uses more than two threads only for a large heap, whose pauses would stall the loop.
           "-XX:ParallelGCThreads=" + Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8),
           "-XX:ConcGCThreads=1",

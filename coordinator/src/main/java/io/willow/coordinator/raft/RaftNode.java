@@ -52,7 +52,7 @@ public final class RaftNode implements AutoCloseable {
   private static final int SNAPSHOT_TIMEOUT_MILLIS = 60_000;
 
   /** Clients try the first member first. If it leads, their requests need no forwarding. */
-  private static final Duration FIRST_MEMBER_HEAD_START = Duration.ofMillis(600);
+  private static final Duration FIRST_MEMBER_HEAD_START = Duration.ofMillis(1_500);
 
   /**
    * The settings of one member.

@@ -336,7 +336,7 @@ public final class JobTable {
         new Job(
             job.id(),
             job.runId(),
-            truncateSql(job.spec()),
+            shrinkSpec(job.spec()),
             null,
             outcome,
             job.startedAtMillis(),
@@ -357,21 +357,27 @@ public final class JobTable {
     }
   }
 
-  private static JobSpec truncateSql(JobSpec spec) {
-    String text = spec.describeStatement().strip();
-    if (spec.describeStatement().length() <= MAX_FINISHED_SQL_LENGTH) {
-      return spec;
+  /** Keeps only what reports and retries need, because up to 55,000 finished jobs are retained. */
+  private static JobSpec shrinkSpec(JobSpec spec) {
+    String text = spec.describeStatement();
+    JobSpec.Statement statement = spec.statement();
+    if (text.length() > MAX_FINISHED_SQL_LENGTH) {
+      text = text.strip();
+      statement =
+          new JobSpec.Sql(
+              text.length() > MAX_FINISHED_SQL_LENGTH
+                  ? text.substring(0, MAX_FINISHED_SQL_LENGTH) + " ..."
+                  : text);
     }
     return new JobSpec(
         spec.name(),
-        new JobSpec.Sql(
-            text.length() > MAX_FINISHED_SQL_LENGTH
-                ? text.substring(0, MAX_FINISHED_SQL_LENGTH) + " ..."
-                : text),
+        statement,
         spec.target(),
-        spec.inputs(),
+        List.copyOf(spec.inputs()),
         0,
-        new JobSpec.Locks(Map.of(), RowScope.ALL, spec.locks().secondTarget(), List.of()));
+        spec.locks().secondTarget() instanceof String name
+            ? new JobSpec.Locks(Map.of(), RowScope.ALL, name, List.of())
+            : JobSpec.Locks.WHOLE_TABLES);
   }
 
   private void finishRun(Run run) {

@@ -23,6 +23,12 @@ public record RunSpec(
     Scheduling scheduling) {
   public static final long NO_OWNER = 0;
 
+  /** Shares the common values, because each retained run has its own decoded copy. */
+  public RunSpec {
+    parameters = parameters.isEmpty() ? Map.of() : parameters;
+    scheduling = scheduling.equals(Scheduling.DEFAULT) ? Scheduling.DEFAULT : scheduling;
+  }
+
   /** The queue and the time limits of {@link io.willow.api.RunRequest}. */
   public record Scheduling(String queue, long deadlineMillis, long jobTimeoutMillis) {
     public static final Scheduling DEFAULT = new Scheduling(QueueStatus.DEFAULT_NAME, 0, 0);

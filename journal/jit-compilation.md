@@ -131,3 +131,29 @@ on-stack replacements in the telemetry workload. Loops now notify the compilatio
 | None, which would leave a loop over an 8 MB value interpreted | 13.0, 12.9 | 10.6, 10.4 | 8.8, 8.0 |
 
 On an 8-core worker in the nightly workload it gains nothing: C1 code takes what the compilers save.
+
+## Nights of many different queries
+
+The nightly and telemetry workloads repeat 16 and 7 templates, and the cache is trained on similar operators. A cold run of 58 different queries
+from the matrix spent 21% of its CPU time in C1 code. The compilation log showed each new kernel in profiling code for 200 to 800 ms, on all
+cores, and then in C2's queue for only 10 to 30 ms. So the wait was for the thresholds: since loops no longer notified the policy, a kernel needed
+256 calls, which is half a million rows at tens of times their final cost.
+
+A loop's notification also tests the thresholds for calls. So loops notify often again, and only the threshold for on-stack replacement is high.
+
+About 35 of those queries, each once, on 2 cold workers x 4 cores of a busy machine. One run each, in CPU seconds. libzstd took 24 to 25 s in all.
+
+| Minimum calls; calls and iterations; calls alone | Compiler threads | Other flags | C1 code | Compilers | All | Wall |
+|---|---|---|---|---|---|---|
+| 200; 300,000; 100,000, as before | 2 | | 38.2 | 12.2 | 177 | 29.4 |
+| 16; 60,000; 100,000 | 2 | | 14.5 | 16.6 | 153 | 25.4 |
+| The same | 2 | No call profiles | 11.8 | 14.5 | 148 | 24.0 |
+| 16; 60,000; 30,000 | 3 | | 9.7 | 16.0 | 140 | 22.4 |
+| The same | 3 | No profiles of inlined calls | 9.6 | 17.6 | 151 | 24.7 |
+| 8; 30,000; 15,000 | 4 | | 7.1 | 20.1 | 147 | 23.7 |
+| 8; 60,000; 30,000 | 4 | No uncommon traps | 9.0 | 17.4 | 153 | 25.2 |
+
+Workers with 4 cores now use 16; 80,000; 40,000 and three threads. On the telemetry workload that is neutral: C1 code falls from 11 to 7 s and the
+compilers rise from 10 to 15 s. C2's time there is a long tail of 1,200 methods per worker at 6 ms each, so no list of exclusions would help.
+
+**Lesson:** the earlier tuning used workloads of few templates, and so traded away the cost that unseen queries pay most.

@@ -6,7 +6,7 @@ FACT_EXPRESSIONS = {
     "divide": "score / (quantity + 1)",
     "abs": "ABS(quantity - 500) + ABS(score - 50)",
     "greatest": "GREATEST(quantity, dense_low) + LEAST(score, 50.0)",
-    "floor": "FLOOR(score / 5) + CEIL(score)",
+    "floor": "CAST(FLOOR(score / 5) + CEIL(score) AS BIGINT)",
     "round": "ROUND(score, 2)",
     "round_decimal": "ROUND(amount, 1)",
     "logarithm": "LN(score + 1) + SQRT(score)",

@@ -1,5 +1,6 @@
 package io.willow.exec;
 
+import io.willow.memory.PageCache;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
@@ -33,6 +34,11 @@ public abstract class ForwardingTaskContext implements TaskContext {
   @Override
   public long unassignedMinimumBytes() {
     return task.unassignedMinimumBytes();
+  }
+
+  @Override
+  public PageCache getPageCache() {
+    return task.getPageCache();
   }
 
   @Override

@@ -52,9 +52,9 @@ public record MemoryStatistics(
   /**
    * The page pool's accounts.
    *
-   * @param liveCount pages that are allocated and not freed
+   * @param liveCount pages that are allocated and not freed, apart from unpinned cached data
    * @param pinnedBytes bytes of pinned pages
-   * @param unpinnedBytes bytes of resident pages that are not pinned
+   * @param unpinnedBytes bytes of resident pages that are neither pinned nor cached data
    * @param peakResidentBytes the most physical memory that the pool has had
    */
   public record Pages(

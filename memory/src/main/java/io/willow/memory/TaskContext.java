@@ -20,6 +20,9 @@ public interface TaskContext {
    */
   Reservation newReservation(String name, long minimumBytes);
 
+  /** Returns the cache that all tasks of the pool share. */
+  PageCache getPageCache();
+
   /** Returns the part of the task's minimum that no open reservation has. */
   long unassignedMinimumBytes();
 

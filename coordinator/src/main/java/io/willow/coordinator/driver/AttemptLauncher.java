@@ -98,7 +98,7 @@ final class AttemptLauncher {
     this.isolation = isolation;
     this.attempts = attempts;
     this.division = division;
-    taskInputs = new TaskInputs(workers, locator);
+    taskInputs = new TaskInputs(workers, locator, affinity);
     locality = new TaskLocality(state, workers, taskInputs, forwarding);
   }
 

@@ -27,10 +27,12 @@ import org.jspecify.annotations.Nullable;
 final class TaskInputs {
   private final WorkerRegistry workers;
   private final BlockLocator locator;
+  private final JobAffinity affinity;
 
-  TaskInputs(WorkerRegistry workers, BlockLocator locator) {
+  TaskInputs(WorkerRegistry workers, BlockLocator locator, JobAffinity affinity) {
     this.workers = workers;
     this.locator = locator;
+    this.affinity = affinity;
   }
 
   Map<Integer, TaskInput> createInputs(StageExecution stage, TaskSlice slice) {
@@ -157,7 +159,8 @@ final class TaskInputs {
 
   /**
    * Returns the workers that store the task's largest input block, its first map output, or its
-   * merged input. A merger has connections to the others of its range.
+   * merged input. A merger has connections to the others of its range. Outside files have a worker
+   * that caches them.
    */
   List<WorkerSlots> findPreferredWorkers(
       StageExecution stage, TaskSlice slice, Map<Integer, TaskInput> inputs) {
@@ -187,6 +190,9 @@ final class TaskInputs {
           }
         }
       }
+    }
+    if (replicas.isEmpty()) {
+      return affinity.findCachingWorkers(inputs);
     }
     return replicas.stream()
         .map(address -> workers.findAvailable(address.id()))

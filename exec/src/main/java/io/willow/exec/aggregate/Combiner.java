@@ -54,6 +54,7 @@ final class Combiner implements Revocable, AutoCloseable {
   private final BatchSizer conversionSizer;
   private final BatchSizer outputSizer;
   private int maxEmitCount;
+  private int flushCount;
   private long fairShareBytes = Long.MAX_VALUE;
 
   /** Whether groups were flushed, so that those in the table may be incomplete. */
@@ -118,7 +119,8 @@ final class Combiner implements Revocable, AutoCloseable {
       policy.freezeIfUnprofitable(reservation.pinnedBytes(), fairShareBytes);
       if (policy.shouldRefill()
           || (isPartial
-              && policy.hasClusteredKeys(reservation.pinnedBytes() - cache.getSizeBytes()))
+              && policy.hasClusteredKeys(
+                  reservation.pinnedBytes() - cache.getSizeBytes(), flushCount))
           || (isPartial
               && reservation.pinnedBytes()
                   >= Math.min(MAX_PARTIAL_TABLE_BYTES, fairShareBytes / 4 * 3))) {
@@ -233,6 +235,7 @@ final class Combiner implements Revocable, AutoCloseable {
       context.task().safePoint();
     }
     close();
+    flushCount++;
     updateFairShare();
     isBusy = wasBusy;
   }

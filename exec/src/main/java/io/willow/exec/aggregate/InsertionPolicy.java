@@ -35,6 +35,8 @@ final class InsertionPolicy {
   private static final int SAMPLING_INTERVAL = 8;
 
   private static final long CACHED_TABLE_BYTES = 1 << 20;
+  private static final long CYCLE_TABLE_BYTES = 8 << 20;
+  private static final double MAX_STEADY_HIT_RATE_RATIO = 1.05;
   private static final double MAX_CLUSTERED_MISS_RATE = 0.4;
 
   /** The recent miss rate over the mean since the last flush. Skewed keys stay below 0.9. */
@@ -70,7 +72,8 @@ final class InsertionPolicy {
   /** Freezes a table of {@code tableBytes} unless more groups would pay for themselves. */
   void freezeIfUnprofitable(long tableBytes, long fairShareBytes) {
     double missRate = getMissRate();
-    long maxBytes = missRate > USELESS_MISS_RATE ? FREEZE_BYTES / 8 : FREEZE_BYTES;
+    long maxBytes =
+        missRate > USELESS_MISS_RATE || hasOnlyHotKeys() ? FREEZE_BYTES / 8 : FREEZE_BYTES;
     if (!isFrozen
         && missRate > HIGH_MISS_RATE
         && tableBytes >= Math.min(maxBytes, fairShareBytes / FAIR_SHARE_DIVISOR)) {
@@ -79,11 +82,22 @@ final class InsertionPolicy {
     }
   }
 
-  /** Returns whether a table of {@code tableBytes} gains nothing from its older groups. */
-  boolean hasClusteredKeys(long tableBytes) {
-    double meanMissRate = (double) totalMissCount / (double) totalRowCount;
-    return tableBytes >= CACHED_TABLE_BYTES
-        && tableBytes < 2 * CACHED_TABLE_BYTES
+  /** Returns whether few rows hit, and no more often as the table grows. */
+  private boolean hasOnlyHotKeys() {
+    return totalRowCount >= 2 * WINDOW_ROW_COUNT
+        && getMeanMissRate() > MAX_CLUSTERED_MISS_RATE
+        && 1 - getMissRate() <= MAX_STEADY_HIT_RATE_RATIO * (1 - getMeanMissRate());
+  }
+
+  /**
+   * Returns whether a table of {@code tableBytes} gains nothing from its older groups. The second
+   * table of a task grows further, in case the keys recur in a cycle.
+   */
+  boolean hasClusteredKeys(long tableBytes, int flushCount) {
+    double meanMissRate = getMeanMissRate();
+    long flushBytes = flushCount == 1 ? CYCLE_TABLE_BYTES : CACHED_TABLE_BYTES;
+    return tableBytes >= flushBytes
+        && tableBytes < 2 * flushBytes
         && totalRowCount >= 2 * WINDOW_ROW_COUNT
         && meanMissRate <= MAX_CLUSTERED_MISS_RATE
         && getMissRate() >= MIN_CLUSTERED_MISS_RATE_RATIO * meanMissRate;
@@ -92,6 +106,10 @@ final class InsertionPolicy {
   boolean shouldRefill() {
     return isFrozen
         && (remainingFrozenRows < 0 || getMissRate() > missRateWhenFrozen + MAX_MISS_RATE_INCREASE);
+  }
+
+  private double getMeanMissRate() {
+    return (double) totalMissCount / (double) totalRowCount;
   }
 
   private double getMissRate() {

@@ -47,14 +47,14 @@ record NumericKernel(NumericLoop loop, long factor, long limit, Kernel general) 
     boolean isUnary = call.argumentTypes().size() == 1;
     boolean isDouble = source.equals(DataType.DOUBLE);
     boolean hasDigits = isUnary || last == PhysicalType.INT32;
-    boolean roundsToLong = hasDigits && isDouble && target.equals(DataType.BIGINT);
+    boolean roundsDouble = hasDigits && isDouble && target.equals(source);
     return switch (call.function()) {
       case CAST, TRY_CAST -> findCastLoop(call, source, target);
       case ABS, NEGATE -> findLoopByWord(call);
       case GREATEST, LEAST, BITWISE_AND -> isUnary ? null : findLoopByWord(call);
       case ROUND, BROUND ->
           switch (source.kind()) {
-            case DOUBLE -> hasDigits ? NumericLoop.ROUND_DOUBLE : null;
+            case DOUBLE -> roundsDouble ? NumericLoop.ROUND_DOUBLE : null;
             case DECIMAL ->
                 hasDigits
                         && call.function() == ScalarFunction.ROUND
@@ -65,8 +65,8 @@ record NumericKernel(NumericLoop loop, long factor, long limit, Kernel general) 
                     : null;
             default -> null;
           };
-      case FLOOR -> roundsToLong ? NumericLoop.FLOOR_DOUBLE : null;
-      case CEIL -> roundsToLong ? NumericLoop.CEIL_DOUBLE : null;
+      case FLOOR -> roundsDouble ? NumericLoop.FLOOR_DOUBLE : null;
+      case CEIL -> roundsDouble ? NumericLoop.CEIL_DOUBLE : null;
       case SQRT -> isDouble ? NumericLoop.SQRT : null;
       case LN, LOG -> isDouble && isUnary ? NumericLoop.LN : null;
       case DATE_ADD -> last == PhysicalType.INT32 ? NumericLoop.DATE_ADD : null;

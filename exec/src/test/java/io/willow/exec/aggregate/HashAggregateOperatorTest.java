@@ -258,16 +258,24 @@ class HashAggregateOperatorTest {
     assertThat(output.size()).isBetween(180_001, 180_300);
   }
 
+  private static int countPartialRows(AggregateCase input) {
+    return TaskHarness.withBudget(1 << 20, 128 << 20)
+        .call(task -> SortTestData.collectRows(input.createPartialStep(new OperatorContext(task))))
+        .size();
+  }
+
   @Test
   void partialStepForgetsKeysThatRepeatOnlyInRuns() {
-    // Each key has two runs of 4 rows, which only a table of all 50,000 keys would combine.
-    AggregateCase input = createCase(400_000, row -> row / 4L % 50_000);
-    List<List<?>> output =
-        TaskHarness.withBudget(1 << 20, 128 << 20)
-            .call(
-                task ->
-                    SortTestData.collectRows(input.createPartialStep(new OperatorContext(task))));
-    assertThat(output.size()).isBetween(100_000, 100_100);
+    // Each key has two runs of 3 rows, which only a table of all 200,000 keys would combine.
+    assertThat(countPartialRows(createCase(1_200_000, row -> row / 3L % 200_000)))
+        .isBetween(400_000, 410_000);
+  }
+
+  @Test
+  void partialStepCombinesRunsThatRecurInAShortCycle() {
+    // The first table is flushed early, and the second holds the 30,000 keys of all five cycles.
+    assertThat(countPartialRows(createCase(600_000, row -> row / 4L % 30_000)))
+        .isBetween(30_000, 60_000);
   }
 
   /**

@@ -2,6 +2,8 @@ package io.willow.format.buffer;
 
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
+import io.willow.memory.PageCache;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Contiguous, growable pool memory. Reading up to 64 bytes past its end is safe. */
@@ -10,6 +12,7 @@ public final class Buffer {
   private @Nullable Page page;
   private long address;
   private long capacity;
+  private boolean isShared;
 
   Buffer(BufferAllocator allocator) {
     this.allocator = allocator;
@@ -58,11 +61,32 @@ public final class Buffer {
     }
   }
 
-  public void free() {
-    if (page != null) {
-      allocator.freePage(page);
-      page = null;
+  /**
+   * Replaces the content by that of {@link PageCache#tryPin}, or returns false. It is read-only, so
+   * the capacity is 0 and the next {@link #ensureCapacity} leaves it.
+   */
+  public boolean tryShare(PageCache cache, Object key, int bytes, LongConsumer loader) {
+    if (isShared) {
+      free();
     }
+    Page shared = cache.tryPin(key, bytes, allocator.getReservation(), loader);
+    if (shared != null) {
+      free();
+      page = shared;
+      address = shared.address();
+      isShared = true;
+    }
+    return shared != null;
+  }
+
+  public void free() {
+    if (page != null && isShared) {
+      allocator.getReservation().unpinDiscardable(page);
+    } else if (page != null) {
+      allocator.getReservation().free(page);
+    }
+    page = null;
+    isShared = false;
     address = 0;
     capacity = 0;
   }

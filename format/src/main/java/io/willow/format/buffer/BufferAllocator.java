@@ -39,7 +39,7 @@ public final class BufferAllocator implements AutoCloseable {
     }
     Page page = bytes > Page.MAX_BYTES ? null : reservation.tryAllocate(bytes);
     if (page != null) {
-      freePage(page);
+      reservation.free(page);
     }
     return page != null;
   }
@@ -59,8 +59,8 @@ public final class BufferAllocator implements AutoCloseable {
     return overflow.allocate(bytes);
   }
 
-  void freePage(Page page) {
-    reservation.free(page);
+  Reservation getReservation() {
+    return reservation;
   }
 
   @Override

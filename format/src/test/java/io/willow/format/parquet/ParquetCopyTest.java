@@ -6,11 +6,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.willow.columnar.DataType;
 import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
+import io.willow.columnar.testing.TestBatches;
 import io.willow.format.DuckDb;
+import io.willow.format.ScanFilter;
+import io.willow.format.TestTables;
 import io.willow.format.TestTables.Memory;
 import io.willow.format.parquet.write.ParquetWriter;
+import io.willow.memory.testing.TaskHarness;
+import io.willow.plan.DataFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +82,33 @@ class ParquetCopyTest {
         "SELECT i, if(i % 9 = 0, NULL, repeat(md5(i::VARCHAR), (i % 40)::INT)) FROM range(25000)"
             + " t(i)",
         "COMPRESSION " + codec + ", PARQUET_VERSION " + version, Memory.MINIMUM, 1 << 20);
+  }
+
+  @Test
+  void cachedPagesNeverOutliveTheirFile() throws Exception {
+    Path file = directory.resolve("replaced.parquet");
+    TaskHarness.withBudget(64 << 20, 2L << 30)
+        .run(
+            task -> {
+              Set<DataFile> versions = new HashSet<>();
+              for (String letter : List.of("x", "y")) {
+                DuckDb.execute(
+                    ("COPY (SELECT repeat('%s', 40) || i FROM range(9000) t(i)) TO '%s'"
+                            + " (COMPRESSION zstd)")
+                        .formatted(letter, file));
+                Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+                TestTables.Table table = TestTables.openTable(file);
+                versions.add(table.splits().getFirst().file());
+                // The second scan fills the cache, and the third reads it.
+                for (int scan = 0; scan < 3; scan++) {
+                  List<List<Object>> rows = new ArrayList<>();
+                  table.scan(
+                      task, ScanFilter.ALL_ROWS, batch -> rows.addAll(TestBatches.toRows(batch)));
+                  assertThat(rows).hasSize(9000).endsWith(List.of(letter.repeat(40) + 8999));
+                }
+              }
+              assertThat(versions).hasSize(1);
+            });
   }
 
   @ParameterizedTest

@@ -1,6 +1,7 @@
 package io.willow.memory.executor;
 
 import io.willow.memory.MemoryConfig;
+import io.willow.memory.PageCache;
 import io.willow.memory.pool.PagePool;
 import java.util.concurrent.Executor;
 
@@ -8,6 +9,7 @@ import java.util.concurrent.Executor;
 record ExecutorServices(
     MemoryConfig config,
     PagePool pool,
+    PageCache pageCache,
     SchedulerLock schedulerLock,
     long[] scratchAddresses,
     Executor blockingExecutor,

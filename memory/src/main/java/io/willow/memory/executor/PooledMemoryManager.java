@@ -62,6 +62,7 @@ public final class PooledMemoryManager implements MemoryManager {
         new ExecutorServices(
             config,
             pool,
+            new PooledPageCache(pool, config.poolBytes()),
             schedulerLock,
             scratchAddresses,
             platformThreads,

@@ -1,6 +1,7 @@
 package io.willow.memory.executor;
 
 import io.willow.memory.Page;
+import io.willow.memory.PageCache;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskBody;
@@ -312,6 +313,11 @@ final class Task<R extends @Nullable Object> implements TaskContext, TaskHandle<
   @Override
   public long unassignedMinimumBytes() {
     return memory.unassignedMinimumBytes();
+  }
+
+  @Override
+  public PageCache getPageCache() {
+    return services.pageCache();
   }
 
   @Override

@@ -70,11 +70,16 @@ final class EvictionQueues {
     return (recentFrames.isEmpty() ? prefetchedFrames : recentFrames).getFirst();
   }
 
-  long getTotalBytes() {
-    return getEvictableBytes()
+  /** Returns the size of the frames whose content is still needed, which excludes cached data. */
+  long getRetainedBytes() {
+    return cleanFrames.getTotalBytes()
         + dirtyFrames.getTotalBytes()
         + recentFrames.getTotalBytes()
         + prefetchedFrames.getTotalBytes();
+  }
+
+  int getCachedFrameCount() {
+    return discardableFrames.getFrameCount();
   }
 
   boolean canPrefetch(long bytes) {

@@ -8,6 +8,11 @@ final class FrameQueue {
   private @Nullable Frame head;
   private @Nullable Frame tail;
   private long totalBytes;
+  private int frameCount;
+
+  int getFrameCount() {
+    return frameCount;
+  }
 
   long getTotalBytes() {
     return totalBytes;
@@ -32,6 +37,7 @@ final class FrameQueue {
     }
     tail = frame;
     totalBytes += frame.sizeBytes();
+    frameCount++;
   }
 
   void addFirst(Frame frame) {
@@ -45,6 +51,7 @@ final class FrameQueue {
     }
     head = frame;
     totalBytes += frame.sizeBytes();
+    frameCount++;
   }
 
   void remove(Frame frame) {
@@ -62,5 +69,6 @@ final class FrameQueue {
     frame.previous = null;
     frame.next = null;
     totalBytes -= frame.sizeBytes();
+    frameCount--;
   }
 }

@@ -78,9 +78,9 @@ final class FrameTable {
 
   MemoryStatistics.Pages getStatistics() {
     return new MemoryStatistics.Pages(
-        livePageCount,
+        livePageCount - queues.getCachedFrameCount(),
         pinnedBytes,
-        queues.getTotalBytes() + writeBack.getWritingBytes(),
+        queues.getRetainedBytes() + writeBack.getWritingBytes(),
         allocator.getPeakResidentBytes());
   }
 

@@ -69,6 +69,11 @@ public final class PagePool implements AutoCloseable {
     lock.run(() -> frames.setTargetBytes(targetBytes));
   }
 
+  /** Returns what can be allocated without an eviction. */
+  public long getFreeBytes() {
+    return lock.call(allocator::getFreeBytes);
+  }
+
   public long getResidentBytes() {
     return lock.call(allocator::getResidentBytes);
   }

@@ -11,9 +11,13 @@ import io.willow.format.parquet.RowGroupMetadata.Chunk;
 import io.willow.format.parquet.Thrift;
 import io.willow.memory.NativeMemory;
 import io.willow.memory.Page;
+import io.willow.memory.PageCache;
+import io.willow.plan.DataFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.function.LongConsumer;
 import java.util.zip.CRC32;
+import java.util.zip.CRC32C;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.PageHeader;
 
@@ -33,7 +37,12 @@ final class PageReader {
   /** Above the best ratio of any codec but Brotli; rejects a corrupt size before allocating it. */
   private static final long MAX_COMPRESSION_RATIO = 1 << 16;
 
+  /** The checksum tells apart versions of a file that have the same size and modification time. */
+  private record PageKey(DataFile file, long endOffset, int pageBytes, long storedChecksum) {}
+
   private final InputFile file;
+  private final DataFile dataFile;
+  private final PageCache cache;
   private final int readAheadBytes;
   private final int maxWholePageBytes;
   private final Chunk chunk;
@@ -52,6 +61,8 @@ final class PageReader {
   PageReader(ReadContext context, Chunk chunk) {
     this.chunk = chunk;
     file = context.file();
+    dataFile = context.dataFile();
+    cache = context.task().getPageCache();
     maxWholePageBytes = context.maxWholePageBytes();
     readAheadBytes = context.readAheadBytes();
     decompressor = context.decompressor();
@@ -129,9 +140,23 @@ final class PageReader {
     if (isRaw) {
       return new ByteWindow(body + prefixBytes, Math.min(storedBytes, pageBytes));
     }
-    long page = pageBuffer.ensureCapacity(pageBytes);
-    decompressor.decompress(codec, body + prefixBytes, (int) storedBytes, page, pageBytes);
-    return new ByteWindow(page, pageBytes);
+    decompressBody(body + prefixBytes, (int) storedBytes, pageBytes);
+    return new ByteWindow(pageBuffer.getAddress(), pageBytes);
+  }
+
+  private void decompressBody(long source, int storedBytes, int pageBytes) {
+    LongConsumer loader =
+        target -> decompressor.decompress(chunk.codec(), source, storedBytes, target, pageBytes);
+    // A page that barely shrank is mostly literals, which decompress about as fast as a copy.
+    if (pageBytes >= PageCache.MIN_CONTENT_BYTES && storedBytes < pageBytes / 16 * 15) {
+      CRC32C checksum = new CRC32C();
+      checksum.update(NativeMemory.asByteBuffer(source, storedBytes));
+      PageKey key = new PageKey(dataFile, nextHeaderOffset, pageBytes, checksum.getValue());
+      if (pageBuffer.tryShare(cache, key, pageBytes, loader)) {
+        return;
+      }
+    }
+    loader.accept(pageBuffer.ensureCapacity(pageBytes));
   }
 
   /** Returns the address of the stored body: in the read-ahead, or else read to {@code target}. */

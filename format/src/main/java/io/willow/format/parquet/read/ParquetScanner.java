@@ -85,7 +85,9 @@ public final class ParquetScanner implements FooterReader.Visitor {
       context.task().safePoint();
       Residual filter = context.filter().bindStatistics(mapping.getStatistics(rowGroup));
       if (filter != null) {
-        new RowGroupScanner(context, file, rowGroup, firstRow, mapping, filter, deleted).scanRows();
+        new RowGroupScanner(
+                context, split.file(), file, rowGroup, firstRow, mapping, filter, deleted)
+            .scanRows();
       }
       firstRow += rowGroup.rowCount();
     }

@@ -8,6 +8,7 @@ import io.willow.format.codec.Decompressor;
 import io.willow.format.parquet.RowGroupMetadata;
 import io.willow.memory.Scratch;
 import io.willow.memory.TaskContext;
+import io.willow.plan.DataFile;
 import io.willow.plan.ReadSettings;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param compressedPage holds a page between its read and its decompression
  */
 record ReadContext(
+    DataFile dataFile,
     InputFile file,
     int readAheadBytes,
     int maxWholePageBytes,
@@ -30,6 +32,7 @@ record ReadContext(
     Decompressor decompressor,
     Buffer compressedPage) {
   ReadContext(
+      DataFile dataFile,
       InputFile file,
       int readAheadBytes,
       int maxWholePageBytes,
@@ -39,6 +42,7 @@ record ReadContext(
       BufferAllocator allocator,
       @Nullable PagedBytes dictionaryStorage) {
     this(
+        dataFile,
         file,
         readAheadBytes,
         maxWholePageBytes,

@@ -16,6 +16,7 @@ import io.willow.memory.Page;
 import io.willow.memory.Reservation;
 import io.willow.memory.Scratch;
 import io.willow.memory.ScratchExhaustedException;
+import io.willow.plan.DataFile;
 import io.willow.plan.MetadataColumns;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +65,7 @@ final class RowGroupScanner {
   private final ScanContext context;
   private final Reservation reservation;
   private final Scratch scratch;
+  private final DataFile dataFile;
   private final InputFile file;
   private final RowGroupMetadata rowGroup;
   private final ColumnMapping mapping;
@@ -76,6 +78,7 @@ final class RowGroupScanner {
 
   RowGroupScanner(
       ScanContext context,
+      DataFile dataFile,
       InputFile file,
       RowGroupMetadata rowGroup,
       long firstRow,
@@ -83,6 +86,7 @@ final class RowGroupScanner {
       Residual filter,
       @Nullable DeletedRows deleted) {
     this.context = context;
+    this.dataFile = dataFile;
     this.file = file;
     this.rowGroup = rowGroup;
     this.mapping = mapping;
@@ -255,6 +259,7 @@ final class RowGroupScanner {
         Math.max(
             Page.MIN_BYTES, Integer.highestOneBit(file.getPreferredReadBytes() / sharingFactor));
     return new ReadContext(
+        dataFile,
         file,
         readAheadBytes,
         maxWholePageBytes,

@@ -1,0 +1,112 @@
+package io.willow.memory.executor;
+
+import io.willow.memory.Page;
+import io.willow.memory.PageCache;
+import io.willow.memory.Reservation;
+import io.willow.memory.pool.PagePool;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits content on its second request, so data that is read once touches no extra memory. Without
+ * spare memory, it replaces only pages that were not used between the two requests, so a repeated
+ * scan that exceeds the cache keeps a part of itself. See journal/scan-cache.md.
+ */
+final class PooledPageCache implements PageCache {
+  /** Below this free share of the pool, large allocations would find it fragmented. */
+  private static final double MIN_FREE_FRACTION = 0.3;
+
+  /** Bounds the heap of each map to about a thousandth of the pool. */
+  private static final int POOL_BYTES_PER_ENTRY = 128 << 10;
+
+  private record Entry(Page page, long requestIndex) {}
+
+  private final PagePool pool;
+  private final long poolBytes;
+
+  // Both are ordered by their last request. Guarded by this.
+  private final LinkedHashMap<Object, Entry> entries = new LinkedHashMap<>();
+  private final LinkedHashMap<Object, Long> missIndexes = new LinkedHashMap<>();
+  private long requestCount;
+
+  PooledPageCache(PagePool pool, long poolBytes) {
+    this.pool = pool;
+    this.poolBytes = poolBytes;
+  }
+
+  @Override
+  public @Nullable Page tryPin(
+      Object key, int bytes, Reservation reservation, LongConsumer loader) {
+    if (poolBytes < MIN_POOL_BYTES
+        || bytes < MIN_CONTENT_BYTES
+        || !reservation.tryEnsureAvailable(Page.roundUpSize(bytes))) {
+      return null;
+    }
+    Page cached = findPage(key);
+    if (cached != null && reservation.pinIfResident(cached)) {
+      return cached;
+    }
+    long shortfallBytes = (long) (MIN_FREE_FRACTION * poolBytes) + bytes - pool.getFreeBytes();
+    if (!tryAdmit(key, Math.min(bytes, shortfallBytes))) {
+      return null;
+    }
+    Page page = reservation.allocate(bytes);
+    try {
+      loader.accept(page.address());
+    } catch (RuntimeException | Error failure) {
+      reservation.free(page);
+      throw failure;
+    }
+    addEntry(key, page);
+    return page;
+  }
+
+  private synchronized @Nullable Page findPage(Object key) {
+    Entry entry = entries.get(key);
+    if (entry == null) {
+      return null;
+    }
+    entries.putLast(key, new Entry(entry.page, ++requestCount));
+    return entry.page;
+  }
+
+  /** Records a miss, and frees {@code replacedBytes} of older pages if it is a repeated one. */
+  private synchronized boolean tryAdmit(Object key, long replacedBytes) {
+    freeEntry(entries.remove(key));
+    Long previousIndex = missIndexes.putLast(key, ++requestCount);
+    if (missIndexes.size() > poolBytes / POOL_BYTES_PER_ENTRY) {
+      missIndexes.pollFirstEntry();
+    }
+    if (previousIndex == null) {
+      return false;
+    }
+    for (long freedBytes = 0;
+        freedBytes < replacedBytes || entries.size() >= poolBytes / POOL_BYTES_PER_ENTRY; ) {
+      Map.Entry<Object, Entry> oldest = entries.firstEntry();
+      if (oldest == null
+          || (oldest.getValue().requestIndex > previousIndex
+              && oldest.getValue().page.isResident())) {
+        return false;
+      }
+      freedBytes += freeEntry(entries.remove(oldest.getKey()));
+    }
+    missIndexes.remove(key);
+    return true;
+  }
+
+  private synchronized void addEntry(Object key, Page page) {
+    freeEntry(entries.putLast(key, new Entry(page, ++requestCount)));
+  }
+
+  /** Returns the memory that is freed, at once or when its readers finish. */
+  private static int freeEntry(@Nullable Entry entry) {
+    if (entry == null) {
+      return 0;
+    }
+    int bytes = entry.page.isResident() ? entry.page.sizeBytes() : 0;
+    entry.page.free();
+    return bytes;
+  }
+}

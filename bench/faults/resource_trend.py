@@ -32,7 +32,7 @@ PROCESS_RESOURCES = (
     Resource("descriptor_count", 1, 4),
     Resource("thread_count", 1, 2),
 )
-DISK = Resource("disk_bytes", MEBIBYTE, 4, 0.1)  # A Raft log segment has 4 MiB.
+DISK = Resource("disk_bytes", MEBIBYTE, 4, 0.1)  # The Raft log keeps several segments of 1 MiB.
 
 
 @dataclass(frozen=True)

@@ -30,6 +30,7 @@ One entry per decision: the problem, each option with its numbers, and what fail
 - [The job driver and its simulation](job-driver.md)
 - [Job order: shortest first, unless a critical path is at risk](job-order.md)
 - [Job affinity](job-affinity.md)
+- [The fixed cost of a job](job-latency.md)
 - [Packing: profiles, baselines, priorities and the simulator](packing.md); continued in [packing-limits](packing-limits.md) and [job-packing](job-packing.md)
 - [Why cores idle, and which idle cores packing can fill](packing-limits.md)
 - [Admission by marginal benefit](predicted-admission.md)

@@ -29,12 +29,12 @@ FROM range({row_count})
 """
 # The rows of each table at scale 1, and the exponent with which they follow the scale.
 TABLE_SIZES = {
-    "events": (12_000_000, 1),
-    "visits": (160_000, 0.5),
-    "clicks": (160_000, 0.5),
-    "lefts": (11_000, 0.5),
-    "rights": (11_000, 0.5),
-    "readings": (250_000_000, 1),
+    "events": (7_000_000, 1),
+    "visits": (100_000, 0.5),
+    "clicks": (100_000, 0.5),
+    "lefts": (11_300, 0.5),
+    "rights": (11_300, 0.5),
+    "readings": (150_000_000, 1),
 }
 JOBS = {
     # The window itself is expensive.
@@ -59,6 +59,7 @@ JOBS = {
           FROM readings WINDOW w AS (PARTITION BY k ORDER BY moment RANGE 900 PRECEDING))
         WHERE id % 100 = 1""",
 }
+WORKER_COUNT = 3
 MODES = ("whole", "checkpoints", "kill", "drain")
 LOSS_PATTERN = re.compile(r"Discarding (\d+) ms of work of attempt (\d+\.\d+\.\d+)\.\d+: (.*)")
 
@@ -109,7 +110,7 @@ def measure_mode(
 ) -> tuple[dict[str, Any], dict[str, Any]]:
     """Return the measurements, and a digest of each job's output."""
     options = ("--set=worker.checkpoint.interval-seconds=0",) if mode == "whole" else ()
-    settings = ClusterSettings(len(arguments.jobs), arguments.worker_memory_mib, 1, 1, extra_options=options)
+    settings = ClusterSettings(WORKER_COUNT, arguments.worker_memory_mib, 1, 1, extra_options=options)
     with (
         tempfile.TemporaryDirectory(dir=directory) as cluster_directory,
         WillowCluster(arguments.launcher, Path(cluster_directory), settings, [directory]) as cluster,
@@ -148,7 +149,7 @@ def measure_mode(
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("modes", nargs="*", default=list(MODES), help=f"some of {', '.join(MODES)}")
-    parser.add_argument("--jobs", nargs="+", choices=list(JOBS), default=list(JOBS))
+    parser.add_argument("--jobs", nargs="+", choices=list(JOBS), default=list(JOBS)[:3])
     parser.add_argument("--launcher", type=Path, default=Path("bin/willow"))
     parser.add_argument("--worker-memory-mib", type=int, default=2048)
     parser.add_argument("--scale", type=float, default=1, help="a task takes about ten minutes at 1")

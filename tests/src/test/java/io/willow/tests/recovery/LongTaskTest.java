@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.willow.api.JobState;
 import io.willow.api.NodeStatus;
 import io.willow.api.RunReport;
+import io.willow.api.StageStatus;
 import io.willow.api.WorkerLoad;
 import io.willow.tests.TestCluster;
 import java.util.List;
@@ -58,6 +59,43 @@ class LongTaskTest {
     assertThat(report.taskRetryCount()).isZero();
     cluster.runCommand("cluster", "undrain", "worker-1");
     cancelRun(runId);
+  }
+
+  @Test
+  void drainedWorkerStopsWithoutRepeatingAWindowOrItsInput() {
+    String runId =
+        cluster.submitJobs(
+            List.of(
+                """
+                CREATE TABLE windowed AS SELECT max(v) AS m FROM (
+                  SELECT md5(repeat(string_agg(CAST(id AS STRING), ',') OVER (ORDER BY id RANGE 500 PRECEDING), 200)) AS v
+                  FROM range(2000000))"""));
+    TestCluster.waitUntil(
+        "the window runs on every worker",
+        () ->
+            getStages(runId)
+                .anyMatch(
+                    stage ->
+                        stage.plan().contains("Window")
+                            && stage.runningTaskCount() >= 3
+                            && stage.finishedTaskCount() > 0));
+    for (String workerId : List.of("worker-2", "worker-3")) {
+      cluster.runCommand("cluster", "drain", workerId);
+      cluster.runCommand("cluster", "restart-node", workerId);
+      cluster.runCommand("cluster", "undrain", workerId);
+    }
+    RunReport report = cluster.getClient().getRun(runId, 0);
+    assertThat(report.finished()).isFalse();
+    assertThat(report.taskRetryCount()).isZero();
+    cancelRun(runId);
+  }
+
+  private static Stream<StageStatus> getStages(String runId) {
+    return cluster
+        .getClient()
+        .getJob(cluster.getClient().getRun(runId, 0).jobs().getFirst().id())
+        .stages()
+        .stream();
   }
 
   @Test

@@ -76,7 +76,7 @@ def generate_tables(directory: Path, jobs: list[str], scale: float, seed: int) -
 
 def read_losses(cluster: WillowCluster) -> list[tuple[str, float, str]]:
     """Return the task, the seconds and the cause of all work that drivers have discarded."""
-    text = "".join(path.read_text() for path in sorted(cluster.directory.glob("coordinator-*/*.log")))
+    text = "".join(path.read_text() for path in sorted(cluster.directory.glob("nodes/coordinator-*/node.*.log")))
     return [(task, int(millis) / 1000, cause) for millis, task, cause in LOSS_PATTERN.findall(text)]
 
 

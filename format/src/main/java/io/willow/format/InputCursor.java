@@ -56,7 +56,7 @@ public final class InputCursor {
 
   private final InputRange range;
   private final Policy policy;
-  private final EndRequest request;
+  private final AttemptMonitor monitor;
   private final long startNanos = System.nanoTime();
 
   /** The first position of the range's phase. */
@@ -71,6 +71,7 @@ public final class InputCursor {
   private long randomEndPosition = Long.MAX_VALUE;
   private long segmentPosition;
   private long skipNanosPerRow;
+  private double activeFraction = 1;
 
   // The timer's totals before the current segment.
   private long earlierNanos;
@@ -79,10 +80,11 @@ public final class InputCursor {
   /** The least work that justifies a part of the continuation. */
   private long minPartNanos = MIN_PART_NANOS;
 
-  public InputCursor(InputRange range, long[] segmentRowCounts, Policy policy, EndRequest request) {
+  public InputCursor(
+      InputRange range, long[] segmentRowCounts, Policy policy, AttemptMonitor monitor) {
     this.range = range;
     this.policy = policy;
-    this.request = request;
+    this.monitor = monitor;
     basePosition = InputRange.ofPhase(range.getPhaseNumber()).start();
     segmentPosition = basePosition;
     end = range.end();
@@ -102,7 +104,7 @@ public final class InputCursor {
   /** Returns a cursor that reads everything in full batches. */
   public static InputCursor createUnlimited() {
     return new InputCursor(
-        InputRange.ALL, new long[] {1L << ROW_BITS}, Policy.NEVER, new EndRequest());
+        InputRange.ALL, new long[] {1L << ROW_BITS}, Policy.NEVER, AttemptMonitor.createIdle());
   }
 
   /**
@@ -165,21 +167,27 @@ public final class InputCursor {
   }
 
   private boolean shouldEnd(long position) {
-    if (position >= randomEndPosition || request.isUnconditional()) {
+    if (position >= randomEndPosition || monitor.isUnconditional()) {
       return true;
     }
     long workNanos = timer.getTotalNanos();
-    boolean isRequested = request.appliesTo(timer);
+    boolean isRequested = monitor.appliesTo(timer);
     if (!isRequested && workNanos < policy.checkpointNanos()) {
       return false;
     }
-    long setupNanos = System.nanoTime() - startNanos - workNanos;
+    // Steps are timed by the wall clock, which includes waiting for a core.
+    long elapsedNanos = System.nanoTime() - startNanos;
+    activeFraction = Math.min(1, (double) monitor.getActiveNanos() / elapsedNanos);
+    long setupNanos = (long) ((elapsedNanos - workNanos) * activeFraction);
     if (position > segmentPosition) {
       setupNanos += skipNanosPerRow * countRows(segmentPosition, getSegmentEnd());
     }
     long remainingNanos = predictRemainder(position).nanos;
-    if (isRequested && remainingNanos > request.getMinRemainingNanos() + 4 * setupNanos) {
-      minPartNanos = Math.max(MIN_PART_NANOS, MIN_PART_TO_SETUP_RATIO * setupNanos);
+    if (isRequested && remainingNanos > monitor.getMinRemainingNanos() + 4 * setupNanos) {
+      minPartNanos =
+          Math.max(
+              Math.max(MIN_PART_NANOS, monitor.getMinRemainingNanos() / 2),
+              MIN_PART_TO_SETUP_RATIO * setupNanos);
       return true;
     }
     long requiredNanos =
@@ -187,7 +195,8 @@ public final class InputCursor {
             MIN_PART_TO_SETUP_RATIO * setupNanos,
             Math.min(CHECKPOINT_TO_SETUP_RATIO * setupNanos, policy.getOverdueNanos()));
     minPartNanos = Math.max(MIN_PART_NANOS, requiredNanos);
-    return workNanos > Math.max(policy.checkpointNanos(), requiredNanos)
+    return workNanos > policy.checkpointNanos()
+        && workNanos * activeFraction > requiredNanos
         && remainingNanos > policy.checkpointNanos() / 4;
   }
 
@@ -201,7 +210,8 @@ public final class InputCursor {
   private Remainder predictRemainder(long position) {
     long segmentNanos = timer.getTotalNanos() - earlierNanos;
     double segmentRate =
-        timer.predictNanosPerRow(segmentNanos, timer.getTotalRowCount() - earlierRowCount);
+        timer.predictNanosPerRow(
+            (long) (segmentNanos * activeFraction), timer.getTotalRowCount() - earlierRowCount);
     long processedRows = Math.max(timer.getTotalRowCount(), countRows(range.start(), position));
     boolean isHot =
         earlierRowCount > 0
@@ -215,7 +225,10 @@ public final class InputCursor {
             ? Math.max(0, position - segmentPosition - countRows(segmentPosition, getSegmentEnd()))
             : rowCount;
     double rate =
-        isHot ? segmentRate : timer.predictNanosPerRow(timer.getTotalNanos(), processedRows);
+        isHot
+            ? segmentRate
+            : timer.predictNanosPerRow(
+                (long) (timer.getTotalNanos() * activeFraction), processedRows);
     return new Remainder(rowCount, (long) (predictedRows * rate));
   }
 

@@ -32,4 +32,10 @@ public record TaskStatistics(
     long pausedNanos,
     int pauseCount,
     long shrinkCount,
-    long spilledBytes) {}
+    long spilledBytes) {
+
+  /** Returns the time on a core or waiting for I/O. */
+  public long getActiveNanos() {
+    return cpuNanos + diskWaitNanos + inputWaitNanos;
+  }
+}

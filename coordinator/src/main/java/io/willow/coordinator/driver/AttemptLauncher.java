@@ -295,8 +295,10 @@ final class AttemptLauncher {
         }
         Task.Attempt attempt = task.attempts.getFirst();
         long expectedMillis =
-            TimeUnit.NANOSECONDS.toMillis(
-                stage.statistics.predictActiveNanos(task.getSizedSlice()));
+            Math.max(
+                task.predictedMillis,
+                TimeUnit.NANOSECONDS.toMillis(
+                    stage.statistics.predictActiveNanos(task.getSizedSlice())));
         long minMillis =
             stage.getOutputCount() * 2 < stage.getTasks().size()
                     || hasLargeMinimum(stage, attempt.worker())

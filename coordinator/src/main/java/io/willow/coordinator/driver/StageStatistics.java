@@ -86,7 +86,7 @@ final class StageStatistics {
       outputBytes += block.sizeBytes();
     }
     var task = result.statistics();
-    long taskActiveNanos = task.cpuNanos() + task.diskWaitNanos() + task.inputWaitNanos();
+    long taskActiveNanos = task.getActiveNanos();
     boolean wasShort = task.shrinkCount() > 0;
     long peakBytes = TaskObservation.estimateNeededBytes(slice, task.peakBytes(), wasShort);
     profile =

@@ -80,6 +80,9 @@ final class Task {
   /** Whether other parts have taken over the range. */
   boolean isReplaced;
 
+  /** The time that the attempt before this part predicted for it. */
+  long predictedMillis;
+
   /** When the running attempt may next be asked to end early. */
   long nextEndRequestMillis;
 

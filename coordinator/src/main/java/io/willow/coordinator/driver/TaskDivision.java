@@ -99,6 +99,9 @@ final class TaskDivision {
       parts.add(
           task.createPart(
               positions[index - 1], positions[index], isCovered ? coverage.share() : otherShare));
+      parts.getLast().predictedMillis =
+          TimeUnit.NANOSECONDS.toMillis(coverage.remainingNanos())
+              / Math.max(1, positions.length - 2);
       coveredPart = isCovered ? parts.getLast() : coveredPart;
     }
     stage.replaceParts(List.of(task), parts);
@@ -151,7 +154,8 @@ final class TaskDivision {
     if (part.range.equals(InputRange.ofPhase(part.range.getPhaseNumber()))
         && workers.getPlacement().countIdleCores() > stage.getPendingTaskCount()) {
       lastRequestCount = 1;
-      links.endAttemptEarly(part.attempts.getLast(), MIN_REMAINING_MILLIS);
+      links.endAttemptEarly(
+          part.attempts.getLast(), Math.max(MIN_REMAINING_MILLIS, getMinAttemptMillis(stage)));
     }
   }
 

@@ -7,7 +7,7 @@ import io.willow.exec.OperatorContext;
 import io.willow.exec.RowDemand;
 import io.willow.exec.RuntimeFilter;
 import io.willow.exec.TaskSources;
-import io.willow.format.EndRequest;
+import io.willow.format.AttemptMonitor;
 import io.willow.format.InputCursor;
 import io.willow.format.StepTimer;
 import io.willow.memory.Reservation;
@@ -44,7 +44,7 @@ public final class MeteredInput implements StageInput {
   private final TaskSources sources;
   private final Map<Integer, Long> exchangeRowCounts;
   private final InputCursor.Policy policy;
-  private final EndRequest request;
+  private final AttemptMonitor monitor;
   private final long startNanos = System.nanoTime();
 
   /** {@code exchangeRowCounts} has estimates by node ID. */
@@ -53,12 +53,12 @@ public final class MeteredInput implements StageInput {
       TaskSources sources,
       Map<Integer, Long> exchangeRowCounts,
       InputCursor.Policy policy,
-      EndRequest request) {
+      AttemptMonitor monitor) {
     this.stage = stage;
     this.sources = sources;
     this.exchangeRowCounts = exchangeRowCounts;
     this.policy = policy;
-    this.request = request;
+    this.monitor = monitor;
   }
 
   @Override
@@ -191,21 +191,29 @@ public final class MeteredInput implements StageInput {
         return ThreadLocalRandom.current().nextLong(remainingRows + 2L * stepRowCount)
             < stepRowCount;
       }
-      double nanosPerRow = timer.predictNanosPerRow(timer.getTotalNanos(), rowCount);
+      // The wall clock, by which steps are timed, also runs while the task waits.
+      return isLong(remainingRows, timer.getTotalNanos(), elapsedNanos)
+          && isLong(
+              remainingRows,
+              Math.min(timer.getTotalNanos(), monitor.getCpuNanos()),
+              monitor.getCpuNanos());
+    }
+
+    /** The rows so far took {@code stepNanos} of the run's {@code runNanos}. */
+    private boolean isLong(long remainingRows, long stepNanos, long runNanos) {
+      double nanosPerRow = timer.predictNanosPerRow(stepNanos, rowCount);
       double remainingNanos = remainingRows * nanosPerRow;
-      if (timer.getTotalNanos() > policy.checkpointNanos() / MEASURED_INTERVAL_DIVISOR) {
-        double laterNanos =
-            remainingNanos + (double) expectedRows * laterStateCount * STATE_NANOS_PER_ROW;
-        if (laterNanos
-            > Math.max(policy.getOverdueNanos() - elapsedNanos, policy.checkpointNanos() / 2)) {
-          return true;
-        }
+      double stateNanos =
+          (double) expectedRowCount.getAsLong() * laterStateCount * STATE_NANOS_PER_ROW;
+      if (stepNanos > policy.checkpointNanos() / MEASURED_INTERVAL_DIVISOR
+          && remainingNanos + stateNanos
+              > Math.max(policy.getOverdueNanos() - runNanos, policy.checkpointNanos() / 2)) {
+        return true;
       }
-      return timer.getTotalNanos() > MIN_REQUEST_NANOS
+      return stepNanos > MIN_REQUEST_NANOS
           && nanosPerRow > MIN_DIVIDED_NANOS_PER_ROW
-          && request.appliesTo(timer)
-          && remainingNanos
-              > request.getMinRemainingNanos() + 4.0 * elapsedNanos - 2.0 * timer.getTotalNanos();
+          && monitor.appliesTo(timer)
+          && remainingNanos > monitor.getMinRemainingNanos() + 4.0 * runNanos - 2.0 * stepNanos;
     }
 
     @Override

@@ -4,7 +4,7 @@ import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.stream.UnionOperator;
-import io.willow.format.EndRequest;
+import io.willow.format.AttemptMonitor;
 import io.willow.format.InputCursor;
 import io.willow.memory.Reservation;
 import io.willow.plan.InputCoverage;
@@ -43,7 +43,7 @@ public final class PhaseInput implements StageInput {
       PhaseSources sources,
       InputRange range,
       InputCursor.Policy policy,
-      EndRequest request) {
+      AttemptMonitor monitor) {
     this.plan = plan;
     this.sources = sources;
     phase = plan.getPhase(range.getPhaseNumber());
@@ -52,7 +52,7 @@ public final class PhaseInput implements StageInput {
         segments.stream()
             .mapToLong(segment -> phase.cursorNode() == null ? 1 : segment.rowCount)
             .toArray();
-    cursor = new InputCursor(range, rowCounts, policy, request);
+    cursor = new InputCursor(range, rowCounts, policy, monitor);
   }
 
   private List<Segment> listSegments() {

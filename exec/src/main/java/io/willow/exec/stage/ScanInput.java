@@ -4,7 +4,7 @@ import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.TaskSources;
 import io.willow.exec.scan.ScanOperator;
-import io.willow.format.EndRequest;
+import io.willow.format.AttemptMonitor;
 import io.willow.format.InputCursor;
 import io.willow.plan.InputCoverage;
 import io.willow.plan.InputRange;
@@ -25,7 +25,7 @@ public final class ScanInput implements StageInput {
       TaskSources sources,
       InputRange range,
       InputCursor.Policy policy,
-      EndRequest request) {
+      AttemptMonitor monitor) {
     this.stage = stage;
     this.sources = sources;
     scans = stage.findNodes(PlanNode.Scan.class);
@@ -34,7 +34,7 @@ public final class ScanInput implements StageInput {
             .flatMap(scan -> sources.getSplits(scan).stream())
             .mapToLong(ScanSplit::estimatedRowCount)
             .toArray();
-    cursor = new InputCursor(range, rowCounts, policy, request);
+    cursor = new InputCursor(range, rowCounts, policy, monitor);
   }
 
   @Override

@@ -68,8 +68,8 @@ class LongTaskTest {
             List.of(
                 """
                 CREATE TABLE windowed AS SELECT max(v) AS m FROM (
-                  SELECT md5(repeat(string_agg(CAST(id AS STRING), ',') OVER (ORDER BY id RANGE 500 PRECEDING), 200)) AS v
-                  FROM range(2000000))"""));
+                  SELECT md5(repeat(string_agg(CAST(id AS STRING), ',') OVER (ORDER BY id RANGE 500 PRECEDING), 2000)) AS v
+                  FROM range(1000000))"""));
     TestCluster.waitUntil(
         "the window runs on every worker",
         () ->
@@ -78,7 +78,7 @@ class LongTaskTest {
                     stage ->
                         stage.plan().contains("Window")
                             && stage.runningTaskCount() >= 3
-                            && stage.finishedTaskCount() > 0));
+                            && stage.cpuSeconds() > 5));
     for (String workerId : List.of("worker-2", "worker-3")) {
       cluster.runCommand("cluster", "drain", workerId);
       cluster.runCommand("cluster", "restart-node", workerId);

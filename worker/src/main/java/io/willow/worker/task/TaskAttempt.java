@@ -157,10 +157,7 @@ final class TaskAttempt {
                             .withIntervalCount(
                                 environment
                                     .checkpointPolicy()
-                                    .countIntervals(
-                                        statistics.cpuNanos()
-                                            + statistics.diskWaitNanos()
-                                            + statistics.inputWaitNanos())),
+                                    .countIntervals(statistics.getActiveNanos())),
                         result.hotKey()))
             .whenComplete(
                 (event, failure) -> {

@@ -10,10 +10,11 @@ import io.willow.exec.stage.PhaseInput;
 import io.willow.exec.stage.ScanInput;
 import io.willow.exec.stage.StageInput;
 import io.willow.exec.write.TableWriter;
-import io.willow.format.EndRequest;
+import io.willow.format.AttemptMonitor;
 import io.willow.format.InputCursor;
 import io.willow.format.scan.FooterCache;
 import io.willow.memory.TaskContext;
+import io.willow.memory.TaskStatistics;
 import io.willow.plan.HeapEstimate;
 import io.willow.plan.InputRange;
 import io.willow.plan.MemoryMinimums;
@@ -42,6 +43,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Connects a stage's operators to one attempt's inputs and output. It may run more than once. */
 final class TaskRunner implements AutoCloseable {
@@ -62,7 +64,7 @@ final class TaskRunner implements AutoCloseable {
 
   private long writtenRowCount;
 
-  private final EndRequest endRequest = new EndRequest();
+  private final AttemptMonitor monitor;
 
   /** Whether the current run keeps its output if it ends early. */
   private volatile boolean hasPositions;
@@ -72,7 +74,9 @@ final class TaskRunner implements AutoCloseable {
       TaskAssignment assignment,
       Map<Integer, MapLocations> mapLocations,
       RecordStore records,
+      Supplier<@Nullable TaskStatistics> statisticsSource,
       TaskEnvironment environment) {
+    monitor = new AttemptMonitor(statisticsSource);
     this.heldStage = heldStage;
     this.mapLocations = mapLocations;
     this.environment = environment;
@@ -123,11 +127,11 @@ final class TaskRunner implements AutoCloseable {
     InputCursor.Policy policy =
         assignment.mayEndEarly() ? environment.checkpointPolicy() : InputCursor.Policy.NEVER;
     boolean mayEndEarly = !policy.equals(InputCursor.Policy.NEVER);
-    EndRequest request = mayEndEarly ? endRequest : new EndRequest();
+    AttemptMonitor runMonitor = mayEndEarly ? monitor : AttemptMonitor.createIdle();
     hasPositions = mayEndEarly && (assignment.phaseOutputs() != null || hasScan(stage));
     if (assignment.phaseOutputs() != null) {
       PhasePlan plan = PhasePlan.of(stage);
-      PhaseInput input = new PhaseInput(plan, sources, range, policy, request);
+      PhaseInput input = new PhaseInput(plan, sources, range, policy, runMonitor);
       return writeRows(
               getPhaseStage(plan, assignment),
               sources,
@@ -138,8 +142,8 @@ final class TaskRunner implements AutoCloseable {
     }
     StageInput input =
         hasScan(stage)
-            ? new ScanInput(stage, sources, range, policy, request)
-            : new MeteredInput(stage, sources, assignment.exchangeRowCounts(), policy, request);
+            ? new ScanInput(stage, sources, range, policy, runMonitor)
+            : new MeteredInput(stage, sources, assignment.exchangeRowCounts(), policy, runMonitor);
     return writeRows(
             stage,
             sources,
@@ -160,7 +164,11 @@ final class TaskRunner implements AutoCloseable {
     AssignedSources sources = createSources(assignment);
     ScanInput input =
         new ScanInput(
-            stage, sources, assignment.range(), InputCursor.Policy.NEVER, new EndRequest());
+            stage,
+            sources,
+            assignment.range(),
+            InputCursor.Policy.NEVER,
+            AttemptMonitor.createIdle());
     try (SequentialExecution execution =
         new SequentialExecution(task, sources, assignment.resources().maxRowBytes())) {
       return execution
@@ -178,9 +186,9 @@ final class TaskRunner implements AutoCloseable {
     }
   }
 
-  /** See {@link EndRequest#requestEnd}. Returns whether ending now would keep its output. */
+  /** See {@link AttemptMonitor#requestEnd}. Returns whether ending now would keep its output. */
   boolean requestEnd(long minRemainingNanos) {
-    endRequest.requestEnd(minRemainingNanos);
+    monitor.requestEnd(minRemainingNanos);
     return hasPositions;
   }
 

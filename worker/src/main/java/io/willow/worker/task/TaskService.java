@@ -175,6 +175,7 @@ public final class TaskService {
                         splits -> FileCatalog.mergeAdjacentSplits(splits, Long.MAX_VALUE)),
                     locations,
                     records,
+                    attempt::getStatistics,
                     environment)));
   }
 

@@ -1,9 +1,12 @@
 package io.willow.format;
 
+import io.willow.memory.TaskStatistics;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Asks the runs of one attempt to end early. Thread-safe. */
-public final class EndRequest {
+/** Tells the runs of one attempt whether they are asked to end, and their work. Thread-safe. */
+public final class AttemptMonitor {
   /** An idle core may not stay idle for longer. */
   private static final long VALID_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -12,9 +15,33 @@ public final class EndRequest {
 
   private static final int MIN_MEASURED_STEP_COUNT = 3;
 
+  private final Supplier<@Nullable TaskStatistics> statisticsSource;
+
   private volatile boolean isUnconditional;
   private volatile long minRemainingNanos;
   private volatile long expiryNanos = System.nanoTime();
+
+  /** {@code statisticsSource} may take a lock, so it is called only to confirm a decision. */
+  public AttemptMonitor(Supplier<@Nullable TaskStatistics> statisticsSource) {
+    this.statisticsSource = statisticsSource;
+  }
+
+  /** Returns the monitor of a run that never ends early. */
+  public static AttemptMonitor createIdle() {
+    return new AttemptMonitor(() -> null);
+  }
+
+  /** Returns the run's time on a core. */
+  public long getCpuNanos() {
+    return statisticsSource.get() instanceof TaskStatistics statistics ? statistics.cpuNanos() : 0;
+  }
+
+  /** Returns the run's time on a core or waiting for I/O, which excludes queueing and pauses. */
+  long getActiveNanos() {
+    return statisticsSource.get() instanceof TaskStatistics statistics
+        ? statistics.getActiveNanos()
+        : 0;
+  }
 
   /**
    * Ends the run after one of its next steps if the rest takes {@code newMinRemainingNanos} more

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TaskDivision {
   private static final long MIN_ATTEMPT_MILLIS = 150;
+  private static final long MIN_UNMEASURED_ATTEMPT_MILLIS = 30_000;
   private static final long MIN_REMAINING_MILLIS = 300;
 
   /** Several parts per core even out wrong predictions without another round of requests. */
@@ -160,7 +161,12 @@ final class TaskDivision {
   }
 
   private long getMinAttemptMillis(StageExecution stage) {
-    if (stage.getSliceCount() < workers.getCapacity().coreCount()) {
+    // Among many small workers, each part opens connections that cost more than a short task.
+    if (stage.mayBePushed || stage.producers.stream().anyMatch(producer -> producer.mayBePushed)) {
+      if (2 * stage.statistics.profile.taskCount() < stage.getSliceCount()) {
+        return MIN_UNMEASURED_ATTEMPT_MILLIS;
+      }
+    } else if (stage.getSliceCount() < workers.getCapacity().coreCount()) {
       return MIN_ATTEMPT_MILLIS;
     }
     long meanMillis =

@@ -5,6 +5,7 @@ import io.willow.scheduler.AdaptiveSlicing;
 import io.willow.scheduler.TaskSlice;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
@@ -72,15 +73,19 @@ public record PreparedStage(
   }
 
   /**
-   * Divides those of {@code slices} that have too many splits for one assignment, or that span
-   * large stored files, one of which would be remote wherever the task ran.
+   * Aligns {@code slices} with the stored files, and divides those that have too many splits for
+   * one assignment.
    */
   List<TaskSlice> limitAssignments(List<TaskSlice> slices) {
     long[] costBytes = listGroupCosts();
     long[] encodedBytes = mapGroups(splits -> splits::getEncodedBytes);
-    long[] blockStarts = mapGroups(splits -> group -> splits.startsLargeBlock(group) ? 1 : 0);
+    long[] startFlags = mapGroups(splits -> group -> splits.startsLargeBlock(group) ? 1 : 0);
+    BitSet blockStarts = new BitSet();
+    IntStream.range(0, startFlags.length)
+        .filter(group -> startFlags[group] != 0)
+        .forEach(blockStarts::set);
     List<TaskSlice> limited = new ArrayList<>();
-    for (TaskSlice slice : slices) {
+    for (TaskSlice slice : BlockAlignment.alignSlices(slices, costBytes, blockStarts)) {
       if (!(slice instanceof TaskSlice.Splits(int first, int end, long _)) || first == end) {
         limited.add(slice);
         continue;
@@ -88,11 +93,7 @@ public record PreparedStage(
       long totalBytes = Arrays.stream(encodedBytes, first, end).sum();
       long partBytes = Math.ceilDiv(totalBytes, Math.ceilDiv(totalBytes, MAX_ASSIGNMENT_BYTES));
       for (int partFirst = first, partEnd = first; partEnd < end; partFirst = partEnd) {
-        for (long bytes = 0;
-            partEnd < end
-                && bytes < partBytes
-                && (partEnd == partFirst || blockStarts[partEnd] == 0);
-            partEnd++) {
+        for (long bytes = 0; partEnd < end && bytes < partBytes; partEnd++) {
           bytes += encodedBytes[partEnd];
         }
         limited.add(

@@ -45,7 +45,7 @@ public final class SplitList {
   private static final long REMOTE_OPEN_BYTES = 1 << 20;
 
   /** A smaller stored file is not worth a task boundary. */
-  private static final long MIN_LARGE_BLOCK_BYTES = 16 << 20;
+  private static final long MIN_LARGE_BLOCK_BYTES = 2 << 20;
 
   private final MemorySegment content;
   private final boolean hasStoredFiles;

@@ -13,15 +13,18 @@ import io.willow.worker.shuffle.ShuffleStore;
 import io.willow.worker.shuffle.SliceSender;
 import java.io.IOException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Pushes this worker's map outputs to the {@link PushMerger}s of other workers. Thread-safe. */
 public final class PushSender {
+  /** One worker never holds all receive buffers of a merger. */
+  private static final int MAX_CONCURRENT_PUSHES = ReceiveBuffers.MIN_TRANSFER_COUNT - 1;
+
   private final ShuffleStore store;
   private final ConnectionPool connections;
 
-  /** One worker never holds all receive buffers of a merger. */
-  private final Semaphore permits = new Semaphore(ReceiveBuffers.MIN_TRANSFER_COUNT / 2, true);
+  private final Semaphore permits = new Semaphore(MAX_CONCURRENT_PUSHES, true);
 
   public PushSender(ShuffleStore store, ConnectionPool connections) {
     this.store = store;
@@ -31,20 +34,23 @@ public final class PushSender {
   /** Pushes in the background. Only a merger can report success, so this reports failures. */
   public void startPushes(
       WorkerCommand.PushOutputs command, Consumer<WorkerEvent> failureListener) {
-    Thread.startVirtualThread(
-        () -> {
-          int targetCount = command.targets().size();
-          for (int step = 0; step < targetCount; step++) {
-            // Each source starts at another target, which spreads the load over the mergers.
-            MergeTarget target =
-                command.targets().get((command.sourceIndex() + step) % targetCount);
-            try {
-              pushPartitions(command, target);
-            } catch (IOException | RuntimeException e) {
-              failureListener.accept(new WorkerEvent.MergeEnded(target.outputId(), e.toString()));
+    AtomicInteger nextStep = new AtomicInteger();
+    int targetCount = command.targets().size();
+    for (int thread = 0; thread < Math.min(MAX_CONCURRENT_PUSHES, targetCount); thread++) {
+      Thread.startVirtualThread(
+          () -> {
+            for (int step; (step = nextStep.getAndIncrement()) < targetCount; ) {
+              // Each source starts at another target, which spreads the load over the mergers.
+              MergeTarget target =
+                  command.targets().get((command.sourceIndex() + step) % targetCount);
+              try {
+                pushPartitions(command, target);
+              } catch (IOException | RuntimeException e) {
+                failureListener.accept(new WorkerEvent.MergeEnded(target.outputId(), e.toString()));
+              }
             }
-          }
-        });
+          });
+    }
   }
 
   void pushPartitions(WorkerCommand.PushOutputs command, MergeTarget target) throws IOException {

@@ -15,6 +15,7 @@ class ShuffleAdmissionTest {
   private static final class FakeJob implements ShuffleAdmission.Job {
     ShuffleClaim claim = ShuffleClaim.ZERO;
     boolean isGrowing = true;
+ long rank;
 
     FakeJob setClaim(long heldMegabytes, long peakMegabytes) {
       claim = new ShuffleClaim(heldMegabytes * MEGABYTE, peakMegabytes * MEGABYTE);
@@ -30,6 +31,8 @@ class ShuffleAdmissionTest {
     public boolean isNextTaskGrowing() {
       return isGrowing;
     }
+
+    @Override public long getRank() { return rank; }
 
     @Override
     public long getRemainingCpuNanos() {
@@ -101,6 +104,15 @@ class ShuffleAdmissionTest {
     assertThat(admission.admitsTask(second)).isFalse();
     isBacklogged = false;
     assertThat(admission.admitsTask(second)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4000, true", "100, false"})
+  void muchSmallerJobOvertakesUnlessTheDisksAreSlow(long diskRate, boolean expected) {
+    startJob(700, 700).rank = 20_000;
+    isBacklogged = true;
+    admission.updateClaims(createBudget(diskRate));
+    assertThat(admission.admitsTask(new FakeJob().setClaim(0, 100))).isEqualTo(expected);
   }
 
   @Test

@@ -148,6 +148,8 @@ final class SimulatedJob implements ShuffleAdmission.Job {
     return findRunnableStage() instanceof SimulatedStage stage && stage.isGrowing();
   }
 
+  @Override public long getRank() { return rank.millis(); }
+
   @Override
   public long getRemainingCpuNanos() {
     return getRemainingWork(1).cpuNanos();

@@ -13,7 +13,10 @@ public record ShuffleBudget(ClusterCapacity capacity, long diskBytesPerSecond) {
   /** The rest of the pools is for the state of running tasks. */
   private static final double OUTPUT_POOL_FRACTION = 0.5;
 
-  /** A pass also reads its input again, and ends with a barrier. */
+  /** A job that exceeds the budget runs alone, and with the smallest readers. */
+ private static final double LONE_OUTPUT_POOL_FRACTION = 0.7;
+
+ /** A pass also reads its input again, and ends with a barrier. */
   private static final double PASS_OVERHEAD_FACTOR = 1.3;
 
   /** Jobs below this fraction of the budget never wait. They fill the cores that others leave. */
@@ -61,9 +64,9 @@ public record ShuffleBudget(ClusterCapacity capacity, long diskBytesPerSecond) {
    */
   public int choosePassCount(long outputBytes, long cpuNanos) {
     long passBytes = computeSpillableBytes((long) (PASS_OVERHEAD_FACTOR * cpuNanos));
+    long keptBytes = (long) (capacity.poolBytes() * LONE_OUTPUT_POOL_FRACTION);
     int passCount = 1;
-    while (isLimited()
-        && Math.min(getBudgetBytes(), outputBytes - passCount * getBudgetBytes()) > passBytes) {
+    while (isLimited() && Math.min(keptBytes, outputBytes - passCount * keptBytes) > passBytes) {
       passCount++;
     }
     return passCount;

@@ -34,7 +34,8 @@ final class TaskOutputs {
   private final UncommittedBlockRepairs repairs;
   private final OutputReplicas replicas;
   private final Set<String> replicaWorkerIds = new HashSet<>();
-  private final Set<TaskAttemptId> corruptAttempts = new HashSet<>();
+  private final Set<TaskAttemptId> unreadableAttempts = new HashSet<>();
+ private final Set<TaskAttemptId> corruptAttempts = new HashSet<>();
 
   TaskOutputs(
       EventLoop loop,
@@ -225,7 +226,8 @@ final class TaskOutputs {
         && task.output instanceof Task.Output output
         && output.id().equals(id)
         && output.worker().getId().equals(workerId)) {
-      if (replicas.tryPromoteReplica(graph.getStage(id.stageId()), task)) {
+      // A copy lacks the partitions that its source had freed, and so would every copy of it.
+      if (unreadableAttempts.add(id) && replicas.tryPromoteReplica(graph.getStage(id.stageId()), task)) {
         replicas.retireOutput(output.worker(), id);
         replicas.restoreReplicas();
       } else {

@@ -78,10 +78,10 @@ public record MemoryStatistics(
       long budgetBytes,
       long writeBytesPerSecond) {
     /**
-     * At this rate, writing and reading a byte idles the cores for 30 ns, about twice what it costs
-     * to avoid it by compression or by smaller tasks. See journal/job-packing.md.
+     * At this rate, writing and reading a byte idles the cores for 50 ns, several times what it
+     * costs to avoid it by compression or by smaller tasks. See journal/slow-disks.md.
      */
-    private static final long SLOW_BYTES_PER_CORE_SECOND = 64 << 20;
+    private static final long SLOW_BYTES_PER_CORE_SECOND = 40 << 20;
 
     /** Returns whether {@code bytesPerSecond} is known, and too little for {@code coreCount}. */
     public static boolean isSlow(long bytesPerSecond, int coreCount) {

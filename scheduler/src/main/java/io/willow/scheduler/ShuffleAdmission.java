@@ -28,15 +28,15 @@ public final class ShuffleAdmission<T extends ShuffleAdmission.Job> {
   }
 
   /** Two doublings of the predicted CPU time. */
- private static final long OVERTAKING_RANK_GAP = 10_000;
+  private static final long OVERTAKING_RANK_GAP = 10_000;
 
- /** In the order of their first tasks, with the bytes that are reserved for the other jobs. */
+  /** In the order of their first tasks, with the bytes that are reserved for the other jobs. */
   private final SequencedMap<T, Long> reservedBytesByJob = new LinkedHashMap<>();
 
   private final BooleanSupplier isBacklogged;
   private ShuffleBudget budget = ShuffleBudget.UNLIMITED;
   private long totalPeakBytes;
- private long latestRank;
+  private long latestRank;
   private long idleCoreNanos;
 
   /** {@code isBacklogged} tells whether the cores would stay busy without a further task. */
@@ -54,7 +54,7 @@ public final class ShuffleAdmission<T extends ShuffleAdmission.Job> {
     Map<T, ShuffleClaim> claims = new LinkedHashMap<>();
     reservedBytesByJob.keySet().forEach(job -> claims.put(job, job.getShuffleClaim()));
     latestRank = claims.keySet().stream().mapToLong(Job::getRank).max().orElse(0);
- long laterHeldBytes = claims.values().stream().mapToLong(ShuffleClaim::heldBytes).sum();
+    long laterHeldBytes = claims.values().stream().mapToLong(ShuffleClaim::heldBytes).sum();
     for (Map.Entry<T, ShuffleClaim> entry : claims.entrySet()) {
       laterHeldBytes -= entry.getValue().heldBytes();
       // What a job exceeds the budget by is spilled whenever it runs, so it need not wait for that.
@@ -67,8 +67,12 @@ public final class ShuffleAdmission<T extends ShuffleAdmission.Job> {
 
   /** Returns whether {@code job} may start its next task now. */
   public boolean admitsTask(T job) {
-    // Spilling to a fast disk costs CPU time too, but less than a core that runs out of tasks, or than a small job that waits for a large one.
-    if (!budget.isLimited() || (!budget.hasSlowDisks() && (!isBacklogged.getAsBoolean() || latestRank - job.getRank() > OVERTAKING_RANK_GAP))) {
+    // Spilling to a fast disk costs CPU time too, but less than a core that runs out of tasks, or
+    // than a small job that waits for a large one.
+    if (!budget.isLimited()
+        || (!budget.hasSlowDisks()
+            && (!isBacklogged.getAsBoolean()
+                || latestRank - job.getRank() > OVERTAKING_RANK_GAP))) {
       return true;
     }
     Long reservedBytes = reservedBytesByJob.get(job);

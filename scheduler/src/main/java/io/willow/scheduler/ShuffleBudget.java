@@ -14,9 +14,9 @@ public record ShuffleBudget(ClusterCapacity capacity, long diskBytesPerSecond) {
   private static final double OUTPUT_POOL_FRACTION = 0.5;
 
   /** A job that exceeds the budget runs alone, and with the smallest readers. */
- private static final double LONE_OUTPUT_POOL_FRACTION = 0.7;
+  private static final double LONE_OUTPUT_POOL_FRACTION = 0.7;
 
- /** A pass also reads its input again, and ends with a barrier. */
+  /** A pass also reads its input again, and ends with a barrier. */
   private static final double PASS_OVERHEAD_FACTOR = 1.3;
 
   /** Jobs below this fraction of the budget never wait. They fill the cores that others leave. */

@@ -15,7 +15,7 @@ class ShuffleAdmissionTest {
   private static final class FakeJob implements ShuffleAdmission.Job {
     ShuffleClaim claim = ShuffleClaim.ZERO;
     boolean isGrowing = true;
- long rank;
+    long rank;
 
     FakeJob setClaim(long heldMegabytes, long peakMegabytes) {
       claim = new ShuffleClaim(heldMegabytes * MEGABYTE, peakMegabytes * MEGABYTE);
@@ -32,7 +32,10 @@ class ShuffleAdmissionTest {
       return isGrowing;
     }
 
-    @Override public long getRank() { return rank; }
+    @Override
+    public long getRank() {
+      return rank;
+    }
 
     @Override
     public long getRemainingCpuNanos() {

@@ -92,7 +92,8 @@ public final class JobDriver implements ShuffleAdmission.Job {
   }
 
   /** Constant once the job is prepared. */
-  @Override public long getRank() {
+  @Override
+  public long getRank() {
     return prepared == null ? 0 : prepared.rank().millis();
   }
 

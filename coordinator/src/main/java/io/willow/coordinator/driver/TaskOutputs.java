@@ -35,7 +35,7 @@ final class TaskOutputs {
   private final OutputReplicas replicas;
   private final Set<String> replicaWorkerIds = new HashSet<>();
   private final Set<TaskAttemptId> unreadableAttempts = new HashSet<>();
- private final Set<TaskAttemptId> corruptAttempts = new HashSet<>();
+  private final Set<TaskAttemptId> corruptAttempts = new HashSet<>();
 
   TaskOutputs(
       EventLoop loop,
@@ -227,7 +227,8 @@ final class TaskOutputs {
         && output.id().equals(id)
         && output.worker().getId().equals(workerId)) {
       // A copy lacks the partitions that its source had freed, and so would every copy of it.
-      if (unreadableAttempts.add(id) && replicas.tryPromoteReplica(graph.getStage(id.stageId()), task)) {
+      if (unreadableAttempts.add(id)
+          && replicas.tryPromoteReplica(graph.getStage(id.stageId()), task)) {
         replicas.retireOutput(output.worker(), id);
         replicas.restoreReplicas();
       } else {

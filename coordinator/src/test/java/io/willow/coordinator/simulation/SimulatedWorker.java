@@ -133,7 +133,7 @@ final class SimulatedWorker extends SimulatedNode {
         StubMessages.createHeartbeat(
             getSpillBytes(),
             spillBudgetBytes,
-            cluster.isMemoryShort ? 50 << 20 : 0,
+            cluster.isMemoryShort ? 30 << 20 : 0,
             isHostOverloaded);
     long freeDiskBytes = Math.max(0, diskBytes - getSpillBytes());
     return new WorkerEvent.Heartbeat(

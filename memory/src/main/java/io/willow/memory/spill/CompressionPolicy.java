@@ -38,7 +38,13 @@ final class CompressionPolicy {
   }
 
   synchronized void recordWrite(long bytes, long nanos) {
-    diskNanosPerByte += SAMPLE_WEIGHT * ((double) nanos / bytes - diskNanosPerByte);
+    double sample = (double) nanos / bytes;
+    // One write that waited for an fsync must not make the disk count as slow.
+    diskNanosPerByte =
+        diskNanosPerByte == 0
+            ? sample
+            : diskNanosPerByte
+                + SAMPLE_WEIGHT * (Math.min(sample, 2 * diskNanosPerByte) - diskNanosPerByte);
   }
 
   synchronized void recordCompression(long inputBytes, long outputBytes, long nanos) {

@@ -148,7 +148,10 @@ final class SimulatedJob implements ShuffleAdmission.Job {
     return findRunnableStage() instanceof SimulatedStage stage && stage.isGrowing();
   }
 
-  @Override public long getRank() { return rank.millis(); }
+  @Override
+  public long getRank() {
+    return rank.millis();
+  }
 
   @Override
   public long getRemainingCpuNanos() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.memory.DirectIo;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileSystemException;
@@ -37,10 +38,22 @@ final class LocalOutputFile implements OutputFile {
 
   @Override
   public void write(ByteBuffer buffer, int byteCount) throws IOException {
+    if (buffer.isDirect()) {
+      writeFully(buffer);
+    } else {
+      // JDK 25 leaks the aligned copy that it makes of a heap buffer for direct I/O.
+      try (Arena arena = Arena.ofConfined()) {
+        writeFully(
+            arena.allocate(buffer.remaining(), BLOCK_BYTES).asByteBuffer().put(buffer).flip());
+      }
+    }
+    length += byteCount;
+  }
+
+  private void writeFully(ByteBuffer buffer) throws IOException {
     while (buffer.hasRemaining()) {
       channel.write(buffer);
     }
-    length += byteCount;
   }
 
   @Override

@@ -1,10 +1,12 @@
 """Windows, range joins and wide aggregations over a hot key."""
 
+from hashlib import md5
 from pathlib import Path
 
 from harness.workload import write_job_files
 from workloads.cliffs.tables import WIDE_COLUMN_COUNT
 
+IN_LIST_LENGTH = 90_000
 RUNNING = "OVER (PARTITION BY k ORDER BY ts ROWS UNBOUNDED PRECEDING)"
 MOVING = "OVER (PARTITION BY k ORDER BY ts ROWS 5000 PRECEDING)"
 WINDOWS = {
@@ -57,4 +59,6 @@ AGGREGATIONS = {
 def write_jobs(jobs_directory: Path) -> None:
     queries = {"distinct_partition": "SELECT id, count(DISTINCT x) OVER (PARTITION BY k) AS w FROM events_1m"}
     queries |= {name: f"SELECT id, {call} AS w FROM events_3m" for name, call in WINDOWS.items()}
+    urls = ", ".join(f"'page-{md5(str(2 * index).encode()).hexdigest()}'" for index in range(IN_LIST_LENGTH))
+    queries["in_list"] = f"SELECT count(*) AS n FROM events_1m WHERE url IN ({urls})"
     write_job_files(jobs_directory, queries | JOINS | AGGREGATIONS)

@@ -110,3 +110,79 @@ CREATE TABLE page_pairs AS
 WITH carts AS (SELECT DISTINCT session_id, page_id FROM events WHERE event_type = 'add_to_cart' AND user_id <> 1)
 SELECT a.page_id, b.page_id AS other_page_id, COUNT(*) AS n FROM carts AS a JOIN carts AS b
     ON a.session_id = b.session_id AND a.page_id < b.page_id GROUP BY a.page_id, b.page_id HAVING COUNT(*) > 1;
+CREATE TABLE cohorts AS
+SELECT DATE_TRUNC('month', signup_date) AS cohort, event_date, COUNT(DISTINCT e.user_id) AS users, COUNT(*) AS n
+FROM events AS e JOIN users AS u ON e.user_id = u.user_id GROUP BY 1, 2;
+CREATE TABLE conversion AS
+SELECT event_date, COUNT(DISTINCT session_id) AS sessions, COUNT(DISTINCT CASE WHEN event_type = 'click' THEN session_id END) AS clicks,
+    COUNT(DISTINCT CASE WHEN event_type = 'add_to_cart' THEN user_id END) AS carts, COUNT(DISTINCT user_id) AS users,
+    AVG(duration_ms) AS duration FROM events GROUP BY event_date;
+CREATE TABLE distinct_rollup AS
+SELECT event_date, event_type, COUNT(DISTINCT user_id) AS users, SUM(bytes_sent) AS bytes FROM events GROUP BY ROLLUP (event_date, event_type);
+CREATE TABLE fan_out AS
+SELECT s.channel, COUNT(DISTINCT o.order_id) AS orders, COUNT(DISTINCT e.page_id) AS pages, SUM(e.bytes_sent) AS bytes
+FROM sessions AS s LEFT JOIN events AS e ON s.session_id = e.session_id LEFT JOIN orders AS o ON s.session_id = o.session_id GROUP BY s.channel;
+CREATE TABLE mixed_measures AS
+SELECT u.tier, COUNT(*) AS n, SUM(e.bytes_sent) AS bytes, MAX(u.signup_date) AS signup, SUM(CASE WHEN u.is_verified THEN e.duration_ms ELSE 0 END) AS verified
+FROM events AS e JOIN sessions AS s ON e.session_id = s.session_id JOIN users AS u ON s.user_id = u.user_id GROUP BY u.tier;
+CREATE TABLE exists_chain AS
+SELECT session_id, channel FROM sessions AS s
+WHERE EXISTS (SELECT 1 FROM events AS e WHERE e.session_id = s.session_id AND event_type = 'add_to_cart')
+    AND NOT EXISTS (SELECT 1 FROM orders AS o WHERE o.session_id = s.session_id)
+    AND (SELECT COUNT(*) FROM events AS e WHERE e.session_id = s.session_id) > 10;
+CREATE TABLE next_order AS
+SELECT a.order_id, MIN(b.order_time) AS next_time FROM orders AS a LEFT JOIN orders AS b
+    ON a.user_id = b.user_id AND b.order_time > a.order_time GROUP BY a.order_id;
+CREATE TABLE prior_week AS
+SELECT o.order_id, COUNT(e.event_id) AS n, SUM(e.bytes_sent) AS bytes FROM orders AS o LEFT JOIN events AS e
+    ON o.user_id = e.user_id AND e.event_time BETWEEN o.order_time - INTERVAL '1' HOUR AND o.order_time GROUP BY o.order_id;
+CREATE TABLE activity_union AS
+SELECT user_id, kind, COUNT(*) AS n, MAX(t) AS t FROM (
+    SELECT user_id, event_type AS kind, event_time AS t FROM events UNION ALL SELECT user_id, order_status, order_time FROM orders
+    UNION ALL SELECT user_id, channel, start_time FROM sessions) AS activity
+JOIN users USING (user_id) WHERE tier = 'premium' GROUP BY user_id, kind;
+CREATE TABLE union_chain AS
+SELECT user_id, page_id FROM events WHERE event_type = 'click' UNION SELECT user_id, page_id FROM events WHERE event_type = 'search'
+UNION SELECT user_id, page_id FROM events WHERE event_type = 'scroll' UNION SELECT user_id, page_id FROM events WHERE event_type = 'add_to_cart';
+CREATE TABLE streaks AS
+SELECT user_id, MAX(length) AS longest FROM (
+    SELECT user_id, COUNT(*) AS length FROM (
+        SELECT user_id, event_date - CAST(ROW_NUMBER() OVER (PARTITION BY user_id ORDER BY event_date) AS INT) AS island
+        FROM (SELECT DISTINCT user_id, event_date FROM events) AS days) AS numbered GROUP BY user_id, island) AS islands GROUP BY user_id;
+CREATE TABLE first_and_last AS
+SELECT session_id, MAX(CASE WHEN a = 1 THEN page_id END) AS first_page, MAX(CASE WHEN b = 1 THEN page_id END) AS last_page FROM (
+    SELECT session_id, page_id, ROW_NUMBER() OVER (PARTITION BY session_id ORDER BY event_id) AS a,
+        ROW_NUMBER() OVER (PARTITION BY session_id ORDER BY event_id DESC) AS b FROM events) AS numbered GROUP BY session_id;
+CREATE TABLE ranked_then_joined AS
+SELECT tier, COUNT(*) AS n, AVG(bytes_sent) AS bytes FROM (
+    SELECT e.user_id, bytes_sent, tier, DENSE_RANK() OVER (PARTITION BY e.user_id ORDER BY event_date) AS r
+    FROM events AS e JOIN users AS u ON e.user_id = u.user_id) AS ranked WHERE r <= 2 GROUP BY tier;
+CREATE TABLE duplicate_rows AS
+SELECT event_id, session_id, page_id FROM (
+    SELECT *, COUNT(*) OVER (PARTITION BY session_id, page_id) AS n FROM events WHERE user_id <> 1) AS counted WHERE n > 2;
+CREATE TABLE agent_families AS
+SELECT SPLIT_PART(user_agent, ' ', 2) AS platform, LOWER(REGEXP_EXTRACT(user_agent, '(Chrome|Firefox|Safari)/', 1)) AS browser,
+    COUNT(*) AS n, COUNT(DISTINCT country_id) AS countries FROM events GROUP BY 1, 2;
+CREATE TABLE top_left_join AS
+SELECT event_id, url, email, channel FROM events AS e LEFT JOIN users AS u ON e.user_id = u.user_id
+LEFT JOIN sessions AS s ON e.session_id = s.session_id ORDER BY bytes_sent DESC, event_id LIMIT 100;
+CREATE TABLE period_change AS
+WITH totals AS (SELECT url, event_date > DATE '2026-03-07' AS is_late, COUNT(*) AS n FROM events GROUP BY 1, 2)
+SELECT COALESCE(a.url, b.url) AS url, COALESCE(b.n, 0) - COALESCE(a.n, 0) AS change
+FROM (SELECT * FROM totals WHERE NOT is_late) AS a FULL JOIN (SELECT * FROM totals WHERE is_late) AS b ON a.url = b.url;
+CREATE TABLE user_deciles AS
+SELECT decile, COUNT(*) AS users, SUM(bytes) AS bytes FROM (
+    SELECT bytes, NTILE(10) OVER (ORDER BY bytes, user_id) AS decile
+    FROM (SELECT user_id, SUM(bytes_sent) AS bytes FROM events GROUP BY user_id) AS totals) AS ranked GROUP BY decile;
+CREATE TABLE either_key AS
+SELECT COUNT(*) AS n FROM events WHERE user_id IN (SELECT user_id FROM users WHERE tier = 'premium' AND NOT is_verified)
+    OR session_id IN (SELECT session_id FROM orders WHERE order_status = 'refunded');
+CREATE TABLE distinct_join AS
+SELECT DISTINCT u.user_id, u.email, s.channel FROM users AS u JOIN sessions AS s ON u.user_id = s.user_id
+JOIN events AS e ON e.session_id = s.session_id WHERE e.duration_ms > 1000;
+CREATE TABLE coalesced_key AS
+SELECT COALESCE(CAST(user_id AS STRING), 's' || CAST(session_id AS STRING)) AS visitor, COUNT(*) AS n,
+    COUNT(DISTINCT event_date) AS days, MAX(user_agent) AS agent FROM events GROUP BY 1;
+CREATE TABLE page_prices AS
+SELECT category, SUM(list_price * CASE WHEN event_type = 'add_to_cart' THEN 1 ELSE 0 END) AS carted, MAX(list_price) AS price,
+    COUNT(DISTINCT p.page_id) AS pages FROM events AS e JOIN pages AS p ON e.page_id = p.page_id GROUP BY category;

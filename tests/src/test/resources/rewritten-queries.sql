@@ -28,6 +28,18 @@ SELECT account_id FROM accounts WHERE tier = 1 EXCEPT SELECT account_id FROM cli
 -- plan: Join PROBE_OUTER
 SELECT sum(a) AS a, sum(b) AS b, sum(c) AS c FROM (SELECT sum(duration) OVER w AS a, count(DISTINCT url) OVER w AS b,
   max(price) OVER w AS c FROM clicks WINDOW w AS (PARTITION BY device.os));
+-- Percentiles of large groups rank only a few buckets. One group has no value, and ties span ranks.
+-- plan: SQRT
+SELECT duration > 500 AS is_long, median(click_id) AS a, quantile_disc(click_id, 0.99) AS b, quantile_cont(click_id, 0) AS c,
+  quantile_cont(click_id, 1) FILTER (WHERE duration > 900) AS d, quantile_disc(account_id, 0.1) AS e, count(*) AS f
+FROM (SELECT * FROM clicks UNION ALL SELECT * FROM clicks) GROUP BY 1;
+-- plan: SQRT
+SELECT median(click_id) AS a, quantile_cont(click_id, 0.333) AS b FROM (SELECT * FROM clicks UNION ALL SELECT * FROM clicks WHERE duration > 9);
+-- plan: COUNT\(\) FILTER #\d+[^\]]*MAX\(#\d+\) FILTER
+SELECT (SELECT count(*) FROM clicks WHERE duration > 990) AS a, (SELECT max(price) FROM clicks WHERE duration IS NULL) AS b,
+  (SELECT sum(price) FILTER (WHERE url IS NULL) FROM clicks WHERE duration + price < 0) AS c, (SELECT count(duration) FROM clicks) AS d;
+-- plan: UPPER.*Aggregate PARTIAL keys=\[0\] \[COUNT
+SELECT upper(substr(url, 1, 7)) AS prefix, count(*) AS a, avg(duration) AS b FROM clicks GROUP BY 1;
 -- An argument that is not NULL for a padded row stays above the join.
 SELECT tier, sum(coalesce(duration, 7)) AS a, count(*) FILTER (WHERE url IS NULL) AS b, count(1) AS c
 FROM accounts LEFT JOIN clicks USING (account_id) GROUP BY tier;

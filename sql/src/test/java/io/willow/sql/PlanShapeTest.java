@@ -154,6 +154,27 @@ class PlanShapeTest {
   }
 
   @Test
+  void scalarSubqueriesOfTheSameColumnsShareAScan() {
+    String subqueries = repeatTemplate(3, "(SELECT avg(score) FROM events WHERE duration > #)");
+    assertThat(findNodes(planQuery("SELECT " + subqueries), PlanNode.Scan.class)).hasSize(1);
+    assertThat(
+            findNodes(
+                planQuery("SELECT " + subqueries.replace("score", "duration * page_id")),
+                PlanNode.Scan.class))
+        .hasSize(3);
+  }
+
+  @Test
+  void aChainOfUnionsRemovesDuplicatesOnce() {
+    JobPlan plan =
+        planQuery(
+            "SELECT url FROM events UNION SELECT email FROM users UNION SELECT upper(url) FROM events");
+    assertThat(findNodes(plan, PlanNode.Aggregate.class))
+        .filteredOn(node -> node.step() != PlanNode.Aggregate.Step.PARTIAL)
+        .hasSize(1);
+  }
+
+  @Test
   void aRankFilterReplacesTheWindow() {
     JobPlan plan =
         planQuery(

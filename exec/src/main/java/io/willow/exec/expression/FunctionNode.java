@@ -16,6 +16,9 @@ import io.willow.plan.ScalarFunction;
  */
 record FunctionNode(ScalarFunction function, Kernel kernel, Node[] operands, DataType type)
     implements Node {
+  /** Skewed or clustered rows repeat entries also of a dictionary that is larger than the batch. */
+  private static final int MAX_ENTRIES_PER_ROW = 8;
+
   @Override
   public Vector evaluate(Batch batch, Scratch scratch) {
     Batch arguments = RowSets.evaluateAll(operands, batch, scratch);
@@ -32,7 +35,7 @@ record FunctionNode(ScalarFunction function, Kernel kernel, Node[] operands, Dat
       return applyKernel(arguments.withSelection(Selection.ALL, 1), scratch).repeatRow(0, scratch);
     }
     return varying.isDictionary()
-            && varying.dictionarySize() < batch.rowCount()
+            && varying.dictionarySize() < MAX_ENTRIES_PER_ROW * batch.rowCount()
             && kernel.isExpensive()
         ? applyToDistinctEntries(varying, arguments, scratch)
         : applyKernel(arguments, scratch);

@@ -1,6 +1,5 @@
 package io.willow.sql.logical;
 
-import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.sql.logical.Relation.Aggregate;
@@ -45,7 +44,9 @@ public record DistinctRewriter(ColumnAllocator allocator, boolean repeatsInput) 
       copies.addFirst(List.of());
     }
     if (copies.size() > 1 && repeatsInput) {
-      return aggregateSeparately(aggregate, copies);
+      // Unlike expanded rows, each copy's rows have neither the keys nor the states of the others.
+      return SeparateAggregates.aggregateSeparately(
+          aggregate, measure -> findCopy(measure, copies), allocator);
     }
     return new DistinctExpansion(aggregate, copies, allocator).createRelation();
   }
@@ -84,41 +85,5 @@ public record DistinctRewriter(ColumnAllocator allocator, boolean repeatsInput) 
   /** The ORDER BY of a DISTINCT measure repeats its argument. */
   private static List<ColumnReference> listDistinctColumns(Measure measure) {
     return measure.arguments().stream().distinct().toList();
-  }
-
-  /**
-   * Aggregates the input once per copy, and merges the results. Unlike expanded rows, each copy's
-   * rows have neither the keys nor the states of the other copies.
-   */
-  private Relation aggregateSeparately(Aggregate aggregate, List<List<ColumnReference>> copies) {
-    SequencedMap<ColumnReference, Measure> merged = new LinkedHashMap<>();
-    SequencedMap<ColumnReference, Measure> parts = new LinkedHashMap<>();
-    aggregate
-        .measures()
-        .forEach(
-            (output, measure) -> {
-              ColumnReference part = allocator.createColumn(output.type());
-              parts.put(part, measure);
-              merged.put(output, Measure.create(AggregateFunction.MIN, part));
-            });
-    List<Relation> branches = new ArrayList<>();
-    List<SequencedMap<ColumnReference, Measure>> partsByCopy =
-        Lists.map(copies, _ -> new LinkedHashMap<>());
-    parts.forEach((part, measure) -> partsByCopy.get(findCopy(measure, copies)).put(part, measure));
-    for (SequencedMap<ColumnReference, Measure> own : partsByCopy) {
-      Map<ColumnReference, Expression> padded = new LinkedHashMap<>();
-      parts
-          .keySet()
-          .forEach(part -> padded.put(part, Expressions.keepColumnIf(own.containsKey(part), part)));
-      branches.add(
-          Project.create(
-              expandDistinct(new Aggregate(aggregate.input(), aggregate.keys(), own)),
-              aggregate.keys(),
-              padded));
-    }
-    return new Aggregate(
-        new Relation.Union(branches, Lists.concat(aggregate.keys(), parts.keySet())),
-        aggregate.keys(),
-        merged);
   }
 }

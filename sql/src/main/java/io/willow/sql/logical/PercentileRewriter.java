@@ -6,7 +6,6 @@ import io.willow.columnar.DataType;
 import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
-import io.willow.plan.WindowCall;
 import io.willow.sql.logical.Relation.Aggregate;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.logical.Relation.Window;
@@ -23,12 +22,6 @@ import java.util.stream.Stream;
  * the aggregate keeps only the values at the requested ranks instead of the whole group.
  */
 public final class PercentileRewriter {
-  private static final WindowCall.Frame ROWS_UP_TO_CURRENT =
-      new WindowCall.Frame(
-          true,
-          WindowCall.WHOLE_PARTITION.start(),
-          new WindowCall.Bound(WindowCall.BoundKind.CURRENT_ROW, 0, -1));
-
   private final ColumnAllocator allocator;
   private final Aggregate aggregate;
   private final SequencedMap<ColumnReference, Measure> percentiles = new LinkedHashMap<>();
@@ -116,26 +109,35 @@ public final class PercentileRewriter {
     return new Aggregate(Project.appendColumns(input, constants), aggregate.keys(), measures);
   }
 
-  private static Measure countValues(Measure percentile) {
+  public static Measure countValues(Measure percentile) {
     return Measure.create(AggregateFunction.COUNT, percentile.arguments().getFirst())
         .withFilter(percentile.filter());
   }
 
   private Measure toRanked(Measure measure) {
-    ColumnReference fraction =
-        measure.function() == AggregateFunction.MEDIAN
-            ? allocator.assignColumn(new Expression.Literal(0.5, DataType.DOUBLE), constants)
-            : allocator.assignColumn(
-                Expressions.inlineConstant(aggregate.input(), measure.arguments().get(1)),
-                constants);
+    return createRanked(
+            measure,
+            allocator.assignColumn(getFraction(measure, aggregate.input()), constants),
+            rankings.computeIfAbsent(countValues(measure), this::addWindows))
+        .withFilter(measure.filter());
+  }
+
+  /** Returns the fraction argument, as a literal if {@code input} makes it a constant. */
+  public static Expression getFraction(Measure percentile, Relation input) {
+    return percentile.function() == AggregateFunction.MEDIAN
+        ? new Expression.Literal(0.5, DataType.DOUBLE)
+        : Expressions.inlineConstant(input, percentile.arguments().get(1));
+  }
+
+  /** {@code ranking} has the columns of the last rank, the group's count and the weight. */
+  public static Measure createRanked(
+      Measure percentile, ColumnReference fraction, List<ColumnReference> ranking) {
     return new Measure(
-        measure.function() == AggregateFunction.PERCENTILE_APPROX
+        percentile.function() == AggregateFunction.PERCENTILE_APPROX
             ? AggregateFunction.RANKED_PERCENTILE_APPROX
             : AggregateFunction.RANKED_PERCENTILE,
-        Lists.concat(
-            List.of(measure.arguments().getFirst(), fraction),
-            rankings.computeIfAbsent(countValues(measure), this::addWindows)),
-        measure.filter(),
+        Lists.concat(List.of(percentile.arguments().getFirst(), fraction), ranking),
+        null,
         false,
         List.of());
   }
@@ -156,13 +158,7 @@ public final class PercentileRewriter {
     input =
         weight == null
             ? Window.createRowNumber(input, aggregate.keys(), order, rank)
-            : new Window(
-                input,
-                aggregate.keys(),
-                order,
-                total.toWindowCall(ROWS_UP_TO_CURRENT),
-                List.of(weight),
-                rank);
+            : Window.createRunningSum(input, aggregate.keys(), order, weight, rank);
     input = Window.createPartitionAggregate(input, aggregate.keys(), order, total, valueCount);
     return List.of(
         rank,

@@ -7,6 +7,7 @@ import io.willow.columnar.Field;
 import io.willow.columnar.Schema;
 import io.willow.columnar.TypeKind;
 import io.willow.columnar.WillowException;
+import io.willow.plan.AggregateFunction;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
@@ -337,6 +338,27 @@ public sealed interface Relation {
           orderKeys,
           measure.toWindowCall(WindowCall.WHOLE_PARTITION),
           measure.streamColumns().toList(),
+          output);
+    }
+
+    /** Sums {@code value} over the rows up to each one. */
+    public static Window createRunningSum(
+        Relation input,
+        List<ColumnReference> partitionKeys,
+        List<SortKey> orderKeys,
+        ColumnReference value,
+        ColumnReference output) {
+      WindowCall.Frame frame =
+          new WindowCall.Frame(
+              true,
+              WindowCall.WHOLE_PARTITION.start(),
+              new WindowCall.Bound(WindowCall.BoundKind.CURRENT_ROW, 0, -1));
+      return new Window(
+          input,
+          partitionKeys,
+          orderKeys,
+          Measure.create(AggregateFunction.SUM, value).toWindowCall(frame),
+          List.of(value),
           output);
     }
 

@@ -29,6 +29,13 @@ record AggregateExpander(ColumnAllocator allocator, Estimator estimator, Relatio
       return input;
     }
     if (relation instanceof Aggregate aggregate) {
+      if (isInput(aggregate.input())
+          && aggregate.measures().values().stream().anyMatch(PercentileRewriter::isPercentile)
+          && isCheapToRepeat()
+          && new PercentileSelector(allocator, estimator, aggregate).trySelect()
+              instanceof Relation selected) {
+        return expandMeasures(selected);
+      }
       if (MeasureUnpivoter.tryUnpivot(aggregate, allocator, this::isCheapToRepeat)
           instanceof Relation unpivoted) {
         return expandMeasures(unpivoted);

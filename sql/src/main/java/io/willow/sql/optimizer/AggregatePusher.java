@@ -8,7 +8,9 @@ import static io.willow.sql.logical.Expressions.readsOnly;
 import static io.willow.sql.logical.Expressions.substitute;
 import static java.util.Objects.requireNonNull;
 
+import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
+import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.JoinType;
 import io.willow.plan.ScalarFunction;
@@ -42,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AggregatePusher {
   private static final double MIN_ROWS_PER_GROUP = 4;
+  private static final double MIN_ROWS_PER_ARGUMENT_GROUP = 16;
 
   /** Probing a smaller table, which stays in the CPU cache, is cheaper than a large aggregation. */
   private static final double MIN_OPPOSITE_ROWS = 50_000;
@@ -206,8 +209,44 @@ final class AggregatePusher {
               .flatMap(input -> Stream.ofNullable(pushIntoJoin(input, request)))
               .findFirst()
               .orElse(null);
-      default -> null;
+      default -> preaggregateKeyArguments(relation, request);
     };
+  }
+
+  /** Evaluates string functions in the keys once per group of their arguments, if those are few. */
+  private @Nullable Relation preaggregateKeyArguments(Relation source, Request request) {
+    if (request.keys.values().stream().noneMatch(AggregatePusher::transformsStrings)) {
+      return null;
+    }
+    Request lower =
+        new Request(
+            copyColumns(findColumns(request.keys.values().stream()).stream()),
+            request.arguments,
+            request.usefulRowCount);
+    double groupCount = countGroups(source, lower);
+    return estimator.estimateRows(source)
+                >= Math.max(MIN_SPECULATIVE_ROWS, MIN_ROWS_PER_ARGUMENT_GROUP * groupCount)
+            && createPreaggregate(source, lower, choosePartitionKeys(lower, groupCount))
+                instanceof Relation groups
+        ? Project.create(groups, listIntermediates(), request.keys)
+        : null;
+  }
+
+  /** Predicates need no such help, because their outcomes are cached per dictionary entry. */
+  private static boolean transformsStrings(Expression expression) {
+    return expression instanceof Call call
+        && !call.type().equals(DataType.BOOLEAN)
+        && call.arguments().stream()
+            .anyMatch(
+                argument ->
+                    transformsStrings(argument)
+                        || (argument instanceof ColumnReference
+                            && argument.type().equals(DataType.VARCHAR)
+                            && call.function() != ScalarFunction.COALESCE));
+  }
+
+  private static List<ColumnReference> choosePartitionKeys(Request request, double groupCount) {
+    return groupCount > MAX_LOCAL_GROUPS ? List.copyOf(request.keys.keySet()) : List.of();
   }
 
   /**
@@ -299,8 +338,9 @@ final class AggregatePusher {
     boolean isShuffled =
         input.isNullPadded()
             || !estimator.getBroadcastPolicy().shouldBroadcast(oppositeBytes, sourceBytes);
+    boolean isExpanding = estimator.estimateRows(input.join()) >= MIN_ROWS_PER_GROUP * rowCount;
     if (Math.min(rowCount, request.usefulRowCount) < MIN_ROWS_PER_GROUP * groupCount) {
-      return isShuffled
+      return (isShuffled || isExpanding)
               && request.usefulRowCount > KeyFilterPolicy.MAX_MATCHED_FRACTION * rowCount
               && request.keys.size() <= MAX_SPECULATIVE_JOIN_KEYS
               && mayRepeatKeys(source, request)
@@ -313,7 +353,7 @@ final class AggregatePusher {
                 || groupCount <= MAX_LOCAL_GROUPS
                 || estimator.estimateRows(aggregate) > MAX_CACHED_GROUPS);
     if (!isCostlyPerRow
-        && estimator.estimateRows(input.join()) < MIN_ROWS_PER_GROUP * rowCount
+        && !isExpanding
         && (groupCount > MAX_CACHED_GROUPS || rowCount < MIN_SPECULATIVE_ROWS)) {
       return null;
     }
@@ -321,9 +361,7 @@ final class AggregatePusher {
     return createPreaggregate(
         source,
         request,
-        isShuffled && !joinKeys.isEmpty()
-            ? joinKeys
-            : groupCount > MAX_LOCAL_GROUPS ? List.copyOf(request.keys.keySet()) : List.of());
+        isShuffled && !joinKeys.isEmpty() ? joinKeys : choosePartitionKeys(request, groupCount));
   }
 
   /**
@@ -387,10 +425,7 @@ final class AggregatePusher {
     double rowCount = estimator.estimateRows(source);
     double groupCount = countGroups(source, request);
     if (rowCount >= MIN_ROWS_PER_GROUP * groupCount) {
-      return createPreaggregate(
-          source,
-          request,
-          groupCount > MAX_LOCAL_GROUPS ? List.copyOf(request.keys.keySet()) : List.of());
+      return createPreaggregate(source, request, choosePartitionKeys(request, groupCount));
     }
     return !(source instanceof Aggregate)
             && request.keys.size() <= MAX_SPECULATIVE_EXPAND_KEYS

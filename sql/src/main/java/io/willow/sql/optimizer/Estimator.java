@@ -128,8 +128,8 @@ public final class Estimator {
         .reduce(1, (first, second) -> first * second);
   }
 
-  public double estimateNullFraction(Relation relation, Expression expression) {
-    return estimateRelation(relation).estimateExpression(expression).domain().nullFraction();
+  public ColumnProfile estimateProfile(Relation relation, Expression expression) {
+    return estimateRelation(relation).estimateExpression(expression).domain();
   }
 
   /** Estimates the fraction of its input rows that a key filter keeps. */

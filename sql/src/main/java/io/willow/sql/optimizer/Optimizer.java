@@ -54,7 +54,9 @@ public record Optimizer(ColumnAllocator allocator, Estimator estimator) {
             WindowOrderer.orderWindows(FieldPusher.pushFields(uncollected, allocator)), List.of());
     Set<ColumnReference> required =
         Set.copyOf(Lists.concat(outputs, Lists.map(order, SortKey::column)));
-    Relation pruned = new RedundancyRemover(estimator).removeOperators(ordered, required);
+    Relation pruned =
+        new RedundancyRemover(estimator)
+            .removeOperators(new ScanMerger(allocator, estimator).mergeScans(ordered), required);
     Relation keyed =
         new JoinKeyDeriver(allocator, estimator)
             .deriveKeys(new WindowToJoinRewriter(allocator, estimator).rewriteWindows(pruned));

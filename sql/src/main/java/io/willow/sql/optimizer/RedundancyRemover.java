@@ -33,6 +33,10 @@ record RedundancyRemover(Estimator estimator) {
       return removeOperators(
           Project.create(aggregate.input(), aggregate.keys(), Map.of()), required);
     }
+    if (relation instanceof Aggregate aggregate && aggregate.measures().isEmpty()) {
+      return aggregate.mapInputs(
+          input -> removeOperators(keepDuplicates(input), Set.copyOf(aggregate.keys())));
+    }
     // Limits and windows break ties by every column that any of their copies reads.
     Set<ColumnReference> read =
         relation instanceof Relation.Limit || relation instanceof Relation.Window
@@ -56,13 +60,13 @@ record RedundancyRemover(Estimator estimator) {
   /** Grouping would normalize floating-point values. */
   private static Relation keepDuplicates(Relation relation) {
     return switch (relation) {
-      case Project project -> project.mapInputs(RedundancyRemover::keepDuplicates);
+      case Project _, Relation.Union _ -> relation.mapInputs(RedundancyRemover::keepDuplicates);
       case Aggregate aggregate
           when aggregate.measures().isEmpty()
               && !aggregate.keys().isEmpty()
               && aggregate.keys().stream()
                   .noneMatch(key -> key.type().isFloatingPoint() || key.type().isNested()) ->
-          Project.create(aggregate.input(), aggregate.keys(), Map.of());
+          Project.create(keepDuplicates(aggregate.input()), aggregate.keys(), Map.of());
       default -> relation;
     };
   }

@@ -92,7 +92,9 @@ final class JoinPlanner {
                 index ->
                     input.discardsUnmatchedRows()
                         && !equalities.get(index).nullSafe()
-                        && estimator.estimateNullFraction(relation, keyExpressions.get(index))
+                        && estimator
+                                .estimateProfile(relation, keyExpressions.get(index))
+                                .nullFraction()
                             >= MIN_FILTERED_NULL_FRACTION)
             .mapToObj(index -> createCall(ScalarFunction.IS_NOT_NULL, keys.get(index)))
             .toList();

@@ -48,7 +48,10 @@ public final class Estimator {
   private final Map<TableColumn, ColumnProfile> profiles = new HashMap<>();
   private final Map<PlanNode.Scan, Double> scannedFractions = new HashMap<>();
 
-  private record TableColumn(String table, Field column) {}
+  /** By the conjuncts of a scan, which rewrites keep. */
+private final IdentityHashMap<List<Expression>, Double> scannedRowCounts = new IdentityHashMap<>();
+
+private record TableColumn(String table, Field column) {}
 
   public Estimator(PlanningContext context) {
     this.context = context;
@@ -93,8 +96,7 @@ public final class Estimator {
   public double estimateScannedRows(Relation relation) {
     return switch (relation) {
       case Relation.Scan _ -> estimateRows(relation);
-      case Filter(Relation.Scan scan, List<Expression> conjuncts) ->
-          estimateRows(scan) * estimateScannedFraction(scan, conjuncts);
+      case Filter(Relation.Scan scan, List<Expression> conjuncts) -> scannedRowCounts.computeIfAbsent(conjuncts, _ -> estimateRows(scan) * estimateScannedFraction(scan, conjuncts));
       default -> relation.inputs().stream().mapToDouble(this::estimateScannedRows).sum();
     };
   }

@@ -35,7 +35,7 @@ record SemiJoinReducer(Estimator estimator, SubplanIndex subplans, Set<Integer> 
 
   static Relation reduceAllJoins(
       Relation root, Set<ColumnReference> required, Estimator estimator) {
-    SubplanIndex subplans = new SubplanIndex();
+    SubplanIndex subplans = new SubplanIndex(root);
     return new SemiJoinReducer(estimator, subplans, subplans.findRepeatedAggregates(root))
         .reduceJoins(root, required);
   }
@@ -149,7 +149,7 @@ record SemiJoinReducer(Estimator estimator, SubplanIndex subplans, Set<Integer> 
     boolean isScan = relation instanceof Filter filter && filter.input() instanceof Relation.Scan;
     // The copies of an aggregation run once, unless one of them is filtered.
     boolean isShared =
-        relation instanceof Aggregate && repeatedIds.contains(subplans.getId(relation));
+        relation instanceof Aggregate aggregate && subplans.findId(aggregate) instanceof Integer id && repeatedIds.contains(id);
     if (!isScan && !isShared && findInputKey(relation, key) instanceof ColumnReference inputKey) {
       boolean shufflesInput =
           isShuffled

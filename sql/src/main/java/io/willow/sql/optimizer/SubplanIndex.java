@@ -29,7 +29,30 @@ public final class SubplanIndex {
   private final IdentityHashMap<Relation, Integer> idsByRelation = new IdentityHashMap<>();
   private final Map<Structure, Integer> idsByStructure = new HashMap<>();
 
-  public int getId(Relation relation) {
+  /** Describing a subplan is costly, and most aggregations differ in their types from all others. */
+  private final Map<List<DataType>, Integer> aggregateCountsByTypes = new HashMap<>();
+
+  public SubplanIndex(Relation root) {
+    countAggregates(root);
+  }
+
+  private void countAggregates(Relation relation) {
+    if (relation instanceof Aggregate aggregate) {
+      aggregateCountsByTypes.merge(listTypes(aggregate), 1, Integer::sum);
+    }
+    relation.inputs().forEach(this::countAggregates);
+  }
+
+  private static List<DataType> listTypes(Aggregate aggregate) {
+    return Lists.map(aggregate.columns(), Expression::type);
+  }
+
+  /** Returns the number of {@code aggregate}, or null if it certainly has no copy. */
+  public @Nullable Integer findId(Aggregate aggregate) {
+    return aggregateCountsByTypes.getOrDefault(listTypes(aggregate), 0) > 1 ? getId(aggregate) : null;
+  }
+
+  private int getId(Relation relation) {
     Integer id = idsByRelation.get(relation);
     if (id == null) {
       id = idsByStructure.computeIfAbsent(describeStructure(relation), _ -> idsByStructure.size());
@@ -65,8 +88,7 @@ public final class SubplanIndex {
   }
 
   private void collectAggregates(Relation relation, Set<Integer> seen, Set<Integer> repeated) {
-    if (relation instanceof Aggregate && !seen.add(getId(relation))) {
-      repeated.add(getId(relation));
+    if (relation instanceof Aggregate aggregate && findId(aggregate) instanceof Integer id && !seen.add(id)) { repeated.add(id);
     } else {
       relation.inputs().forEach(input -> collectAggregates(input, seen, repeated));
     }

@@ -67,13 +67,13 @@ public final class PhysicalPlanner {
     }
     List<Stage> primary = planStages(relation, null);
     Map<FallbackTrigger, List<Stage>> fallbacks = new EnumMap<>(FallbackTrigger.class);
-    boolean isLarge = Estimator.findLargestTableRows(relation) >= MIN_FALLBACK_TABLE_ROWS;
-    for (FallbackTrigger trigger : FallbackTrigger.values()) {
-      if (isLarge) {
-        fallbacks.put(trigger, planStages(relation, trigger));
-      }
-    }
-    fallbacks.values().removeIf(primary::equals);
+    if (Estimator.findLargestTableRows(relation) >= MIN_FALLBACK_TABLE_ROWS) {
+  if (primary.stream().anyMatch(stage -> !stage.findNodes(PlanNode.Window.class).isEmpty())) {
+    fallbacks.put(FallbackTrigger.HOT_PARTITION, planStages(relation, FallbackTrigger.HOT_PARTITION));
+  }
+  fallbacks.put(FallbackTrigger.LARGE_BROADCAST, planStages(relation, FallbackTrigger.LARGE_BROADCAST));
+}
+fallbacks.values().removeIf(primary::equals);
     return new JobPlan(primary, fallbacks, schema);
   }
 
@@ -83,7 +83,7 @@ public final class PhysicalPlanner {
             .splitWindows(relation);
     StageBuilder earlierPlans = stages;
     TieBreakColumns tieBreaks = new TieBreakColumns();
-    SharedAggregates sharedAggregates = new SharedAggregates();
+    SharedAggregates sharedAggregates = new SharedAggregates(split);
     List<Stage> plan;
     // Each further pass has more columns or fewer partition keys, so the loop ends.
     boolean isConsistent;

@@ -27,14 +27,17 @@ final class SharedAggregates {
     }
   }
 
-  private final SubplanIndex subplans = new SubplanIndex();
+  private final SubplanIndex subplans;
   private final Map<Integer, Demand> demands = new HashMap<>();
   private final Set<Integer> plannedIds = new HashSet<>();
   private boolean isInconsistent;
 
-  /** Records one reader's demand, and returns that of all known readers. */
+  SharedAggregates(Relation root) { this.subplans = new SubplanIndex(root); }
+
+/** Records one reader's demand, and returns that of all known readers. */
   Demand addDemand(Aggregate aggregate, Demand demand) {
-    int id = subplans.getId(aggregate);
+    Integer id = subplans.findId(aggregate);
+if (id == null) { return demand; }
     Demand previous = demands.get(id);
     Demand merged = demands.merge(id, demand, Demand::merge);
     if (!plannedIds.add(id)) {

@@ -99,21 +99,22 @@ public final class AdaptiveSlicing {
 
   /**
    * Returns the size of an indivisible partition that would far outlast the rest of its stage, or
-   * 0.
+   * 0. The stage does {@code costFactor} times the usual work per byte.
    */
   public static long findStragglerBytes(
-      List<Input> inputs, int jobCoreCount, int clusterCoreCount) {
-    long bytes = findStragglerBytes(inputs, clusterCoreCount);
-    return bytes > LONG_TASK_BYTES ? bytes : findStragglerBytes(inputs, jobCoreCount);
+      List<Input> inputs, int jobCoreCount, int clusterCoreCount, int costFactor) {
+    long bytes = findStragglerBytes(inputs, clusterCoreCount, costFactor);
+    return bytes > LONG_TASK_BYTES ? bytes : findStragglerBytes(inputs, jobCoreCount, costFactor);
   }
 
-  private static long findStragglerBytes(List<Input> inputs, int coreCount) {
+  private static long findStragglerBytes(List<Input> inputs, int coreCount, int costFactor) {
     return inputs.stream()
         .filter(input -> input.divisibility == Divisibility.NONE)
         .map(input -> Arrays.stream(input.partitionBytes).summaryStatistics())
         .filter(
             sizes ->
-                sizes.getMax()
+                costFactor
+                        * sizes.getMax()
                         * (sizes.getCount() == 1
                             ? coreCount
                             : Math.min(coreCount, sizes.getCount()))

@@ -111,11 +111,14 @@ final class StageGraph {
         .filter(fallback -> !fallback.hasStage(stage.plan.id()))
         .filter(
             fallback ->
-                fallback.thresholdBytes()
+                fallback.thresholdBytes() / fallback.costFactor()
                     < switch (fallback.trigger()) {
                       case HOT_PARTITION ->
                           AdaptiveSlicing.findStragglerBytes(
-                              listPartitionedInputs(stage), jobCoreCount, clusterCoreCount);
+                              listPartitionedInputs(stage),
+                              jobCoreCount,
+                              clusterCoreCount,
+                              fallback.costFactor());
                       case LARGE_BROADCAST -> findLargestBroadcastBytes(stage);
                     })
         .findFirst();

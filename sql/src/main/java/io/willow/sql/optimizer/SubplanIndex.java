@@ -1,5 +1,6 @@
 package io.willow.sql.optimizer;
 
+import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
 import io.willow.sql.logical.Expressions;
 import io.willow.sql.logical.Lists;
@@ -13,6 +14,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers subplans by their structure, so that the copies of a CTE, view or subquery have one
@@ -29,7 +31,9 @@ public final class SubplanIndex {
   private final IdentityHashMap<Relation, Integer> idsByRelation = new IdentityHashMap<>();
   private final Map<Structure, Integer> idsByStructure = new HashMap<>();
 
-  /** Describing a subplan is costly, and most aggregations differ in their types from all others. */
+  /**
+   * Describing a subplan is costly, and most aggregations differ in their types from all others.
+   */
   private final Map<List<DataType>, Integer> aggregateCountsByTypes = new HashMap<>();
 
   public SubplanIndex(Relation root) {
@@ -49,7 +53,9 @@ public final class SubplanIndex {
 
   /** Returns the number of {@code aggregate}, or null if it certainly has no copy. */
   public @Nullable Integer findId(Aggregate aggregate) {
-    return aggregateCountsByTypes.getOrDefault(listTypes(aggregate), 0) > 1 ? getId(aggregate) : null;
+    return aggregateCountsByTypes.getOrDefault(listTypes(aggregate), 0) > 1
+        ? getId(aggregate)
+        : null;
   }
 
   private int getId(Relation relation) {
@@ -88,7 +94,10 @@ public final class SubplanIndex {
   }
 
   private void collectAggregates(Relation relation, Set<Integer> seen, Set<Integer> repeated) {
-    if (relation instanceof Aggregate aggregate && findId(aggregate) instanceof Integer id && !seen.add(id)) { repeated.add(id);
+    if (relation instanceof Aggregate aggregate
+        && findId(aggregate) instanceof Integer id
+        && !seen.add(id)) {
+      repeated.add(id);
     } else {
       relation.inputs().forEach(input -> collectAggregates(input, seen, repeated));
     }

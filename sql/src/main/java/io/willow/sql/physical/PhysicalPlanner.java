@@ -7,6 +7,7 @@ import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.FallbackTrigger;
 import io.willow.plan.JobPlan;
+import io.willow.plan.PlanNode;
 import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
 import io.willow.sql.logical.ColumnAllocator;
@@ -68,12 +69,14 @@ public final class PhysicalPlanner {
     List<Stage> primary = planStages(relation, null);
     Map<FallbackTrigger, List<Stage>> fallbacks = new EnumMap<>(FallbackTrigger.class);
     if (Estimator.findLargestTableRows(relation) >= MIN_FALLBACK_TABLE_ROWS) {
-  if (primary.stream().anyMatch(stage -> !stage.findNodes(PlanNode.Window.class).isEmpty())) {
-    fallbacks.put(FallbackTrigger.HOT_PARTITION, planStages(relation, FallbackTrigger.HOT_PARTITION));
-  }
-  fallbacks.put(FallbackTrigger.LARGE_BROADCAST, planStages(relation, FallbackTrigger.LARGE_BROADCAST));
-}
-fallbacks.values().removeIf(primary::equals);
+      if (primary.stream().anyMatch(stage -> !stage.findNodes(PlanNode.Window.class).isEmpty())) {
+        fallbacks.put(
+            FallbackTrigger.HOT_PARTITION, planStages(relation, FallbackTrigger.HOT_PARTITION));
+      }
+      fallbacks.put(
+          FallbackTrigger.LARGE_BROADCAST, planStages(relation, FallbackTrigger.LARGE_BROADCAST));
+    }
+    fallbacks.values().removeIf(primary::equals);
     return new JobPlan(primary, fallbacks, schema);
   }
 

@@ -40,6 +40,9 @@ SELECT (SELECT count(*) FROM clicks WHERE duration > 990) AS a, (SELECT max(pric
   (SELECT sum(price) FILTER (WHERE url IS NULL) FROM clicks WHERE duration + price < 0) AS c, (SELECT count(duration) FROM clicks) AS d;
 -- plan: UPPER.*Aggregate PARTIAL keys=\[0\] \[COUNT
 SELECT upper(substr(url, 1, 7)) AS prefix, count(*) AS a, avg(duration) AS b FROM clicks GROUP BY 1;
+-- The join discards the rows on which these arguments would fail.
+SELECT tier, max(price / duration) > 0 AS a, max(CAST(duration + 32000 AS SMALLINT)) AS b FROM clicks c JOIN accounts a
+  ON c.account_id = a.account_id AND duration BETWEEN tier + 1 AND tier + 700 GROUP BY tier;
 -- An argument that is not NULL for a padded row stays above the join.
 SELECT tier, sum(coalesce(duration, 7)) AS a, count(*) FILTER (WHERE url IS NULL) AS b, count(1) AS c
 FROM accounts LEFT JOIN clicks USING (account_id) GROUP BY tier;

@@ -5,8 +5,8 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.Vectors;
 import io.willow.columnar.row.RowLayout;
 import io.willow.exec.hash.KeyMatcher;
-import io.willow.format.StatisticsPruner;
 import io.willow.memory.Scratch;
+import io.willow.plan.Infallibility;
 import io.willow.plan.JoinType;
 import io.willow.plan.PlanNode;
 import java.util.ArrayList;
@@ -29,8 +29,7 @@ final class JoinSchema {
 
   JoinSchema(PlanNode.Join node) {
     this.type = node.joinType();
-    this.canResidualFail =
-        node.residual() != null && !StatisticsPruner.isAnalyzable(node.residual());
+    this.canResidualFail = node.residual() != null && !Infallibility.isInfallible(node.residual());
     this.nullSafeKeys = node.nullSafeKeys();
     this.probeKeys = node.probeKeys().stream().mapToInt(Integer::intValue).toArray();
     this.buildKeys = node.buildKeys().stream().mapToInt(Integer::intValue).toArray();

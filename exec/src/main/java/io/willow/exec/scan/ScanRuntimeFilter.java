@@ -1,5 +1,6 @@
 package io.willow.exec.scan;
 
+
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.exec.RuntimeFilter;
@@ -7,6 +8,7 @@ import io.willow.format.ColumnStatistics;
 import io.willow.format.ScanFilter;
 import io.willow.format.StatisticsPruner;
 import io.willow.plan.Expression;
+import io.willow.plan.Infallibility;
 import io.willow.plan.PlanNode;
 import io.willow.plan.ScalarFunction;
 import java.util.ArrayList;
@@ -35,7 +37,7 @@ final class ScanRuntimeFilter implements ScanFilter {
     this.inner = inner;
     this.filter = filter;
     this.keyColumns = filter.columns().stream().mapToInt(Integer::intValue).toArray();
-    if (scan.filters().stream().allMatch(StatisticsPruner::isAnalyzable)) {
+    if (scan.filters().stream().allMatch(Infallibility::isInfallible)) {
       for (RuntimeFilter.KeyRange range : filter.ranges()) {
         addBound(range.keyIndex(), ScalarFunction.GREATER_THAN_OR_EQUAL, range.minimum());
         addBound(range.keyIndex(), ScalarFunction.LESS_THAN_OR_EQUAL, range.maximum());

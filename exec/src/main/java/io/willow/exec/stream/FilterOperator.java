@@ -6,16 +6,16 @@ import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.RuntimeFilter;
 import io.willow.exec.expression.PredicateEvaluator;
-import io.willow.format.StatisticsPruner;
 import io.willow.memory.Scratch;
 import io.willow.plan.Expression;
+import io.willow.plan.Infallibility;
 
 /** Narrows the selection of each batch to the rows for which {@code predicate} is true. */
 public record FilterOperator(OperatorContext context, Operator input, Expression predicate)
     implements Operator {
   @Override
   public void addRuntimeFilter(RuntimeFilter filter) {
-    if (StatisticsPruner.isAnalyzable(predicate)) {
+    if (Infallibility.isInfallible(predicate)) {
       input.addRuntimeFilter(filter);
     }
   }

@@ -4,8 +4,8 @@ import io.willow.exec.BatchSink;
 import io.willow.exec.Operator;
 import io.willow.exec.OperatorContext;
 import io.willow.exec.RuntimeFilter;
-import io.willow.format.StatisticsPruner;
 import io.willow.plan.Expression;
+import io.willow.plan.Infallibility;
 import java.util.List;
 
 /** Computes expressions. */
@@ -18,7 +18,7 @@ public record ProjectOperator(OperatorContext context, Operator input, List<Expr
 
   @Override
   public void addRuntimeFilter(RuntimeFilter filter) {
-    if (expressions.stream().allMatch(StatisticsPruner::isAnalyzable)) {
+    if (expressions.stream().allMatch(Infallibility::isInfallible)) {
       filter.forwardTo(
           input,
           expressions.stream()

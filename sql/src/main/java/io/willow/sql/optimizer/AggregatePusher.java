@@ -12,6 +12,7 @@ import io.willow.columnar.DataType;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Infallibility;
 import io.willow.plan.JoinType;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.ColumnAllocator;

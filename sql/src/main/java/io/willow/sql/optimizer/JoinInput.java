@@ -4,6 +4,7 @@ import static io.willow.sql.logical.Expressions.readsOnly;
 
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Infallibility;
 import io.willow.plan.JoinType;
 import io.willow.sql.logical.Equality;
 import io.willow.sql.logical.Relation;

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Infallibility;
 import io.willow.sql.logical.ColumnAllocator;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Measure;

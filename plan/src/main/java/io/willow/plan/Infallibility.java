@@ -1,20 +1,19 @@
-package io.willow.sql.optimizer;
+package io.willow.plan;
 
 import io.willow.columnar.DataType;
-import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.Literal;
-import io.willow.plan.ScalarFunction;
-import io.willow.plan.TypeCoercion;
-import io.willow.sql.logical.Expressions;
 import java.util.List;
 
-/** Tells which expressions may be evaluated on rows that the query would have discarded first. */
-final class Infallibility {
+/**
+ * Tells which expressions may be evaluated on rows that the query would have discarded first, or
+ * skipped for rows that it will discard.
+ */
+public final class Infallibility {
   private Infallibility() {}
 
   /** Returns true only if {@code expression} raises no error on any row. */
-  static boolean isInfallible(Expression expression) {
+  public static boolean isInfallible(Expression expression) {
     if (!(expression
         instanceof Call(ScalarFunction function, List<Expression> arguments, DataType type))) {
       return true;
@@ -23,6 +22,13 @@ final class Infallibility {
         && switch (function) {
           case AND, OR, NOT, CASE, IF, COALESCE, NULLIF, GREATEST, LEAST, IN -> true;
           case IS_NULL, IS_NOT_NULL, IS_TRUE, IS_FALSE, IS_DISTINCT_FROM, IS_NOT_DISTINCT_FROM ->
+              true;
+          case EQUAL,
+              NOT_EQUAL,
+              LESS_THAN,
+              LESS_THAN_OR_EQUAL,
+              GREATER_THAN,
+              GREATER_THAN_OR_EQUAL ->
               true;
           case LENGTH, OCTET_LENGTH, STARTS_WITH, ENDS_WITH, CONTAINS, SUBSTRING -> true;
           case YEAR, QUARTER, MONTH, DAY, DAY_OF_WEEK, WEEKDAY, HOUR, MINUTE -> true;
@@ -33,7 +39,7 @@ final class Infallibility {
               arguments.size() == 2
                   && arguments.getLast() instanceof Literal(String pattern, _)
                   && !pattern.contains("\\");
-          default -> Expressions.COMPARISONS.contains(function);
+          default -> false;
         };
   }
 
@@ -58,6 +64,6 @@ final class Infallibility {
           && decimal.precision() - decimal.scale() <= target.precision() - target.scale();
     }
     return (source.isNumeric() && target.equals(DataType.DOUBLE))
-        || (source.isTimestamp() && target.equals(DataType.DATE));
+        || (source.isDatetime() && target.isDatetime());
   }
 }

@@ -78,13 +78,20 @@ public final class Estimator {
     return estimate.getRowCount() * Math.max(Long.BYTES, rowBytes);
   }
 
-  /** Estimates the rows without trusting that joins, key filters and grouping remove any. */
+  /** Estimates the rows without trusting that joins and key filters remove any. */
   public double estimateUnreducedRows(Relation relation, boolean trustsScanFilters) {
     double rowCount = estimateRows(relation);
     return switch (relation) {
       case Filter(Relation.Scan _, _) when trustsScanFilters -> rowCount;
       case Relation.Limit _ -> rowCount;
-      case Aggregate aggregate when aggregate.keys().isEmpty() -> rowCount;
+      case Aggregate aggregate ->
+          Math.max(
+              rowCount,
+              Math.min(
+                  estimateUnreducedRows(aggregate.input(), trustsScanFilters),
+                  trustsScanFilters || aggregate.keys().isEmpty()
+                      ? estimateDomainSize(aggregate.input(), aggregate.keys())
+                      : Double.POSITIVE_INFINITY));
       case Relation.KeyFilter filter -> estimateUnreducedRows(filter.input(), trustsScanFilters);
       default ->
           relation.inputs().stream()

@@ -44,7 +44,10 @@ record PercentileSelector(ColumnAllocator allocator, Estimator estimator, Aggreg
   private static final double MIN_ROWS = 1_000_000;
   private static final double MIN_ROWS_PER_GROUP = 2_000;
   private static final double MIN_ROWS_PER_BUCKET = 40;
-  private static final double MAX_BUCKET_COUNT = 512;
+
+  /** A bucket is a TINYINT, which shows the estimator that the list of buckets is small. */
+  private static final double MAX_BUCKET_COUNT = Byte.MAX_VALUE;
+
   private static final int MAX_ARGUMENT_COUNT = 4;
 
   /** One pass over so few distinct values is cheaper than two. */
@@ -111,7 +114,7 @@ record PercentileSelector(ColumnAllocator allocator, Estimator estimator, Aggreg
 
   private Relation selectPercentiles(Measure count, double bucketCount) {
     ColumnReference value = count.arguments().getFirst();
-    ColumnReference bucket = allocator.createColumn(DataType.INTEGER);
+    ColumnReference bucket = allocator.createColumn(DataType.TINYINT);
     Relation rows =
         Project.appendColumns(aggregate.input(), Map.of(bucket, createBucket(value, bucketCount)));
     List<ColumnReference> bucketKeys = Lists.concat(aggregate.keys(), List.of(bucket));
@@ -230,7 +233,7 @@ record PercentileSelector(ColumnAllocator allocator, Estimator estimator, Aggreg
     Expression root = createCall(ScalarFunction.SQRT, createCall(ScalarFunction.SQRT, clamped));
     return createCast(
         createOperation(ScalarFunction.MULTIPLY, root, createDouble(bucketCount)),
-        DataType.INTEGER);
+        DataType.TINYINT);
   }
 
   private static Literal createDouble(double value) {

@@ -9,6 +9,7 @@ import io.willow.plan.EvaluationMode;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.Expression.Literal;
 import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Lists;
 import java.util.Collection;
@@ -53,7 +54,10 @@ final class RelationEstimate {
     return switch (expression) {
       case ColumnReference column ->
           findColumn(column).orElseGet(() -> ColumnEstimate.createUnknown(rowCount, rowCount));
-      case Call call when call.function() == ScalarFunction.CAST && call.type().isNumeric() ->
+      case Call call
+          when call.function() == ScalarFunction.CAST
+              && call.type().isNumeric()
+              && !call.type().equals(DataType.TINYINT) ->
           estimateExpression(call.arguments().getFirst());
       default -> {
         Set<ColumnReference> arguments = findColumns(expression);
@@ -81,10 +85,18 @@ final class RelationEstimate {
     if (expression.type().equals(DataType.BOOLEAN)) {
       return 2;
     }
+    if (expression instanceof Call && expression.type().equals(DataType.TINYINT)) {
+      return 1 << Byte.SIZE;
+    }
     if (!(expression instanceof Call call) || call.arguments().isEmpty()) {
       return 1;
     }
     return switch (call.function()) {
+      case MODULO, PMOD ->
+          call.type().isInteger()
+                  && call.arguments().getLast() instanceof Literal(Number divisor, _)
+              ? Math.max(1, Math.abs(divisor.doubleValue()))
+              : Double.POSITIVE_INFINITY;
       case QUARTER -> 4;
       case DAY_OF_WEEK, WEEKDAY -> 7;
       case MONTH -> 12;

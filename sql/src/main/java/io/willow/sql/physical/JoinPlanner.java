@@ -31,6 +31,9 @@ final class JoinPlanner {
   /** NULL keys match nothing and would all go to one partition. */
   private static final double MIN_FILTERED_NULL_FRACTION = 0.002;
 
+  private static final double MAX_OVERLAPPED_ROWS = 1_000_000;
+  private static final double MIN_OVERLAP_RATIO = 10;
+
   private final FragmentPlanner planner;
   private final StageBuilder stages;
   private final Estimator estimator;
@@ -158,7 +161,7 @@ final class JoinPlanner {
         estimator.estimateDistinctCount(
             build.source.getRelation(),
             Lists.map(equalities, build.source.isLeft() ? Equality::left : Equality::right));
-    if (!probeHashKeys.isEmpty() || !shouldFilterByKeys(probe, keyCount)) {
+    if (!probeHashKeys.isEmpty() || !shouldFilterByKeys(probe, build, keyCount)) {
       return createJoin(type, partitionInput(probe, keyIndexes), partitionInput(build, keyIndexes));
     }
     // Both the filter and the join read the build input, so it is computed once, before a shuffle.
@@ -176,8 +179,15 @@ final class JoinPlanner {
   }
 
   /** Returns whether to drop the probe rows that the join would reject before they are shuffled. */
-  private boolean shouldFilterByKeys(Input probe, double keyCount) {
-    return probe.source.discardsUnmatchedRows()
+  private boolean shouldFilterByKeys(Input probe, Input build, double keyCount) {
+    double scannedRows = estimator.estimateScannedRows(probe.source.getRelation());
+    // A small probe input is shuffled while the build input still runs, unless it waits for a
+    // filter.
+    return scannedRows
+            >= Math.min(
+                MAX_OVERLAPPED_ROWS,
+                estimator.estimateScannedRows(build.source.getRelation()) / MIN_OVERLAP_RATIO)
+        && probe.source.discardsUnmatchedRows()
         && !equalities.isEmpty()
         && equalities.stream().noneMatch(Equality::nullSafe)
         && KeyFilterPolicy.isWorthwhile(

@@ -19,6 +19,8 @@ final class ColumnProfiler {
   /** A chunk that repeats its values this often probably holds every value within its range. */
   private static final double SATURATED_REPEAT_COUNT = 50;
 
+  private static final int SHORT_CHUNK_RATIO = 8;
+
   private final DataType type;
   private double rowCount;
   private double nullCount;
@@ -61,9 +63,12 @@ final class ColumnProfiler {
     double valueCount = (double) (chunk.valueCount() - chunk.nullCount());
     double distinctCount = Math.min(valueCount, (double) chunk.estimatedDistinctCount());
     nullCount += (double) chunk.nullCount();
-    chunkCount++;
-    if (statistics.min() != null) {
-      chunkMinimums.add(statistics.min());
+    // The short last chunk of a file lacks most values, also if the table is not sorted.
+    if (SHORT_CHUNK_RATIO * valueCount >= mostDiverseSample.valueCount) {
+      chunkCount++;
+      if (statistics.min() != null) {
+        chunkMinimums.add(statistics.min());
+      }
     }
     // A dictionary hides the lengths of repeated values, but the bounds are two of those values.
     double boundBytes =

@@ -74,14 +74,6 @@ public enum AggregateFunction {
     return this == COLLECT_LIST || this == COLLECT_SET || this == STRING_AGG;
   }
 
-  /** Returns whether this is a variance, a deviation, a covariance or a correlation. */
-  public boolean isMoment() {
-    return switch (this) {
-      case VAR_POP, VAR_SAMP, STDDEV_POP, STDDEV_SAMP, COVAR_POP, COVAR_SAMP, CORR -> true;
-      default -> false;
-    };
-  }
-
   /** Returns the lower-case names under which SQL calls this function. */
   public List<String> getSqlNames() {
     if (this == COUNT_DISTINCT

@@ -99,22 +99,21 @@ public final class AdaptiveSlicing {
 
   /**
    * Returns the size of an indivisible partition that would far outlast the rest of its stage, or
-   * 0. The stage does {@code costFactor} times the usual work per byte.
+   * 0.
    */
   public static long findStragglerBytes(
-      List<Input> inputs, int jobCoreCount, int clusterCoreCount, int costFactor) {
-    long bytes = findStragglerBytes(inputs, clusterCoreCount, costFactor);
-    return bytes > LONG_TASK_BYTES ? bytes : findStragglerBytes(inputs, jobCoreCount, costFactor);
+      List<Input> inputs, int jobCoreCount, int clusterCoreCount) {
+    long bytes = findStragglerBytes(inputs, clusterCoreCount);
+    return bytes > LONG_TASK_BYTES ? bytes : findStragglerBytes(inputs, jobCoreCount);
   }
 
-  private static long findStragglerBytes(List<Input> inputs, int coreCount, int costFactor) {
+  private static long findStragglerBytes(List<Input> inputs, int coreCount) {
     return inputs.stream()
         .filter(input -> input.divisibility == Divisibility.NONE)
         .map(input -> Arrays.stream(input.partitionBytes).summaryStatistics())
         .filter(
             sizes ->
-                costFactor
-                        * sizes.getMax()
+                sizes.getMax()
                         * (sizes.getCount() == 1
                             ? coreCount
                             : Math.min(coreCount, sizes.getCount()))

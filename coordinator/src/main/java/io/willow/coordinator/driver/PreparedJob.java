@@ -22,13 +22,8 @@ public record PreparedJob(
     CatalogChange change,
     @Nullable Committer committer,
     Result result) {
-  /**
-   * The job's stages once {@code trigger} is observed with more than {@code thresholdBytes}.
-   *
-   * @param costFactor how many times the usual work each of those bytes causes
-   */
-  public record Fallback(
-      FallbackTrigger trigger, long thresholdBytes, int costFactor, List<PreparedStage> stages) {
+  /** The job's stages once {@code trigger} is observed with more than {@code thresholdBytes}. */
+  public record Fallback(FallbackTrigger trigger, long thresholdBytes, List<PreparedStage> stages) {
     boolean hasStage(int stageId) {
       return stages.stream().anyMatch(stage -> stage.id() == stageId);
     }

@@ -111,14 +111,11 @@ final class StageGraph {
         .filter(fallback -> !fallback.hasStage(stage.plan.id()))
         .filter(
             fallback ->
-                fallback.thresholdBytes() / fallback.costFactor()
+                fallback.thresholdBytes()
                     < switch (fallback.trigger()) {
                       case HOT_PARTITION ->
                           AdaptiveSlicing.findStragglerBytes(
-                              listPartitionedInputs(stage),
-                              jobCoreCount,
-                              clusterCoreCount,
-                              fallback.costFactor());
+                              listPartitionedInputs(stage), jobCoreCount, clusterCoreCount);
                       case LARGE_BROADCAST -> findLargestBroadcastBytes(stage);
                     })
         .findFirst();

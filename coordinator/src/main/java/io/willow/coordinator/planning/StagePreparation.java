@@ -7,7 +7,6 @@ import io.willow.coordinator.driver.PreparedStage;
 import io.willow.coordinator.driver.SplitList;
 import io.willow.coordinator.runtime.Fingerprints;
 import io.willow.coordinator.state.CatalogChange;
-import io.willow.plan.AggregateCall;
 import io.willow.plan.FallbackTrigger;
 import io.willow.plan.HeapEstimate;
 import io.willow.plan.JobPlan;
@@ -22,7 +21,6 @@ import io.willow.plan.Stage;
 import io.willow.plan.StageOutput;
 import io.willow.plan.TableTarget;
 import io.willow.plan.WideRowMinimum;
-import io.willow.plan.WindowCall;
 import io.willow.rpc.codec.RecordCodec;
 import io.willow.scheduler.AdaptiveSlicing;
 import io.willow.spi.ExternalTransaction;
@@ -41,9 +39,6 @@ import java.util.stream.Stream;
 /** Resolves the scans of a plan to splits, and reduces its stages to what a driver needs. */
 final class StagePreparation {
   private static final RecordCodec<Stage> STAGE_CODEC = RecordCodec.of(Stage.class);
-
-  /** A variance per row costs several sorts, and a split repeats only the sort. */
-  private static final int MOVING_MOMENTS_COST_FACTOR = 4;
 
   private static final int SAMPLE_STRIDE = 8;
   private static final int MIN_SAMPLE_SPLITS = 16;
@@ -69,9 +64,6 @@ final class StagePreparation {
                                 ? context.getBroadcastPolicy().getMaxHarmlessBytes()
                                 : AdaptiveSlicing.MIN_FALLBACK_BYTES)
                             / context.getSizeFactor(),
-                        entry.getKey() == FallbackTrigger.HOT_PARTITION && hasMovingMoments(plan)
-                            ? MOVING_MOMENTS_COST_FACTOR
-                            : 1,
                         entry.getValue().stream().map(prepareOnce).toList()))
             .toList();
     long fingerprint =
@@ -91,17 +83,6 @@ final class StagePreparation {
             new CatalogChange.None(),
             new TransactionCommitter((ExternalTransaction) transaction),
             result);
-  }
-
-  private static boolean hasMovingMoments(JobPlan plan) {
-    return plan.stages().stream()
-        .flatMap(stage -> stage.findNodes(PlanNode.Window.class).stream())
-        .flatMap(window -> window.calls().stream())
-        .anyMatch(
-            call ->
-                call.aggregate() instanceof AggregateCall aggregate
-                    && aggregate.function().isMoment()
-                    && !call.frame().equals(WindowCall.WHOLE_PARTITION));
   }
 
   private static Stage setTarget(Stage stage, TableTarget target) {

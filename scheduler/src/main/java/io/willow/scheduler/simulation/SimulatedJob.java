@@ -118,10 +118,7 @@ final class SimulatedJob implements ShuffleAdmission.Job {
     if (stage.model.hasWindow()
         && !stage.usesFallbackPlan
         && AdaptiveSlicing.findStragglerBytes(
-                createInputs(stage.model, scale),
-                share.coreCount(),
-                clusterCoreCount,
-                /* costFactor= */ 1)
+                createInputs(stage.model, scale), share.coreCount(), clusterCoreCount)
             > AdaptiveSlicing.MIN_FALLBACK_BYTES) {
       stage.usesFallbackPlan = true;
       for (SimulatedStage producer : new LinkedHashSet<>(stage.producers)) {

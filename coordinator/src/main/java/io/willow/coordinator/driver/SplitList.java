@@ -47,12 +47,6 @@ public final class SplitList {
   /** A smaller stored file is not worth a task boundary. */
   private static final long MIN_LARGE_BLOCK_BYTES = 2 << 20;
 
-  /** A larger table has so many tasks that any share of them occupies the cluster. */
-  private static final int MAX_INTERLEAVED_SPLIT_COUNT = 2048;
-
-  /** Each of 64 interleaved ranges may open a file once more. */
-  private static final int RANGE_INDEX_BITS = 6;
-
   private final MemorySegment content;
   private final boolean hasStoredFiles;
   private final long[] pageEndOffsets;
@@ -104,30 +98,6 @@ public final class SplitList {
 
   public ScanSplit readSplit(int index) {
     return getPages(index, index + 1).decodeSplits().getFirst();
-  }
-
-  /**
-   * Reorders ranges of adjacent splits so that each task gets some from all over the table. A
-   * join's runtime filter on a date then leaves every task a share of the work, instead of one task
-   * all. Stored files stay in order, because tasks run where their replicas are.
-   */
-  public SplitList interleaveRanges() {
-    if (hasStoredFiles
-        || splitCount <= PAGE_SPLIT_COUNT
-        || splitCount > MAX_INTERLEAVED_SPLIT_COUNT) {
-      return this;
-    }
-    List<ScanSplit> splits = getPages(0, splitCount).decodeSplits();
-    return collect(
-        IntStream.range(0, 1 << RANGE_INDEX_BITS)
-            .map(position -> Integer.reverse(position) >>> (Integer.SIZE - RANGE_INDEX_BITS))
-            .mapToObj(
-                range ->
-                    splits.subList(
-                        (range * splitCount) >> RANGE_INDEX_BITS,
-                        ((range + 1) * splitCount) >> RANGE_INDEX_BITS))
-            .flatMap(List::stream)
-            .iterator());
   }
 
   private SplitPages getPages(int first, int end) {

@@ -10,7 +10,6 @@ import io.willow.coordinator.state.CatalogChange;
 import io.willow.plan.FallbackTrigger;
 import io.willow.plan.HeapEstimate;
 import io.willow.plan.JobPlan;
-import io.willow.plan.JoinType;
 import io.willow.plan.MemoryMinimums;
 import io.willow.plan.PhasePlan;
 import io.willow.plan.PlanNode;
@@ -106,12 +105,7 @@ final class StagePreparation {
           RangeTable.parseName(scan.table())
               .map(table -> SplitList.collect(table.streamSplits().iterator()))
               .orElseGet(() -> context.planSplits(scan));
-      scans.add(
-          new PreparedStage.Scan(
-              scan.id(),
-              scan.sampled()
-                  ? sampleSplits(splits)
-                  : mayPruneAtRunTime(stage) ? splits.interleaveRanges() : splits));
+      scans.add(new PreparedStage.Scan(scan.id(), scan.sampled() ? sampleSplits(splits) : splits));
     }
     PreparedStage.Output output =
         switch (stage.output()) {
@@ -146,16 +140,6 @@ final class StagePreparation {
                 _ ->
                     computeMinimumBytes(
                         stage, pageBytes, scan -> requireNonNull(splitsByNode.get(scan.id())))));
-  }
-
-  /** A stage that writes rows keeps their order, by which later scans prune. */
-  private static boolean mayPruneAtRunTime(Stage stage) {
-    return (stage.output() instanceof StageOutput.Hash
-            || stage.output() instanceof StageOutput.Single)
-        && stage.findNodes(PlanNode.Join.class).stream()
-            .anyMatch(
-                join ->
-                    join.joinType() == JoinType.INNER || join.joinType() == JoinType.PROBE_SEMI);
   }
 
   private static long computeMinimumBytes(

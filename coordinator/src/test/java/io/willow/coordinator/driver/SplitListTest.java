@@ -53,22 +53,6 @@ class SplitListTest {
     assertThat(nextIndex).isEqualTo(splitCount);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {40, 100, 2_000})
-  void interleavingGivesEachTaskAShareOfEveryPartOfTheTable(int splitCount) {
-    List<ScanSplit> original =
-        IntStream.range(0, splitCount).mapToObj(SplitListTest::createSplit).toList();
-    SplitList splits = createList(splitCount).interleaveRanges();
-    List<Integer> indexes =
-        IntStream.range(0, splits.size())
-            .mapToObj(splits::readSplit)
-            .map(original::indexOf)
-            .toList();
-    assertThat(indexes).hasSize(splitCount).doesNotHaveDuplicates().doesNotContain(-1);
-    assertThat(indexes.subList(0, splitCount / 2).stream().map(index -> 4 * index / splitCount))
-        .contains(0, 1, 2, 3);
-  }
-
   @Test
   void fingerprintFollowsTheContent() {
     assertThat(createList(100).getFingerprint())

@@ -1,6 +1,5 @@
 package io.willow.exec.scan;
 
-
 import io.willow.columnar.Batch;
 import io.willow.columnar.DataType;
 import io.willow.exec.RuntimeFilter;

@@ -49,9 +49,10 @@ public final class Estimator {
   private final Map<PlanNode.Scan, Double> scannedFractions = new HashMap<>();
 
   /** By the conjuncts of a scan, which rewrites keep. */
-private final IdentityHashMap<List<Expression>, Double> scannedRowCounts = new IdentityHashMap<>();
+  private final IdentityHashMap<List<Expression>, Double> scannedRowCounts =
+      new IdentityHashMap<>();
 
-private record TableColumn(String table, Field column) {}
+  private record TableColumn(String table, Field column) {}
 
   public Estimator(PlanningContext context) {
     this.context = context;
@@ -103,7 +104,9 @@ private record TableColumn(String table, Field column) {}
   public double estimateScannedRows(Relation relation) {
     return switch (relation) {
       case Relation.Scan _ -> estimateRows(relation);
-      case Filter(Relation.Scan scan, List<Expression> conjuncts) -> scannedRowCounts.computeIfAbsent(conjuncts, _ -> estimateRows(scan) * estimateScannedFraction(scan, conjuncts));
+      case Filter(Relation.Scan scan, List<Expression> conjuncts) ->
+          scannedRowCounts.computeIfAbsent(
+              conjuncts, _ -> estimateRows(scan) * estimateScannedFraction(scan, conjuncts));
       default -> relation.inputs().stream().mapToDouble(this::estimateScannedRows).sum();
     };
   }

@@ -149,7 +149,9 @@ record SemiJoinReducer(Estimator estimator, SubplanIndex subplans, Set<Integer> 
     boolean isScan = relation instanceof Filter filter && filter.input() instanceof Relation.Scan;
     // The copies of an aggregation run once, unless one of them is filtered.
     boolean isShared =
-        relation instanceof Aggregate aggregate && subplans.findId(aggregate) instanceof Integer id && repeatedIds.contains(id);
+        relation instanceof Aggregate aggregate
+            && subplans.findId(aggregate) instanceof Integer id
+            && repeatedIds.contains(id);
     if (!isScan && !isShared && findInputKey(relation, key) instanceof ColumnReference inputKey) {
       boolean shufflesInput =
           isShuffled

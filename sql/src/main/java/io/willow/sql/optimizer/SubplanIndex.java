@@ -31,7 +31,9 @@ public final class SubplanIndex {
   private final IdentityHashMap<Relation, Integer> idsByRelation = new IdentityHashMap<>();
   private final Map<Structure, Integer> idsByStructure = new HashMap<>();
 
-  /** Describing a subplan is costly, and most aggregations differ in their types from all others. */
+  /**
+   * Describing a subplan is costly, and most aggregations differ in their types from all others.
+   */
   private final Map<List<DataType>, Integer> aggregateCountsByTypes = new HashMap<>();
 
   public SubplanIndex(Relation root) {
@@ -51,7 +53,9 @@ public final class SubplanIndex {
 
   /** Returns the number of {@code aggregate}, or null if it certainly has no copy. */
   public @Nullable Integer findId(Aggregate aggregate) {
-    return aggregateCountsByTypes.getOrDefault(listTypes(aggregate), 0) > 1 ? getId(aggregate) : null;
+    return aggregateCountsByTypes.getOrDefault(listTypes(aggregate), 0) > 1
+        ? getId(aggregate)
+        : null;
   }
 
   private int getId(Relation relation) {
@@ -90,7 +94,10 @@ public final class SubplanIndex {
   }
 
   private void collectAggregates(Relation relation, Set<Integer> seen, Set<Integer> repeated) {
-    if (relation instanceof Aggregate aggregate && findId(aggregate) instanceof Integer id && !seen.add(id)) { repeated.add(id);
+    if (relation instanceof Aggregate aggregate
+        && findId(aggregate) instanceof Integer id
+        && !seen.add(id)) {
+      repeated.add(id);
     } else {
       relation.inputs().forEach(input -> collectAggregates(input, seen, repeated));
     }

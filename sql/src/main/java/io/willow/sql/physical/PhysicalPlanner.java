@@ -69,12 +69,14 @@ public final class PhysicalPlanner {
     List<Stage> primary = planStages(relation, null);
     Map<FallbackTrigger, List<Stage>> fallbacks = new EnumMap<>(FallbackTrigger.class);
     if (Estimator.findLargestTableRows(relation) >= MIN_FALLBACK_TABLE_ROWS) {
-  if (primary.stream().anyMatch(stage -> !stage.findNodes(PlanNode.Window.class).isEmpty())) {
-    fallbacks.put(FallbackTrigger.HOT_PARTITION, planStages(relation, FallbackTrigger.HOT_PARTITION));
-  }
-  fallbacks.put(FallbackTrigger.LARGE_BROADCAST, planStages(relation, FallbackTrigger.LARGE_BROADCAST));
-}
-fallbacks.values().removeIf(primary::equals);
+      if (primary.stream().anyMatch(stage -> !stage.findNodes(PlanNode.Window.class).isEmpty())) {
+        fallbacks.put(
+            FallbackTrigger.HOT_PARTITION, planStages(relation, FallbackTrigger.HOT_PARTITION));
+      }
+      fallbacks.put(
+          FallbackTrigger.LARGE_BROADCAST, planStages(relation, FallbackTrigger.LARGE_BROADCAST));
+    }
+    fallbacks.values().removeIf(primary::equals);
     return new JobPlan(primary, fallbacks, schema);
   }
 

@@ -33,12 +33,16 @@ final class SharedAggregates {
   private final Set<Integer> plannedIds = new HashSet<>();
   private boolean isInconsistent;
 
-  SharedAggregates(Relation root) { this.subplans = new SubplanIndex(root); }
+  SharedAggregates(Relation root) {
+    this.subplans = new SubplanIndex(root);
+  }
 
-/** Records one reader's demand, and returns that of all known readers. */
+  /** Records one reader's demand, and returns that of all known readers. */
   Demand addDemand(Aggregate aggregate, Demand demand) {
     Integer id = subplans.findId(aggregate);
-if (id == null) { return demand; }
+    if (id == null) {
+      return demand;
+    }
     Demand previous = demands.get(id);
     Demand merged = demands.merge(id, demand, Demand::merge);
     if (!plannedIds.add(id)) {

@@ -6,7 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** P2 for commits to a catalog outside the cluster, under random faults and cancellations. */
+/**
+ * P2 for commits to a catalog or a directory outside the cluster, under random faults and
+ * cancellations.
+ */
 class OutsideCommitSimulationTest {
   private static final int SEED_COUNT = Integer.getInteger("willow.simulation.outside-seeds", 40);
 
@@ -21,6 +24,15 @@ class OutsideCommitSimulationTest {
     int recoveryCount =
         IntStream.range(0, SEED_COUNT).map(seed -> runScenario(seed, ProtocolBug.NONE)).sum();
     assertThat(recoveryCount).isGreaterThan(SEED_COUNT);
+  }
+
+  @Test
+  void recoveryThatLeavesStagedFilesIsDetected() {
+    assertThatThrownBy(
+            () ->
+                IntStream.range(0, 400)
+                    .forEach(seed -> runScenario(seed, ProtocolBug.SKIP_STAGED_FILES)))
+        .hasMessageContaining("a job ended before its files were in place");
   }
 
   @Test

@@ -14,12 +14,16 @@ import java.util.function.Supplier;
 /**
  * A catalog outside the cluster with one compare-and-set register, and its connector. Requests may
  * arrive long after their sender has given up or died, and replies may be lost.
+ *
+ * <p>A job with an odd id writes a directory instead. The register is then its next commit record,
+ * after which any driver must still move the files into place, one request each.
  */
 final class SimulatedCatalog {
   private static final String CONNECTOR = "model";
 
   private final SimulatedCluster cluster;
   private final Map<Long, List<WrittenBlock>> commits = new HashMap<>();
+  private final Map<Long, Integer> movedFileCounts = new HashMap<>();
   private long version;
   int recoveryCount;
 
@@ -29,7 +33,25 @@ final class SimulatedCatalog {
 
   /** Returns the files that the job committed, or null. */
   List<WrittenBlock> findCommit(long jobId) {
+    InvariantChecker.check(
+        !hasStagedFiles(jobId), "a job ended before its files were in place", jobId);
     return commits.get(jobId);
+  }
+
+  private static boolean writesDirectory(long jobId) {
+    return jobId % 2 == 1;
+  }
+
+  private boolean hasStagedFiles(long jobId) {
+    return writesDirectory(jobId)
+        && movedFileCounts.getOrDefault(jobId, 0) < commits.getOrDefault(jobId, List.of()).size();
+  }
+
+  private CompletableFuture<Boolean> moveFiles(SimulatedProcess process, long jobId) {
+    return hasStagedFiles(jobId)
+        ? call(process, () -> movedFileCounts.merge(jobId, 1, Integer::sum))
+            .thenCompose(_ -> moveFiles(process, jobId))
+        : CompletableFuture.completedFuture(true);
   }
 
   Committer createCommitter(SimulatedProcess process, long jobId) {
@@ -38,7 +60,13 @@ final class SimulatedCatalog {
       public CompletableFuture<?> commitFiles(List<WrittenBlock> files, DriverLog log) {
         return call(process, () -> version)
             .thenCompose(base -> log.beginAttempt(CONNECTOR, Map.of()).thenApply(_ -> base))
-            .thenCompose(base -> call(process, () -> applyCommit(base, jobId, files)));
+            .thenCompose(
+                base ->
+                    writesDirectory(jobId)
+                        ? log.awaitReaders().thenApply(_ -> base)
+                        : CompletableFuture.completedFuture(base))
+            .thenCompose(base -> call(process, () -> applyCommit(base, jobId, files)))
+            .thenCompose(_ -> moveFiles(process, jobId));
       }
 
       @Override
@@ -69,9 +97,12 @@ final class SimulatedCatalog {
     return call(process, () -> Map.entry(version, commits.containsKey(jobId)))
         .thenCompose(
             state ->
-                state.getValue() || cluster.bug == ProtocolBug.SKIP_OUTSIDE_FENCE
-                    ? CompletableFuture.completedFuture(state.getValue())
-                    : call(process, () -> advanceVersion(state.getKey())).thenApply(_ -> false));
+                state.getValue() && cluster.bug != ProtocolBug.SKIP_STAGED_FILES
+                    ? moveFiles(process, jobId)
+                    : state.getValue() || cluster.bug == ProtocolBug.SKIP_OUTSIDE_FENCE
+                        ? CompletableFuture.completedFuture(state.getValue())
+                        : call(process, () -> advanceVersion(state.getKey()))
+                            .thenApply(_ -> false));
   }
 
   private <T> CompletableFuture<T> call(SimulatedProcess process, Supplier<T> operation) {

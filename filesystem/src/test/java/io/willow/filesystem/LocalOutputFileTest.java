@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -15,9 +17,14 @@ class LocalOutputFileTest {
     int writeBytes = 256 << 10;
     int writeCount = 400;
     ByteBuffer buffer = ByteBuffer.allocate(writeBytes);
-    try (OutputFile file = new LocalOutputFile(directory.resolve("file"))) {
+    try (OutputFile file = new LocalOutputFile(directory.resolve("file"));
+        FileChannel other =
+            FileChannel.open(
+                directory.resolve("other"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
       long initialBytes = readAnonymousResidentBytes();
       for (int index = 0; index < writeCount; index++) {
+        // This leaves an unaligned temporary buffer in the cache of the thread.
+        other.write(buffer.clear(), 0);
         file.write(buffer.clear(), writeBytes);
       }
 

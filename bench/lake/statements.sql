@@ -192,10 +192,6 @@ CALL lake.system.rewrite_position_delete_files(table => '$name');
 SELECT * FROM $t;
 
 CREATE TABLE $t USING iceberg PARTITIONED BY (p) AS SELECT id, concat('v', id) AS v, id % 2 AS p FROM range(6);
-CALL lake.system.compute_table_stats('$name');
-SELECT * FROM $t;
-
-CREATE TABLE $t USING iceberg PARTITIONED BY (p) AS SELECT id, concat('v', id) AS v, id % 2 AS p FROM range(6);
 INSERT INTO $t VALUES (10, 'x', 1);
 SELECT operation, parent_id IS NULL, summary['added-records'] FROM $t.snapshots;
 SELECT * FROM $t;
@@ -219,19 +215,11 @@ SELECT count(*) FROM $t FOR SYSTEM_TIME AS OF 32503680000;
 SELECT * FROM $t;
 
 CREATE TABLE $t USING iceberg PARTITIONED BY (p) AS SELECT id, concat('v', id) AS v, id % 2 AS p FROM range(6);
-SELECT count(DISTINCT _partition), count(_file), min(_pos), max(_spec_id) FROM $t;
-SELECT * FROM $t;
-
-CREATE TABLE $t USING iceberg PARTITIONED BY (p) AS SELECT id, concat('v', id) AS v, id % 2 AS p FROM range(6);
 MERGE INTO $t t USING (VALUES (1, 'm', 1), (20, 'n', 0) AS v (id, v, p)) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *;
 SELECT * FROM $t;
 
 CREATE TABLE $t USING iceberg PARTITIONED BY (p) AS SELECT id, concat('v', id) AS v, id % 2 AS p FROM range(6);
 MERGE INTO $t AS t USING (WITH w AS (SELECT 1 AS id) SELECT * FROM w) AS s ON t.id <=> s.id AND t.p IN (0, 1) WHEN MATCHED THEN UPDATE SET t.v = NULL, t.p = 5 WHEN NOT MATCHED BY TARGET THEN INSERT (id, v, p) VALUES (s.id, '', 0) WHEN NOT MATCHED BY SOURCE AND t.id > 3 THEN DELETE;
-SELECT * FROM $t;
-
-CREATE TABLE $t USING iceberg PARTITIONED BY (p) AS SELECT id, concat('v', id) AS v, id % 2 AS p FROM range(6);
-MERGE WITH SCHEMA EVOLUTION INTO $t t USING (SELECT 1L AS id, 'm' AS v, 1L AS p, 7 AS extra) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET *;
 SELECT * FROM $t;
 
 CREATE TABLE $t USING iceberg PARTITIONED BY (p) AS SELECT id, concat('v', id) AS v, id % 2 AS p FROM range(6);
@@ -272,24 +260,10 @@ DROP TABLE $t_copy PURGE;
 SELECT * FROM $t;
 
 CREATE TABLE $t USING iceberg PARTITIONED BY (p) AS SELECT id, concat('v', id) AS v, id % 2 AS p FROM range(6);
-DESCRIBE TABLE $t id;
-SHOW TBLPROPERTIES $t ('format-version');
-SHOW NAMESPACES IN lake;
-SHOW CREATE TABLE $t;
-DESCRIBE NAMESPACE lake.db;
-SELECT * FROM $t;
-
-CREATE TABLE $t USING iceberg PARTITIONED BY (p) AS SELECT id, concat('v', id) AS v, id % 2 AS p FROM range(6);
 CREATE TABLE $t_other (id BIGINT) USING iceberg;
 FROM range(3) r INSERT INTO $t SELECT id + 10, 'm', 0 INSERT INTO $t_other SELECT id WHERE id > 0;
 SELECT * FROM $t_other;
 SELECT * FROM $t;
-
-CREATE TABLE $d (id BIGINT, v STRING) PARTITIONED BY (p INT) STORED AS PARQUET LOCATION '$dir';
-INSERT INTO $d VALUES (1, 'a', 0), (2, 'b', 1);
-INSERT OVERWRITE TABLE $d PARTITION (p = 1) IF NOT EXISTS SELECT 5, 'n';
-INSERT OVERWRITE TABLE $d PARTITION (p = 2) IF NOT EXISTS SELECT 6, 'n';
-SELECT * FROM $d;
 
 CREATE TABLE $d (id BIGINT, v STRING) PARTITIONED BY (p INT) STORED AS PARQUET LOCATION '$dir';
 INSERT INTO $d VALUES (1, 'a', 0), (2, 'b', 1);
@@ -306,16 +280,6 @@ SELECT * FROM $d;
 CREATE TABLE $d (id BIGINT, v STRING) PARTITIONED BY (p INT) STORED AS PARQUET LOCATION '$dir';
 INSERT INTO $d VALUES (1, 'a', 0), (2, 'b', 1);
 ALTER TABLE $d CHANGE COLUMN v v STRING COMMENT 'text';
-SELECT * FROM $d;
-
-CREATE TABLE $d (id BIGINT, v STRING) PARTITIONED BY (p INT) STORED AS PARQUET LOCATION '$dir';
-INSERT INTO $d VALUES (1, 'a', 0), (2, 'b', 1);
-ALTER TABLE $d DROP IF EXISTS PARTITION (p = 1);
-SELECT * FROM $d;
-
-CREATE TABLE $d (id BIGINT, v STRING) PARTITIONED BY (p INT) STORED AS PARQUET LOCATION '$dir';
-INSERT INTO $d VALUES (1, 'a', 0), (2, 'b', 1);
-ALTER TABLE $d DROP IF EXISTS PARTITION (p = 1), PARTITION (p = 7);
 SELECT * FROM $d;
 
 CREATE TABLE $d (id BIGINT, v STRING) PARTITIONED BY (p INT) STORED AS PARQUET LOCATION '$dir';

@@ -4,33 +4,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalOutputFileTest {
   @Test
   void heapBuffersLeakNoNativeMemory(@TempDir Path directory) throws IOException {
-    int writeBytes = 256 << 10;
-    int writeCount = 400;
-    ByteBuffer buffer = ByteBuffer.allocate(writeBytes);
-    try (OutputFile file = new LocalOutputFile(directory.resolve("file"));
-        FileChannel other =
-            FileChannel.open(
-                directory.resolve("other"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+    ByteBuffer buffer = ByteBuffer.allocate(1 << 20);
+    long writtenBytes = 0;
+    try (OutputFile file = new LocalOutputFile(directory.resolve("file"))) {
       long initialBytes = readAnonymousResidentBytes();
-      for (int index = 0; index < writeCount; index++) {
-        // This leaves an unaligned temporary buffer in the cache of the thread.
-        other.write(buffer.clear(), 0);
-        file.write(buffer.clear(), writeBytes);
+      for (int length = buffer.capacity() / 2;
+          length < buffer.capacity();
+          length += OutputFile.BLOCK_BYTES) {
+        // The first write of a larger size caches an unaligned buffer, which the second one drops.
+        file.write(buffer.clear().limit(length), length);
+        file.write(buffer.clear().limit(length), length);
+        writtenBytes += 2L * length;
       }
 
-      assertThat(readAnonymousResidentBytes() - initialBytes)
-          .isLessThan((long) writeBytes * writeCount / 2);
-      assertThat(directory.resolve("file")).hasSize((long) writeBytes * writeCount);
+      assertThat(readAnonymousResidentBytes() - initialBytes).isLessThan(writtenBytes / 4);
+      assertThat(directory.resolve("file")).hasSize(writtenBytes);
     }
   }
 

@@ -85,8 +85,11 @@ final class PendingTasks {
 
   void setPending(Task task, boolean isPending) {
     if (isWhole(task)) {
-      pendingWholeCount += (isPending ? 1 : 0) - (contains(task) ? 1 : 0);
-      pendingRanks.set(ranks[task.index], isPending);
+      int rank = ranks[task.index];
+      if (pendingRanks.get(rank) != isPending) {
+        pendingRanks.set(rank, isPending);
+        pendingWholeCount += isPending ? 1 : -1;
+      }
     } else if (isPending) {
       pendingParts.add(task);
     } else {

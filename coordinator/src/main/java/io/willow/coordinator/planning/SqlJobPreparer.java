@@ -9,26 +9,19 @@ import io.willow.coordinator.state.Job;
 import io.willow.coordinator.state.JobSpec;
 import io.willow.coordinator.state.PendingCommit;
 import io.willow.coordinator.state.RunSpec;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Prepares jobs on a pool of threads, with one footer cache for all of them. */
+/** Prepares jobs on pools of threads, with one footer cache for all of them. */
 public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SqlJobPreparer.class);
-
-  /** Preparation also waits for footers, so there are more threads than small hosts have cores. */
-  private static final int THREAD_COUNT = 8;
 
   private static final List<String> WARM_UP_STATEMENTS =
       List.of(
@@ -46,33 +39,13 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
           FROM (VALUES (1, 'a'), (2, 'b')) AS v (k, s) LIMIT 1
           """);
 
-  /** After a failover every running job is planned again, which must not delay a new statement. */
-  private record QueuedPreparation(int priority, long sequence, Runnable action)
-      implements Runnable {
-    static final Comparator<Runnable> ORDER =
-        Comparator.comparing(
-            QueuedPreparation.class::cast,
-            Comparator.comparingInt(QueuedPreparation::priority)
-                .reversed()
-                .thenComparingLong(QueuedPreparation::sequence));
+  private final PlannerPool internalPool = new PlannerPool("planner-");
 
-    @Override
-    public void run() {
-      action.run();
-    }
-  }
-
-  private final ThreadPoolExecutor executor =
-      new ThreadPoolExecutor(
-          THREAD_COUNT,
-          THREAD_COUNT,
-          0,
-          TimeUnit.SECONDS,
-          new PriorityBlockingQueue<>(THREAD_COUNT, QueuedPreparation.ORDER),
-          Thread.ofPlatform().name("planner-", 0).daemon().factory());
-
-  /** Requests arrive in the order of admission, which has the small jobs first. */
-  private final AtomicLong nextSequence = new AtomicLong();
+  /**
+   * Listings can take seconds, and throttling or an outage minutes, which other jobs must not wait
+   * for.
+   */
+  private final PlannerPool externalPool = new PlannerPool("external-planner-");
 
   private final Connectors connectors;
   private final SubqueryRunner subqueryRunner;
@@ -103,10 +76,18 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
         () ->
             PlanningHeap.SHARED.callWithinBudget(
                 request.job().spec().describeStatement(), () -> planJob(request)),
-        action ->
-            executor.execute(
-                new QueuedPreparation(
-                    request.run().priority(), nextSequence.getAndIncrement(), action)));
+        action -> choosePool(request).execute(request.run().priority(), action));
+  }
+
+  private PlannerPool choosePool(Request request) {
+    JobSpec spec = request.job().spec();
+    boolean isExternal =
+        !spec.locks().locations().isEmpty()
+            || request.tables().values().stream()
+                .anyMatch(table -> table.definition().findRecord() != null)
+            || Stream.concat(spec.inputs().stream(), Stream.ofNullable(spec.target()))
+                .anyMatch(connectors.getIceberg()::isOutsideName);
+    return isExternal ? externalPool : internalPool;
   }
 
   private PreparedJob planJob(Request request) {
@@ -115,7 +96,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
       return new JobPreparation(
               request,
               new SnapshotContext(request, connectors, settings),
-              query -> runSubquery(job, query))
+              query -> choosePool(request).callWithSpareThread(() -> runSubquery(job, query)))
           .prepareJob();
     } catch (WillowException e) {
       // An earlier driver's CREATE cannot be fenced, and may arrive after its recovery.
@@ -130,23 +111,15 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
     }
   }
 
-  /** Another planner thread takes the place of this one while it waits. */
   private Set<String> runSubquery(Job parent, PreparedJob query) {
     JobSpec.Subquery subquery = new JobSpec.Subquery(parent.id(), UUID.randomUUID().toString());
     subqueries.put(subquery, query);
-    resizeExecutor();
+
     try {
       return subqueryRunner.runSubquery(subquery);
     } finally {
       subqueries.remove(subquery);
-      resizeExecutor();
     }
-  }
-
-  private synchronized void resizeExecutor() {
-    int threadCount = THREAD_COUNT + subqueries.size();
-    executor.setMaximumPoolSize(Math.max(threadCount, executor.getMaximumPoolSize()));
-    executor.setCorePoolSize(threadCount);
   }
 
   @Override
@@ -186,6 +159,7 @@ public final class SqlJobPreparer implements JobPreparer, AutoCloseable {
 
   @Override
   public void close() {
-    executor.shutdownNow();
+    internalPool.close();
+    externalPool.close();
   }
 }

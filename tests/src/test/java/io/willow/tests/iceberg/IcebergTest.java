@@ -16,6 +16,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -465,6 +467,35 @@ class IcebergTest {
         "the files are deleted",
         () -> Path.of(table.location(), "data").toFile().list().length == 0);
     assertThat(server.loadTable("required").snapshots()).isEmpty();
+  }
+
+  @Test
+  void unresponsiveCatalogDelaysNoJobOnOtherTables() {
+    execute("CREATE TABLE lake.db.stalled (id INT)");
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    AtomicInteger waitingCount = new AtomicInteger();
+    server.setLoadListener(
+        () -> {
+          waitingCount.incrementAndGet();
+          release.join();
+        });
+    String runId;
+    try {
+      runId =
+          cluster.submitJobs(
+              IntStream.range(0, 8)
+                  .mapToObj(
+                      index ->
+                          "CREATE TABLE stalled_" + index + " AS SELECT * FROM lake.db.stalled")
+                  .toList());
+      TestCluster.waitUntil("all jobs wait for the catalog", () -> waitingCount.get() == 8);
+      assertRows("SELECT 1", "1");
+      assertThat(waitingCount).as("requests, none of which has timed out").hasValue(8);
+    } finally {
+      server.setLoadListener(() -> {});
+      release.complete(true);
+    }
+    assertThat(cluster.awaitRun(runId).jobs()).allMatch(job -> job.error() == null);
   }
 
   @Test

@@ -76,6 +76,8 @@ public final class RestCatalogServer implements AutoCloseable {
   private final HttpServer server;
   private final Map<String, Interceptor> interceptors = new ConcurrentHashMap<>();
 
+  private volatile Runnable loadListener = () -> {};
+
   public RestCatalogServer() throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
@@ -125,6 +127,10 @@ public final class RestCatalogServer implements AutoCloseable {
     public void deleteFile(String path) {
       assertThat(Path.of(path).toFile().delete()).isTrue();
     }
+  }
+
+  void setLoadListener(Runnable listener) {
+    loadListener = listener;
   }
 
   public void interceptNextCommit(String table, Interceptor interceptor) {
@@ -217,6 +223,7 @@ public final class RestCatalogServer implements AutoCloseable {
     if (exchange.getRequestMethod().equals("DELETE")) {
       return interceptChange(table, () -> CatalogHandlers.dropTable(catalog, table));
     }
+    loadListener.run();
     return CatalogHandlers.loadTable(catalog, table, RESTCatalogProperties.SnapshotMode.ALL);
   }
 

@@ -7,10 +7,11 @@ import static software.amazon.awssdk.http.SdkHttpMethod.PUT;
 
 import io.willow.columnar.WillowException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
-import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -115,11 +116,10 @@ final class S3Upload implements OutputFile {
 
   private void copyRange(long start, long end, OutputStream output) throws IOException {
     byte[] buffer = new byte[COPY_BYTES];
-    try (RandomAccessFile input = new RandomAccessFile(spoolPath.toFile(), "r")) {
-      input.seek(start);
+    try (InputStream input = Files.newInputStream(spoolPath)) {
+      input.skipNBytes(start);
       for (long position = start; position < end; position += COPY_BYTES) {
-        int count = (int) Math.min(COPY_BYTES, end - position);
-        input.readFully(buffer, 0, count);
+        int count = input.readNBytes(buffer, 0, (int) Math.min(COPY_BYTES, end - position));
         output.write(buffer, 0, count);
       }
     }

@@ -35,6 +35,10 @@ public record FileOptions(SortedMap<String, String> values) {
   public static final String PARTITION_INFERENCE =
       "spark.sql.sources.partitioncolumntypeinference.enabled";
 
+  /** The start of the options that give the CHAR type that Spark has recorded for a column. */
+  public static final String STRING_TYPE_PREFIX = "string-type.";
+
+  private static final String TIMESTAMP_TYPE = "spark.sql.timestamptype";
   private static final String FLAG = "(?i)true|false";
   private static final String OFF = "(?i)false";
   private static final String ANY = "(?s).*";
@@ -72,6 +76,9 @@ public record FileOptions(SortedMap<String, String> values) {
       Map.ofEntries(
           entry(FORMAT, "parquet|csv|json|text|textfile"),
           entry(PARTITION_INFERENCE, FLAG),
+          entry(TIMESTAMP_TYPE, "(?i)timestamp_[ln]tz"),
+          entry("serialization.format", "(?s).+"),
+          entry("serialization.last.column.takes.rest", OFF),
           entry("compression", ANY),
           entry("extension", "[a-zA-Z]{3}"),
           entry("quoteall", FLAG),
@@ -252,6 +259,13 @@ public record FileOptions(SortedMap<String, String> values) {
     Map<String, String> others = new HashMap<>(values);
     others.remove(name);
     return of(others);
+  }
+
+  /** Returns the type that is inferred for a timestamp without a zone. */
+  public DataType getTimestampType() {
+    return get(TIMESTAMP_TYPE).filter("timestamp_ntz"::equalsIgnoreCase).isPresent()
+        ? DataType.TIMESTAMP_NTZ
+        : DataType.TIMESTAMP;
   }
 
   public boolean isSparkDialect() {

@@ -7,7 +7,7 @@ import io.willow.columnar.Field;
 public final class MetadataColumns {
   public static final Field FILE_NAME = new Field("$file_name", DataType.VARCHAR);
 
-  /** Distinguishes the rows of one file, in every attempt alike. It ascends in a text file. */
+  /** Distinguishes the rows of one file, in every attempt alike. It ascends with their position. */
   public static final Field ROW_ID = new Field("$row_id", DataType.BIGINT);
 
   /** Orders an Iceberg file among the table's commits. */

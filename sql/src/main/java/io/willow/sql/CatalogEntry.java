@@ -1,5 +1,6 @@
 package io.willow.sql;
 
+import io.willow.columnar.DataType;
 import io.willow.columnar.Schema;
 import java.util.List;
 
@@ -17,5 +18,10 @@ public sealed interface CatalogEntry {
       boolean isColumnar)
       implements CatalogEntry {}
 
-  record View(String query) implements CatalogEntry {}
+  /** {@code columnTypes} are those at the view's creation, or empty if they are unknown. */
+  record View(String query, List<DataType> columnTypes) implements CatalogEntry {
+    public View(String query) {
+      this(query, List.of());
+    }
+  }
 }

@@ -249,7 +249,7 @@ final class SnapshotContext implements PlanningContext {
   public Optional<CatalogEntry> findEntry(String name) {
     if (request.tables().get(name) instanceof TableVersion version
         && version.definition() instanceof TableDefinition.View view) {
-      return Optional.of(new CatalogEntry.View(view.sql()));
+      return Optional.of(new CatalogEntry.View(view.sql(), view.schema().types()));
     }
     return Optional.ofNullable(findTable(name))
         .map(TableSnapshot::getMetadata)

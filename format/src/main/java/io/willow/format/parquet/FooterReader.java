@@ -52,6 +52,8 @@ public final class FooterReader {
 
   /** Receives the schema, then each row group that has rows, then the column orders. */
   public interface Visitor {
+    default void visitSparkMetadata(SparkMetadata metadata) {}
+
     /** Returns those of the file's {@code columns} whose chunks are needed. */
     List<ColumnNode> selectColumns(List<ColumnNode> columns);
 
@@ -116,11 +118,13 @@ public final class FooterReader {
           footerBytes,
           protocol -> readSparkProperties(protocol, properties));
     }
+    SparkMetadata metadata = new SparkMetadata(properties);
+    visitor.visitSparkMetadata(metadata);
     Thrift.decode(
         "footer",
         footer.get(),
         footerBytes,
-        new FooterReader(visitor, footerOffset, new SparkMetadata(properties))::readFileMetadata);
+        new FooterReader(visitor, footerOffset, metadata)::readFileMetadata);
   }
 
   /** Searching the bytes takes a small fraction of the time that decoding them does. */

@@ -38,6 +38,7 @@ public record SparkMetadata(Map<String, String> properties) {
 
   private static final String VERSION = KEY_PREFIX + "version";
   private static final String SCHEMA = KEY_PREFIX + "sql.parquet.row.metadata";
+  private static final String CHAR_TYPE_KEY = "__CHAR_VARCHAR_TYPE_STRING";
   private static final Pattern INTERVAL =
       Pattern.compile(
           "INTERVAL (YEAR|MONTH|DAY|HOUR|MINUTE|SECOND)(?: TO (MONTH|HOUR|MINUTE|SECOND))?");
@@ -124,7 +125,10 @@ public record SparkMetadata(Map<String, String> properties) {
                       && leaf.type().isInteger()
                       && stated.physicalType() == leaf.type().physicalType();
               yield leaf.withSemantics(
-                  isInterval ? requireNonNull(stated) : leaf.type(), getCalendar(leaf));
+                  isInterval || (stated != null && !stated.isInterval())
+                      ? requireNonNull(stated)
+                      : leaf.type(),
+                  getCalendar(leaf));
             }
             case Group group when stated != null && !stated.isInterval() -> group.withType(stated);
             case Group group -> group.withChildren(annotateChildren(group.children(), path, types));
@@ -147,14 +151,21 @@ public record SparkMetadata(Map<String, String> properties) {
         : StoredCalendar.PROLEPTIC;
   }
 
-  /** Returns the interval and VARIANT types by the child indexes that lead to them. */
+  /** Returns the interval and unsupported types by the child indexes that lead to them. */
   private Map<List<Integer>, DataType> readTypes() {
     Map<List<Integer>, DataType> types = new HashMap<>();
     try (JsonParser parser = JSON.createParser(properties.getOrDefault(SCHEMA, ""))) {
       for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
         String key = String.valueOf(parser.currentName());
         if (token == JsonToken.START_OBJECT && key.equals("metadata")) {
-          parser.skipChildren();
+          List<Integer> path = getPath(parser.getParsingContext().getParent());
+          while (parser.nextToken() == JsonToken.FIELD_NAME) {
+            if (parser.currentName().equals("__COLLATIONS")) {
+              types.put(path, DataType.unreadable("STRING with a collation"));
+            }
+            parser.nextToken();
+            parser.skipChildren();
+          }
         } else if (token == JsonToken.VALUE_STRING
             && (key.equals("type") || key.endsWith("Type"))
             && findType(parser.getText()) instanceof DataType type) {
@@ -163,6 +174,33 @@ public record SparkMetadata(Map<String, String> properties) {
       }
     } catch (IOException malformed) {
       // Spark also falls back to the Parquet schema.
+      return Map.of();
+    }
+    return types;
+  }
+
+  /** Returns the CHAR types, such as {@code char(3)}, of the top-level columns by name. */
+  public Map<String, String> readStringTypes() {
+    String schema = properties.getOrDefault(SCHEMA, "");
+    if (!schema.contains(CHAR_TYPE_KEY)) {
+      return Map.of();
+    }
+    Map<String, String> types = new HashMap<>();
+    try (JsonParser parser = JSON.createParser(schema)) {
+      String column = "";
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        // The schema, its array of fields and a field enclose a column's name.
+        int depth = parser.getParsingContext().getNestingDepth();
+        if (token == JsonToken.VALUE_STRING && depth == 3 && parser.currentName().equals("name")) {
+          column = parser.getText();
+        } else if (token == JsonToken.VALUE_STRING
+            && depth == 4
+            && CHAR_TYPE_KEY.equals(parser.currentName())
+            && parser.getText().matches("char\\(\\d{1,6}\\)")) {
+          types.put(column, parser.getText());
+        }
+      }
+    } catch (IOException malformed) {
       return Map.of();
     }
     return types;

@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -100,7 +101,7 @@ public final class FileCatalog {
         .forEach(sample -> merger.addSchema(sample.schema()));
     return new InferredSchema(
         merger.getSchema(),
-        options,
+        samples.getFirst().options(),
         samples.stream().mapToLong(InferredSchema::rowCount).sum(),
         List.of());
   }
@@ -125,7 +126,15 @@ public final class FileCatalog {
                   ? TypeMerger.replaceType(type, DataType.BINARY, DataType.VARCHAR)
                   : type));
     }
-    return new InferredSchema(new Schema(fields), options, footer.getRowCount(), List.of());
+    Map<String, String> stringTypes = new HashMap<>();
+    footer
+        .getStringTypes()
+        .forEach((column, type) -> stringTypes.put(FileOptions.STRING_TYPE_PREFIX + column, type));
+    return new InferredSchema(
+        new Schema(fields),
+        stringTypes.isEmpty() ? options : options.withDefaults(stringTypes),
+        footer.getRowCount(),
+        List.of());
   }
 
   private InferredSchema sampleText(SampleKey key) {

@@ -8,12 +8,14 @@ import io.willow.format.parquet.ColumnNode;
 import io.willow.format.parquet.FieldResolver;
 import io.willow.format.parquet.FooterReader;
 import io.willow.format.parquet.RowGroupMetadata;
+import io.willow.format.parquet.SparkMetadata;
 import io.willow.format.parquet.read.ParquetScanner;
 import io.willow.plan.ScanSplit;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** The columns and row groups of a Parquet file. Not modified once the file has been visited. */
@@ -23,11 +25,21 @@ final class Footer implements FooterReader.Visitor {
 
   private final List<RowGroupMetadata> rowGroups = new ArrayList<>();
   private List<ColumnNode> columns = List.of();
+  private Map<String, String> stringTypes = Map.of();
 
   @Override
   public List<ColumnNode> selectColumns(List<ColumnNode> fileColumns) {
     columns = fileColumns;
     return columns;
+  }
+
+  @Override
+  public void visitSparkMetadata(SparkMetadata metadata) {
+    stringTypes = metadata.readStringTypes();
+  }
+
+  Map<String, String> getStringTypes() {
+    return stringTypes;
   }
 
   @Override

@@ -18,7 +18,7 @@ final class DeclaredCsvReader implements RecordReader {
 
   DeclaredCsvReader(TextInput input, TextScan scan, boolean isFileStart) {
     records = new DeclaredCsvRecords(input, scan.options());
-    values = new DeclaredValues(scan.options(), scan.zone());
+    values = new DeclaredValues(scan.options(), scan.zone(), scan.usesLegacyPatterns());
     badRecords = new BadRecords(scan.options(), scan.columns());
     columns = scan.columns();
     fieldIndexes = scan.getFieldIndexes();

@@ -24,6 +24,7 @@ final class DeclaredCsvSchemaBuilder implements TextSchemaBuilder {
           LONG_INTEGER,
           DataType.DOUBLE,
           DataType.DATE,
+          DataType.TIMESTAMP_NTZ,
           DataType.TIMESTAMP,
           DataType.BOOLEAN);
   private static final Pattern INTEGER = Pattern.compile("[-+]?\\d+");
@@ -56,7 +57,7 @@ final class DeclaredCsvSchemaBuilder implements TextSchemaBuilder {
 
   DeclaredCsvSchemaBuilder(FileOptions options) {
     this.options = options;
-    values = new DeclaredValues(options, ZoneOffset.UTC);
+    values = new DeclaredValues(options, ZoneOffset.UTC, /* usesLegacyPatterns= */ false);
   }
 
   private boolean hasType(String text, DataType type) {
@@ -66,6 +67,9 @@ final class DeclaredCsvSchemaBuilder implements TextSchemaBuilder {
           case DATE ->
               options.getFlag("preferdate", true)
                   && (values.hasPattern(type) || ISO_DATE.matcher(text).matches());
+          case TIMESTAMP_NTZ -> options.getTimestampType().equals(type);
+          // Spark takes a year alone for a number, which has no common type with a timestamp.
+          case TIMESTAMP -> values.hasPattern(type) || !INTEGER.matcher(text).matches();
           default -> true;
         };
     return hasSpelling && values.tryParse(type, text) != null;
@@ -83,13 +87,15 @@ final class DeclaredCsvSchemaBuilder implements TextSchemaBuilder {
         names = CsvHeader.createNames(Arrays.asList(fields), hasHeader);
         names.forEach(_ -> columns.add(new Column()));
       }
+      String[] header = hasHeader ? fields : null;
       fields = hasHeader && fields != null ? records.readFields() : fields;
       long rowCount = 0;
       for (; fields != null; fields = records.readFields()) {
         if (text.getCharCount() > maxChars) {
           return new Sample(text.estimateTotalRecords(rowCount), !infersTypes);
         }
-        for (int index = 0; infersTypes && index < Math.min(fields.length, names.size()); index++) {
+        boolean isTyped = infersTypes && !Arrays.equals(fields, header);
+        for (int index = 0; isTyped && index < Math.min(fields.length, names.size()); index++) {
           if (fields[index] != null
               && !fields[index].isEmpty()
               && !fields[index].equals(nullText)) {

@@ -6,20 +6,27 @@ import io.willow.columnar.DataType;
 import io.willow.columnar.TypeKind;
 import io.willow.format.FileOptions;
 import io.willow.format.SparkValues;
+import java.text.ParsePosition;
+import java.text.SimpleDateFormat;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
+import java.util.Date;
 import java.util.EnumMap;
+import java.util.GregorianCalendar;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TimeZone;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -32,10 +39,19 @@ final class DeclaredValues {
 
   private final ZoneId zone;
   private final Map<TypeKind, DateTimeFormatter> formatters = new EnumMap<>(TypeKind.class);
+  private final Map<TypeKind, SimpleDateFormat> legacyFormats = new EnumMap<>(TypeKind.class);
   private final Map<String, Double> nonFiniteValues = new HashMap<>();
 
-  DeclaredValues(FileOptions options, ZoneId sessionZone) {
+  DeclaredValues(FileOptions options, ZoneId sessionZone, boolean usesLegacyPatterns) {
     zone = getZone(options, sessionZone);
+    if (usesLegacyPatterns) {
+      addLegacyFormat(TypeKind.DATE, options.get("dateformat").orElse("yyyy-MM-dd"));
+      // SimpleDateFormat would take more than three digits of a fraction for milliseconds.
+      options
+          .get("timestampformat")
+          .filter(pattern -> !pattern.contains("SSSS"))
+          .ifPresent(pattern -> addLegacyFormat(TypeKind.TIMESTAMP, pattern));
+    }
     addFormatter(TypeKind.DATE, options, "dateformat");
     addFormatter(TypeKind.TIMESTAMP, options, "timestampformat");
     addFormatter(TypeKind.TIMESTAMP_NTZ, options, "timestampntzformat");
@@ -51,6 +67,28 @@ final class DeclaredValues {
       throw FileOptions.newOptionError(
           "timeZone", options.get("timezone").orElseThrow(), "expected a zone such as Asia/Tokyo");
     }
+  }
+
+  private void addLegacyFormat(TypeKind kind, String pattern) {
+    SimpleDateFormat format = new SimpleDateFormat(pattern.replaceAll("\\[.*", ""), Locale.US);
+    GregorianCalendar proleptic =
+        new GregorianCalendar(
+            TimeZone.getTimeZone(kind == TypeKind.DATE ? ZoneOffset.UTC : zone), Locale.US);
+    proleptic.setGregorianChange(Date.from(Instant.ofEpochMilli(Long.MIN_VALUE)));
+    format.setCalendar(proleptic);
+    legacyFormats.put(kind, format);
+  }
+
+  /** The legacy parser is lenient, ignores what follows a match, and falls back to a cast. */
+  private @Nullable Object tryParseLegacy(DataType type, String text, SimpleDateFormat format) {
+    TimeZone defaultZone = format.getTimeZone();
+    Date date = format.parse(text, new ParsePosition(0));
+    format.setTimeZone(defaultZone);
+    if (date == null) {
+      return SparkValues.tryParse(type, text, zone);
+    }
+    LocalDateTime time = LocalDateTime.ofInstant(date.toInstant(), ZoneOffset.UTC);
+    return type.isTimestamp() ? time : time.toLocalDate();
   }
 
   private void addFormatter(TypeKind kind, FileOptions options, String option) {
@@ -85,6 +123,9 @@ final class DeclaredValues {
   @Nullable Object tryParse(DataType type, String text) {
     if (type.isFloatingPoint() && nonFiniteValues.get(text) instanceof Double value) {
       return value;
+    }
+    if (legacyFormats.get(type.kind()) instanceof SimpleDateFormat format) {
+      return tryParseLegacy(type, text, format);
     }
     DateTimeFormatter formatter = formatters.get(type.kind());
     if (formatter == null) {

@@ -12,6 +12,9 @@ import java.util.List;
 record HiveDialect(String separators, int escape, String nullText) {
   static HiveDialect ofOptions(FileOptions options) {
     StringBuilder separators = new StringBuilder("\1\2\3\4\5\6\7\10");
+    options
+        .get("serialization.format")
+        .ifPresent(text -> separators.setCharAt(0, parseSeparator(text)));
     List<String> names = List.of("field.delim", "collection.delim", "mapkey.delim");
     for (int level = 0; level < names.size(); level++) {
       if (options.values().get(names.get(level)) instanceof String text) {

@@ -58,7 +58,7 @@ final class JsonRecordReader implements RecordReader {
     badRecords = new BadRecords(options, scan.columns());
     parser =
         new JsonRecords(input, options, JsonRecords.hasRecordPerLine(file, options), badRecords);
-    values = new DeclaredValues(options, scan.zone());
+    values = new DeclaredValues(options, scan.zone(), scan.usesLegacyPatterns());
     notation = Notation.of(options, scan.zone());
     isSparkDialect = options.isSparkDialect();
     rejectsUnknownKeys =

@@ -47,6 +47,7 @@ final class JsonRecords extends JsonParserDelegate {
   /** Null if a record may span lines. */
   private final @Nullable LineReader lines;
 
+  private final boolean isSparkDialect;
   private String line = "";
   private long recordStart;
 
@@ -55,6 +56,7 @@ final class JsonRecords extends JsonParserDelegate {
     super(null);
     this.input = input;
     this.badRecords = badRecords;
+    isSparkDialect = options.isSparkDialect();
     factory = createFactory(options);
     lines = hasRecordPerLine ? new LineReader(input) : null;
     delegate = hasRecordPerLine ? factory.createParser("") : factory.createParser(input);
@@ -113,7 +115,7 @@ final class JsonRecords extends JsonParserDelegate {
       JsonToken token;
       do {
         recordStart = input.getCharCount();
-        token = nextToken();
+        token = hasIgnoredRest() ? null : nextToken();
       } while (token == JsonToken.START_ARRAY
           || token == JsonToken.END_ARRAY
           || (token == null && startLine()));
@@ -136,6 +138,19 @@ final class JsonRecords extends JsonParserDelegate {
                   e.getOriginalMessage(),
                   lines == null ? "" : ". If records span lines, set option multiLine=true"));
     }
+  }
+
+  /** Spark ignores the text after a line's value. Unlike there, a further object is read. */
+  private boolean hasIgnoredRest() {
+    if (!isSparkDialect
+        || lines == null
+        || !delegate.hasCurrentToken()
+        || !delegate.getParsingContext().inRoot()) {
+      return false;
+    }
+    return !line.substring((int) delegate.currentLocation().getCharOffset())
+        .stripLeading()
+        .startsWith("{");
   }
 
   private boolean startLine() throws IOException {

@@ -10,7 +10,12 @@ import java.time.ZoneId;
  *
  * @param zone the session's time zone
  */
-record TextScan(FileFormat.Text format, FileOptions options, Schema columns, ZoneId zone) {
+record TextScan(
+    FileFormat.Text format,
+    FileOptions options,
+    Schema columns,
+    ZoneId zone,
+    boolean usesLegacyPatterns) {
   int[] getFieldIndexes() {
     return format.fieldIndexes().stream().mapToInt(Integer::intValue).toArray();
   }

@@ -63,7 +63,8 @@ public final class TextScanner {
             format,
             options,
             context.columns(),
-            SparkValues.parseZone(context.settings().timeZone()).normalized());
+            SparkValues.parseZone(context.settings().timeZone()).normalized(),
+            context.settings().usesLegacyPatterns());
     try (TextInput input = text.openRange(start, end)) {
       nextRowId = start + context.cursor().getStartRow();
       scanRecords(openRecords(text, input, scan, start == 0), input, filter);

@@ -45,7 +45,7 @@ public final class TextSplitter {
 
   /** Throws if a scan could not apply {@code options} to {@code dataColumns}. */
   public static void checkTable(FileOptions options, Schema dataColumns) {
-    var _ = new DeclaredValues(options, ZoneOffset.UTC);
+    var _ = new DeclaredValues(options, ZoneOffset.UTC, /* usesLegacyPatterns= */ false);
     String corruptColumn = BadRecords.getTextColumnName(options);
     for (Field column : dataColumns.fields()) {
       boolean mustBeText =

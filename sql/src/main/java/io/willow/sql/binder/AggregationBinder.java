@@ -57,7 +57,12 @@ record AggregationBinder(ExpressionBinder binder) {
     sets.forEach(set -> set.forEach(key -> keys.put(key, assignKey(key))));
     Map<Measure, ColumnReference> measureColumns = new LinkedHashMap<>();
     IdentityHashMap<FunctionCall, Expression> results = new IdentityHashMap<>();
-    boolean isPlain = sets.size() == 1 && sets.getFirst().containsAll(keys.keySet());
+    // GROUPING SETS (()) gives no row for an empty input, unlike an aggregation without keys.
+    boolean hasOnlyEmptySet =
+        keys.isEmpty()
+            && select.groupBy().items().stream().anyMatch(GroupingSets.class::isInstance);
+    boolean isPlain =
+        !hasOnlyEmptySet && sets.size() == 1 && sets.getFirst().containsAll(keys.keySet());
     AggregateCallBinder.Groups groups =
         isPlain ? new AggregateCallBinder.Groups(List.copyOf(keys.values())) : null;
     Function<Measure, Expression> evaluator =
@@ -82,8 +87,7 @@ record AggregationBinder(ExpressionBinder binder) {
     }
     Map<Expression, ColumnReference> outputKeys = new LinkedHashMap<>();
     keys.forEach(
-        (key, column) ->
-            outputKeys.put(key, binder.environment.allocator().createColumn(column.type())));
+        (key, column) -> outputKeys.put(key, binder.environment.allocator().createCopy(column)));
     ColumnReference setIndex = binder.environment.allocator().createColumn(DataType.INTEGER);
     List<List<ColumnReference>> setColumns =
         Lists.map(sets, set -> Lists.map(set, key -> requireNonNull(keys.get(key))));

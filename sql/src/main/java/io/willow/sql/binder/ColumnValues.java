@@ -104,12 +104,15 @@ public final class ColumnValues {
         columns.add(column);
         continue;
       }
+      // Hive's text reader cuts off a longer value.
+      Expression stored =
+          "textfile".equals(properties.get("provider"))
+              ? createCall(
+                  ScalarFunction.LEFT, column.value(), createInteger(length.characterCount()))
+              : column.value();
       ColumnReference value =
           allocator.assignColumn(
-              length.isPadded()
-                  ? padValue(column.value(), length.characterCount())
-                  : column.value(),
-              paddings);
+              length.isPadded() ? padValue(stored, length.characterCount()) : stored, paddings);
       allocator.setStringLength(value, length);
       columns.add(new NamedColumn(column.qualifier(), column.name(), value));
     }

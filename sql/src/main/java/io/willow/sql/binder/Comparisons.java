@@ -24,6 +24,13 @@ final class Comparisons {
         normalizeKey(convertOperand(right, left.type())));
   }
 
+  /** Like {@link #createComparison}, but a CHAR column ignores trailing spaces. */
+  static Expression createPaddedComparison(
+      ScalarFunction function, List<Expression> values, Environment environment) {
+    List<Expression> operands = ColumnValues.padComparands(values, environment.allocator());
+    return createComparison(function, operands.getFirst(), operands.getLast());
+  }
+
   /**
    * Prepares a value to be compared, grouped or sorted: operators compare nested values as bytes.
    */

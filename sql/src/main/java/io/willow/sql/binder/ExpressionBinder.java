@@ -1,5 +1,6 @@
 package io.willow.sql.binder;
 
+import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createCast;
 import static io.willow.sql.logical.Expressions.findColumns;
 import static io.willow.sql.logical.Expressions.readsOnly;
@@ -13,6 +14,7 @@ import io.willow.columnar.WillowException;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.Call;
 import io.willow.plan.Expression.ColumnReference;
+import io.willow.plan.ScalarFunction;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
@@ -147,11 +149,7 @@ final class ExpressionBinder {
 
   /** Returns a new column with the values of {@code column}. */
   ColumnReference copyColumn(ColumnReference column) {
-    ColumnReference copy = environment.allocator().createColumn(column.type());
-    if (environment.allocator().findStringLength(column)
-        instanceof ColumnRules.StringLength length) {
-      environment.allocator().setStringLength(copy, length);
-    }
+    ColumnReference copy = environment.allocator().createCopy(column);
     pendingAssignments.put(copy, pendingAssignments.getOrDefault(column, column));
     return copy;
   }
@@ -245,7 +243,15 @@ final class ExpressionBinder {
             : value;
       }
       case Case branches -> new Operators(this).bindCase(branches);
-      case Cast cast -> FunctionCalls.bindCast(cast, bindOperand(cast.value()));
+      case Cast cast -> {
+        Expression value = FunctionCalls.bindCast(cast, bindOperand(cast.value()));
+        // A CHAR column that is cast to STRING no longer compares as a CHAR.
+        yield environment.allocator().findStringLength(value)
+                    instanceof ColumnRules.StringLength length
+                && length.isPadded()
+            ? createCall(ScalarFunction.CONCAT, value)
+            : value;
+      }
       case Assignment assignment ->
           ColumnValues.assignValue(
               bindOperand(assignment.value()),

@@ -122,9 +122,7 @@ final class FromBinder {
     List<NamedColumn> outputs = new ArrayList<>();
     for (String name : sharedNames) {
       List<Expression> values = List.of(findUsingColumn(left, name), findUsingColumn(right, name));
-      List<Expression> keys = ColumnValues.padComparands(values, environment.allocator());
-      conjuncts.add(
-          Comparisons.createComparison(ScalarFunction.EQUAL, keys.getFirst(), keys.getLast()));
+      conjuncts.add(Comparisons.createPaddedComparison(ScalarFunction.EQUAL, values, environment));
       Expression merged =
           switch (join.kind()) {
             case FULL -> createCall(ScalarFunction.COALESCE, values);

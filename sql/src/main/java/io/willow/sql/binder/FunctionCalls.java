@@ -105,7 +105,7 @@ final class FunctionCalls {
           Expressions.returnNullOnError(createCall(ScalarFunction.PARSE_URL, arguments));
       case "decode" ->
           arguments.size() > 2
-              ? createDecode(arguments)
+              ? createDecode(arguments, environment)
               : createCall(ScalarFunction.DECODE, arguments);
       case "elt" -> {
         Errors.checkArgumentCount(name, arguments, 2, Short.MAX_VALUE);
@@ -301,13 +301,16 @@ final class FunctionCalls {
   }
 
   /** Binds {@code decode(value, search, result, ...[, default])}. */
-  private static Expression createDecode(List<Expression> arguments) {
+  private static Expression createDecode(List<Expression> arguments, Environment environment) {
     List<Expression> pairs = arguments.subList(1, (arguments.size() - 1) | 1);
     return Operators.createCase(
         Lists.map(
             selectAlternating(pairs, 0),
             search ->
-                createCall(ScalarFunction.IS_NOT_DISTINCT_FROM, arguments.getFirst(), search)),
+                Comparisons.createPaddedComparison(
+                    ScalarFunction.IS_NOT_DISTINCT_FROM,
+                    List.of(arguments.getFirst(), search),
+                    environment)),
         Lists.concat(
             selectAlternating(pairs, 1),
             List.of(arguments.size() % 2 == 0 ? arguments.getLast() : Expressions.UNTYPED_NULL)));

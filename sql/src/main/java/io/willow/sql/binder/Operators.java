@@ -107,8 +107,7 @@ record Operators(ExpressionBinder binder) {
   }
 
   private Expression createComparison(ScalarFunction function, List<Expression> values) {
-    List<Expression> operands = padComparands(values);
-    return Comparisons.createComparison(function, operands.getFirst(), operands.getLast());
+    return Comparisons.createPaddedComparison(function, values, binder.environment);
   }
 
   private List<Expression> padComparands(List<Expression> operands) {

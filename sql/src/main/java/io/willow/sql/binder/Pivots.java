@@ -69,10 +69,11 @@ final class Pivots {
                   IntStream.range(0, axes.size())
                       .mapToObj(
                           index ->
-                              createCall(
+                              Comparisons.createComparison(
                                   ScalarFunction.IS_NOT_DISTINCT_FROM,
                                   axes.get(index),
-                                  values.get(index)))
+                                  FunctionCalls.createCheckedCast(
+                                      values.get(index), requireValue(axes.get(index)).type())))
                       .toList()));
       ColumnReference anyMatch = addMeasure(Measure.create(AggregateFunction.MAX, matches));
       for (ExpressionNode aggregate : pivot.aggregates()) {

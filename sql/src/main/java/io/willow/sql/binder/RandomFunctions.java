@@ -41,28 +41,22 @@ final class RandomFunctions {
     int operandCount = OPERAND_COUNTS.getOrDefault(name, 0);
     Errors.checkArgumentCount(
         name, call.arguments(), operandCount, name.startsWith("mono") ? 0 : operandCount + 1);
-    // The ids of a text file follow its lines.
-    if (name.equals("monotonically_increasing_id")
-        && ScanMetadata.findScan(binder.getRelation()) instanceof Relation.Scan scan
-        && !scan.table().isColumnar()) {
-      return numberRows(
-          Lists.map(
-              List.of(MetadataColumns.FILE_NAME, MetadataColumns.ROW_ID),
-              field -> SortKey.createAscending(ScanMetadata.bindColumn(field, binder))),
-          binder);
-    }
     if (name.equals("monotonically_increasing_id")) {
       // Ordering by all columns gives each reader of a view the same ids, whichever columns it
       // reads.
       List<ColumnReference> columns = binder.getRelation().columns();
+      List<SortKey> positions = ScanMetadata.bindPositions(binder);
       RowOrders.Ordered input =
           new RowOrders(binder.environment.allocator(), List.of())
               .deriveOrder(binder.getRelation(), Set.copyOf(columns));
       binder.setRelation(input.relation());
       List<SortKey> order =
           SortKey.removeRedundantKeys(
-              Lists.concat(input.keys(), Lists.map(columns, SortKey::createAscending)));
-      return numberRows(order, binder);
+              Lists.concat(
+                  Lists.concat(positions, input.keys()),
+                  Lists.map(columns, SortKey::createAscending)));
+      return Arithmetic.createOperation(
+          ScalarFunction.SUBTRACT, addRowNumber(List.of(), order, binder), createLong(1));
     }
     List<Expression> arguments = binder.bindArguments(call.arguments());
     Long seed =
@@ -87,11 +81,6 @@ final class RandomFunctions {
     return name.equals("uniform")
         ? createCast(result, Expressions.findCommonType(operands))
         : result;
-  }
-
-  private static Expression numberRows(List<SortKey> order, ExpressionBinder binder) {
-    return Arithmetic.createOperation(
-        ScalarFunction.SUBTRACT, addRowNumber(List.of(), order, binder), createLong(1));
   }
 
   /** Binds TABLESAMPLE over the binder's relation. */

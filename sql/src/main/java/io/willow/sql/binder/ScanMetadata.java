@@ -1,5 +1,6 @@
 package io.willow.sql.binder;
 
+import static io.willow.sql.logical.Expressions.createCall;
 import static io.willow.sql.logical.Expressions.createString;
 import static java.util.Objects.requireNonNull;
 
@@ -7,16 +8,25 @@ import io.willow.columnar.Field;
 import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.MetadataColumns;
+import io.willow.plan.RangeTable;
+import io.willow.plan.ScalarFunction;
+import io.willow.sql.logical.Expressions;
+import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.logical.Relation.Filter;
 import io.willow.sql.logical.Relation.Project;
 import io.willow.sql.logical.RowOrders;
+import io.willow.sql.logical.SortKey;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Adds {@link MetadataColumns} to a relation whose rows each derive from one row of a file. */
 final class ScanMetadata {
+  /** Spark's names continue with a UUID and {@code c000}. */
+  private static final Expression OWN_FILE_PATTERN =
+      createString("/part-\\d{5,}(?![^/]*[-.]c\\d{3}\\b)[^/]*$");
+
   private ScanMetadata() {}
 
   /** Returns the scan of which {@code relation} has a subset of the rows, or null. */
@@ -52,6 +62,32 @@ final class ScanMetadata {
         : binder.expandMacro(
             requireNonNull(FunctionMacros.findMacro("_file_uri", 1)),
             List.of(bindColumn(MetadataColumns.FILE_NAME, binder)));
+  }
+
+  /**
+   * Returns the order of the rows in a directory's files, or no keys for another relation. The keys
+   * are NULL in a file that Willow may have written, whose row order depends on spilling.
+   */
+  static List<SortKey> bindPositions(ExpressionBinder binder) {
+    if (!(findScan(binder.getRelation()) instanceof Relation.Scan scan)
+        || RangeTable.parseName(scan.name()).isPresent()
+        || binder
+            .environment
+            .context()
+            .getMetadata(scan.name())
+            .properties()
+            .getOrDefault("provider", "iceberg")
+            .equals("iceberg")) {
+      return List.of();
+    }
+    Expression file = bindColumn(MetadataColumns.FILE_NAME, binder);
+    Expression isOwnFile = createCall(ScalarFunction.REGEXP_LIKE, file, OWN_FILE_PATTERN);
+    return Lists.map(
+        List.of(file, bindColumn(MetadataColumns.ROW_ID, binder)),
+        key ->
+            SortKey.createAscending(
+                binder.assignColumn(
+                    createCall(ScalarFunction.IF, isOwnFile, Expressions.UNTYPED_NULL, key))));
   }
 
   /** Binds {@code _metadata.field}. */

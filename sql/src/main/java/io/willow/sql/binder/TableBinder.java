@@ -3,12 +3,15 @@ package io.willow.sql.binder;
 import io.willow.columnar.ErrorCode;
 import io.willow.columnar.Field;
 import io.willow.columnar.WillowException;
+import io.willow.plan.Expression;
 import io.willow.plan.Expression.ColumnReference;
 import io.willow.plan.Expression.Literal;
+import io.willow.plan.TypeCoercion;
 import io.willow.spi.SnapshotSelector;
 import io.willow.spi.TableSnapshot;
 import io.willow.spi.TableSpec;
 import io.willow.sql.CatalogEntry;
+import io.willow.sql.logical.Dialect;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.logical.Relation;
 import io.willow.sql.parser.ParsedQuery;
@@ -17,6 +20,8 @@ import io.willow.sql.parser.TableScope;
 import io.willow.sql.syntax.QueryNode.CommonTable;
 import io.willow.sql.syntax.RelationNode.TableName;
 import io.willow.sql.syntax.RelationNode.TableVersion;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -50,8 +55,7 @@ record TableBinder(Environment environment) {
     return switch (environment.context().findEntry(name).orElse(null)) {
       case CatalogEntry.Table _ -> bindScan(name, TableScope.formatFullName(name));
       case CatalogEntry.View view ->
-          bindView(name, StatementParser.parseView(view.query()))
-              .applyAlias(TableScope.formatFullName(name), List.of());
+          bindStoredView(name, view).applyAlias(TableScope.formatFullName(name), List.of());
       case null -> {
         if (!(scope.findOwningTable(table.parts()) instanceof String owner)
             || environment.context().findEntry(owner).isEmpty()) {
@@ -140,6 +144,38 @@ record TableBinder(Environment environment) {
                     .mapToObj(index -> new Literal(row.get(index), fields.get(index).type()))
                     .toList());
     return new BoundQuery(new Relation.Values(listReferences(columns), rows), columns);
+  }
+
+  /** As in Spark, a view keeps its column types when those of its tables change. */
+  private BoundQuery bindStoredView(String name, CatalogEntry.View view) {
+    ParsedQuery query = StatementParser.parseView(view.query());
+    BoundQuery current = bindView(name, query);
+    if (query.getSettings().isInFirstReleaseView()
+        || view.columnTypes().size() != current.columns().size()) {
+      return current;
+    }
+    Map<ColumnReference, Expression> casts = new LinkedHashMap<>();
+    List<NamedColumn> columns = new ArrayList<>();
+    for (NamedColumn column : current.columns()) {
+      DataType type = view.columnTypes().get(columns.size());
+      boolean isUnchanged = TypeCoercion.toStoredType(column.value().type()).equals(type);
+      columns.add(
+          isUnchanged
+              ? column
+              : new NamedColumn(
+                  "",
+                  column.name(),
+                  environment
+                      .allocator()
+                      .assignColumn(
+                          Dialect.getCurrent()
+                              .withAnsi(true)
+                              .runInScope(
+                                  () -> FunctionCalls.createCheckedCast(column.value(), type)),
+                          casts)));
+    }
+    return new BoundQuery(
+        Relation.Project.appendColumns(current.relation(), casts), columns, current.order());
   }
 
   private BoundQuery bindView(String name, ParsedQuery query) {

@@ -102,10 +102,16 @@ final class WindowBinder {
       if (measure.function() != AggregateFunction.COUNT || measure.arguments().size() != 1) {
         throw Errors.createUnsupported("DISTINCT in this window function");
       }
+      ColumnReference value = measure.arguments().getFirst();
+      // A set keeps -0.0 beside 0.0, and adding 0.0 merges them.
+      Expression key =
+          value.type().isFloatingPoint()
+              ? Arithmetic.createOperation(ScalarFunction.ADD, value, Expressions.createInteger(0))
+              : value;
       Measure set =
           new Measure(
               AggregateFunction.COLLECT_SET,
-              measure.arguments(),
+              List.of(binder.assignColumn(key)),
               measure.filter(),
               false,
               List.of());

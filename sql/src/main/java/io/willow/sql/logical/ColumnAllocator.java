@@ -32,6 +32,15 @@ public final class ColumnAllocator {
     return new ColumnReference(columnCount++, type);
   }
 
+  /** Returns a new column with the type and the declared length of {@code column}. */
+  public ColumnReference createCopy(ColumnReference column) {
+    ColumnReference copy = createColumn(column.type());
+    if (stringLengths.get(column) instanceof ColumnRules.StringLength length) {
+      stringLengths.put(copy, length);
+    }
+    return copy;
+  }
+
   /** Returns {@code expression} if it is a column, or else its column in {@code assignments}. */
   public ColumnReference assignColumn(
       Expression expression, Map<ColumnReference, Expression> assignments) {

@@ -80,7 +80,8 @@ public record SessionSettings(Map<String, String> values) {
       List.of(
           "spark.sql.sources.partitionColumnTypeInference.enabled",
           "spark.sql.parquet.mergeSchema",
-          "spark.sql.parquet.binaryAsString");
+          "spark.sql.parquet.binaryAsString",
+          TIMESTAMP_TYPE);
 
   public SessionSettings {
     values =
@@ -197,7 +198,10 @@ public record SessionSettings(Map<String, String> values) {
         !hasValue(ALLOW_PRECISION_LOSS, "false"),
         startTime.truncatedTo(ChronoUnit.MILLIS),
         new ReadSettings(
-            timeZone, getRebaseMode(DATETIME_REBASE_MODE), getRebaseMode(INT96_REBASE_MODE)));
+            timeZone,
+            getRebaseMode(DATETIME_REBASE_MODE),
+            getRebaseMode(INT96_REBASE_MODE),
+            hasValue(TIME_PARSER_POLICY, "legacy")));
   }
 
   private ReadSettings.RebaseMode getRebaseMode(String name) {

@@ -75,6 +75,9 @@ final class TableClauses {
         && clauses.properties.remove(TABLE_COMMENT) instanceof String comment) {
       clauses.properties.put("comment", comment);
     }
+    if (clauses.location != null && !hasQuery && clauses.columns.isEmpty()) {
+      clauses.properties.putAll(context.settings.listFileOptions());
+    }
     // Spark's Hive tables keep the partitions that receive no rows, whatever the session's mode.
     if ((clauses.isHiveTable
             || (clauses.format.isEmpty() && context.settings.createsHiveTablesByDefault()))

@@ -18,6 +18,7 @@ import io.willow.sql.binder.BoundQuery;
 import io.willow.sql.binder.NamedColumn;
 import io.willow.sql.logical.Lists;
 import io.willow.sql.parser.ParsedQuery;
+import io.willow.sql.parser.SessionSettings;
 import io.willow.sql.parser.Statement;
 import io.willow.sql.parser.TableScope;
 import io.willow.sql.syntax.ColumnRules;
@@ -115,7 +116,13 @@ record CreatePlanner(PlanningContext context, ParsedQuery session) {
     TableSnapshot.Metadata source = context.getMetadata(like.source());
     TableSpec clauses = like.spec();
     Map<String, String> properties = new TreeMap<>(source.properties());
-    properties.keySet().removeIf(key -> !key.startsWith(ColumnRules.PROPERTY_PREFIX));
+    properties
+        .keySet()
+        .removeIf(
+            key ->
+                !key.startsWith(ColumnRules.PROPERTY_PREFIX)
+                    && !(clauses.format().isEmpty()
+                        && key.equalsIgnoreCase(SessionSettings.OVERWRITE_MODE_PROPERTY)));
     properties.putAll(clauses.properties());
     TableSpec spec =
         new TableSpec(

@@ -43,6 +43,9 @@ record HiveDefinition(
 
   static final String WARNINGS = "warnings";
 
+  /** An option with a line for each partition column that the files have too. */
+  static final String FILE_PARTITION_COLUMNS = "file-partition-columns";
+
   private static final String OPTION_PREFIX = "hive.option.";
   static final String PARTITION_PREFIX = "hive.partition.";
 
@@ -99,6 +102,23 @@ record HiveDefinition(
     return getPartitionFields().stream().anyMatch(field -> field.type().equals(DataType.TIMESTAMP))
         ? options.get("timezone").map(SparkValues::parseZone).orElseGet(job.timeZone())
         : ZoneOffset.UTC;
+  }
+
+  /** Returns the fields of a text record by position. One that a partition hides has no name. */
+  Schema getRecordFields() {
+    Set<Field> partitionFields = Set.copyOf(getPartitionFields());
+    List<String> hidden =
+        options
+            .get(FILE_PARTITION_COLUMNS)
+            .orElse("")
+            .lines()
+            .filter(_ -> options.isSparkDialect() && options.getFormat().equals("csv"))
+            .toList();
+    return new Schema(
+        schema.fields().stream()
+            .filter(field -> !partitionFields.contains(field) || hidden.contains(field.name()))
+            .map(field -> partitionFields.contains(field) ? new Field("", field.type()) : field)
+            .toList());
   }
 
   /** Returns the columns that the files have. */

@@ -22,11 +22,13 @@ import io.willow.spi.ScanRequest;
 import io.willow.spi.TableChange;
 import io.willow.spi.TableRecord;
 import io.willow.spi.TableSnapshot;
+import io.willow.spi.TableSpec;
 import io.willow.spi.Transaction;
 import io.willow.spi.WriteMode;
 import java.time.ZoneId;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -144,6 +146,17 @@ final class HiveTable implements TableSnapshot {
   @Override
   public Metadata getMetadata() {
     Map<String, String> properties = new TreeMap<>(definition.properties());
+    definition
+        .options()
+        .values()
+        .forEach(
+            (key, type) -> {
+              if (key.startsWith(FileOptions.STRING_TYPE_PREFIX)) {
+                properties.putIfAbsent(
+                    formatRuleKey(key.substring(FileOptions.STRING_TYPE_PREFIX.length()), "type"),
+                    type);
+              }
+            });
     properties.put(TableRecord.LOCATION, definition.location());
     properties.put("provider", definition.options().getFormat());
     return new Metadata(
@@ -156,8 +169,29 @@ final class HiveTable implements TableSnapshot {
         definition.options().getFormat());
   }
 
+  /** Returns the property in which the SQL layer keeps a part of a column's declaration. */
+  private static String formatRuleKey(String column, String rule) {
+    return TableSpec.COLUMN_PROPERTY_PREFIX + column.toLowerCase(Locale.ROOT) + "." + rule;
+  }
+
+  /** Spark reads a column's DEFAULT where a file or a record lacks the column. */
+  private void rejectMissingDefault(Field column) {
+    if (definition.properties().containsKey(formatRuleKey(column.name(), "default"))
+        && !definition.partitionColumns().contains(column.name())
+        && (definition.options().getFormat().equals("json")
+            || (definition.options().isParquet()
+                && inspectedFiles.values().stream()
+                    .anyMatch(file -> file.schema().indexOf(column.name()) < 0)))) {
+      throw new WillowException(
+          ErrorCode.UNSUPPORTED,
+          "Reading the DEFAULT of column %s from files that may lack it is not supported; drop the default and use coalesce"
+              .formatted(column.name()));
+    }
+  }
+
   @Override
   public Stream<ScanSplit> openSplits(ScanRequest request) {
+    request.columns().fields().forEach(this::rejectMissingDefault);
     PartitionSelector selector = new PartitionSelector(definition, zone);
     Predicate<List<PartitionNames.Segment>> mayMatch =
         segments -> request.partitionFilter().test(selector.getKnownValues(segments));
@@ -189,7 +223,7 @@ final class HiveTable implements TableSnapshot {
             .without(HiveDefinition.WARNINGS)
             .without(HiveDefinition.INFERRED_UNTIL);
     TextSplitter splitter =
-        new TextSplitter(options, definition.getDataColumns(), request.columns(), rowsPerByte);
+        new TextSplitter(options, definition.getRecordFields(), request.columns(), rowsPerByte);
     return files.flatMap(file -> splitter.splitFile(file.file(), file.partitionValues()).stream());
   }
 

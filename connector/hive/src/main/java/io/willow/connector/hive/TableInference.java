@@ -133,13 +133,15 @@ final class TableInference {
     }
     List<Field> fields = new ArrayList<>(given.schema().fields());
     List<String> names = new ArrayList<>();
+    // As in Spark, declared columns that turn out to be partitions become the last ones.
     for (Segment segment : first.segments()) {
-      if (given.schema().indexOf(segment.column()) < 0) {
-        fields.add(
-            new Field(
-                segment.column(), inferPartitionType(given.options(), sample, segment.column())));
-      }
-      names.add(fields.get(new Schema(fields).indexOf(segment.column())).name());
+      int index = new Schema(fields).indexOf(segment.column());
+      fields.add(
+          index >= 0
+              ? fields.remove(index)
+              : new Field(
+                  segment.column(), inferPartitionType(given.options(), sample, segment.column())));
+      names.add(fields.getLast().name());
     }
     return new HiveDefinition(
         isPattern || given.options().has("basepath") ? given.location() : first.basePath(),
@@ -170,8 +172,11 @@ final class TableInference {
       FileOptions options, TableSample sample, String column) {
     DataType inferred =
         options.getFlag(FileOptions.PARTITION_INFERENCE, true)
-            ? streamPartitionTypes(sample, column)
-                .reduce(TypeMerger.UNKNOWN, PartitionNames::mergeTypes)
+            ? TypeMerger.replaceType(
+                streamPartitionTypes(sample, column)
+                    .reduce(TypeMerger.UNKNOWN, PartitionNames::mergeTypes),
+                DataType.TIMESTAMP,
+                options.getTimestampType())
             : DataType.VARCHAR;
     return options
         .getColumnTypes()
@@ -228,7 +233,11 @@ final class TableInference {
                     HiveDefinition.INFERRED_UNTIL,
                     Long.toString(newestMillis),
                     HiveDefinition.WARNINGS,
-                    warnings)),
+                    warnings,
+                    HiveDefinition.FILE_PARTITION_COLUMNS,
+                    layout.partitionColumns().stream()
+                        .filter(name -> inferred.schema().indexOf(name) >= 0)
+                        .collect(Collectors.joining("\n")))),
         layout.properties(),
         Map.of());
   }

@@ -5,12 +5,15 @@ import io.willow.columnar.row.LongArrays;
 import io.willow.memory.Scratch;
 import io.willow.plan.MetadataColumns;
 
-/** Produces {@link MetadataColumns#ROW_ID} by counting from a hash of the row group's offset. */
+/**
+ * Produces {@link MetadataColumns#ROW_ID} by counting from a multiple of the row group's offset.
+ */
 final class RowIdReader implements ColumnReader {
   private long nextId;
 
   RowIdReader(long rowGroupOffset) {
-    nextId = rowGroupOffset * 0x9E3779B97F4A7C15L;
+    // A row group has more than 16 bytes, and far fewer than 2^28 rows per 16 bytes.
+    nextId = rowGroupOffset << 24;
   }
 
   @Override
